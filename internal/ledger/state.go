@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 )
 
@@ -30,6 +31,8 @@ type state struct {
 	// Halted means that the outpost must not extend its own stream.
 	Halted bool
 
+	// Lineage is the closings that this outpost knows to be decided (R14).
+	Lineage closing.Lineage `json:",omitempty"`
 	// Eras holds each stream's latest restoration, or is nil if none is known.
 	Eras []Era `json:",omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.

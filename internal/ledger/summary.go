@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/history"
 	"meridian.example/meridian/internal/store"
@@ -28,6 +29,7 @@ type Summary struct {
 	Fork       string
 	Halted     bool
 	LinkCursor []byte
+	Lineage    closing.Lineage
 	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
 	Eras         []Era
 	Restorations []Restoration
@@ -49,7 +51,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
 		Usable:    make([]entry.Stamp, l.outposts),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, Halted: st.Halted, LinkCursor: st.LinkCursor,
-		Eras: st.Eras, Restorations: st.Restorations,
+		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
 	}
 	if st.Promise.Time > entry.Stamp(st.Reading) {
 		s.Promise = st.Promise
