@@ -64,6 +64,7 @@ const (
 const (
 	ReasonNoMajority  = "no_majority"
 	ReasonOverloaded  = "overloaded"
+	ReasonRateLimited = "rate_limited" // the token is past its own share; comes with a time to retry
 	ReasonDiskFull    = "disk_full"
 	ReasonHalted      = "halted"      // forked, or recovering from a backup
 	ReasonNotLeader   = "not_leader"  // only between replicas

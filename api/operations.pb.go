@@ -263,13 +263,15 @@ type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "holder", "gateway", "auditor" or "operator".
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
-	ReadOnly      bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	Label         string                 `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	IssuedAt      *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	Role      string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Account   string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	ReadOnly  bool                   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Label     string                 `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Revoked   bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	IssuedAt  *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	// Missing if its payments are not limited.
+	Share         *Share `protobuf:"bytes,9,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,68 @@ func (x *Token) GetIssuedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Token) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// Share limits how many answers a token may have recorded, accepted or refused. Replays are free.
+type Share struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many payments it may make at once, after a rest.
+	Burst uint64 `protobuf:"varint,1,opt,name=burst,proto3" json:"burst,omitempty"`
+	// How many it may make each wall second once the burst is spent.
+	PerSecond     uint64 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Share) GetBurst() uint64 {
+	if x != nil {
+		return x.Burst
+	}
+	return 0
+}
+
+func (x *Share) GetPerSecond() uint64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 type IssueTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -372,14 +436,17 @@ type IssueTokenRequest struct {
 	// In wall time. 90 days by default, and at most 10 years.
 	Lifetime *durationpb.Duration `protobuf:"bytes,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// If set, the same caller repeating the same request gets the same token, not a second one.
-	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// By default a holder has a burst of 100,000 and then 100 a second, and other roles have no limit.
+	// A field that is left at zero takes the holder's default.
+	Share         *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +458,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[5]
+	mi := &file_meridian_v1_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +471,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IssueTokenRequest) GetRole() string {
@@ -449,6 +516,13 @@ func (x *IssueTokenRequest) GetKey() string {
 	return ""
 }
 
+func (x *IssueTokenRequest) GetShare() *Share {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
 type IssueTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to send after "Bearer". The outpost keeps no copy.
@@ -460,7 +534,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +546,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[6]
+	mi := &file_meridian_v1_operations_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +559,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssueTokenResponse) GetSecret() string {
@@ -512,7 +586,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +598,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[7]
+	mi := &file_meridian_v1_operations_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +611,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTokensRequest) GetPage() string {
@@ -560,7 +634,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +646,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[8]
+	mi := &file_meridian_v1_operations_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +659,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -618,7 +692,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +704,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[9]
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +717,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -671,7 +745,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +757,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +770,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Plan) GetId() uint64 {
@@ -755,7 +829,7 @@ type PlanConjunctionRequest struct {
 
 func (x *PlanConjunctionRequest) Reset() {
 	*x = PlanConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +841,7 @@ func (x *PlanConjunctionRequest) String() string {
 func (*PlanConjunctionRequest) ProtoMessage() {}
 
 func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +854,7 @@ func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*PlanConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanConjunctionRequest) GetStart() *timestamppb.Timestamp {
@@ -819,7 +893,7 @@ type ListConjunctionsRequest struct {
 
 func (x *ListConjunctionsRequest) Reset() {
 	*x = ListConjunctionsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +905,7 @@ func (x *ListConjunctionsRequest) String() string {
 func (*ListConjunctionsRequest) ProtoMessage() {}
 
 func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +918,7 @@ func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsRequest.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 type ListConjunctionsResponse struct {
@@ -857,7 +931,7 @@ type ListConjunctionsResponse struct {
 
 func (x *ListConjunctionsResponse) Reset() {
 	*x = ListConjunctionsResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +943,7 @@ func (x *ListConjunctionsResponse) String() string {
 func (*ListConjunctionsResponse) ProtoMessage() {}
 
 func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +956,7 @@ func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsResponse.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListConjunctionsResponse) GetPlans() []*Plan {
@@ -908,7 +982,7 @@ type CancelConjunctionRequest struct {
 
 func (x *CancelConjunctionRequest) Reset() {
 	*x = CancelConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +994,7 @@ func (x *CancelConjunctionRequest) String() string {
 func (*CancelConjunctionRequest) ProtoMessage() {}
 
 func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1007,7 @@ func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*CancelConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelConjunctionRequest) GetId() uint64 {
@@ -952,7 +1026,7 @@ type SetLeadRequest struct {
 
 func (x *SetLeadRequest) Reset() {
 	*x = SetLeadRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1038,7 @@ func (x *SetLeadRequest) String() string {
 func (*SetLeadRequest) ProtoMessage() {}
 
 func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1051,7 @@ func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeadRequest.ProtoReflect.Descriptor instead.
 func (*SetLeadRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetLeadRequest) GetLead() *durationpb.Duration {
@@ -995,7 +1069,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1081,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1094,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
 }
 
 type AcceptClockResponse struct {
@@ -1033,7 +1107,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1119,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1132,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptClockResponse) GetClock() *timestamppb.Timestamp {
@@ -1076,7 +1150,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1162,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1175,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1123,7 +1197,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\rFreezeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
-	"\x04memo\x18\x03 \x01(\tR\x04memo\"\x86\x02\n" +
+	"\x04memo\x18\x03 \x01(\tR\x04memo\"\xb0\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1133,14 +1207,20 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x127\n" +
-	"\tissued_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bissuedAt\"\xbd\x01\n" +
+	"\tissued_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bissuedAt\x12(\n" +
+	"\x05share\x18\t \x01(\v2\x12.meridian.v1.ShareR\x05share\"<\n" +
+	"\x05Share\x12\x14\n" +
+	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xe7\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x14\n" +
 	"\x05label\x18\x04 \x01(\tR\x05label\x125\n" +
 	"\blifetime\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\tR\x03key\"V\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12(\n" +
+	"\x05share\x18\a \x01(\v2\x12.meridian.v1.ShareR\x05share\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"'\n" +
@@ -1190,52 +1270,55 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Done)(nil),                     // 0: meridian.v1.Done
 	(*OpenAccountRequest)(nil),       // 1: meridian.v1.OpenAccountRequest
 	(*CashRequest)(nil),              // 2: meridian.v1.CashRequest
 	(*FreezeRequest)(nil),            // 3: meridian.v1.FreezeRequest
 	(*Token)(nil),                    // 4: meridian.v1.Token
-	(*IssueTokenRequest)(nil),        // 5: meridian.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),       // 6: meridian.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),        // 7: meridian.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 8: meridian.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 9: meridian.v1.RevokeTokenRequest
-	(*Plan)(nil),                     // 10: meridian.v1.Plan
-	(*PlanConjunctionRequest)(nil),   // 11: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 12: meridian.v1.ListConjunctionsRequest
-	(*ListConjunctionsResponse)(nil), // 13: meridian.v1.ListConjunctionsResponse
-	(*CancelConjunctionRequest)(nil), // 14: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 15: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 16: meridian.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),      // 17: meridian.v1.AcceptClockResponse
-	(*VouchRequest)(nil),             // 18: meridian.v1.VouchRequest
-	(*timestamppb.Timestamp)(nil),    // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
+	(*Share)(nil),                    // 5: meridian.v1.Share
+	(*IssueTokenRequest)(nil),        // 6: meridian.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),       // 7: meridian.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),        // 8: meridian.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 9: meridian.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 10: meridian.v1.RevokeTokenRequest
+	(*Plan)(nil),                     // 11: meridian.v1.Plan
+	(*PlanConjunctionRequest)(nil),   // 12: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 13: meridian.v1.ListConjunctionsRequest
+	(*ListConjunctionsResponse)(nil), // 14: meridian.v1.ListConjunctionsResponse
+	(*CancelConjunctionRequest)(nil), // 15: meridian.v1.CancelConjunctionRequest
+	(*SetLeadRequest)(nil),           // 16: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 17: meridian.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),      // 18: meridian.v1.AcceptClockResponse
+	(*VouchRequest)(nil),             // 19: meridian.v1.VouchRequest
+	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 21: google.protobuf.Duration
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	19, // 0: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	19, // 1: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
-	20, // 2: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	4,  // 3: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
-	4,  // 4: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
-	19, // 5: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
-	19, // 6: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
-	19, // 7: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
-	19, // 8: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
-	19, // 9: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
-	20, // 10: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
-	20, // 11: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
-	20, // 12: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
-	10, // 13: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
-	20, // 14: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
-	19, // 15: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 0: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	20, // 1: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
+	5,  // 2: meridian.v1.Token.share:type_name -> meridian.v1.Share
+	21, // 3: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	5,  // 4: meridian.v1.IssueTokenRequest.share:type_name -> meridian.v1.Share
+	4,  // 5: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
+	4,  // 6: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
+	20, // 7: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
+	20, // 8: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
+	20, // 9: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
+	20, // 10: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
+	20, // 11: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
+	21, // 12: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
+	21, // 13: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
+	21, // 14: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
+	11, // 15: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
+	21, // 16: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
+	20, // 17: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_operations_proto_init() }
@@ -1249,7 +1332,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

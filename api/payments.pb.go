@@ -9,6 +9,7 @@ package api
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -329,7 +330,9 @@ func (x *PayBatchResponse) GetFinalPosition() uint64 {
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Stable, such as "no_majority", "overloaded", "key_reused" or "wrong_outpost".
-	Reason        string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With "rate_limited": the wall time after which the token's share should have room for this call.
+	RetryAfter    *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,11 +374,18 @@ func (x *Problem) GetReason() string {
 	return ""
 }
 
+func (x *Problem) GetRetryAfter() *durationpb.Duration {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return nil
+}
+
 var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\"\x95\x01\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\"\x95\x01\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -398,9 +408,11 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"h\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"!\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"]\n" +
 	"\aProblem\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reasonB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
+	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryAfterB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_payments_proto_rawDescOnce sync.Once
@@ -416,20 +428,22 @@ func file_meridian_v1_payments_proto_rawDescGZIP() []byte {
 
 var file_meridian_v1_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_meridian_v1_payments_proto_goTypes = []any{
-	(*Payment)(nil),          // 0: meridian.v1.Payment
-	(*Answer)(nil),           // 1: meridian.v1.Answer
-	(*PayBatchRequest)(nil),  // 2: meridian.v1.PayBatchRequest
-	(*PayBatchResponse)(nil), // 3: meridian.v1.PayBatchResponse
-	(*Problem)(nil),          // 4: meridian.v1.Problem
+	(*Payment)(nil),             // 0: meridian.v1.Payment
+	(*Answer)(nil),              // 1: meridian.v1.Answer
+	(*PayBatchRequest)(nil),     // 2: meridian.v1.PayBatchRequest
+	(*PayBatchResponse)(nil),    // 3: meridian.v1.PayBatchResponse
+	(*Problem)(nil),             // 4: meridian.v1.Problem
+	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
 	0, // 0: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
 	1, // 1: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }

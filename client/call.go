@@ -86,9 +86,13 @@ func (c *call) Receive(into any) error {
 			break
 		}
 		wait, took := backoff/2+rand.N(backoff/2), time.Since(start)
-		if failure.Reason != api.ReasonOverloaded && failure.Reason != api.ReasonDiskFull && router.leave(to) && n%router.size() != 0 {
+		switch {
+		case failure.Reason == api.ReasonRateLimited:
+			wait += failure.RetryAfter
+			backoff = min(2*backoff, maxBackoff)
+		case failure.Reason != api.ReasonOverloaded && failure.Reason != api.ReasonDiskFull && router.leave(to) && n%router.size() != 0:
 			wait = 0 // another replica is worth trying at once
-		} else {
+		default:
 			backoff = min(2*backoff, maxBackoff)
 		}
 		if n == c.client.config.MaxAttempts {

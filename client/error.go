@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/rpc"
@@ -16,15 +17,17 @@ type Error struct {
 	// Reason is stable, such as api.ReasonNoMajority or api.ReasonKeyReused.
 	Reason  string
 	Message string
-	cause   error // the context's error, if that ended the call
+	// RetryAfter comes with api.ReasonRateLimited: how long to wait before sending the call again.
+	RetryAfter time.Duration
+	cause      error // the context's error, if that ended the call
 }
 
 func errorOf(p *rpc.Problem) *Error {
-	return &Error{Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message}
+	return &Error{Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter}
 }
 
 func notSent(ctx context.Context) *Error {
-	return &Error{api.OutcomeUnavailable, api.ReasonUnreachable, "the call ended before it was sent", ctx.Err()}
+	return &Error{Outcome: api.OutcomeUnavailable, Reason: api.ReasonUnreachable, Message: "the call ended before it was sent", cause: ctx.Err()}
 }
 
 func (e *Error) Error() string { return e.Reason + ": " + e.Message }
@@ -44,4 +47,12 @@ func Reason(err error) string {
 		return e.Reason
 	}
 	return ""
+}
+
+// RetryAfter gives how long a call that failed as rate_limited should wait, or 0 for any other error.
+func RetryAfter(err error) time.Duration {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.RetryAfter
+	}
+	return 0
 }

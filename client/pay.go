@@ -59,7 +59,7 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	case <-p.done:
 		return p.answer, p.err
 	default:
-		return nil, &Error{api.OutcomeUnknown, api.ReasonUnknown, "the call ended before its answer came", ctx.Err()}
+		return nil, &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: "the call ended before its answer came", cause: ctx.Err()}
 	}
 }
 

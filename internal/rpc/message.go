@@ -143,7 +143,7 @@ func (r *response) decode(msg proto.Message) *Problem {
 		var p api.Problem
 		value, err := connect.DecodeBinaryHeader(detail.Value)
 		if err == nil && detail.Type == string(proto.MessageName(&p)) && proto.Unmarshal(value, &p) == nil {
-			return problemFromWire(p.Reason, wire.Message)
+			return problemFromWire(&p, wire.Message)
 		}
 	}
 	if wire.Code == connect.CodeUnimplemented {

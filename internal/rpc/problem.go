@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
 )
@@ -28,6 +29,7 @@ const ElectionWait = time.Second
 var codes = map[string]connect.Code{
 	api.ReasonNoMajority:   connect.CodeUnavailable,
 	api.ReasonOverloaded:   connect.CodeUnavailable,
+	api.ReasonRateLimited:  connect.CodeUnavailable,
 	api.ReasonDiskFull:     connect.CodeUnavailable,
 	api.ReasonHalted:       connect.CodeUnavailable,
 	api.ReasonNotLeader:    connect.CodeUnavailable,
@@ -50,6 +52,8 @@ var codes = map[string]connect.Code{
 type Problem struct {
 	Reason  string
 	Message string
+	// RetryAfter comes with api.ReasonRateLimited.
+	RetryAfter time.Duration
 }
 
 // Problemf makes a Problem.
@@ -82,11 +86,15 @@ func (p *Problem) Outcome() string {
 // Wire is the error for a handler to return.
 func (p *Problem) Wire() *connect.Error {
 	err := connect.NewError(p.Code(), strings.ToValidUTF8(p.Error(), "?"))
-	detail, _ := connectproto.NewErrorDetail(&api.Problem{Reason: p.Reason}) // reasons are ASCII, so this cannot fail
+	problem := &api.Problem{Reason: p.Reason}
+	if p.RetryAfter > 0 {
+		problem.RetryAfter = durationpb.New(p.RetryAfter)
+	}
+	detail, _ := connectproto.NewErrorDetail(problem) // reasons are ASCII, so this cannot fail
 	return err.WithDetail(detail)
 }
 
 // problemFromWire undoes Wire.
-func problemFromWire(reason, message string) *Problem {
-	return &Problem{Reason: reason, Message: strings.TrimPrefix(message, reason+": ")}
+func problemFromWire(detail *api.Problem, message string) *Problem {
+	return &Problem{Reason: detail.Reason, Message: strings.TrimPrefix(message, detail.Reason+": "), RetryAfter: detail.RetryAfter.AsDuration()}
 }

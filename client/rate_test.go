@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/server/rig"
+)
+
+func TestWaitsAsLongAsARateLimitSays(t *testing.T) {
+	var calls, pause atomic.Int64
+	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+		if calls.Add(1)%2 == 1 {
+			return &rpc.Problem{Reason: api.ReasonRateLimited, RetryAfter: time.Duration(pause.Load())}
+		}
+		return nil
+	}}
+	c := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, client.Config{})
+
+	pause.Store(int64(300 * time.Millisecond))
+	start := time.Now()
+	rig.Must(c.Pay(rig.Context(t), payment("a")))(t)
+	if took := time.Since(start); took < 300*time.Millisecond || calls.Load() != 2 {
+		t.Errorf("%d attempts in %v, want two with 300 ms between them", calls.Load(), took)
+	}
+
+	// A wait beyond the deadline is left to the caller.
+	pause.Store(int64(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := c.Pay(ctx, payment("b"))
+	wantError(t, err, api.OutcomeUnavailable, api.ReasonRateLimited)
+	if client.RetryAfter(err) != time.Hour || ctx.Err() != nil {
+		t.Errorf("retry after %v, with the context's error %v", client.RetryAfter(err), ctx.Err())
+	}
+}
