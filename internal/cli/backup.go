@@ -158,7 +158,7 @@ func (c *restoreBackupCommand) firstCommand() ([]byte, error) {
 		}
 		restore.Revoke = append(restore.Revoke, ledger.TokenID(id))
 	}
-	return (&ledger.Control{Restore: restore}).Command(0) // the outpost's clock is not this machine's to set
+	return (&ledger.Control{Restore: restore}).Command(ledger.NewestFormat, 0) // the outpost's clock is not this machine's to set
 }
 
 // servingFellow names a replica of the same outpost that is part of a majority, if one answers.

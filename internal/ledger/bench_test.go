@@ -59,7 +59,7 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 		n := min(len(pieces), stepBlocks)
 		step := ledger.Step{Limit: stepBlocks * block.Size, Pieces: pieces[:n]}
 		c.index, pieces = c.index+1, pieces[n:]
-		must(c.b, c.Apply(c.index, step.Command(clock), nil))
+		must(c.b, c.Apply(c.index, step.Command(ledger.NewestFormat, clock), nil))
 		<-c.ready
 		undone, result := c.Behind()
 		behind = undone || result

@@ -12,18 +12,15 @@ import (
 	"meridian.example/meridian/internal/wire"
 )
 
-// commandVersion is the first byte of every command. Its kind and the
-// leader's clock reading follow.
-const commandVersion = 1
-
 const (
 	batchesCommand = iota + 1
 	stepCommand
 	controlCommand
 )
 
-func header(kind byte, reading entry.Time, size int) []byte {
-	return wire.Int(append(make([]byte, 0, size+16), commandVersion, kind), reading.Reading())
+// header begins a command: its format, its kind and the leader's clock reading.
+func header(format Format, kind byte, reading entry.Time, size int) []byte {
+	return wire.Int(append(make([]byte, 0, size+16), byte(format), kind), reading.Reading())
 }
 
 // Proposal is a batch on its way through the log.
@@ -221,12 +218,12 @@ func (ps Proposals) Fail(err error) {
 }
 
 // Command encodes the batches as one command.
-func (ps Proposals) Command(reading entry.Time) []byte {
+func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 	size := 0
 	for _, p := range ps {
 		size += p.Size()
 	}
-	buf := header(batchesCommand, reading, size)
+	buf := header(format, batchesCommand, reading, size)
 	for _, p := range ps {
 		buf = append(buf, p.encoded...)
 	}
@@ -234,9 +231,9 @@ func (ps Proposals) Command(reading entry.Time) []byte {
 }
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
-func (c *Control) Command(reading entry.Time) ([]byte, error) {
+func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
-	return append(header(controlCommand, reading, len(body)), body...), err
+	return append(header(format, controlCommand, reading, len(body)), body...), err
 }
 
 // Mark is a watermark heard of a stream.
@@ -256,15 +253,27 @@ type Step struct {
 	LinkCursor []byte
 	Marks      []Mark
 	Pieces     []block.Piece
+
+	// The rest is carried from Format2 on.
+
+	// Lineage names the closings that the leader knew of when it gathered the step (R14).
+	Lineage uint64
 }
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
-func (s *Step) Command(reading entry.Time) []byte {
+func (s *Step) Command(format Format, reading entry.Time) []byte {
 	size := len(s.LinkCursor) + 24*len(s.Marks)
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
 	}
-	buf := wire.Bytes(wire.Int(wire.Uint(header(stepCommand, reading, size), s.Limit), s.FileLead), s.LinkCursor)
+	return s.append(header(format, stepCommand, reading, size+64), format)
+}
+
+func (s *Step) append(buf []byte, format Format) []byte {
+	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
+	if format >= Format2 {
+		buf = wire.Uint(buf, s.Lineage)
+	}
 	buf = wire.Uint(buf, len(s.Marks))
 	for _, m := range s.Marks {
 		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
@@ -275,9 +284,12 @@ func (s *Step) Command(reading entry.Time) []byte {
 	return buf
 }
 
-func readStep(body []byte, outposts int) (*Step, error) {
+func readStep(body []byte, format Format, outposts int) (*Step, error) {
 	r := wire.Reader{Rest: body}
 	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
+	if format >= Format2 {
+		s.Lineage = r.Uint()
+	}
 	for range r.Count() {
 		stream := entry.Outpost(r.Below(uint64(outposts)))
 		s.Marks = append(s.Marks, Mark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})

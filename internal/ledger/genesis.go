@@ -15,6 +15,7 @@ import (
 func (l *Ledger) genesis() error {
 	start, end := l.config.Genesis.Reading(), entry.OpeningsEnd(l.config.Genesis)
 	l.state = state{Marks: make([]marks, l.outposts), Tokens: map[TokenID]Token{}}
+	l.setFormat(Format1)
 	streams := make([][]entry.Entry, l.outposts)
 	byAccount := func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) }
 	for _, o := range slices.SortedFunc(slices.Values(l.config.Openings), byAccount) {

@@ -40,6 +40,7 @@ type outpost struct {
 	fs       *vfs.MemFS
 	home     entry.Outpost
 	clock    entry.Time
+	format   ledger.Format // of the commands
 	log      [][]byte
 	snapshot *ledger.Snapshot
 	process  *loop.Process
@@ -51,7 +52,7 @@ func newOutposts(t testing.TB) []*outpost {
 }
 
 func newOutpost(t testing.TB, home entry.Outpost) *outpost {
-	o := &outpost{t: t, sim: loop.NewSim(uint64(home)), fs: vfs.NewCrashableMem(), home: home, clock: genesis.Add(time.Second)}
+	o := &outpost{t: t, sim: loop.NewSim(uint64(home)), fs: vfs.NewCrashableMem(), home: home, clock: genesis.Add(time.Second), format: ledger.NewestFormat}
 	o.open()
 	return o
 }
@@ -118,7 +119,7 @@ func (o *outpost) submit(batches ...*ledger.Batch) (answers []ledger.Answer) {
 			proposed = append(proposed, p)
 		}
 	}
-	o.commit(proposed.Command(o.clock), proposed)
+	o.commit(proposed.Command(o.format, o.clock), proposed)
 	for _, p := range all {
 		answers = append(answers, p.Receipt.Answers...)
 	}
@@ -145,7 +146,7 @@ func (o *outpost) pay(from, to entry.Account, amount entry.Amount) ledger.Answer
 }
 
 func (o *outpost) control(c ledger.Control) (answer error) {
-	command, err := c.Command(o.clock)
+	command, err := c.Command(o.format, o.clock)
 	must(o.t, err)
 	o.commit(command, func(err error) { answer = err })
 	return answer
@@ -155,9 +156,9 @@ func (o *outpost) control(c ledger.Control) (answer error) {
 func (o *outpost) step(s ledger.Step) {
 	o.t.Helper()
 	s.Limit = 700
-	o.commit(s.Command(o.clock), nil)
+	o.commit(s.Command(o.format, o.clock), nil)
 	for quiet := 0; quiet < 2; quiet++ {
-		o.commit((&ledger.Step{Limit: s.Limit, FileLead: s.FileLead}).Command(o.clock), nil)
+		o.commit((&ledger.Step{Limit: s.Limit, FileLead: s.FileLead}).Command(o.format, o.clock), nil)
 		if undone, result := o.Behind(); undone || result {
 			quiet = -1
 		}

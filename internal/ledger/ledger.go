@@ -95,6 +95,8 @@ type Ledger struct {
 
 	// revocations mirrors the revoked tokens, so that checking one never waits for Apply.
 	revocations sync.Map
+	// format mirrors state.Format, for the same reason.
+	format atomic.Uint32
 
 	teller      teller
 	step        atomic.Pointer[step]
@@ -184,14 +186,17 @@ func (l *Ledger) closeParts() (err error) {
 // tag unless it fails.
 func (l *Ledger) Apply(index uint64, command []byte, tag any) error {
 	r := wire.Reader{Rest: command}
-	if err := disk.CheckVersion("a command in the log", r.Byte(), commandVersion); err != nil {
+	format, err := readFormat("a command in the log", r.Byte())
+	if err == nil && format > l.state.Format {
+		err = l.raiseFormat(format)
+	}
+	if err != nil {
 		return err
 	}
 	kind, reading := r.Byte(), entry.Time(r.Int())
 	l.state.observe(reading) // readers don't look at Reading
 	l.work += commandWork
-	err := l.keepUp(kind, len(command))
-	if err != nil {
+	if err = l.keepUp(kind, len(command)); err != nil {
 		return err
 	}
 	switch kind {
@@ -203,7 +208,7 @@ func (l *Ledger) Apply(index uint64, command []byte, tag any) error {
 			}
 		}
 	case stepCommand:
-		if err = l.applyStep(index, r.Rest); err == nil && tag != nil {
+		if err = l.applyStep(index, format, r.Rest); err == nil && tag != nil {
 			tag.(func(error))(nil)
 		}
 	case controlCommand:

@@ -170,7 +170,7 @@ func TestRevokedTokenIsRefusedAtApply(t *testing.T) {
 	must(t, err)
 	p.Done = func() {}
 	must(t, o.control(ledger.Control{RevokeToken: 7}))
-	o.commit(ledger.Proposals{p}.Command(o.clock), ledger.Proposals{p})
+	o.commit(ledger.Proposals{p}.Command(o.format, o.clock), ledger.Proposals{p})
 	want(t, "refused", errors.Is(p.Err, ledger.ErrRevoked), true)
 	want(t, "available", o.balance(account(earth, 1)).Available, opening)
 	o.crash()
@@ -189,7 +189,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, command []byte) {
 		o := newOutpost(t, earth)
 		if o.Apply(1, command, nil) == nil {
-			_ = o.Apply(2, (&ledger.Step{Limit: 700}).Command(o.clock), nil)
+			_ = o.Apply(2, (&ledger.Step{Limit: 700}).Command(o.format, o.clock), nil)
 		}
 		if _, err := o.Statement(account(earth, 1), ledger.Period{}, command, 10); err != nil && !errors.Is(err, ledger.ErrBadCursor) {
 			t.Fatal(err)

@@ -176,7 +176,7 @@ func TestRestoreAtOnceForgetsWhatLiesBehindAGap(t *testing.T) {
 	e.step(m.entries(behindTheGap + 1))
 	step := m.entries(behindTheGap)
 	step.Limit = 700
-	e.commit(step.Command(e.clock), nil) // the backup ends with this step under way
+	e.commit(step.Command(e.format, e.clock), nil) // the backup ends with this step under way
 	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Era: 1}}))
 	for _, then := range []func(){func() {}, e.crash, func() { e.tick(time.Second) }} {
 		then()

@@ -14,8 +14,6 @@ import (
 	"meridian.example/meridian/internal/wire"
 )
 
-const snapshotVersion = 1
-
 // What things cost to replay, in units of one entry taken in or made final.
 const (
 	requestWork  = 4
@@ -46,13 +44,13 @@ type savedState struct {
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
 // work and beginning the next, when nothing else is changing the state. Only
 // copying happens here; encoding and fsync run in the background.
-func (l *Ledger) snapshotIfDue(index uint64, step []byte) {
+func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	// A snapshot rewrites every account, so many accounts space them out.
 	if l.work < l.options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Step: step}
+	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Step: step.append(nil, l.state.Format)}
 	saved.State.Tokens = maps.Clone(l.state.Tokens)
 	accounts, names := l.accounts.Copy(), l.accounts.names
 	l.mu.Lock()
@@ -111,7 +109,7 @@ func (s *savedState) encode(accounts iter.Seq2[entry.Account, *account], names [
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+48*len(names)), snapshotVersion)
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+48*len(names)), byte(s.State.Format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
 	}
@@ -134,7 +132,8 @@ func (s *savedState) encode(accounts iter.Seq2[entry.Account, *account], names [
 // load reads a snapshot's state into the ledger.
 func (l *Ledger) load(data []byte) (*savedState, error) {
 	r := wire.Reader{Rest: data}
-	if err := disk.CheckVersion("the ledger's snapshot", r.Byte(), snapshotVersion); err != nil {
+	format, err := readFormat("the ledger's snapshot", r.Byte())
+	if err != nil {
 		return nil, err
 	}
 	saved := &savedState{}
@@ -163,6 +162,7 @@ func (l *Ledger) load(data []byte) (*savedState, error) {
 		return nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
 	l.state = saved.State
+	l.setFormat(format)
 	for id, t := range l.state.Tokens {
 		if t.Revoked {
 			l.revocations.Store(id, true)
@@ -173,7 +173,7 @@ func (l *Ledger) load(data []byte) (*savedState, error) {
 
 // resume begins the work of the step at which the snapshot was cut.
 func (l *Ledger) resume(index uint64, saved *savedState) error {
-	next, err := readStep(slices.Clone(saved.Step), l.outposts)
+	next, err := readStep(slices.Clone(saved.Step), l.state.Format, l.outposts)
 	if err == nil {
 		l.begin(index, next)
 	}

@@ -11,6 +11,8 @@ import (
 // keys and the history. Its slices are replaced, never changed in place, so a
 // shallow copy is safe to share.
 type state struct {
+	// Format decides what commands do. A snapshot keeps it as its version byte.
+	Format Format `json:"-"`
 	// Reading is the highest clock reading that was committed, or 0.
 	Reading entry.Time
 	// Watermark is at or above every stamp given out and every time promised.

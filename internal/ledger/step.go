@@ -53,8 +53,8 @@ func (l *Ledger) Behind() (undone, result bool) {
 	return in.More || final.More, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
 }
 
-func (l *Ledger) applyStep(index uint64, body []byte) error {
-	next, err := readStep(body, l.outposts)
+func (l *Ledger) applyStep(index uint64, format Format, body []byte) error {
+	next, err := readStep(body, format, l.outposts)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) applyStep(index uint64, body []byte) error {
 		return err
 	}
 	l.work += len(body) / bytesPerWork
-	l.snapshotIfDue(index, body)
+	l.snapshotIfDue(index, next)
 	l.begin(index, next)
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 type Summary struct {
 	// Index is that command's index in the log.
 	Index   uint64
+	Format  Format
 	Reading entry.Time
 	View    *store.View
 	// Watermark is the outpost's own. Promise is zero unless one is out.
@@ -47,7 +48,7 @@ func (l *Ledger) Unpublished() bool { return l.unpublished.Load() }
 func (l *Ledger) publish(index uint64) *Summary {
 	st := &l.state
 	s := &Summary{
-		Index: index, Reading: st.Reading, View: l.view, Final: l.tip.Point,
+		Index: index, Format: st.Format, Reading: st.Reading, View: l.view, Final: l.tip.Point,
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
 		Usable:    make([]entry.Stamp, l.outposts),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, Halted: st.Halted, LinkCursor: st.LinkCursor,

@@ -33,7 +33,7 @@ type threaded struct {
 
 func newThreaded(t *testing.T, home entry.Outpost) *threaded {
 	// Its simulator has no loops to run.
-	o := &threaded{outpost: &outpost{t: t, sim: loop.NewSim(0), fs: vfs.NewMem(), home: home, clock: genesis.Add(time.Second)}}
+	o := &threaded{outpost: &outpost{format: ledger.NewestFormat, t: t, sim: loop.NewSim(0), fs: vfs.NewMem(), home: home, clock: genesis.Add(time.Second)}}
 	o.start()
 	t.Cleanup(o.stop)
 	return o
@@ -170,14 +170,14 @@ func TestLongMergesOnRealThreadsAgreeWithASort(t *testing.T) {
 			if from != o {
 				s := from.entries(accountsEach + 1)
 				s.Marks, s.Limit = from.watermark().Marks, 1<<18
-				o.commit(s.Command(o.clock), nil)
+				o.commit(s.Command(o.format, o.clock), nil)
 			}
 		}
 		for steps := 0; int(o.FinalPosition()) < len(rows); steps += 4 {
 			want(t, "finality moves", steps < 100, true)
 			stop := o.readAlong(rows, 1+rng.IntN(40_000))
 			for range 4 {
-				o.commit((&ledger.Step{Limit: limit}).Command(o.clock), nil)
+				o.commit((&ledger.Step{Limit: limit}).Command(o.format, o.clock), nil)
 			}
 			stop()
 			o.stop()

@@ -34,7 +34,7 @@ import (
 // Format is the newest format that this release reads on links. It stands for
 // the versions of all that crosses them. docs/formats/README.md has the rule
 // for when a sender may move on to a new one.
-const Format = 1
+const Format = 2
 
 // Ledger is what the links see of their outpost.
 type Ledger interface {

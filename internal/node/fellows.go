@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 )
 
@@ -101,6 +102,17 @@ func (f *fellows) all() []ReplicaStatus {
 		all[slot] = s
 	}
 	return all
+}
+
+// readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.
+func (f *fellows) readFormat() ledger.Format {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	format := ledger.NewestFormat
+	for _, s := range f.latest {
+		format = min(format, max(ledger.Format(s.ReadsFormat), ledger.Format1))
+	}
+	return format
 }
 
 // diskDays is the mission days until payments are turned away, at the growth seen so far, or -1.

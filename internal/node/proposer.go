@@ -177,7 +177,7 @@ func (p *proposer) send() {
 		if now, err := p.r.mayPropose(); err != nil {
 			proposals.Fail(err)
 		} else {
-			p.r.Group().Propose(proposals.Command(now), proposals, proposals.Fail)
+			p.r.Group().Propose(proposals.Command(p.r.format(), now), proposals, proposals.Fail)
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
 		done(err)
 		return
 	}
-	command, err := c.Command(now)
+	command, err := c.Command(r.format(), now)
 	if err != nil {
 		done(fmt.Errorf("%w: %w", ledger.ErrControl, err))
 		return
@@ -190,6 +190,14 @@ func (r *Replica) AcceptClockAsync(done func(entry.Time, error)) {
 	default:
 		r.ControlAsync(ledger.Control{AcceptClock: true}, func(err error) { done(r.Now(), err) })
 	}
+}
+
+// format is the format in which to write a command. One that is out of date does no harm.
+func (r *Replica) format() ledger.Format {
+	if l := r.ledger.Load(); l != nil {
+		return l.Format()
+	}
+	return ledger.Format1
 }
 
 // mayPropose gives the clock reading for a command, if this replica leads.

@@ -105,7 +105,8 @@ func (s *stepper) step() {
 			s.step()
 		})
 	}
-	s.r.Group().Propose(step.Command(s.r.time.now()), ended, ended)
+	format := max(l.Format(), s.r.fellows.readFormat()) // a step in a newer format raises the outpost's
+	s.r.Group().Propose(step.Command(format, s.r.time.now()), ended, ended)
 }
 
 func (s *stepper) wakeAt(due, now time.Duration) {

@@ -55,7 +55,7 @@ func (w *world) tapLink(from, to entry.Outpost) (stop func() [][]byte) {
 
 // restore starts a destroyed outpost again.
 func (w *world) restore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore) {
-	command, err := (&ledger.Control{Restore: &r}).Command(0)
+	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
 	w.must(err)
 	first := w.outposts[home][0]
 	first.disk = backup

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/disk"
+)
+
+// Format is the version of the commands and snapshots that an outpost writes,
+// and of the rules by which it applies them. It is replicated state, and only
+// rises (R13).
+//
+// The first command of a newer version raises it. So the leader writes one only
+// when every replica reads it, and whatever changes the effect of a command must
+// wait for the format that brings the change.
+type Format uint8
+
+// The formats. An outpost begins at Format1, since its first commands may come from any release.
+const (
+	Format1 Format = iota + 1
+	Format2
+	// NewestFormat is the newest that this release reads.
+	NewestFormat = Format2
+)
+
+// ErrOldFormat is the error of a command that the outpost's format doesn't have yet.
+var ErrOldFormat = fmt.Errorf("%w: this needs format %d, which begins once every replica of the outpost runs a release that reads it", ErrControl, Format2)
+
+// Format is the outpost's format as of the last command applied. It takes no lock.
+func (l *Ledger) Format() Format { return Format(l.format.Load()) }
+
+// readFormat checks the version byte of a command or a snapshot.
+func readFormat(what string, version byte) (Format, error) {
+	if f := Format(version); f >= Format1 && f <= NewestFormat {
+		return f, nil
+	}
+	return 0, disk.CheckVersion(what, version, byte(NewestFormat))
+}
+
+// raiseFormat is where a new format takes effect, just before the command that
+// brings it. The last step's work is installed under the old rules, so no
+// background work runs while the state is migrated.
+func (l *Ledger) raiseFormat(to Format) error {
+	if err := l.install(); err != nil {
+		return err
+	}
+	l.step.Store(nil)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.setFormat(to)
+	l.log.Info("the outpost's format has risen", "format", to)
+	return nil
+}
+
+func (l *Ledger) setFormat(f Format) {
+	l.state.Format = f
+	l.format.Store(uint32(f))
+}
