@@ -89,6 +89,15 @@ const (
 	ReasonForbidden    = "forbidden"
 )
 
+// Reasons that only an outpost's restore brings about. Both are errors in the request.
+const (
+	// ReasonPossibleDuplicate means that the request has the fields of an entry whose
+	// key was lost. It had no effect. If it is new, send it again with AllowDuplicate.
+	ReasonPossibleDuplicate = "possible_duplicate"
+	// ReasonLost means that the entry with that id was lost, and is in no history.
+	ReasonLost = "lost"
+)
+
 // AtPosition is a bound at a position of the final history.
 func AtPosition(position uint64) *Bound {
 	return &Bound{At: &Bound_Position{Position: position}}

@@ -86,6 +86,16 @@ func (m *OpenAccountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowDuplicate {
+		i--
+		if m.AllowDuplicate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BalanceMinor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BalanceMinor))
 		i--
@@ -144,6 +154,16 @@ func (m *CashRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowDuplicate {
+		i--
+		if m.AllowDuplicate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Memo) > 0 {
 		i -= len(m.Memo)
@@ -1125,6 +1145,9 @@ func (m *OpenAccountRequest) SizeVT() (n int) {
 	if m.BalanceMinor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BalanceMinor))
 	}
+	if m.AllowDuplicate {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1149,6 +1172,9 @@ func (m *CashRequest) SizeVT() (n int) {
 	l = len(m.Memo)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AllowDuplicate {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1697,6 +1723,26 @@ func (m *OpenAccountRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowDuplicate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowDuplicate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1875,6 +1921,26 @@ func (m *CashRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Memo = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowDuplicate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowDuplicate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

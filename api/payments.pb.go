@@ -33,9 +33,12 @@ type Payment struct {
 	// Up to 140 characters of any script.
 	Memo string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
 	// If set, the payment is refused unless the payee's account has this name.
-	PayeeName     string `protobuf:"bytes,6,opt,name=payee_name,json=payeeName,proto3" json:"payee_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PayeeName string `protobuf:"bytes,6,opt,name=payee_name,json=payeeName,proto3" json:"payee_name,omitempty"`
+	// Says that the payment is new, though it may match one whose key was lost in a restore.
+	// It is not one of the fields that a key must repeat.
+	AllowDuplicate bool `protobuf:"varint,7,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -110,13 +113,21 @@ func (x *Payment) GetPayeeName() string {
 	return ""
 }
 
+func (x *Payment) GetAllowDuplicate() bool {
+	if x != nil {
+		return x.AllowDuplicate
+	}
+	return false
+}
+
 // Answer is what became of one request.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "accepted" or "refused", both recorded for ever. A row of a batch can also
+	// "accepted" or "refused", both recorded under the key. A row of a batch can also
 	// be "invalid": it had no effect, and its key is as it was.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// The network-wide id of an accepted request, such as "mars-1234".
+	// The network-wide id of an accepted request, such as "mars-1234", or "mars-1234.7f3a9c01"
+	// once its outpost has been restored.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Why it was not accepted, such as "insufficient_funds". Reasons are stable.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -126,7 +137,9 @@ type Answer struct {
 	// The reason in words, for people.
 	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// The account that OpenAccount opened.
-	Account       string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
+	// With "possible_duplicate": the id of the entry that has the same fields, and whose key was lost.
+	DuplicateOf   string `protobuf:"bytes,8,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +219,13 @@ func (x *Answer) GetMessage() string {
 func (x *Answer) GetAccount() string {
 	if x != nil {
 		return x.Account
+	}
+	return ""
+}
+
+func (x *Answer) GetDuplicateOf() string {
+	if x != nil {
+		return x.DuplicateOf
 	}
 	return ""
 }
@@ -332,7 +352,11 @@ type Problem struct {
 	// Stable, such as "no_majority", "overloaded", "key_reused" or "wrong_outpost".
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With "rate_limited": the wall time after which the token's share should have room for this call.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// With "possible_duplicate": the id of the entry that has the same fields, and whose key was lost.
+	DuplicateOf string `protobuf:"bytes,3,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	// With "not_found" for a key: the outpost has lost keys in a restore, so the request may have been paid.
+	KeyMayBeLost  bool `protobuf:"varint,4,opt,name=key_may_be_lost,json=keyMayBeLost,proto3" json:"key_may_be_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,11 +405,25 @@ func (x *Problem) GetRetryAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Problem) GetDuplicateOf() string {
+	if x != nil {
+		return x.DuplicateOf
+	}
+	return ""
+}
+
+func (x *Problem) GetKeyMayBeLost() bool {
+	if x != nil {
+		return x.KeyMayBeLost
+	}
+	return false
+}
+
 var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\"\x95\x01\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbe\x01\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -393,7 +431,8 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
-	"payee_name\x18\x06 \x01(\tR\tpayeeName\"\xc1\x01\n" +
+	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xe4\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -401,18 +440,21 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\breplayed\x18\x04 \x01(\bR\breplayed\x12%\n" +
 	"\x0efinal_position\x18\x05 \x01(\x04R\rfinalPosition\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x18\n" +
-	"\aaccount\x18\a \x01(\tR\aaccount\"m\n" +
+	"\aaccount\x18\a \x01(\tR\aaccount\x12!\n" +
+	"\fduplicate_of\x18\b \x01(\tR\vduplicateOf\"m\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"h\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"]\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"\xa7\x01\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfterB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"retryAfter\x12!\n" +
+	"\fduplicate_of\x18\x03 \x01(\tR\vduplicateOf\x12%\n" +
+	"\x0fkey_may_be_lost\x18\x04 \x01(\bR\fkeyMayBeLostB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_payments_proto_rawDescOnce sync.Once

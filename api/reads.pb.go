@@ -41,7 +41,8 @@ type Entry struct {
 	// For "open", the holder's name.
 	Memo       string                 `protobuf:"bytes,9,opt,name=memo,proto3" json:"memo,omitempty"`
 	AcceptedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=accepted_at,json=acceptedAt,proto3" json:"accepted_at,omitempty"`
-	// The outpost and number together, such as "mars-1234".
+	// The outpost and number together, such as "mars-1234". After a restore, which may give
+	// numbers out again, it ends with the incarnation, as in "mars-1234.7f3a9c01".
 	Id string `protobuf:"bytes,11,opt,name=id,proto3" json:"id,omitempty"`
 	// As the answering outpost sees it: "accepted", "incoming", "spendable" or "final".
 	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
@@ -163,6 +164,69 @@ func (x *Entry) GetState() string {
 	return ""
 }
 
+// Incarnation is one life of an outpost's stream after a restore. An entry belongs to the
+// last listed incarnation of its outpost that starts at or below its number, if there is one.
+type Incarnation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Outpost     string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	FirstNumber uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
+	// What follows the full stop in the ids of its entries.
+	Suffix        string `protobuf:"bytes,3,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Incarnation) Reset() {
+	*x = Incarnation{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Incarnation) ProtoMessage() {}
+
+func (x *Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
+func (*Incarnation) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Incarnation) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *Incarnation) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSuffix() string {
+	if x != nil {
+		return x.Suffix
+	}
+	return ""
+}
+
 // Bound is a point in the history. A period includes the positions at both of its
 // ends. It includes the time `since` and leaves out the time `until`, so that periods tile.
 type Bound struct {
@@ -178,7 +242,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[1]
+	mi := &file_meridian_v1_reads_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +254,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[1]
+	mi := &file_meridian_v1_reads_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +267,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Bound) GetAt() isBound_At {
@@ -264,7 +328,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[2]
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +340,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[2]
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +353,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPaymentRequest) GetId() string {
@@ -350,7 +414,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +426,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +439,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPaymentResponse) GetOutcome() string {
@@ -450,7 +514,7 @@ type LookUpKeysRequest struct {
 
 func (x *LookUpKeysRequest) Reset() {
 	*x = LookUpKeysRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +526,7 @@ func (x *LookUpKeysRequest) String() string {
 func (*LookUpKeysRequest) ProtoMessage() {}
 
 func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +539,7 @@ func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookUpKeysRequest) GetKeys() []*LookUpKeysRequest_Key {
@@ -491,13 +555,16 @@ type LookUpKeysResponse struct {
 	Results []*LookUpKeysResponse_Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Every result reflects at least this position.
 	FinalPosition uint64 `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// Set if the outpost has lost keys in a restore. A request that was sent up to this
+	// time may have been paid although its key has no answer.
+	KeysLostUntil *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=keys_lost_until,json=keysLostUntil,proto3" json:"keys_lost_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookUpKeysResponse) Reset() {
 	*x = LookUpKeysResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +576,7 @@ func (x *LookUpKeysResponse) String() string {
 func (*LookUpKeysResponse) ProtoMessage() {}
 
 func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +589,7 @@ func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookUpKeysResponse) GetResults() []*LookUpKeysResponse_Result {
@@ -539,6 +606,13 @@ func (x *LookUpKeysResponse) GetFinalPosition() uint64 {
 	return 0
 }
 
+func (x *LookUpKeysResponse) GetKeysLostUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeysLostUntil
+	}
+	return nil
+}
+
 type GetBalanceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -550,7 +624,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +636,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +649,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBalanceRequest) GetAccount() string {
@@ -613,7 +687,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +699,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +712,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Balance) GetAccount() string {
@@ -719,7 +793,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +805,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +818,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatementRequest) GetAccount() string {
@@ -795,7 +869,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +881,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +894,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Statement) GetEntries() []*Entry {
@@ -862,7 +936,7 @@ type AccountFeedRequest struct {
 
 func (x *AccountFeedRequest) Reset() {
 	*x = AccountFeedRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +948,7 @@ func (x *AccountFeedRequest) String() string {
 func (*AccountFeedRequest) ProtoMessage() {}
 
 func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +961,7 @@ func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedRequest.ProtoReflect.Descriptor instead.
 func (*AccountFeedRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountFeedRequest) GetAccount() string {
@@ -937,7 +1011,7 @@ type AccountFeedPage struct {
 
 func (x *AccountFeedPage) Reset() {
 	*x = AccountFeedPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1023,7 @@ func (x *AccountFeedPage) String() string {
 func (*AccountFeedPage) ProtoMessage() {}
 
 func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1036,7 @@ func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedPage.ProtoReflect.Descriptor instead.
 func (*AccountFeedPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountFeedPage) GetEntries() []*Entry {
@@ -1005,7 +1079,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1091,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1104,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRequest) GetSince() *Bound {
@@ -1086,13 +1160,15 @@ type HistoryPage struct {
 	// The page reaches `until`: there will never be more.
 	Complete      bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,6,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// Of every outpost that has been restored, oldest first. The ids of packed entries follow from them.
+	Incarnations  []*Incarnation `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1180,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1193,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryPage) GetEntries() []*Entry {
@@ -1162,6 +1238,13 @@ func (x *HistoryPage) GetFinalPosition() uint64 {
 	return 0
 }
 
+func (x *HistoryPage) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type GetHashRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The final position by default.
@@ -1172,7 +1255,7 @@ type GetHashRequest struct {
 
 func (x *GetHashRequest) Reset() {
 	*x = GetHashRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1267,7 @@ func (x *GetHashRequest) String() string {
 func (*GetHashRequest) ProtoMessage() {}
 
 func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1280,7 @@ func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashRequest.ProtoReflect.Descriptor instead.
 func (*GetHashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHashRequest) GetPosition() uint64 {
@@ -1219,7 +1302,7 @@ type GetHashResponse struct {
 
 func (x *GetHashResponse) Reset() {
 	*x = GetHashResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1314,7 @@ func (x *GetHashResponse) String() string {
 func (*GetHashResponse) ProtoMessage() {}
 
 func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1327,7 @@ func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashResponse.ProtoReflect.Descriptor instead.
 func (*GetHashResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHashResponse) GetPosition() uint64 {
@@ -1278,7 +1361,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1373,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1386,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetSettlementRequest) GetSince() *Bound {
@@ -1335,7 +1418,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1430,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1443,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settlement) GetFlows() []*Settlement_Flow {
@@ -1399,16 +1482,20 @@ func (x *Settlement) GetFinalPosition() uint64 {
 }
 
 type LookUpKeysRequest_Key struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payer         string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Payer string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The rest of the payment, if the caller wants duplicate_of.
+	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	AmountMinor   int64  `protobuf:"varint,4,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
+	Memo          string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookUpKeysRequest_Key) Reset() {
 	*x = LookUpKeysRequest_Key{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1507,7 @@ func (x *LookUpKeysRequest_Key) String() string {
 func (*LookUpKeysRequest_Key) ProtoMessage() {}
 
 func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1520,7 @@ func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest_Key.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest_Key) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *LookUpKeysRequest_Key) GetPayer() string {
@@ -1450,23 +1537,46 @@ func (x *LookUpKeysRequest_Key) GetKey() string {
 	return ""
 }
 
+func (x *LookUpKeysRequest_Key) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LookUpKeysRequest_Key) GetAmountMinor() int64 {
+	if x != nil {
+		return x.AmountMinor
+	}
+	return 0
+}
+
+func (x *LookUpKeysRequest_Key) GetMemo() string {
+	if x != nil {
+		return x.Memo
+	}
+	return ""
+}
+
 type LookUpKeysResponse_Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "accepted" or "refused". Empty if the key has no answer yet.
+	// "accepted" or "refused". Empty if the key has no answer on record; see keys_lost_until.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if it was accepted. It has no position.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Set if it was refused: a hash of the request's fields, which tells whether
 	// a request would replay the refusal. docs/formats/ledger.md defines it.
-	Fingerprint   uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Set if the key has no answer, and the payment would get "possible_duplicate" with this id.
+	DuplicateOf   string `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1588,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1601,7 @@ func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse_Result.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse_Result) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LookUpKeysResponse_Result) GetOutcome() string {
@@ -1522,6 +1632,13 @@ func (x *LookUpKeysResponse_Result) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *LookUpKeysResponse_Result) GetDuplicateOf() string {
+	if x != nil {
+		return x.DuplicateOf
+	}
+	return ""
+}
+
 // Flow is what the accounts of one outpost paid to those of another.
 type Settlement_Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1536,7 +1653,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1665,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1678,7 @@ func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Flow.ProtoReflect.Descriptor instead.
 func (*Settlement_Flow) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Settlement_Flow) GetFrom() string {
@@ -1611,7 +1728,11 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"acceptedAt\x12\x0e\n" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
-	"\x05state\x18\f \x01(\tR\x05state\"]\n" +
+	"\x05state\x18\f \x01(\tR\x05state\"b\n" +
+	"\vIncarnation\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12!\n" +
+	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
+	"\x06suffix\x18\x03 \x01(\tR\x06suffix\"]\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04timeB\x04\n" +
@@ -1631,20 +1752,25 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x17expected_final_at_payee\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x14expectedFinalAtPayee\x12\x16\n" +
 	"\x06silent\x18\a \x03(\tR\x06silent\x120\n" +
 	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
-	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\"z\n" +
+	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\"\xc1\x01\n" +
 	"\x11LookUpKeysRequest\x126\n" +
-	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1a-\n" +
+	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1at\n" +
 	"\x03Key\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\tR\x05payer\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x86\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12!\n" +
+	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\"\xed\x02\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x1a\x86\x01\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
+	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xa9\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
 	"\x05entry\x18\x03 \x01(\v2\x12.meridian.v1.EntryR\x05entry\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"V\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
+	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xed\x02\n" +
@@ -1687,14 +1813,15 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
-	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xd1\x01\n" +
+	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\x8f\x02\n" +
 	"\vHistoryPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12%\n" +
-	"\x0efinal_position\x18\x06 \x01(\x04R\rfinalPosition\">\n" +
+	"\x0efinal_position\x18\x06 \x01(\x04R\rfinalPosition\x12<\n" +
+	"\fincarnations\x18\a \x03(\v2\x18.meridian.v1.IncarnationR\fincarnations\">\n" +
 	"\x0eGetHashRequest\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
 	"\t_position\"h\n" +
@@ -1731,63 +1858,66 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Entry)(nil),                     // 0: meridian.v1.Entry
-	(*Bound)(nil),                     // 1: meridian.v1.Bound
-	(*GetPaymentRequest)(nil),         // 2: meridian.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),        // 3: meridian.v1.GetPaymentResponse
-	(*LookUpKeysRequest)(nil),         // 4: meridian.v1.LookUpKeysRequest
-	(*LookUpKeysResponse)(nil),        // 5: meridian.v1.LookUpKeysResponse
-	(*GetBalanceRequest)(nil),         // 6: meridian.v1.GetBalanceRequest
-	(*Balance)(nil),                   // 7: meridian.v1.Balance
-	(*GetStatementRequest)(nil),       // 8: meridian.v1.GetStatementRequest
-	(*Statement)(nil),                 // 9: meridian.v1.Statement
-	(*AccountFeedRequest)(nil),        // 10: meridian.v1.AccountFeedRequest
-	(*AccountFeedPage)(nil),           // 11: meridian.v1.AccountFeedPage
-	(*HistoryRequest)(nil),            // 12: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 13: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 14: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 15: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 16: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 17: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 18: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 19: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 20: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
+	(*Incarnation)(nil),               // 1: meridian.v1.Incarnation
+	(*Bound)(nil),                     // 2: meridian.v1.Bound
+	(*GetPaymentRequest)(nil),         // 3: meridian.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),        // 4: meridian.v1.GetPaymentResponse
+	(*LookUpKeysRequest)(nil),         // 5: meridian.v1.LookUpKeysRequest
+	(*LookUpKeysResponse)(nil),        // 6: meridian.v1.LookUpKeysResponse
+	(*GetBalanceRequest)(nil),         // 7: meridian.v1.GetBalanceRequest
+	(*Balance)(nil),                   // 8: meridian.v1.Balance
+	(*GetStatementRequest)(nil),       // 9: meridian.v1.GetStatementRequest
+	(*Statement)(nil),                 // 10: meridian.v1.Statement
+	(*AccountFeedRequest)(nil),        // 11: meridian.v1.AccountFeedRequest
+	(*AccountFeedPage)(nil),           // 12: meridian.v1.AccountFeedPage
+	(*HistoryRequest)(nil),            // 13: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),               // 14: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),            // 15: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),           // 16: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),      // 17: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                // 18: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),     // 19: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysResponse_Result)(nil), // 20: meridian.v1.LookUpKeysResponse.Result
+	(*Settlement_Flow)(nil),           // 21: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	21, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	21, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	21, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	22, // 3: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	22, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	22, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	22, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	23, // 3: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 4: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	21, // 5: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	21, // 6: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	21, // 7: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	18, // 8: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	19, // 9: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	1,  // 10: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	1,  // 11: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 12: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 13: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	1,  // 14: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	22, // 15: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 16: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	1,  // 17: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 18: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	22, // 19: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 20: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 21: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 22: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	20, // 23: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	0,  // 24: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 5: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	22, // 6: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	22, // 7: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	19, // 8: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	20, // 9: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	22, // 10: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	2,  // 11: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 12: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	2,  // 13: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 14: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 15: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	23, // 16: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 17: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	2,  // 18: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	2,  // 19: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	23, // 20: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 21: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 22: meridian.v1.HistoryPage.incarnations:type_name -> meridian.v1.Incarnation
+	2,  // 23: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	2,  // 24: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	21, // 25: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	0,  // 26: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -1795,19 +1925,19 @@ func file_meridian_v1_reads_proto_init() {
 	if File_meridian_v1_reads_proto != nil {
 		return
 	}
-	file_meridian_v1_reads_proto_msgTypes[1].OneofWrappers = []any{
+	file_meridian_v1_reads_proto_msgTypes[2].OneofWrappers = []any{
 		(*Bound_Position)(nil),
 		(*Bound_Time)(nil),
 	}
-	file_meridian_v1_reads_proto_msgTypes[7].OneofWrappers = []any{}
-	file_meridian_v1_reads_proto_msgTypes[14].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[8].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -683,11 +683,15 @@ type Restoration struct {
 	// What the backup held.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Entries after backup, up to this, came back from peers without their keys.
-	// A request that repeats one of them is carried out again.
+	// For 60 days, a request that repeats one of them gets "possible_duplicate".
 	Recovered uint64 `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Entries after recovered, up to this, were acknowledged and are lost. So are
 	// any later ones, of which no peer had heard.
-	Issued        uint64 `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	Issued uint64 `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
+	// Whatever was acknowledged with this number or a higher one before the restore is lost.
+	LostFrom uint64 `protobuf:"varint,5,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	// How many entries are known to be lost. Nobody can know that there were no more, so 0 is not "none".
+	LostAtLeast   uint64 `protobuf:"varint,6,opt,name=lost_at_least,json=lostAtLeast,proto3" json:"lost_at_least,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +750,20 @@ func (x *Restoration) GetRecovered() uint64 {
 func (x *Restoration) GetIssued() uint64 {
 	if x != nil {
 		return x.Issued
+	}
+	return 0
+}
+
+func (x *Restoration) GetLostFrom() uint64 {
+	if x != nil {
+		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *Restoration) GetLostAtLeast() uint64 {
+	if x != nil {
+		return x.LostAtLeast
 	}
 	return 0
 }
@@ -1108,12 +1126,14 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detailB\f\n" +
 	"\n" +
-	"_disk_days\"\x92\x01\n" +
+	"_disk_days\"\xd3\x01\n" +
 	"\vRestoration\x125\n" +
 	"\bended_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x1c\n" +
 	"\trecovered\x18\x03 \x01(\x04R\trecovered\x12\x16\n" +
-	"\x06issued\x18\x04 \x01(\x04R\x06issued\"\x8d\x02\n" +
+	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
+	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
+	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\x8d\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

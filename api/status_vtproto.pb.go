@@ -820,6 +820,16 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostAtLeast != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtLeast))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LostFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostFrom))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Issued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Issued))
 		i--
@@ -1281,6 +1291,12 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.Issued != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Issued))
+	}
+	if m.LostFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostFrom))
+	}
+	if m.LostAtLeast != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAtLeast))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3606,6 +3622,44 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Issued |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFrom", wireType)
+			}
+			m.LostFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAtLeast", wireType)
+			}
+			m.LostAtLeast = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAtLeast |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -114,7 +114,8 @@ func (c *call) Receive(into any) error {
 		failure.cause = c.ctx.Err()
 	}
 	// If the key belongs to other fields now, it did for the earlier attempts too.
-	if doubt && failure.Reason != api.ReasonKeyReused {
+	// A possible duplicate names the only effect that they can have had.
+	if doubt && failure.Reason != api.ReasonKeyReused && failure.Reason != api.ReasonPossibleDuplicate {
 		failure.Outcome = api.OutcomeUnknown
 	}
 	return failure

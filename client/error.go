@@ -19,11 +19,15 @@ type Error struct {
 	Message string
 	// RetryAfter comes with api.ReasonRateLimited: how long to wait before sending the call again.
 	RetryAfter time.Duration
-	cause      error // the context's error, if that ended the call
+	// DuplicateOf comes with api.ReasonPossibleDuplicate: the id of the entry that has the request's fields.
+	DuplicateOf string
+	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has lost keys, so the request may have been paid.
+	KeyMayBeLost bool
+	cause        error // the context's error, if that ended the call
 }
 
 func errorOf(p *rpc.Problem) *Error {
-	return &Error{Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter}
+	return &Error{Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter, DuplicateOf: p.DuplicateOf, KeyMayBeLost: p.KeyMayBeLost}
 }
 
 func notSent(ctx context.Context) *Error {

@@ -39,7 +39,7 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	}
 	p := &pendingPayment{done: make(chan struct{}), payment: api.Payment{
 		Key: payment.Key, From: payment.From, To: payment.To,
-		AmountMinor: payment.AmountMinor, Memo: payment.Memo, PayeeName: payment.PayeeName,
+		AmountMinor: payment.AmountMinor, Memo: payment.Memo, PayeeName: payment.PayeeName, AllowDuplicate: payment.AllowDuplicate,
 	}}
 	p.deadline, _ = ctx.Deadline()
 	for queue := c.payments; ctx.Err() == nil && c.ctx.Err() == nil; {
@@ -117,7 +117,7 @@ func (c *Client) send(batch []*pendingPayment) {
 		if err != nil {
 			p.err = err
 		} else if a := response.Answers[i]; a.Outcome == api.OutcomeInvalid {
-			p.err = &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message}
+			p.err = &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, DuplicateOf: a.DuplicateOf}
 		} else {
 			p.answer = a
 		}

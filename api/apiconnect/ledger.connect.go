@@ -297,6 +297,8 @@ var (
 type LedgerClient interface {
 	// Pay makes one payment. Its answer is recorded: the same key and fields get
 	// the same answer for ever. After "unavailable" or "unknown", send it again.
+	// Only an outpost that loses every disk loses keys. A repeat of a payment then gets
+	// "possible_duplicate", but a refusal can't be recognized, and is judged afresh.
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
@@ -404,6 +406,8 @@ func (s LedgerFollowHistoryClientStream) Close() error {
 type LedgerHandler interface {
 	// Pay makes one payment. Its answer is recorded: the same key and fields get
 	// the same answer for ever. After "unavailable" or "unknown", send it again.
+	// Only an outpost that loses every disk loses keys. A repeat of a payment then gets
+	// "possible_duplicate", but a refusal can't be recognized, and is judged afresh.
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)

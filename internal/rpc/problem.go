@@ -45,6 +45,9 @@ var codes = map[string]connect.Code{
 	api.ReasonTokenExpired: connect.CodeUnauthenticated,
 	api.ReasonTokenRevoked: connect.CodeUnauthenticated,
 	api.ReasonForbidden:    connect.CodePermissionDenied,
+
+	api.ReasonPossibleDuplicate: connect.CodeFailedPrecondition,
+	api.ReasonLost:              connect.CodeNotFound,
 }
 
 // Problem is why a call failed. It crosses the wire as a Connect error whose
@@ -54,6 +57,10 @@ type Problem struct {
 	Message string
 	// RetryAfter comes with api.ReasonRateLimited.
 	RetryAfter time.Duration
+	// DuplicateOf comes with api.ReasonPossibleDuplicate.
+	DuplicateOf string
+	// KeyMayBeLost can come with api.ReasonNotFound.
+	KeyMayBeLost bool
 }
 
 // Problemf makes a Problem.
@@ -86,7 +93,7 @@ func (p *Problem) Outcome() string {
 // Wire is the error for a handler to return.
 func (p *Problem) Wire() *connect.Error {
 	err := connect.NewError(p.Code(), strings.ToValidUTF8(p.Error(), "?"))
-	problem := &api.Problem{Reason: p.Reason}
+	problem := &api.Problem{Reason: p.Reason, DuplicateOf: p.DuplicateOf, KeyMayBeLost: p.KeyMayBeLost}
 	if p.RetryAfter > 0 {
 		problem.RetryAfter = durationpb.New(p.RetryAfter)
 	}
@@ -96,5 +103,8 @@ func (p *Problem) Wire() *connect.Error {
 
 // problemFromWire undoes Wire.
 func problemFromWire(detail *api.Problem, message string) *Problem {
-	return &Problem{Reason: detail.Reason, Message: strings.TrimPrefix(message, detail.Reason+": "), RetryAfter: detail.RetryAfter.AsDuration()}
+	return &Problem{
+		Reason: detail.Reason, Message: strings.TrimPrefix(message, detail.Reason+": "),
+		RetryAfter: detail.RetryAfter.AsDuration(), DuplicateOf: detail.DuplicateOf, KeyMayBeLost: detail.KeyMayBeLost,
+	}
 }
