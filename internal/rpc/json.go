@@ -60,6 +60,9 @@ func decodeJSON(data []byte, msg proto.Message) error {
 			return nil
 		}
 	}
+	if err := checkIntegers(data, msg.ProtoReflect().Descriptor()); err != nil {
+		return err
+	}
 	return protojson.Unmarshal(data, msg)
 }
 
