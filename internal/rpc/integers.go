@@ -18,9 +18,9 @@ var (
 
 // checkIntegers refuses the integers that protojson would misread. It takes
 // "12.00" for 12, where a caller means 1200 minor units, and it stops at the
-// comma of "1,250". Unknown fields and values of the wrong type are left to protojson.
+// comma of "1,250". Unknown or repeated fields, and values of the wrong type, are left to protojson.
 func checkIntegers(data []byte, schema protoreflect.MessageDescriptor) error {
-	return checkObject(jsontext.NewDecoder(bytes.NewReader(data)), schema)
+	return checkObject(jsontext.NewDecoder(bytes.NewReader(data), jsontext.AllowDuplicateNames(true)), schema)
 }
 
 func checkObject(in *jsontext.Decoder, schema protoreflect.MessageDescriptor) error {
