@@ -35,13 +35,14 @@ func appendAnswers(dst []byte, batch *api.PayBatchResponse) ([]byte, error) {
 		FinalPosition uint64 `json:"final_position,string"`
 		Message       string `json:"message"`
 		Account       string `json:"account"`
+		DuplicateOf   string `json:"duplicate_of"`
 	}
 	plain := struct {
 		Answers       []answer `json:"answers"`
 		FinalPosition uint64   `json:"final_position,string"`
 	}{make([]answer, len(batch.Answers)), batch.FinalPosition}
 	for i, a := range batch.Answers {
-		plain.Answers[i] = answer{a.Outcome, a.Id, a.Reason, a.Replayed, a.FinalPosition, a.Message, a.Account}
+		plain.Answers[i] = answer{a.Outcome, a.Id, a.Reason, a.Replayed, a.FinalPosition, a.Message, a.Account, a.DuplicateOf}
 	}
 	out := bytes.NewBuffer(dst)
 	err := json.MarshalWrite(out, &plain)
@@ -85,20 +86,22 @@ func countObjects(data []byte) int {
 // A payment's fields have the schema's names or, from generated clients, camel case.
 type (
 	snakePayment struct {
-		Key       string      `json:"key"`
-		From      string      `json:"from"`
-		To        string      `json:"to"`
-		Amount    plainAmount `json:"amount_minor"`
-		Memo      string      `json:"memo"`
-		PayeeName string      `json:"payee_name"`
+		Key            string      `json:"key"`
+		From           string      `json:"from"`
+		To             string      `json:"to"`
+		Amount         plainAmount `json:"amount_minor"`
+		Memo           string      `json:"memo"`
+		PayeeName      string      `json:"payee_name"`
+		AllowDuplicate bool        `json:"allow_duplicate"`
 	}
 	camelPayment struct {
-		Key       string      `json:"key"`
-		From      string      `json:"from"`
-		To        string      `json:"to"`
-		Amount    plainAmount `json:"amountMinor"`
-		Memo      string      `json:"memo"`
-		PayeeName string      `json:"payeeName"`
+		Key            string      `json:"key"`
+		From           string      `json:"from"`
+		To             string      `json:"to"`
+		Amount         plainAmount `json:"amountMinor"`
+		Memo           string      `json:"memo"`
+		PayeeName      string      `json:"payeeName"`
+		AllowDuplicate bool        `json:"allowDuplicate"`
 	}
 )
 
@@ -138,7 +141,7 @@ func decodeBatchOf[Row snakePayment | camelPayment](data []byte, batch *api.PayB
 	for i, row := range plain.Payments {
 		r, p := snakePayment(*row), &slab[i]
 		p.Key, p.From, p.To, p.AmountMinor, p.Memo, p.PayeeName = r.Key, r.From, r.To, int64(r.Amount), r.Memo, r.PayeeName
-		batch.Payments[i] = p
+		p.AllowDuplicate, batch.Payments[i] = r.AllowDuplicate, p
 	}
 	return true
 }
