@@ -35,11 +35,8 @@ func encodeRequest(buf *[]byte, host string, call *Call) ([]byte, *Problem) {
 	b := append(append((*buf)[:0], "POST "...), call.Procedure...)
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), host...)
 	b = append(append(b, "\r\nContent-Type: "+ContentType+"\r\nAuthorization: Bearer "...), call.Token...)
-	if call.express() {
-		b = append(b, "\r\nConnection: "+Express...)
-	} else { // lets a held call be answered in time
-		b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
-	}
+	// The timeout lets a held call be answered in time.
+	b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
 	if call.Forwarded {
 		b = append(b, "\r\n"+HeaderForwarded+": 1"...)
 	}

@@ -5,14 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/network"
 )
 
@@ -37,10 +35,9 @@ type Peer struct {
 	tls     *tls.Config // nil on loopback
 	slots   chan struct{}
 
-	mu sync.Mutex
-	// Idle connections, the most recently used last. Express ones carry only payments.
-	plain, express []*conn
-	closed         bool
+	mu     sync.Mutex
+	idle   []*conn // the most recently used last
+	closed bool
 }
 
 // NewPeer connects when first used, with TLS unless the address is loopback.
@@ -68,8 +65,6 @@ type Call struct {
 	Abandon  func() bool
 	Patience time.Duration
 }
-
-func (call *Call) express() bool { return call.Procedure == apiconnect.LedgerPayProcedure }
 
 // ended reports why the call should not go on, if it shouldn't.
 func (call *Call) ended(ctx context.Context) error {
@@ -107,7 +102,7 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 		return "", Problemf(api.ReasonUnreachable, "%s: %v", p.Address, err)
 	}
 	r, err := c.exchange(ctx, call, request)
-	p.release(p.idle(call), c, err == nil && !r.last)
+	p.release(c, err == nil && !r.last)
 	if err != nil {
 		return "", Problemf(api.ReasonUnknown, "no answer from %s: %v", p.Address, err)
 	}
@@ -122,7 +117,7 @@ func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
 			return nil, err
 		}
 	}
-	for c := p.take(p.idle(call)); c != nil; c = p.take(p.idle(call)) {
+	for c := p.take(); c != nil; c = p.take() {
 		if idle := time.Since(c.usedAt); idle < trustIdle || idle < maxIdle && c.open() {
 			return c, nil
 		}
@@ -180,33 +175,26 @@ func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
 	return c, nil
 }
 
-func (p *Peer) idle(call *Call) *[]*conn {
-	if call.express() {
-		return &p.express
-	}
-	return &p.plain
-}
-
-func (p *Peer) take(idle *[]*conn) *conn {
+func (p *Peer) take() *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	last := len(*idle) - 1
+	last := len(p.idle) - 1
 	if last < 0 {
 		return nil
 	}
-	c := (*idle)[last]
-	*idle = (*idle)[:last]
+	c := p.idle[last]
+	p.idle = p.idle[:last]
 	return c
 }
 
-func (p *Peer) release(idle *[]*conn, c *conn, reusable bool) {
+func (p *Peer) release(c *conn, reusable bool) {
 	now := time.Now()
 	c.usedAt = now
 	p.mu.Lock()
 	if reusable && !p.closed {
-		*idle, c = append(*idle, c), nil
-		if oldest := (*idle)[0]; now.Sub(oldest.usedAt) > maxIdle {
-			*idle, c = (*idle)[1:], oldest // left over from a burst
+		p.idle, c = append(p.idle, c), nil
+		if oldest := p.idle[0]; now.Sub(oldest.usedAt) > maxIdle {
+			p.idle, c = p.idle[1:], oldest // left over from a burst
 		}
 	}
 	p.mu.Unlock()
@@ -220,8 +208,8 @@ func (p *Peer) release(idle *[]*conn, c *conn, reusable bool) {
 func (p *Peer) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, c := range slices.Concat(p.plain, p.express) {
+	for _, c := range p.idle {
 		c.close()
 	}
-	p.plain, p.express, p.closed = nil, nil, true
+	p.idle, p.closed = nil, true
 }

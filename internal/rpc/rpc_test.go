@@ -134,21 +134,3 @@ func peerOf(t *testing.T, server *httptest.Server) *Peer {
 	t.Cleanup(p.Close)
 	return p
 }
-
-// FuzzExpressHead holds our reader of requests to net/http's.
-func FuzzExpressHead(f *testing.F) {
-	seed, _ := encodeRequest(new([]byte), "host", &Call{Procedure: apiconnect.LedgerPayProcedure, Token: "t", Forwarded: true, Request: &api.Payment{Key: "k"}})
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var head Head
-		if head.ReadExpress(bufio.NewReader(bytes.NewReader(data))) != nil {
-			return
-		}
-		if head.Length < 0 || head.Length > api.MaxRequestBytes {
-			t.Fatalf("the length is %d", head.Length)
-		}
-		if r, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(data))); err == nil && r.ContentLength != head.Length {
-			t.Fatalf("the length is %d, and %d to net/http", head.Length, r.ContentLength)
-		}
-	})
-}

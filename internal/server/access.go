@@ -107,9 +107,9 @@ func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*cal
 func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
 
 // authenticate checks a request's token, and says who bears it.
-func (s *service) authenticate(head rpc.Head, who *caller) (problem *rpc.Problem) {
-	scheme, secret, _ := strings.Cut(head.Authorization, " ")
-	who.secret, who.forwarded = strings.TrimSpace(secret), head.Forwarded
+func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {
+	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
+	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
 	}

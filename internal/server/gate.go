@@ -86,21 +86,17 @@ func (s *service) gate(pattern string, a access, next http.Handler) *gate {
 	return g
 }
 
-func headOf(r *http.Request) rpc.Head {
-	return rpc.Head{Authorization: r.Header.Get("Authorization"), Forwarded: r.Header.Get(rpc.HeaderForwarded) != "", Length: r.ContentLength}
-}
-
 // admit fills in who, and adds to cost, which the caller releases in any case.
-func (g *gate) admit(head rpc.Head, who *caller, cost *charge) *rpc.Problem {
-	switch problem := g.s.authenticate(head, who); {
+func (g *gate) admit(r *http.Request, who *caller, cost *charge) *rpc.Problem {
+	switch problem := g.s.authenticate(r.Header, who); {
 	case problem != nil:
 		return problem
 	case !g.allows(who.Claims):
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
-	case head.Length > int64(rpc.MaxRequestBytes(g.pattern)):
+	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):
 		return rpc.TooLarge(g.pattern)
 	case g.class == classPayment && g.s.node.Overloaded(),
-		cost.add(callCost+max(head.Length, 0)) >= g.class.limit(g.budget):
+		cost.add(callCost+max(r.ContentLength, 0)) >= g.class.limit(g.budget):
 		return errOverloaded
 	}
 	return nil
@@ -111,17 +107,13 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	who, cost := &caller{response: w.Header(), page: charge{budget: &g.s.pages}}, &charge{ReadCloser: r.Body, budget: g.budget}
 	defer who.page.release()
 	defer cost.release()
-	switch problem := g.admit(headOf(r), who, cost); {
+	switch problem := g.admit(r, who, cost); {
 	case problem != nil:
 		cost.release()
 		g.s.turnAway(w, r, g.pattern, problem)
 		return
 	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
 		g.s.turnAway(w, r, g.pattern, malformed(`add the header "Content-Type: application/json"`))
-		return
-	case isExpress(r):
-		cost.release()
-		g.s.express(w, r, g)
 		return
 	case g.class == classStream:
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // at worst the stream ends early, and is resumed

@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,9 +98,8 @@ type service struct {
 	errors  *connecthttp.ErrorWriter
 
 	writes, reads, pages budget
-	scans                chan struct{}  // a slot for each read that may go to disk at length
-	held                 atomic.Int64   // calls that are waiting for news
-	hijacked             sync.WaitGroup // express connections, which net/http no longer knows of
+	scans                chan struct{} // a slot for each read that may go to disk at length
+	held                 atomic.Int64  // calls that are waiting for news
 	stopping             <-chan struct{}
 }
 
@@ -145,13 +143,7 @@ func Serve(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 		defer cancel()
-		if server.Shutdown(grace) == nil { // otherwise what is left is cut off below
-			go func() {
-				s.hijacked.Wait()
-				cancel()
-			}()
-			<-grace.Done()
-		}
+		_ = server.Shutdown(grace) // what is left is cut off below
 	}
 	for _, p := range s.sites.Load().peers {
 		p.Close()
