@@ -24,12 +24,10 @@ func (r *Replica) Status() Status {
 	if l := r.ledger.Load(); l != nil { // a summary shows an operator's command only from the next step on
 		s.Outposts[c.Home].Lead, s.Outposts[c.Home].Plans = l.Lead(), l.Plans()
 	}
+	explainProgress(c.Network, s.Outposts)
 	if r.leading.Load() {
 		for _, l := range links.Links {
-			s.Links = append(s.Links, LinkStatus{
-				To: l.ID.To, Dark: l.Dark, BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
-				Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp, SentBytes: l.SentLive + l.SentBacklog,
-			})
+			s.Links = append(s.Links, describeLink(c.Network, s.Outposts, l))
 		}
 	}
 	return s

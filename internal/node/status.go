@@ -55,14 +55,16 @@ type OutpostStatus struct {
 	FinalPosition entry.Position
 	FinalHash     entry.Hash
 	Frontier      entry.Stamp
-	// HeldBackBy is the outpost whose watermark is the frontier.
+	// HeldBackBy is the outpost whose watermark is the frontier, or this one if it can't finalize at all.
 	HeldBackBy entry.Outpost
 	// Held and Watermarks give, for each stream, the entries held without a gap and the usable watermark.
 	Held       []entry.Number
 	Watermarks []entry.Stamp
-	Lead       time.Duration
-	Plans      []ledger.Plan
-	Alarms     []Alarm
+	// Behind says, for each stream, that it lacks entries that are overdue. It doesn't cross links.
+	Behind []bool
+	Lead   time.Duration
+	Plans  []ledger.Plan
+	Alarms []Alarm
 	// DiskDays is the mission days until the fullest disk fills, or -1 if it isn't growing.
 	DiskDays    float64
 	CertsExpire time.Time
@@ -109,6 +111,8 @@ type LinkStatus struct {
 	// Dark means that nothing has lately been heard to get through.
 	Dark                         bool
 	BacklogEntries, BacklogBytes uint64
+	// UnconfirmedEntries is the backlog and what is on its way.
+	UnconfirmedEntries uint64
 	// Use and Loss are fractions.
 	Use, Loss float64
 	// CatchUp is the mission time that the backlog needs once the link is up.
