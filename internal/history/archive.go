@@ -40,12 +40,16 @@ const sheetSize = 24
 // Archive stores points and balances of the past. Reads are safe beside the
 // Finalizer, for positions that it has returned.
 type Archive struct {
+	fs               vfs.FS
+	dir              string
+	rewinds          uint64
 	streams          int
 	options          Options
 	points, balances vfs.File
 }
 
 // OpenArchive opens or creates the archive in dir, which must reach as far as tip.
+// It deletes the files of any earlier or later rewind.
 func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	streams := len(tip.Counts)
 	if o.PointEvery == 0 {
@@ -55,24 +59,37 @@ func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	if o.BalancesEvery == 0 {
 		o.BalancesEvery = 1 << 21
 	}
-	a := &Archive{streams: streams, options: o}
+	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o}
 	err := disk.MakeDir(fs, dir)
+	if err == nil {
+		err = a.open()
+	}
 	if err != nil {
 		return nil, err
 	}
-	if a.points, err = fs.OpenReadWrite(fs.PathJoin(dir, pointsFile), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
-	}
-	if a.balances, err = fs.OpenReadWrite(fs.PathJoin(dir, balancesFile), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, errors.Join(err, a.points.Close())
-	}
-	if err = disk.SyncDir(fs, dir); err == nil {
-		err = a.Check(tip, tip.Position)
+	if err = a.Check(tip, tip.Position); err == nil {
+		err = a.removeFiles(func(rewinds uint64) bool { return rewinds != a.rewinds })
 	}
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
 	return a, nil
+}
+
+func (a *Archive) open() (err error) {
+	open := func(name string) (vfs.File, error) {
+		return a.fs.OpenReadWrite(a.fs.PathJoin(a.dir, disk.Rewritten(name, a.rewinds)), vfs.WriteCategoryUnspecified)
+	}
+	if a.points, err = open(pointsFile); err != nil {
+		return err
+	}
+	if a.balances, err = open(balancesFile); err != nil {
+		return errors.Join(err, a.points.Close())
+	}
+	if err = disk.SyncDir(a.fs, a.dir); err != nil {
+		return errors.Join(err, a.Close())
+	}
+	return nil
 }
 
 // Check reads the point and the balances stored last before position, to find damage.
@@ -95,8 +112,8 @@ func (a *Archive) Sync(tip Tip) ([]disk.File, error) {
 // Files lists what the archive holds up to tip.
 func (a *Archive) Files(tip Tip) []disk.File {
 	return []disk.File{
-		{Name: pointsFile, Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
-		{Name: balancesFile, Size: tip.Sheet.Offset + tip.Sheet.Size},
+		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
+		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Sheet.Offset + tip.Sheet.Size},
 	}
 }
 

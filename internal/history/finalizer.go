@@ -11,6 +11,8 @@ import (
 type Tip struct {
 	Point
 	Sheet Sheet
+	// Rewinds counts the times that the history has moved back. It names the archive's files.
+	Rewinds uint64 `json:",omitempty"`
 }
 
 // Step is the result of extending the history.

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -59,6 +60,15 @@ func Make(scope entry.Account, text string) Key {
 		panic(err)
 	}
 	return k
+}
+
+// Successor is a key of the same scope that no other key has as its successor,
+// and that no client can choose, since its text is not printable. Records never
+// change, so one that takes the place of another is put under the successor.
+func (k Key) Successor() Key {
+	text, _ := binary.Append([]byte{k.form}, binary.BigEndian, k.words) // has a fixed size
+	sum := sha256.Sum256(text)
+	return Make(k.scope, "\x00"+string(sum[:23]))
 }
 
 // AppendText appends the compact form of a key's text: 17 bytes for a UUID,

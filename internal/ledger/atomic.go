@@ -1,11 +1,15 @@
 package ledger
 
-import "meridian.example/meridian/internal/entry"
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/entry"
+)
 
 // answerAtomic accepts a batch whole or not at all. The batch's key records
 // the first row's number, or the reason and the index of the row that was refused.
 func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
-	verdict, err := l.recall(b.key, b.fields)
+	verdict, err := l.recall(&b.key, b.fields)
 	if err != nil {
 		return err
 	}
@@ -17,9 +21,16 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 	}
 	if b.rowKeys {
 		for i := range b.rows {
-			if answers[i], err = l.recall(b.rows[i].key, b.rows[i].fields); err != nil {
+			if answers[i], err = l.recall(&b.rows[i].key, b.rows[i].fields); err != nil {
 				return err
 			}
+		}
+	}
+	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
+	for verdict.Outcome == Accepted && !l.replayRows(b, verdict.Number, answers) {
+		b.key = b.key.Successor()
+		if verdict, err = l.recall(&b.key, b.fields); err != nil {
+			return err
 		}
 	}
 	if verdict.Outcome == 0 {
@@ -31,8 +42,6 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 		switch {
 		case answers[i].Outcome != 0 && (answers[i].Outcome != Invalid || verdict.Outcome == Invalid):
 			// The row has an answer of its own, which outranks the batch's.
-		case verdict.Outcome == Accepted:
-			answers[i] = Answer{Outcome: Accepted, Replayed: true, Number: verdict.Number + entry.Number(i)}
 		case verdict.Outcome == Invalid:
 			answers[i] = verdict
 		case verdict.Number == entry.Number(i):
@@ -42,6 +51,19 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 		}
 	}
 	return nil
+}
+
+// replayRows answers the rows that were paid from entry first on and are still
+// held, unless they have keys of their own. It reports whether every row is paid.
+func (l *Ledger) replayRows(b *orders, first entry.Number, answers []Answer) bool {
+	_, last := l.state.Drops.origin(first)
+	for i := range answers {
+		if !b.rowKeys && answers[i].Outcome == 0 && first <= last {
+			answers[i] = Answer{Outcome: Accepted, Replayed: true, Number: first}
+			first++
+		}
+	}
+	return !slices.ContainsFunc(answers, func(a Answer) bool { return a.Outcome != Accepted })
 }
 
 // decide settles a new batch, given the earlier answers to its rows. If it
@@ -55,6 +77,10 @@ func (l *Ledger) decide(b *orders, answers []Answer) Answer {
 	if row, reason := l.rehearse(b, answers); reason != 0 {
 		return Answer{Outcome: Refused, Reason: reason, Number: entry.Number(row)}
 	}
+	first := 0
+	if !b.rowKeys {
+		first = slices.IndexFunc(answers, func(a Answer) bool { return a.Outcome == 0 })
+	}
 	for i := range b.rows {
 		if o := &b.rows[i]; answers[i].Outcome == 0 {
 			answers[i] = l.accept(&o.Request)
@@ -63,7 +89,7 @@ func (l *Ledger) decide(b *orders, answers []Answer) Answer {
 			}
 		}
 	}
-	return Answer{Outcome: Accepted, Number: answers[0].Number}
+	return Answer{Outcome: Accepted, Number: answers[first].Number}
 }
 
 // rehearse tries the unanswered rows in order, finds the first that would be

@@ -13,6 +13,8 @@ type HistoryReader struct {
 	merge    *history.Merge
 	position entry.Position
 	page     HistoryPage
+	// at is the moment that merge last followed.
+	at moment
 }
 
 // History starts reading a period.
@@ -22,17 +24,25 @@ func (l *Ledger) History(period Period) (*HistoryReader, error) {
 }
 
 func (r *HistoryReader) follow(p past) error {
+	from := r.period.before()
 	if r.merge != nil {
-		return r.merge.Follow(p.view)
+		if p.tip.Rewinds != r.at.tip.Rewinds {
+			return ErrClosed // what it has read may be history no longer
+		}
+		if p.view.Rewinds() == r.at.view.Rewinds() {
+			r.at = p.moment
+			return r.merge.Follow(p.view)
+		}
+		from = Bound{Position: r.position} // the merge has read ahead, perhaps into entries that are gone
 	}
-	if final, err := p.final(r.period.before()); err != nil || !final {
+	if final, err := p.final(from); err != nil || !final {
 		return err
 	}
-	start, err := p.pointAt(r.period.before())
+	start, err := p.pointAt(from)
 	if err != nil {
 		return err
 	}
-	r.position = start.Position
+	r.position, r.at = start.Position, p.moment
 	r.merge, err = history.NewMerge(p.view, start.Counts, r.ledger.config.Runtime.Parallel)
 	return err
 }

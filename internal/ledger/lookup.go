@@ -14,6 +14,8 @@ type KeyReader struct {
 	ledger *Ledger
 	first  entry.Number
 	run    []entry.Entry // from first on
+	// rewinds is that of the view which run came from.
+	rewinds uint64
 }
 
 // KeyReader makes a reader for one goroutine.
@@ -31,7 +33,8 @@ func (r *KeyReader) Find(payer entry.Account, key string) (Found, error) {
 }
 
 func (r *KeyReader) entry(at moment, n entry.Number) (e entry.Entry, err error) {
-	if n < r.first || n-r.first >= entry.Number(len(r.run)) {
+	if n < r.first || n-r.first >= entry.Number(len(r.run)) || r.rewinds != at.view.Rewinds() {
+		r.rewinds = at.view.Rewinds()
 		// Scattered entries are read one by one, or they would flush the cache of blocks that finality uses.
 		if r.first == 0 || block.Of(n) != block.Of(r.first) {
 			r.run = make([]entry.Entry, 1)
@@ -54,7 +57,7 @@ func (l *Ledger) lookUp(payer entry.Account, key string) (Found, entry.Number, m
 	}
 	l.mu.RLock()
 	at := l.moment()
-	record, found, err := l.keys.Lookup(keys.Make(payer, key))
+	record, found, err := l.state.Drops.find(new(keys.Make(payer, key)), l.keys.Lookup)
 	l.mu.RUnlock()
 	if err == nil && !found {
 		err = ErrNotFound

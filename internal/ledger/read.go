@@ -13,9 +13,10 @@ import (
 
 // moment is one consistent state, which a read can use without a lock.
 type moment struct {
-	home entry.Outpost
-	view *store.View
-	tip  history.Tip
+	home    entry.Outpost
+	view    *store.View
+	tip     history.Tip
+	archive *history.Archive
 }
 
 func (l *Ledger) current() moment {
@@ -25,7 +26,7 @@ func (l *Ledger) current() moment {
 }
 
 // moment needs the lock.
-func (l *Ledger) moment() moment { return moment{l.home, l.view, l.tip} }
+func (l *Ledger) moment() moment { return moment{l.home, l.view, l.tip, l.archive} }
 
 // about gives an account's name, and the moment at which it was known.
 func (l *Ledger) about(id entry.Account) (name string, at moment, err error) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -52,7 +53,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.work = 0
 	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Step: step.append(nil, l.state.Format)}
 	saved.State.Tokens = maps.Clone(l.state.Tokens)
-	accounts, names := l.accounts.Copy(), l.accounts.names
+	accounts, names, archive := l.accounts.Copy(), l.accounts.names, l.archive
 	l.mu.Lock()
 	streams, keys := l.store.Checkpoint(), l.keys.Checkpoint()
 	l.mu.Unlock()
@@ -60,7 +61,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	release := func() error {
 		defer l.saving.Store(false)
 		keys.Release()
-		return streams.Release()
+		return errors.Join(streams.Release(), archive.Release())
 	}
 	l.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
@@ -71,7 +72,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		if saved.Keys, files[1], err = keys.Save(); err != nil {
 			return err
 		}
-		if files[2], err = l.archive.Sync(saved.Tip); err != nil {
+		if files[2], err = archive.Sync(saved.Tip); err != nil {
 			return err
 		}
 		for i, dir := range []string{streamsDir, keysDir, historyDir} {

@@ -25,6 +25,8 @@ type state struct {
 
 	Deposited      entry.Amount
 	HighestAccount uint32
+	// Drops tells which keys have lost their entries.
+	Drops drops `json:",omitempty"`
 
 	// Marks holds the watermarks heard of each stream.
 	Marks []marks

@@ -110,7 +110,7 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 			l.accounts.warm(b.rows[i:min(i+warmRows, len(b.rows))])
 		}
 		o := &b.rows[i]
-		if t.answers[i], err = l.recall(o.key, o.fields); err != nil {
+		if t.answers[i], err = l.recall(&o.key, o.fields); err != nil {
 			return err
 		}
 		if t.answers[i].Outcome != 0 {
@@ -127,8 +127,9 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 }
 
 // recall gives the answer that settled a key, or the zero Answer if it is new.
-func (l *Ledger) recall(key keys.Key, fields uint64) (Answer, error) {
-	record, found, err := l.keys.Get(key)
+// It moves the key past answers whose entries were dropped, ready for record.
+func (l *Ledger) recall(key *keys.Key, fields uint64) (Answer, error) {
+	record, found, err := l.state.Drops.find(key, l.keys.Get)
 	switch {
 	case err != nil || !found:
 		return Answer{}, err
@@ -141,7 +142,11 @@ func (l *Ledger) recall(key keys.Key, fields uint64) (Answer, error) {
 }
 
 func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
-	l.keys.Put(key, keys.Record{Fields: fields, Code: uint8(a.Reason), Number: uint64(a.Number)})
+	record := keys.Record{Fields: fields, Code: uint8(a.Reason), Number: uint64(a.Number)}
+	if a.Outcome == Accepted {
+		record.Number = l.state.Drops.serial(a.Number)
+	}
+	l.keys.Put(key, record)
 }
 
 // authorize decides whether r may be the stream's next entry. What it lets

@@ -113,7 +113,7 @@ func (l *Ledger) Scrub() {
 		at := l.current()
 		l.upkeep.scrubbed++
 		somewhere := rand.New(rand.NewPCG(l.upkeep.scrubbed, uint64(at.tip.Position))).Uint64N(uint64(at.tip.Position) + 1)
-		return l.archive.Check(at.tip, entry.Position(somewhere))
+		return at.archive.Check(at.tip, entry.Position(somewhere))
 	})
 }
 
@@ -124,7 +124,7 @@ func (l *Ledger) Closed() bool { return l.upkeep.stopped.Load() }
 func (l *Ledger) Bytes() (history, keys int64) {
 	at := l.current()
 	history = at.view.Bytes()
-	for _, f := range l.archive.Files(at.tip) {
+	for _, f := range at.archive.Files(at.tip) {
 		history += f.Size
 	}
 	return history, l.keys.Bytes()

@@ -225,7 +225,7 @@ func (in *intake) accept(c *candidate) error {
 		b := &fullBlock{last: fresh[block.Size-1].Stamp, entries: fresh}
 		if block.NeedsModel(c.Data) {
 			b.entries, b.coded, b.accounts = nil, slices.Clone(c.Data), c.accounts
-			in.store.decoded.put(cacheKey{in.id, in.wholeBlocks()}, fresh)
+			in.store.decoded.put(in.key(in.wholeBlocks()), fresh)
 		}
 		in.full, in.tail, in.count, in.last = append(in.full, b), nil, added.Last, b.last
 	} else {

@@ -16,9 +16,12 @@ type cache[T any] struct {
 }
 
 type cacheKey struct {
-	stream entry.Outpost
-	n      uint64
+	stream     entry.Outpost
+	rewinds, n uint64
 }
+
+// key names the stream's block or model n.
+func (st *stream) key(n uint64) cacheKey { return cacheKey{st.id, st.rewinds, n} }
 
 type cached[T any] struct {
 	key   cacheKey

@@ -12,12 +12,14 @@ type Checkpoint struct {
 	store *Store
 	view  *View
 	lots  [lotKinds]lotState
+	// retired are the segments that were replaced before it.
+	retired []*record.File
 }
 
 // Checkpoint notes the present state, without I/O. No Offer may be running.
 // Checkpoints must be saved and released in order, but any may be abandoned.
 func (s *Store) Checkpoint() *Checkpoint {
-	c := &Checkpoint{store: s, view: s.View()}
+	c := &Checkpoint{store: s, view: s.View(), retired: s.retiredFiles()}
 	for kind, l := range s.lots {
 		c.lots[kind] = l.snapshot()
 	}
@@ -74,7 +76,7 @@ func (c *Checkpoint) Release() (err error) {
 		_, dead := c.lotFiles(kind)
 		err = errors.Join(err, l.drop(dead))
 	}
-	return err
+	return errors.Join(err, c.store.dropRetired(c.retired))
 }
 
 func (v *View) segments() (extents []extent) {

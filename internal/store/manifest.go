@@ -12,10 +12,17 @@ import (
 	"meridian.example/meridian/internal/wire"
 )
 
-const manifestVersion = 1
+// A manifest keeps the first version until a stream has been rewound.
+const (
+	manifestVersion = 1
+	rewoundVersion  = 2
+)
 
 func (s *Store) manifest(v *View, lots [lotKinds]lotState) []byte {
 	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
+	if v.Rewinds() > 0 {
+		out[0] = rewoundVersion
+	}
 	places := map[*record.File]int{}
 	for _, l := range lots {
 		out = wire.Uint(wire.Uint(out, l.next), len(l.shelf))
@@ -25,6 +32,9 @@ func (s *Store) manifest(v *View, lots [lotKinds]lotState) []byte {
 		}
 	}
 	for _, st := range v.streams {
+		if out[0] == rewoundVersion {
+			out = st.appendRewinds(out)
+		}
 		out = st.appendUnsealed(st.sealed.append(out))
 		for _, list := range st.parked {
 			out = appendParked(out, list, places)
@@ -40,7 +50,8 @@ func (s *Store) load(manifest []byte) error {
 		return err
 	}
 	r := &wire.Reader{Rest: body}
-	if err := disk.CheckVersion("the store's manifest", r.Byte(), manifestVersion); err != nil {
+	version := r.Byte()
+	if err := disk.CheckVersion("the store's manifest", version, rewoundVersion); err != nil && version != manifestVersion {
 		return err
 	}
 	if streams, home := r.Byte(), r.Byte(); int(streams) != len(s.streams) || entry.Outpost(home) != s.home {
@@ -58,7 +69,11 @@ func (s *Store) load(manifest []byte) error {
 	unsealed := make([][][]byte, len(s.streams))
 	for i, st := range s.streams {
 		v := st.now.Load() // nobody else can see it yet
-		if err := v.loadSealed(r); err != nil {
+		var rewinds []uint64
+		if version == rewoundVersion {
+			rewinds = st.loadRewinds(r)
+		}
+		if err := v.loadSealed(r, rewinds); err != nil {
 			return err
 		}
 		for range r.Count() {
@@ -110,7 +125,24 @@ func (s *sealed) append(out []byte) []byte {
 	return appendSlots(out, s.open)
 }
 
-func (v *state) loadSealed(r *wire.Reader) error {
+// appendRewinds appends what names the stream's files, present and future.
+func (v *state) appendRewinds(out []byte) []byte {
+	out = wire.Uint(wire.Uint(out, v.rewinds), len(v.sealed.segments))
+	for _, seg := range v.sealed.segments {
+		out = wire.Uint(out, seg.rewinds)
+	}
+	return out
+}
+
+func (st *stream) loadRewinds(r *wire.Reader) (bySegment []uint64) {
+	st.rewinds = r.Below(math.MaxInt64)
+	for range r.Count() {
+		bySegment = append(bySegment, r.Below(st.rewinds+1))
+	}
+	return bySegment
+}
+
+func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 	s, l := v.sealed, v.store.layout
 	s.blocks = r.Below(uint64(len(r.Rest)) * l.runBlocks)
 	s.first = entry.Stamp(r.Int())
@@ -120,11 +152,14 @@ func (v *state) loadSealed(r *wire.Reader) error {
 		if r.Err() != nil {
 			return errManifest
 		}
-		e, err := v.store.files.reopen(segmentName(v.id, len(s.segments)), size)
-		if err != nil {
+		seg, n := segment{table: table}, len(s.segments)
+		if n < len(rewinds) {
+			seg.rewinds = rewinds[n]
+		}
+		if seg.extent, err = v.store.files.reopen(segmentName(v.id, n, seg.rewinds), size); err != nil {
 			return err
 		}
-		s.segments = append(s.segments, segment{e, table})
+		s.segments = append(s.segments, seg)
 	}
 	var before run
 	for range s.blocks / l.runBlocks {
@@ -168,12 +203,7 @@ func (v *state) appendUnsealed(out []byte) []byte {
 // restore rebuilds what is kept only in memory: the accounts of the open run,
 // and the unsealed entries.
 func (v *state) restore(unsealed [][]byte) error {
-	s := v.sealed
-	err := v.scan(blockRange(s.blocks-uint64(len(s.open)), s.blocks), func(_ uint64, entries []entry.Entry) bool {
-		s.accounts = append(s.accounts, index.SetOf(entries))
-		return true
-	})
-	if err != nil {
+	if err := v.indexOpenRun(v.sealed); err != nil {
 		return err
 	}
 	var entries []entry.Entry
@@ -188,6 +218,14 @@ func (v *state) restore(unsealed [][]byte) error {
 		v.extend(entries)
 	}
 	return nil
+}
+
+// indexOpenRun finds the accounts of the blocks in s.open, which v must hold.
+func (v *state) indexOpenRun(s *sealed) error {
+	return v.scan(blockRange(s.blocks-uint64(len(s.open)), s.blocks), func(_ uint64, entries []entry.Entry) bool {
+		s.accounts = append(s.accounts, index.SetOf(entries))
+		return true
+	})
 }
 
 func appendParked(out []byte, list []parked, places map[*record.File]int) []byte {

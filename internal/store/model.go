@@ -31,7 +31,7 @@ func (st *stream) modelSlot(epoch uint32) *model {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if epoch < n.from {
-		key := cacheKey{st.id, uint64(epoch)}
+		key := st.key(uint64(epoch))
 		m, ok := st.store.oldModels.get(key)
 		if !ok {
 			m = new(model)
@@ -54,7 +54,7 @@ func (st *stream) retireModels(epoch uint32) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if m := n.byEpoch[epoch-1]; m != nil {
-		st.store.oldModels.put(cacheKey{st.id, uint64(epoch - 1)}, m)
+		st.store.oldModels.put(st.key(uint64(epoch-1)), m)
 	}
 	n.from = epoch
 	maps.DeleteFunc(n.byEpoch, func(e uint32, _ *model) bool { return e < epoch })

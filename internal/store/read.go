@@ -19,7 +19,7 @@ func (v *state) entries(k uint64) ([]entry.Entry, error) {
 	defer s.release()
 	entries, err := v.decodeBlock(nil, k, &s.bytes)
 	if err == nil {
-		v.store.decoded.put(cacheKey{v.id, k}, entries)
+		v.store.decoded.put(v.key(k), entries)
 	}
 	return entries, err
 }
@@ -41,7 +41,7 @@ func (v *state) inMemory(k uint64) []entry.Entry {
 	if b := v.unsealed(k); b != nil && b.entries != nil {
 		return b.entries
 	}
-	entries, _ := v.store.decoded.get(cacheKey{v.id, k})
+	entries, _ := v.store.decoded.get(v.key(k))
 	return entries
 }
 

@@ -14,6 +14,8 @@ const sealBatch = 16
 // Maintain seals some full blocks, and does some training ahead of need.
 // It reports whether there is more to do at once.
 func (s *Store) Maintain() (more bool, err error) {
+	s.maintaining.Lock()
+	defer s.maintaining.Unlock()
 	var busy []*stream
 	for _, st := range s.streams {
 		if len(st.now.Load().full) > 0 {
@@ -54,11 +56,11 @@ func (st *stream) seal() error {
 	next := *v.sealed
 	next.segments = slices.Clone(next.segments)
 	if k%l.segmentBlocks() == 0 {
-		e, err := st.store.files.create(segmentName(st.id, len(next.segments)))
+		e, err := st.store.files.create(segmentName(st.id, len(next.segments), st.rewinds))
 		if err != nil {
 			return err
 		}
-		next.segments = append(next.segments, segment{extent: e})
+		next.segments = append(next.segments, segment{extent: e, rewinds: st.rewinds})
 	}
 	seg := &next.segments[len(next.segments)-1]
 	s := getScratch()
@@ -83,7 +85,7 @@ func (st *stream) seal() error {
 
 	for i, b := range v.full[:n] {
 		if b.entries != nil {
-			st.store.decoded.put(cacheKey{st.id, k + uint64(i)}, b.entries)
+			st.store.decoded.put(st.key(k+uint64(i)), b.entries)
 		}
 	}
 	st.updating.Lock()

@@ -32,7 +32,8 @@ type sealed struct {
 
 type segment struct {
 	extent
-	table record.Span // account -> runs, once the segment is complete
+	table   record.Span // account -> runs, once the segment is complete
+	rewinds uint64      // of the stream when the file was created
 }
 
 type run struct {
@@ -47,7 +48,9 @@ type slot struct {
 	last entry.Stamp
 }
 
-func segmentName(id entry.Outpost, n int) string { return fmt.Sprintf("stream-%02d-%06d", id, n) }
+func segmentName(id entry.Outpost, n int, rewinds uint64) string {
+	return disk.Rewritten(fmt.Sprintf("stream-%02d-%06d", id, n), rewinds)
+}
 
 func appendSpan(dst []byte, s record.Span, after int64) []byte {
 	return wire.Uint(wire.Int(dst, s.Offset-after), uint64(s.Size))

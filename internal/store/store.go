@@ -7,7 +7,7 @@
 // arrive behind a gap are parked on disk. docs/formats/streams.md has the files.
 //
 // What Offer returns, and the entries that a View shows, depend only on the
-// sequence of Append and Offer calls: never on when Maintain ran, on restarts
+// sequence of calls that change it: never on when Maintain ran, on restarts
 // or on Options. So replicas that make the same calls agree.
 //
 // The caller's duties:
@@ -32,6 +32,7 @@ import (
 	"meridian.example/meridian/internal/disk"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/store/index"
+	"meridian.example/meridian/internal/store/record"
 )
 
 // Options configure a store. Sizes left at zero get production defaults.
@@ -65,6 +66,11 @@ type Store struct {
 	streams []*stream
 	lots    [lotKinds]*lot
 
+	maintaining sync.Mutex // held by Maintain and Rewind
+	replacing   sync.Mutex // guards streams and retired against Rewind
+	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
+	retired []*record.File
+
 	decoded   *cache[[]entry.Entry]
 	oldModels *cache[*model]
 	training  sync.Mutex // held to train on demand: a trainer is large
@@ -72,10 +78,11 @@ type Store struct {
 	scrubbed  scrubCursor
 }
 
-// stream is the changing part of one stream.
+// stream is the changing part of one stream. Rewind puts a new one in its place.
 type stream struct {
-	store *Store
-	id    entry.Outpost
+	store   *Store
+	id      entry.Outpost
+	rewinds uint64 // how many came before it
 
 	now      atomic.Pointer[state]
 	updating sync.Mutex // held to replace now, and never across I/O

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type View struct {
 
 // View gives the streams as they are now.
 func (s *Store) View() *View {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
 	v := &View{make([]*state, len(s.streams))}
 	for i, st := range s.streams {
 		v.streams[i] = st.now.Load()
@@ -111,6 +114,22 @@ func (v *View) Borrow(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.E
 	buf := getScratch()
 	defer buf.release()
 	return st.decodeBlock(space, k, &buf.bytes)
+}
+
+// Scan visits the held entries numbered r, in order and a block at a time. It
+// leaves the cache as it is. The entries are read-only, and good only during the visit.
+func (v *View) Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) error {
+	st := v.streams[s]
+	if r.First > r.Last {
+		return nil
+	}
+	if err := cmp.Or(st.mustHold(r.First), st.mustHold(r.Last)); err != nil {
+		return err
+	}
+	return st.scan(blockRange(block.Of(r.First), block.Of(r.Last)+1), func(k uint64, entries []entry.Entry) bool {
+		visit(part(entries, firstOf(k), intersect(r, entry.Range{First: firstOf(k), Last: lastOf(k)})))
+		return true
+	})
 }
 
 // CountAt is how many held entries of a stream are stamped at or below stamp.

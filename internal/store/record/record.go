@@ -131,6 +131,22 @@ func (f *File) Check(offset, limit int64, buf *[]byte) (int64, error) {
 	return s.End(), err
 }
 
+// CopyTo writes the records in the first size bytes to a new file, at the same offsets.
+func (f *File) CopyTo(to *File, size int64) error {
+	var frame []byte
+	batch := to.Batch(Start, nil)
+	for batch.End() < size {
+		if _, err := f.Check(batch.End(), size, &frame); err != nil {
+			return err
+		}
+		batch.Add(frame[headerSize : len(frame)-disk.SumSize])
+		if err := batch.Write(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *File) header(s Span) uint64 {
 	return uint64(f.salt^uint32(s.Offset))<<32 | uint64(uint32(s.Size))
 }
