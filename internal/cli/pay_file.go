@@ -17,7 +17,8 @@ import (
 )
 
 type sheetFlags struct {
-	File         string `placeholder:"CSV" help:"Pay a sheet with the columns reference, from, to and amount, and perhaps memo and payee_name. - is standard input."`
+	File         string `placeholder:"SHEET" help:"Pay an .xlsx or CSV file with the columns reference, from, to and amount, and perhaps memo and payee_name. - is standard input."`
+	Worksheet    string `placeholder:"NAME" help:"Which of a workbook's worksheets to pay, if several have those columns."`
 	RunName      string `name:"run" placeholder:"NAME" help:"Names this set of payments, such as payroll-2027-03. Within a run, a reference is paid at most once."`
 	DryRun       bool   `help:"Check the sheet, its payers' funds and its payees, and show what would be paid, without paying."`
 	Atomic       bool   `help:"Pay every row or none: up to 10,000, with payers at one outpost."`
@@ -27,12 +28,12 @@ type sheetFlags struct {
 }
 
 func (f *sheetFlags) given() bool {
-	return f.File != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != ""
+	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != ""
 }
 
 func (f *sheetFlags) pay(ctx context.Context, env *Env) (err error) {
 	if f.File == "" {
-		return usagef("--run, --dry-run, --atomic, --retry-refused and --results are for a sheet; name it with --file")
+		return usagef("--run, --worksheet, --dry-run, --atomic, --retry-refused and --results are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
 		return usagef("name the run, such as --run payroll-2027-03; running a sheet again under the same name never pays a row twice")
@@ -121,12 +122,15 @@ func (f *sheetFlags) read(env *Env, run *payrun.Run) ([]*payrun.Row, error) {
 		defer file.Close()
 		source = file
 	}
-	payments, ignored, err := sheet.Payments(source, run.Network)
+	payments, notes, err := sheet.Payments(source, f.Worksheet, run.Network)
+	if _, several := errors.AsType[*sheet.WorksheetsError](err); several {
+		return nil, fmt.Errorf("%w, or choose one with --worksheet", err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(ignored) > 0 {
-		fmt.Fprintf(env.Stderr, "These columns are ignored: %q.\n", ignored)
+	for _, note := range notes {
+		fmt.Fprintln(env.Stderr, note)
 	}
 	return run.Prepare(payments)
 }

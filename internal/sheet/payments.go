@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
@@ -20,46 +19,68 @@ type Payment struct {
 	Memo, PayeeName     string
 }
 
-var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, amount: 3}
+var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, account: 2, amount: 3}
+
+const payeeNameColumn = 5
 
 // Payments reads a sheet with the columns reference, from, to and amount, and
-// perhaps memo and payee_name. It also names any other columns, which it ignores.
-func Payments(source io.Reader, n *network.Network) (payments []Payment, ignored []string, err error) {
-	t, err := openTable(source, paymentLayout)
+// perhaps memo and payee_name. Its notes say how any other columns were taken.
+// Worksheet is needed only for a workbook in which several have these columns.
+func Payments(source io.Reader, worksheet string, n *network.Network) (payments []Payment, notes []string, err error) {
+	err = readTable(source, worksheet, paymentLayout, func(t *table) (err error) {
+		if notes, err = explainColumns(t); err == nil {
+			payments, err = readPayments(t, n)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
-	// No payment is shorter than its two accounts, which bounds what a file of empty lines can claim.
-	expected := min(strings.Count(t.body, "\n")+1, len(t.body)/len("r,a:1,a:1,1"))
-	payments = make([]Payment, 0, expected)
-	rowOf := make(map[string]int, expected)
-	var problems Problems
-	t.each(&problems, func(row int, cells []string) error {
+	return payments, notes, nil
+}
+
+func explainColumns(t *table) (notes []string, _ error) {
+	heading, err := t.findPayeeNames(payeeNameColumn)
+	if heading != "" {
+		notes = append(notes, fmt.Sprintf("The column %q is read as payee_name, so its names are checked.", heading))
+	}
+	if ignored := t.ignored(); len(ignored) > 0 {
+		notes = append(notes, fmt.Sprintf("These columns are ignored: %q.", ignored))
+		if t.places[payeeNameColumn] < 0 {
+			notes = append(notes, "No column is headed payee_name, so no names are checked.")
+		}
+	}
+	return notes, err
+}
+
+func readPayments(t *table, n *network.Network) ([]Payment, error) {
+	payments, rowOf := make([]Payment, 0, t.expected), make(map[string]int, t.expected)
+	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		p, err := readPayment(n, cells)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if first, seen := rowOf[p.Identity]; seen {
-			return fmt.Errorf("the reference %q is also in row %d (letter case and leading zeros aside); each payment needs its own", p.Reference, first)
+			return 0, fmt.Errorf("the reference %q is also in row %d (letter case and leading zeros aside); each payment needs its own", p.Reference, first)
 		}
 		p.Row, rowOf[p.Identity] = row, row
 		payments = append(payments, p)
-		return nil
+		return p.Amount, nil
 	})
 	if problems.Count == 0 {
-		checkLongNumbers(payments, &problems)
+		checkLongNumbers(payments, problems)
 	}
 	switch {
 	case problems.Count > 0:
-		return nil, nil, &problems
+		return nil, problems
 	case len(payments) == 0:
-		return nil, nil, errors.New("it has a header but no payments")
+		return nil, errors.New("it has a header but no payments")
 	}
-	return payments, t.ignored(), nil
+	return payments, nil
 }
 
 func readPayment(n *network.Network, cells []string) (Payment, error) {
-	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
+	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[payeeNameColumn]}
 	var badFrom, badTo, badAmount error
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])

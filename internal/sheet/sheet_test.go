@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	header = "reference,from,to,amount,memo\n"
-	plain  = header + "r1,mars:1,luna:2,1250.50,\"Café, rent\"\n7,mars:1,mars:3,8.00,\n"
+	headings = "reference,from,to,amount,memo\n"
+	plain    = headings + "r1,mars:1,luna:2,1250.50,\"Café, rent\"\n7,mars:1,mars:3,8.00,\n"
 )
 
 func read(text string) ([]Payment, error) {
-	payments, _, err := Payments(strings.NewReader(text), network.Reference())
+	payments, _, err := Payments(strings.NewReader(text), "", network.Reference())
 	return payments, err
 }
 
@@ -40,6 +40,10 @@ func TestEveryWayOfSavingGivesTheSamePayments(t *testing.T) {
 		"another separator": "sep=~\nreference~from~to~amount~memo\nr1~mars:1~luna:2~1'250.50~Café, rent\n'07~mars:1~mars:3~8~\n",
 		"title and gaps":    "Payroll \"March\",,,,\n,,,,\n\n" + strings.ReplaceAll(plain, "\n", "\n,,,,\n\n"),
 		"typed by hand":     " reference , from , to , amount , memo\nr1, mars: 1 , luna:2\u00a0, 1250.5, \"Café, rent\"\n7, mars:1, mars:3, 8",
+		"a total":           plain + "Total,,,\"1,258.50\",2 payments\n",
+		"a bare total":      plain + "\n,,,1258.5\n",
+		"a total on top":    strings.Replace(plain, "\n", "\n,,Summe:,1258.50,\n", 1),
+		"subtotals":         strings.Replace(plain, "\n7", "\nSubtotal,mars:1,,1250.50,\n7", 1) + "Subtotal,mars:1,,8.00,\nGrand total,,,1258.50,\n",
 		"other columns":     ",dept,reference,from,to,amount,memo,Payee Name,\n0,x,r1,mars:1,luna:2,1250.5000,\"Café, rent\",,\n1,y,7,mars:1,mars:3,8,,,\n",
 	} {
 		got, err := read(text)
@@ -71,27 +75,47 @@ func TestAmounts(t *testing.T) {
 func TestProblemsNameTheirRow(t *testing.T) {
 	const good = "a,mars:1,mars:2,1.00,\n"
 	for text, want := range map[string]string{
-		header + good + "b,mars:1,mars:2,\"1,250\",\n":                    `row 3: the amount "1,250" is ambiguous`,
-		header + "b,mars:1,mars:2,1,250\n":                                "row 2: 1,250 is ambiguous",
-		header + good + "b,mars:1,mars:2,1,250,\n":                        "row 3: 1,250 is ambiguous",
-		header + good + "b,mars:1,mars:2,12,50,Rent\n":                    "row 3: 12,50 is ambiguous",
-		header + "a,mars:1,mars:2,1.00\nb,mars:1,mars:2,1,250\n":          "row 3: 1,250 is ambiguous",
-		"reference,from,to,amount\nb,mars:1,mars:2,1,250.00\n":            "row 2: 1,250.00 is ambiguous",
-		"Title\n\n" + header + "a,mars:1,mars:2,1,\"x\r\ny\"\n\nb,,,1,\n": `row 6: "from" is empty`,
-		header + good + "A,luna:1,mars:2,2.00,\n":                         `row 3: the reference "A" is also in row 2`,
-		header + "a,mars:1,mars:2,1.00,\"open\n" + good:                   "row 2: a quote",
-		header + "a,mars:1,mars:2,1.00,x,y\n":                             `row 2: "y" is under no heading`,
-		header + "a,mars:1,pluto:2,1.00,\n":                               `row 2: to: account "pluto:2"`,
-		header + "a,mars:1,mars:2,0,\n":                                   "row 2: the amount is zero",
-		header + "a,mars:1,mars:2,1," + strings.Repeat("火", 141):          "row 2: memo has 141 characters",
-		header + good + "b,mars:1,mars:2,1,Caf\xe9\n":                     "row 3 is not UTF-8",
-		"\ufeff" + header + "b,mars:1,mars:2,1,Caf\xe9\n":                 "row 2 is not UTF-8",
-		header + strings.Repeat("a,,,,\n", 25):                            "and 5 more rows",
-		good + header + "z,mars:1,mars:2,1.00,\n":                         "row 1 looks like data",
-		"reference,from,to,amount,Amount\n":                               "two columns named amount",
-		"reference,from,to,sum\n":                                         "no column named amount",
-		header:                                                            "no payments",
-		"":                                                                "no header",
+		headings + good + "b,mars:1,mars:2,\"1,250\",\n":                                          `row 3: the amount "1,250" is ambiguous`,
+		headings + "b,mars:1,mars:2,1,250\n":                                                      "row 2: 1,250 is ambiguous",
+		headings + good + "b,mars:1,mars:2,1,250,\n":                                              "row 3: 1,250 is ambiguous",
+		headings + good + "b,mars:1,mars:2,12,50,Rent\n":                                          "row 3: 12,50 is ambiguous",
+		headings + "a,mars:1,mars:2,1.00\nb,mars:1,mars:2,1,250\n":                                "row 3: 1,250 is ambiguous",
+		"reference,from,to,amount\nb,mars:1,mars:2,1,250.00\n":                                    "row 2: 1,250.00 is ambiguous",
+		"Title\n\n" + headings + "a,mars:1,mars:2,1,\"x\r\ny\"\n\nb,,,1,\n":                       `row 6: "from" is empty`,
+		headings + good + "A,luna:1,mars:2,2.00,\n":                                               `row 3: the reference "A" is also in row 2`,
+		headings + "a,mars:1,mars:2,1.00,\"open\n" + good:                                         "row 2: a quote",
+		headings + "a,mars:1,mars:2,1.00,x,y\n":                                                   `row 2: "y" is under no heading`,
+		headings + "a,mars:1,pluto:2,1.00,\n":                                                     `row 2: to: account "pluto:2"`,
+		headings + "a,mars:1,mars:2,0,\n":                                                         "row 2: the amount is zero",
+		headings + "a,mars:1,mars:2,1," + strings.Repeat("火", 141):                                "row 2: memo has 141 characters",
+		headings + good + "b,mars:1,mars:2,1,Caf\xe9\n":                                           "row 3 is not UTF-8",
+		"\ufeff" + headings + "b,mars:1,mars:2,1,Caf\xe9\n":                                       "row 2 is not UTF-8",
+		headings + strings.Repeat("a,,,,\n", 25):                                                  "and 5 more rows",
+		headings + good + "b,mars:1,mars:2,310,50\n" + "c,mars:1,mars:2,1.00,\n":                  "row 3: 310,50 is ambiguous",
+		headings + "b,mars:1,mars:2,310,5\n":                                                      "row 2: 310,5 is ambiguous",
+		headings + "b,mars:1,mars:2,0,50\n":                                                       "row 2: 0,50 is ambiguous",
+		headings + "b,mars:1,mars:2,310, 50 €\n":                                                  "row 2: 310,50 € is ambiguous",
+		headings + "b,mars:1,mars:2,1 310,50\n":                                                   "row 2: 1 310,50 is ambiguous",
+		headings + "b,mars:1,mars:2,1,310.50 USD\n":                                               "row 2: 1,310.50 USD is ambiguous",
+		headings + good + "b,mars:1,mars:2,2.00,\"\nc,mars:1,mars:3,3.00,\"\n":                    `row 3: a quote (") opens here`,
+		headings + "b,mars:1,mars:2,2.00,\"urgent\n" + good + "c,mars:1,mars:3,3.00,pipe 5\"\n":   `row 2: a quote (") opens here`,
+		"reference;memo;from;to;amount\nb;\";mars:1;mars:2;2\nc;\";mars:1;mars:3;3\n":             `row 2: a quote (") opens here`,
+		"memo\treference\tfrom\tto\tamount\n\"\tb\tmars:1\tmars:2\t2\n\"\tc\tmars:1\tmars:3\t3\n": `row 2: a quote (") opens here`,
+		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:2,2.00,\",\"\n":                  "row 2: two lone quotes",
+		headings + good + "b,mars:1,mars:2,2.00,\nTotal,,,4.00,\n":                                "row 4: the total is 4.00, but the rows above it add up to 3.00",
+		headings + "Total,,,4.00,\n" + good:                                                       "row 2: the total is 4.00, but the rows add up to 1.00",
+		headings + good + "b,,,1.00,\n":                                                           `row 3: "from" is empty`,
+		headings + good + "b,mars:1,Anna,1.00,Total for March\n":                                  "row 3: to:",
+		"reference,from,to,amount,payee,name\n":                                                   `not clear whether the payees' names are under ["payee" "name"]`,
+		"reference,from,to,amount,payee_nmae\n":                                                   `not clear whether the payees' names are under ["payee_nmae"]`,
+		"reference,from,to,amount,paye name\n":                                                    `not clear whether the payees' names are under ["paye_name"]`,
+		"\xd0\xcf\x11\xe0\xa1\xb1":                                                                "old .xls workbook",
+		"PK\x03\x04 cut short":                                                                    "can't be read as an .xlsx workbook",
+		good + headings + "z,mars:1,mars:2,1.00,\n":                                               "row 1 looks like data",
+		"reference,from,to,amount,Amount\n":                                                       "two columns named amount",
+		"reference,from,to,sum\n":                                                                 "no column named amount",
+		headings:                                                                                  "no payments",
+		"":                                                                                        "no header",
 	} {
 		if got, err := read(text); got != nil || err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
@@ -99,11 +123,32 @@ func TestProblemsNameTheirRow(t *testing.T) {
 	}
 }
 
+func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
+	for cell, want := range map[string]string{`12" pipe`: `12" pipe`, `""""`: `"`, "\"Rent,\nwater, power, heat\"": "Rent,\nwater, power, heat"} {
+		got, err := read(headings + "\na,mars:1,mars:2,1.00," + cell + "\nb,mars:1,mars:2,2.00,\n")
+		if err != nil || len(got) != 2 || got[0].Memo != want || got[0].Row != 3 || got[1].Row != 4 {
+			t.Errorf("%s: got %+v, %v", cell, got, err)
+		}
+	}
+}
+
+func TestNamesAreCheckedUnderAnyPlainHeading(t *testing.T) {
+	for heading, want := range map[string]string{
+		"payee": "Ada", "Name": "Ada", "Payee's name": "Ada", "Name of beneficiary": "Ada", "Account holder": "Ada", "Employee": "Ada", "PAYEE NAME:": "Ada",
+		"payee id": "", "payer name": "", "payment": "", "department": "",
+	} {
+		got, notes, err := Payments(strings.NewReader("reference,from,to,amount,"+heading+"\na,mars:1,mars:2,1.00,Ada\n"), "", network.Reference())
+		if err != nil || got[0].PayeeName != want || strings.Contains(fmt.Sprint(notes), "no names are checked") != (want == "") {
+			t.Errorf("%s: got %+v, %q, %v", heading, got, notes, err)
+		}
+	}
+}
+
 func TestMangledReferencesAreRefused(t *testing.T) {
 	sheetOf := func(references ...string) error {
-		text := header
+		text := headings
 		for _, r := range references {
-			text += `"` + r + `",mars:1,mars:2,1,25` + "\n"
+			text += `"` + r + `",mars:1,mars:2,1.00,25` + "\n"
 		}
 		_, err := read(text)
 		return err
@@ -119,19 +164,25 @@ func TestMangledReferencesAreRefused(t *testing.T) {
 }
 
 func TestAccounts(t *testing.T) {
-	got, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\n"), network.Reference())
+	got, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\nTotal;;1250\r\n"), network.Reference())
 	want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_00}, {Account: entry.NewAccount(3, 1)}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	_, err = Accounts(strings.NewReader("account,name,balance\nmars:1,A,1\nMARS:1,B,2\n"), network.Reference())
-	if err == nil || err.Error() != "row 3: mars:1 is also in row 2" {
-		t.Errorf("got %v", err)
+	for text, want := range map[string]string{
+		"account,name,balance\nmars:1,A,1\nMARS:1,B,2\n":   "row 3: mars:1 is also in row 2",
+		"account,name,balance\nmars:1,\",1\nmars:2,\",2\n": `row 2: a quote (") opens here`,
+		"account,balance,name\nmars:1,310,50\n":            "row 2: 310,50 is ambiguous",
+		"account,name,balance\nmars:1,A,1\nTotal,,2\n":     "row 3: the total is 2.00",
+	} {
+		if got, err := Accounts(strings.NewReader(text), network.Reference()); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
+		}
 	}
 }
 
 func FuzzPayments(f *testing.F) {
-	for _, seed := range []string{plain, "sep=\"\n" + plain, "\xff\xfer\x00", header + "1,mars:1,mars:1,1,250,"} {
+	for _, seed := range []string{plain, "sep=\"\n" + plain, "\xff\xfer\x00", headings + "1,mars:1,mars:1,1,250,"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -149,7 +200,7 @@ func FuzzPayments(f *testing.F) {
 
 func BenchmarkPayments(b *testing.B) {
 	const rows = 100_000
-	text := []byte(header)
+	text := []byte(headings)
 	for i := range rows {
 		text = fmt.Appendf(text, "INV-%07d,earth-1:%d,mars:%d,%d.50,March salary\n", i, 1+i%21000, 1+i%9000, i%5000)
 	}

@@ -1,0 +1,70 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/words"
+)
+
+var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\b|gesamt|totaal|razem|итог|всего|合計|合计|总计|小計|小计|합계`)
+
+// isTotal reports whether a row claims to be a sum: it has an amount, nothing
+// like an account where one belongs, and either says so or says nothing else.
+// A row that has merely lost its accounts still has a reference or a name.
+func (t *table) isTotal(record, cells []string) bool {
+	key := cells[t.account]
+	if cells[t.amount] == "" || strings.Contains(key, ":") && strings.ContainsFunc(key, unicode.IsDigit) {
+		return false
+	}
+	filled := 0
+	for _, cell := range record {
+		if cell != "" {
+			filled++
+		}
+	}
+	return filled == 1 || slices.ContainsFunc(record, totalLabel.MatchString) && (key == "" || totalLabel.MatchString(key) || !slices.ContainsFunc(record, accountShape.MatchString))
+}
+
+// totals checks the sums that a sheet claims against its rows.
+type totals struct {
+	sum    entry.Total
+	claims []claimedTotal
+}
+
+type claimedTotal struct {
+	row           int
+	amount, above entry.Total // above is the sum of all rows above it
+}
+
+func (t *totals) add(a entry.Amount) { t.sum.Add(a) }
+
+func (t *totals) claim(row int, text string) error {
+	a, err := amount(text)
+	if err == nil {
+		t.claims = append(t.claims, claimedTotal{row: row, above: t.sum})
+		t.claims[len(t.claims)-1].amount.Add(a)
+	}
+	return err
+}
+
+// check lets a total be that of the whole sheet, of all rows above it, or of those since the last total.
+func (t *totals) check(problems *Problems) {
+	var before entry.Total
+	for _, c := range t.claims {
+		section := c.above.Minus(before)
+		before = c.above
+		which, sum := "rows", t.sum
+		if section != (entry.Total{}) {
+			which, sum = "rows above it", section
+		}
+		if c.amount != sum && c.amount != t.sum && (c.amount != c.above || c.above == entry.Total{}) {
+			problems.Add(c.row, fmt.Errorf("the total is %s, but the %s add up to %s; look for a missing row or a wrong amount",
+				words.Sum(c.amount.String()), which, words.Sum(sum.String())))
+		}
+	}
+}
