@@ -22,6 +22,9 @@ const (
 	MaxWait         = 30 * time.Second // how long a call can be held, in wall time
 )
 
+// Decimals is how many decimals the currency has: an amount of 1250 minor units is 12.50.
+const Decimals = 2
+
 // Outcomes of a request that writes. Only the first two settle its key.
 const (
 	OutcomeAccepted    = "accepted"
@@ -103,7 +106,12 @@ func AtPosition(position uint64) *Bound {
 	return &Bound{At: &Bound_Position{Position: position}}
 }
 
-// AtTime is a bound at a mission time.
+// AtAcceptance is a bound at a mission time, which is compared with times of acceptance.
+func AtAcceptance(t time.Time) *Bound {
+	return &Bound{At: &Bound_AcceptedAt{AcceptedAt: timestamppb.New(t)}}
+}
+
+// AtTime is a bound at a mission time, which is compared with stamps.
 func AtTime(t time.Time) *Bound {
 	return &Bound{At: &Bound_Time{Time: timestamppb.New(t)}}
 }

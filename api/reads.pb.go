@@ -235,6 +235,7 @@ type Bound struct {
 	//
 	//	*Bound_Position
 	//	*Bound_Time
+	//	*Bound_AcceptedAt
 	At            isBound_At `protobuf_oneof:"at"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -295,6 +296,15 @@ func (x *Bound) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Bound) GetAcceptedAt() *timestamppb.Timestamp {
+	if x != nil {
+		if x, ok := x.At.(*Bound_AcceptedAt); ok {
+			return x.AcceptedAt
+		}
+	}
+	return nil
+}
+
 type isBound_At interface {
 	isBound_At()
 }
@@ -308,9 +318,90 @@ type Bound_Time struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3,oneof"`
 }
 
+type Bound_AcceptedAt struct {
+	// Compared with times of acceptance, which a lead or a planned conjunction
+	// puts before the stamps. Not for the history, which is in order of stamps.
+	AcceptedAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=accepted_at,json=acceptedAt,proto3,oneof"`
+}
+
 func (*Bound_Position) isBound_At() {}
 
 func (*Bound_Time) isBound_At() {}
+
+func (*Bound_AcceptedAt) isBound_At() {}
+
+// Coverage says whether an answer by acceptance time may be incomplete.
+type Coverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every entry of the period, from every outpost, is held here. Never so for a period with no end.
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// It is complete, and all those entries are final here.
+	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	// The outposts from which more entries of the period may come.
+	Awaited []string `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// Everything that any outpost accepted before this time is held here.
+	CompleteBefore *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_before,json=completeBefore,proto3" json:"complete_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Coverage) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Coverage) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Coverage) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Coverage) GetCompleteBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CompleteBefore
+	}
+	return nil
+}
 
 // GetPaymentRequest names a payment by id, or at its home by payer and key.
 type GetPaymentRequest struct {
@@ -328,7 +419,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +431,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +444,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPaymentRequest) GetId() string {
@@ -414,7 +505,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +517,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +530,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPaymentResponse) GetOutcome() string {
@@ -514,7 +605,7 @@ type LookUpKeysRequest struct {
 
 func (x *LookUpKeysRequest) Reset() {
 	*x = LookUpKeysRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +617,7 @@ func (x *LookUpKeysRequest) String() string {
 func (*LookUpKeysRequest) ProtoMessage() {}
 
 func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +630,7 @@ func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookUpKeysRequest) GetKeys() []*LookUpKeysRequest_Key {
@@ -564,7 +655,7 @@ type LookUpKeysResponse struct {
 
 func (x *LookUpKeysResponse) Reset() {
 	*x = LookUpKeysResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +667,7 @@ func (x *LookUpKeysResponse) String() string {
 func (*LookUpKeysResponse) ProtoMessage() {}
 
 func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +680,7 @@ func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookUpKeysResponse) GetResults() []*LookUpKeysResponse_Result {
@@ -617,6 +708,7 @@ type GetBalanceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Give the final balance after this position, or after all stamps at or before this time. It must be final.
+	// With `accepted_at`, give the balance after all entries held here that were accepted by then, final or not.
 	AsOf          *Bound `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -624,7 +716,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +728,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +741,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBalanceRequest) GetAccount() string {
@@ -679,15 +771,17 @@ type Balance struct {
 	// Known only at the account's home.
 	Frozen        bool   `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	// With `as_of`, the position that final_minor reflects.
-	AsOfPosition  *uint64 `protobuf:"varint,9,opt,name=as_of_position,json=asOfPosition,proto3,oneof" json:"as_of_position,omitempty"`
+	// With `as_of` a position or a stamp's time, the position that final_minor reflects.
+	AsOfPosition *uint64 `protobuf:"varint,9,opt,name=as_of_position,json=asOfPosition,proto3,oneof" json:"as_of_position,omitempty"`
+	// With `as_of` a time of acceptance, whether final_minor may still change.
+	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +793,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +806,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Balance) GetAccount() string {
@@ -778,6 +872,13 @@ func (x *Balance) GetAsOfPosition() uint64 {
 	return 0
 }
 
+func (x *Balance) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type GetStatementRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -793,7 +894,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +906,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +919,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatementRequest) GetAccount() string {
@@ -858,18 +959,21 @@ func (x *GetStatementRequest) GetPage() string {
 
 type Statement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Pending and final entries, newest first.
+	// Pending and final entries, newest first: by acceptance time if either bound is one, and else by stamp.
 	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
 	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// Set if the period ends by acceptance time, or starts so and has no end.
+	// Only the first page has it, and it holds for them all.
+	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +985,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +998,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Statement) GetEntries() []*Entry {
@@ -918,6 +1022,13 @@ func (x *Statement) GetFinalPosition() uint64 {
 	return 0
 }
 
+func (x *Statement) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type AccountFeedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -936,7 +1047,7 @@ type AccountFeedRequest struct {
 
 func (x *AccountFeedRequest) Reset() {
 	*x = AccountFeedRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1059,7 @@ func (x *AccountFeedRequest) String() string {
 func (*AccountFeedRequest) ProtoMessage() {}
 
 func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1072,7 @@ func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedRequest.ProtoReflect.Descriptor instead.
 func (*AccountFeedRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountFeedRequest) GetAccount() string {
@@ -1011,7 +1122,7 @@ type AccountFeedPage struct {
 
 func (x *AccountFeedPage) Reset() {
 	*x = AccountFeedPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1134,7 @@ func (x *AccountFeedPage) String() string {
 func (*AccountFeedPage) ProtoMessage() {}
 
 func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1147,7 @@ func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedPage.ProtoReflect.Descriptor instead.
 func (*AccountFeedPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountFeedPage) GetEntries() []*Entry {
@@ -1079,7 +1190,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1202,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1215,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryRequest) GetSince() *Bound {
@@ -1168,7 +1279,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1291,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1304,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryPage) GetEntries() []*Entry {
@@ -1255,7 +1366,7 @@ type GetHashRequest struct {
 
 func (x *GetHashRequest) Reset() {
 	*x = GetHashRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1378,7 @@ func (x *GetHashRequest) String() string {
 func (*GetHashRequest) ProtoMessage() {}
 
 func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1391,7 @@ func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashRequest.ProtoReflect.Descriptor instead.
 func (*GetHashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHashRequest) GetPosition() uint64 {
@@ -1302,7 +1413,7 @@ type GetHashResponse struct {
 
 func (x *GetHashResponse) Reset() {
 	*x = GetHashResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1425,7 @@ func (x *GetHashResponse) String() string {
 func (*GetHashResponse) ProtoMessage() {}
 
 func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1438,7 @@ func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashResponse.ProtoReflect.Descriptor instead.
 func (*GetHashResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHashResponse) GetPosition() uint64 {
@@ -1361,7 +1472,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1484,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1497,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetSettlementRequest) GetSince() *Bound {
@@ -1407,18 +1518,21 @@ type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Flows []*Settlement_Flow     `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The positions that the sums cover. The last is below the first if there are none.
+	// By acceptance time, entries of other periods can lie between them.
 	FirstPosition uint64 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	LastPosition  uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// False if the period reaches past what is final, so that the sums may still grow.
 	Final         bool   `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,5,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// Set if the period ends by acceptance time, or starts so and has no end.
+	Coverage      *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1544,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1557,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settlement) GetFlows() []*Settlement_Flow {
@@ -1481,6 +1595,13 @@ func (x *Settlement) GetFinalPosition() uint64 {
 	return 0
 }
 
+func (x *Settlement) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type LookUpKeysRequest_Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Payer string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
@@ -1495,7 +1616,7 @@ type LookUpKeysRequest_Key struct {
 
 func (x *LookUpKeysRequest_Key) Reset() {
 	*x = LookUpKeysRequest_Key{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1628,7 @@ func (x *LookUpKeysRequest_Key) String() string {
 func (*LookUpKeysRequest_Key) ProtoMessage() {}
 
 func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1641,7 @@ func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest_Key.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest_Key) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LookUpKeysRequest_Key) GetPayer() string {
@@ -1576,7 +1697,7 @@ type LookUpKeysResponse_Result struct {
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1709,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1722,7 @@ func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse_Result.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse_Result) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *LookUpKeysResponse_Result) GetOutcome() string {
@@ -1653,7 +1774,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1786,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1799,7 @@ func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Flow.ProtoReflect.Descriptor instead.
 func (*Settlement_Flow) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Settlement_Flow) GetFrom() string {
@@ -1732,11 +1853,18 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\vIncarnation\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
-	"\x06suffix\x18\x03 \x01(\tR\x06suffix\"]\n" +
+	"\x06suffix\x18\x03 \x01(\tR\x06suffix\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
-	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04timeB\x04\n" +
-	"\x02at\"\x95\x01\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +
+	"\vaccepted_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\n" +
+	"acceptedAtB\x04\n" +
+	"\x02at\"\x9b\x01\n" +
+	"\bCoverage\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\x12\x18\n" +
+	"\aawaited\x18\x03 \x03(\tR\aawaited\x12C\n" +
+	"\x0fcomplete_before\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0ecompleteBefore\"\x95\x01\n" +
 	"\x11GetPaymentRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
@@ -1773,7 +1901,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xed\x02\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xa0\x03\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1784,7 +1912,9 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x11pending_out_minor\x18\x06 \x01(\tR\x0fpendingOutMinor\x12\x16\n" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12%\n" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12)\n" +
-	"\x0eas_of_position\x18\t \x01(\x04H\x01R\fasOfPosition\x88\x01\x01B\x12\n" +
+	"\x0eas_of_position\x18\t \x01(\x04H\x01R\fasOfPosition\x88\x01\x01\x121\n" +
+	"\bcoverage\x18\n" +
+	" \x01(\v2\x15.meridian.v1.CoverageR\bcoverageB\x12\n" +
 	"\x10_available_minorB\x11\n" +
 	"\x0f_as_of_position\"\xad\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
@@ -1792,11 +1922,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\tR\x04page\"}\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\"\xb0\x01\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
-	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xb5\x01\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x121\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\"\xb5\x01\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
@@ -1831,14 +1962,15 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"j\n" +
 	"\x14GetSettlementRequest\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
-	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\"\xb3\x02\n" +
+	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\"\xe6\x02\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.meridian.v1.Settlement.FlowR\x05flows\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x14\n" +
 	"\x05final\x18\x04 \x01(\bR\x05final\x12%\n" +
-	"\x0efinal_position\x18\x05 \x01(\x04R\rfinalPosition\x1ah\n" +
+	"\x0efinal_position\x18\x05 \x01(\x04R\rfinalPosition\x121\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x1ah\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1f\n" +
@@ -1858,66 +1990,72 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Entry)(nil),                     // 0: meridian.v1.Entry
 	(*Incarnation)(nil),               // 1: meridian.v1.Incarnation
 	(*Bound)(nil),                     // 2: meridian.v1.Bound
-	(*GetPaymentRequest)(nil),         // 3: meridian.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),        // 4: meridian.v1.GetPaymentResponse
-	(*LookUpKeysRequest)(nil),         // 5: meridian.v1.LookUpKeysRequest
-	(*LookUpKeysResponse)(nil),        // 6: meridian.v1.LookUpKeysResponse
-	(*GetBalanceRequest)(nil),         // 7: meridian.v1.GetBalanceRequest
-	(*Balance)(nil),                   // 8: meridian.v1.Balance
-	(*GetStatementRequest)(nil),       // 9: meridian.v1.GetStatementRequest
-	(*Statement)(nil),                 // 10: meridian.v1.Statement
-	(*AccountFeedRequest)(nil),        // 11: meridian.v1.AccountFeedRequest
-	(*AccountFeedPage)(nil),           // 12: meridian.v1.AccountFeedPage
-	(*HistoryRequest)(nil),            // 13: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 14: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 15: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 16: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 17: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 18: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 19: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 20: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 21: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
+	(*Coverage)(nil),                  // 3: meridian.v1.Coverage
+	(*GetPaymentRequest)(nil),         // 4: meridian.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),        // 5: meridian.v1.GetPaymentResponse
+	(*LookUpKeysRequest)(nil),         // 6: meridian.v1.LookUpKeysRequest
+	(*LookUpKeysResponse)(nil),        // 7: meridian.v1.LookUpKeysResponse
+	(*GetBalanceRequest)(nil),         // 8: meridian.v1.GetBalanceRequest
+	(*Balance)(nil),                   // 9: meridian.v1.Balance
+	(*GetStatementRequest)(nil),       // 10: meridian.v1.GetStatementRequest
+	(*Statement)(nil),                 // 11: meridian.v1.Statement
+	(*AccountFeedRequest)(nil),        // 12: meridian.v1.AccountFeedRequest
+	(*AccountFeedPage)(nil),           // 13: meridian.v1.AccountFeedPage
+	(*HistoryRequest)(nil),            // 14: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),               // 15: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),            // 16: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),           // 17: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),      // 18: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                // 19: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),     // 20: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysResponse_Result)(nil), // 21: meridian.v1.LookUpKeysResponse.Result
+	(*Settlement_Flow)(nil),           // 22: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	22, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	22, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	22, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	23, // 3: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 4: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	22, // 5: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	22, // 6: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	22, // 7: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	19, // 8: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	20, // 9: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	22, // 10: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	2,  // 11: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 12: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	2,  // 13: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 14: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 15: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	23, // 16: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 17: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	2,  // 18: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	2,  // 19: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	23, // 20: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 21: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 22: meridian.v1.HistoryPage.incarnations:type_name -> meridian.v1.Incarnation
-	2,  // 23: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	2,  // 24: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	21, // 25: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	0,  // 26: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	23, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	23, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	23, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	23, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	24, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 6: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
+	23, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	23, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	23, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	20, // 10: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	21, // 11: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	23, // 12: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	2,  // 13: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	3,  // 14: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	2,  // 15: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	2,  // 16: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 17: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	3,  // 18: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	2,  // 19: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	24, // 20: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 21: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	2,  // 22: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	2,  // 23: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	24, // 24: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 25: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 26: meridian.v1.HistoryPage.incarnations:type_name -> meridian.v1.Incarnation
+	2,  // 27: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	2,  // 28: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	22, // 29: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	3,  // 30: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 31: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -1928,16 +2066,17 @@ func file_meridian_v1_reads_proto_init() {
 	file_meridian_v1_reads_proto_msgTypes[2].OneofWrappers = []any{
 		(*Bound_Position)(nil),
 		(*Bound_Time)(nil),
+		(*Bound_AcceptedAt)(nil),
 	}
-	file_meridian_v1_reads_proto_msgTypes[8].OneofWrappers = []any{}
-	file_meridian_v1_reads_proto_msgTypes[15].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[9].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

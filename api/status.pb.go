@@ -73,8 +73,10 @@ type Location struct {
 	// In the order of the network file, which the packed history refers to.
 	Outposts []*Location_Site `protobuf:"bytes,5,rep,name=outposts,proto3" json:"outposts,omitempty"`
 	// Mission seconds to a wall second.
-	Speed         float64 `protobuf:"fixed64,6,opt,name=speed,proto3" json:"speed,omitempty"`
-	Emulated      bool    `protobuf:"varint,7,opt,name=emulated,proto3" json:"emulated,omitempty"`
+	Speed    float64 `protobuf:"fixed64,6,opt,name=speed,proto3" json:"speed,omitempty"`
+	Emulated bool    `protobuf:"varint,7,opt,name=emulated,proto3" json:"emulated,omitempty"`
+	// The currency's decimals: with 2, an amount of 1250 minor units is 12.50.
+	Decimals      uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *Location) GetEmulated() bool {
 		return x.Emulated
 	}
 	return false
+}
+
+func (x *Location) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -329,7 +338,11 @@ type ReplicaStatus struct {
 	// In wall time.
 	CertificatesExpireAt *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=certificates_expire_at,json=certificatesExpireAt,proto3" json:"certificates_expire_at,omitempty"`
 	// What the replica's own clock shows.
-	Clock         *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=clock,proto3" json:"clock,omitempty"`
+	// How far its own data reaches: its final position, and the outpost's clock at the last step
+	// that it has applied. Of a waiting replica, this tells when its disk was last written.
+	FinalPosition uint64                 `protobuf:"varint,16,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	AppliedAt     *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +478,20 @@ func (x *ReplicaStatus) GetCertificatesExpireAt() *timestamppb.Timestamp {
 func (x *ReplicaStatus) GetClock() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetFinalPosition() uint64 {
+	if x != nil {
+		return x.FinalPosition
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAppliedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AppliedAt
 	}
 	return nil
 }
@@ -1053,7 +1080,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
-	"\rLocateRequest\"\x8c\x02\n" +
+	"\rLocateRequest\"\xa8\x02\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\aoutpost\x18\x02 \x01(\tR\aoutpost\x12\x16\n" +
@@ -1061,7 +1088,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x126\n" +
 	"\boutposts\x18\x05 \x03(\v2\x1a.meridian.v1.Location.SiteR\boutposts\x12\x14\n" +
 	"\x05speed\x18\x06 \x01(\x01R\x05speed\x12\x1a\n" +
-	"\bemulated\x18\a \x01(\bR\bemulated\x1a6\n" +
+	"\bemulated\x18\a \x01(\bR\bemulated\x12\x1a\n" +
+	"\bdecimals\x18\b \x01(\rR\bdecimals\x1a6\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
@@ -1076,7 +1104,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05clock\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12\x1d\n" +
 	"\n" +
-	"final_hash\x18\t \x01(\tR\tfinalHash\"\xdc\x03\n" +
+	"final_hash\x18\t \x01(\tR\tfinalHash\"\xbe\x04\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1093,7 +1121,10 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\tkey_bytes\x18\f \x01(\x03R\bkeyBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\r \x01(\x03R\rdiskFreeBytes\x12P\n" +
 	"\x16certificates_expire_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x14certificatesExpireAt\x120\n" +
-	"\x05clock\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\"\xed\a\n" +
+	"\x05clock\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
+	"\x0efinal_position\x18\x10 \x01(\x04R\rfinalPosition\x129\n" +
+	"\n" +
+	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\xed\a\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1186,23 +1217,24 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	11, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
 	11, // 7: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
 	11, // 8: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	11, // 9: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	12, // 10: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	11, // 11: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	9,  // 12: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	12, // 13: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	13, // 14: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	10, // 15: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	11, // 16: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	6,  // 17: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	11, // 18: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	12, // 19: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	11, // 20: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 9: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	11, // 10: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	12, // 11: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	11, // 12: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	9,  // 13: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	12, // 14: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	13, // 15: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	10, // 16: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	11, // 17: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	6,  // 18: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	11, // 19: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	12, // 20: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	11, // 21: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

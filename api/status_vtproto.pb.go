@@ -137,6 +137,11 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Decimals != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Decimals))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Emulated {
 		i--
 		if m.Emulated {
@@ -377,6 +382,25 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedAt != nil {
+		size, err := (*timestamppb.Timestamp)(m.AppliedAt).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.FinalPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalPosition))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Clock != nil {
 		size, err := (*timestamppb.Timestamp)(m.Clock).MarshalToSizedBufferVT(dAtA[:i])
@@ -1015,6 +1039,9 @@ func (m *Location) SizeVT() (n int) {
 	if m.Emulated {
 		n += 2
 	}
+	if m.Decimals != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Decimals))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1135,6 +1162,13 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.Clock != nil {
 		l = (*timestamppb.Timestamp)(m.Clock).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FinalPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalPosition))
+	}
+	if m.AppliedAt != nil {
+		l = (*timestamppb.Timestamp)(m.AppliedAt).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1737,6 +1771,25 @@ func (m *Location) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Emulated = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Decimals", wireType)
+			}
+			m.Decimals = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Decimals |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2559,6 +2612,61 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Clock = &timestamppb1.Timestamp{}
 			}
 			if err := (*timestamppb.Timestamp)(m.Clock).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalPosition", wireType)
+			}
+			m.FinalPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AppliedAt == nil {
+				m.AppliedAt = &timestamppb1.Timestamp{}
+			}
+			if err := (*timestamppb.Timestamp)(m.AppliedAt).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -2,16 +2,13 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"reflect"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
-	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/words"
@@ -55,40 +52,6 @@ func freeText(ctx *kong.DecodeContext, target reflect.Value) error {
 	value, err := ctx.Scan.PopValue("string")
 	target.SetString(value.String())
 	return err
-}
-
-// point is a flag for a position or a time. Its bound is nil if it was not given.
-type point struct{ bound *api.Bound }
-
-func (p *point) UnmarshalText(text []byte) error {
-	if position, err := strconv.ParseUint(string(text), 10, 64); err == nil {
-		p.bound = api.AtPosition(position)
-		return nil
-	}
-	t, err := words.ParseTime(string(text))
-	if err != nil {
-		return fmt.Errorf("%w, or give a position", err)
-	}
-	p.bound = api.AtTime(t)
-	return nil
-}
-
-type periodFlags struct {
-	Since point `placeholder:"POSITION|TIME" help:"Start at this position or time. A time is UTC unless it has an offset."`
-	Until point `placeholder:"POSITION|TIME" help:"End with this position, or just before this time. A date means its first moment."`
-}
-
-func (f *periodFlags) check() error {
-	since, until := f.Since.bound, f.Until.bound
-	switch {
-	case until == nil:
-	case until.GetTime() == nil && until.GetPosition() == 0:
-		return usagef("--until needs a time, or a position from 1")
-	case until.GetTime() == nil && since.GetPosition() > until.GetPosition(),
-		until.GetTime() != nil && since.GetTime() != nil && !since.GetTime().AsTime().Before(until.GetTime().AsTime()):
-		return usagef("the period is empty: --until must come after --since (a date means its first moment, so for one day give the next as --until)")
-	}
-	return nil
 }
 
 // positiveAmount reads an amount from the command line.

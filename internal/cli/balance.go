@@ -12,11 +12,14 @@ import (
 type balanceCommand struct {
 	Account string `arg:"" help:"Such as mars:42."`
 	At      string `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
-	AsOf    point  `placeholder:"POSITION|TIME" help:"The final balance at this point of the history. A time is UTC unless it has an offset, and a date means its first moment."`
+	AsOf    point  `placeholder:"POSITION|TIME" help:"The balance at this time, or after this position of the history. A time is UTC unless it has an offset, and a date means its first moment."`
+	byFlag
 }
 
 func (*balanceCommand) Help() string {
 	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final.
+
+--as-of a time counts every entry accepted by then, final or not, and says if more may still arrive. With --by stamp it counts those stamped by then, and needs that time to be final.
 
 Examples:
 
@@ -36,6 +39,9 @@ type balanceReport struct {
 	Frozen        bool    `json:"frozen"`
 	FinalPosition uint64  `json:"final_position"`
 	AsOfPosition  *uint64 `json:"as_of_position,omitempty"`
+	// PeriodFinal is set with --as-of.
+	PeriodFinal *bool `json:"period_final,omitempty"`
+	coverageReport
 }
 
 func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
@@ -46,13 +52,17 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: c.Account, AsOf: c.AsOf.bound})
+	b, err := outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: c.Account, AsOf: c.bound(c.AsOf)})
 	if err != nil {
 		return err
 	}
 	r := &balanceReport{
 		Account: b.Account, Name: b.Name, At: at, Final: b.FinalMinor, Available: b.AvailableMinor, Frozen: b.Frozen,
 		PendingIn: b.PendingInMinor, PendingOut: b.PendingOutMinor, FinalPosition: b.FinalPosition, AsOfPosition: b.AsOfPosition,
+		coverageReport: newCoverageReport(b.Coverage),
+	}
+	if c.AsOf.bound != nil {
+		r.PeriodFinal = new(b.Coverage == nil || b.Coverage.Final)
 	}
 	return env.Print(r, func(w io.Writer) { c.write(w, r) })
 }
@@ -60,6 +70,11 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	fmt.Fprintf(w, "%s %s\n\n", r.Account, words.Printable(r.Name))
 	line := func(label, amount string) { fmt.Fprintf(w, "%-12s%16s\n", label, amount) }
+	if r.Complete != nil {
+		line("Balance", words.Amount(r.Final))
+		fmt.Fprintf(w, "\nAfter all that was accepted by %s, as %s sees it.\n%s", words.Time(c.AsOf.bound.GetTime().AsTime()), r.At, r.caveat(r.At))
+		return
+	}
 	if r.Available != nil {
 		line("Available", words.Amount(*r.Available))
 	}

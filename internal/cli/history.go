@@ -18,7 +18,7 @@ type historyCommand struct {
 }
 
 func (*historyCommand) Help() string {
-	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo and accepted_at. It needs an auditor's or operator's token.
+	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo and accepted_at. Its periods go by stamps, as its order does. It needs an auditor's or operator's token.
 
 Examples:
 

@@ -12,12 +12,13 @@ import (
 
 type settlementCommand struct {
 	periodFlags
+	byFlag
 	At     string `placeholder:"OUTPOST" help:"The outpost to ask (default: the first). All give the same sums for a period that is final."`
 	Format string `enum:"text,csv" default:"text" placeholder:"text|csv" help:"csv has a row for each direction."`
 }
 
 func (*settlementCommand) Help() string {
-	return `Sums the final payments between each pair of outposts. Gross is what one side's accounts paid the other's, and net is that less what came back. It needs an auditor's or operator's token.
+	return `Sums the final payments between each pair of outposts. Gross is what one side's accounts paid the other's, and net is that less what came back. A payment counts in the period in which it was accepted, or with --by stamp in that of its stamp. It needs an auditor's or operator's token.
 
 Examples:
 
@@ -32,6 +33,7 @@ type settlementReport struct {
 	LastPosition  uint64       `json:"last_position"`
 	Final         bool         `json:"final"`
 	FinalPosition uint64       `json:"final_position"`
+	coverageReport
 }
 
 type flowReport struct {
@@ -53,11 +55,16 @@ func (c *settlementCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	s, err := outpost.GetSettlement(ctx, &api.GetSettlementRequest{Since: c.Since.bound, Until: c.Until.bound})
+	request := &api.GetSettlementRequest{Since: c.bound(c.Since), Until: c.bound(c.Until)}
+	s, err := outpost.GetSettlement(ctx, request)
+	if err == nil {
+		err = checkCoverage(request.Since, request.Until, s.Coverage)
+	}
 	if err != nil {
 		return err
 	}
 	r := &settlementReport{At: at, Flows: []flowReport{}, FirstPosition: s.FirstPosition, LastPosition: s.LastPosition, Final: s.Final, FinalPosition: s.FinalPosition}
+	r.coverageReport = newCoverageReport(s.Coverage)
 	for _, f := range s.Flows {
 		r.Flows = append(r.Flows, flowReport{f.From, f.To, f.GrossMinor, f.NetMinor})
 	}
@@ -99,7 +106,7 @@ func (r *settlementReport) writeCoverage(w io.Writer, ends bool) {
 	if r.LastPosition < r.FirstPosition {
 		fmt.Fprint(w, "No final entries are in the period. ")
 	} else {
-		fmt.Fprintf(w, "Positions %d to %d. ", r.FirstPosition, r.LastPosition)
+		fmt.Fprintf(w, "Its entries lie in positions %d to %d. ", r.FirstPosition, r.LastPosition)
 	}
 	switch {
 	case !ends:
@@ -107,6 +114,6 @@ func (r *settlementReport) writeCoverage(w io.Writer, ends bool) {
 	case r.Final:
 		fmt.Fprintln(w, "The period is final: these sums never change.")
 	default:
-		fmt.Fprintf(w, "The period is not yet final at %s, so these sums may still grow.\n", r.At)
+		fmt.Fprintf(w, "The period is not yet final at %s, so these sums may still grow.\n%s", r.At, r.caveat(r.At))
 	}
 }

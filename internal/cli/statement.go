@@ -21,6 +21,7 @@ const statementPage = 50
 type statementCommand struct {
 	Account string `arg:"" help:"Such as mars:42."`
 	periodFlags
+	byFlag
 	Follow     bool    `help:"Print entries as they arrive, and again as they become final, through failovers."`
 	CursorFile string  `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	Format     string  `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"csv is safe to open in a spreadsheet. jsonl is lossless."`
@@ -31,7 +32,7 @@ type statementCommand struct {
 }
 
 func (*statementCommand) Help() string {
-	return `Lists an account's pending and final entries, newest first. Periods go by stamps, so that a final period never changes.
+	return `Lists an account's pending and final entries, newest first. A period has the entries that were accepted in it, or with --by stamp those stamped in it, and says if more may still arrive.
 
 With --follow it starts at --since, or else with what is pending now, and goes on oldest first. Every entry comes exactly once as "final", and at most once before that as "accepted", "incoming" or "spendable".
 
@@ -49,6 +50,7 @@ type statementSummary struct {
 	FinalPosition uint64 `json:"final_position"`
 	// PeriodFinal is set for a period that has an end.
 	PeriodFinal *bool `json:"period_final,omitempty"`
+	coverageReport
 }
 
 func (c *statementCommand) Run(ctx context.Context, env *Env) error {
@@ -81,7 +83,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	}
 	summary := &statementSummary{Account: c.Account, At: at}
 	// Asked first: a period that becomes final meanwhile may have gained entries that the list missed.
-	if until := c.Until.bound; until != nil {
+	if until := c.bound(c.Until); until != nil && until.GetAcceptedAt() == nil {
 		_, err := outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: c.Account, AsOf: until})
 		if err != nil && client.Reason(err) != api.ReasonNotFinal {
 			return err
@@ -94,6 +96,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		err = out.end(summary, err)
 	} else if err == nil {
 		fmt.Fprintf(env.Stdout, "\n%d entries, as %s sees them at final position %d.\n", out.rows, at, summary.FinalPosition)
+	}
+	if err == nil && (out.text || c.Until.bound != nil) {
+		fmt.Fprint(env.Stderr, summary.caveat(at))
 	}
 	if err == nil && summary.NextPage != "" && out.encoder.Format != export.JSONList {
 		fmt.Fprintf(env.Stderr, "There are older entries: add --page=%s for the next page, or --all.\n", summary.NextPage)
@@ -112,10 +117,17 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 	}
 	bar := env.exportProgress()
 	defer bar.clear()
-	request := &api.GetStatementRequest{Account: c.Account, Since: c.Since.bound, Until: c.Until.bound, Page: c.Page}
+	request := &api.GetStatementRequest{Account: c.Account, Since: c.bound(c.Since), Until: c.bound(c.Until), Page: c.Page}
 	for {
 		request.Limit = uint32(min(limit-out.rows, api.MaxPage))
 		page, err := outpost.GetStatement(ctx, request)
+		if err == nil && request.Page == "" {
+			err = checkCoverage(request.Since, request.Until, page.Coverage)
+			summary.coverageReport = newCoverageReport(page.Coverage)
+			if request.Until.GetAcceptedAt() != nil {
+				summary.PeriodFinal = new(page.Coverage.GetFinal())
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -131,7 +143,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 }
 
 func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, out *statementWriter) error {
-	request := &api.AccountFeedRequest{Account: c.Account, Since: c.Since.bound, Limit: api.MaxPage}
+	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage}
 	if c.CursorFile != "" {
 		saved, err := os.ReadFile(c.CursorFile)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -86,9 +86,7 @@ func (t *tally) add(items []Item) {
 		for _, it := range part {
 			buf = it.AppendCanonical(buf, it.Outpost)
 			t.at.Counts[it.Outpost] = it.Number
-			if to := int(it.To.Home()); it.Kind == entry.Payment && to < streams {
-				t.at.Gross[int(it.Outpost)*streams+to].Add(it.Amount)
-			}
+			addPayment(t.at.Gross[int(it.Outpost)*streams:][:streams], it.Entry)
 		}
 		t.hasher.Write(buf)
 		t.at.Position += entry.Position(len(part))

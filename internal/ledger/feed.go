@@ -4,7 +4,7 @@ import (
 	"meridian.example/meridian/internal/entry"
 )
 
-// FeedCursor starts a feed at a position or stamp, or with what is pending now if since is open.
+// FeedCursor starts a feed at a position or time, or with what is pending now if since is open.
 func (l *Ledger) FeedCursor(since Bound) ([]byte, error) {
 	p := l.past(l.current())
 	counts := p.tip.Counts
@@ -13,6 +13,9 @@ func (l *Ledger) FeedCursor(since Bound) ([]byte, error) {
 		if counts, err = p.countsAt(Period{Since: since}.before(), 0); err != nil {
 			return nil, err
 		}
+	}
+	if since.Accepted != 0 {
+		return encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
 	}
 	return encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
 }
@@ -27,13 +30,17 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 	if err != nil {
 		return page, err
 	}
-	numbers, err := decodeCursor(feedCursor, cursor, 2*l.outposts+1)
+	tag, timeOf := byte(feedCursor), stampOf
+	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
+		tag, timeOf = acceptedFeedCursor, acceptanceOf
+	}
+	numbers, err := decodeCursor(tag, cursor, 2*l.outposts+1)
 	if err != nil {
 		return page, err
 	}
 	final, seen := numbers[:l.outposts], numbers[l.outposts:2*l.outposts]
-	// Entries from before a feed's starting stamp can arrive after it has started.
-	since := entry.Stamp(numbers[2*l.outposts])
+	// Entries from before a feed's starting time can arrive after it has started.
+	since := int64(numbers[2*l.outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
 	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, covered entry.Number)) error {
 		ranges := make([]entry.Range, l.outposts)
@@ -41,11 +48,11 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 			ranges[s].First = done[s] + 1
 			ranges[s].Last, _ = top(entry.Outpost(s))
 		}
-		for row, err := range at.mentions(id, ranges, false) {
+		for row, err := range at.mentions(id, ranges, stampOf, false) {
 			if err != nil || len(page.Rows) == limit {
 				return err
 			}
-			if done[row.Outpost] = row.Number; row.Stamp >= since {
+			if done[row.Outpost] = row.Number; timeOf(&row) >= since {
 				page.Rows = append(page.Rows, row)
 			}
 		}
@@ -62,6 +69,6 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 		}
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
-	page.Next = encodeCursor(feedCursor, numbers)
+	page.Next = encodeCursor(tag, numbers)
 	return page, err
 }

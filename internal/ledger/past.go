@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"meridian.example/meridian/internal/entry"
@@ -9,18 +10,12 @@ import (
 
 // before gives the bound just before a period's start, which ends the period before it.
 func (p Period) before() Bound {
-	if p.Since.Stamp != 0 {
-		return Bound{Stamp: p.Since.Stamp - 1}
-	}
-	return Bound{Position: max(p.Since.Position, 1) - 1}
+	return Bound{max(p.Since.Position, 1) - 1, max(p.Since.Stamp, 1) - 1, max(p.Since.Accepted, 1) - 1}
 }
 
-// last gives the last position or stamp that the period includes, if it has an end.
+// last gives the last position or time that the period includes, if it has an end.
 func (p Period) last() (Bound, bool) {
-	if p.Until.Stamp != 0 {
-		return Bound{Stamp: p.Until.Stamp - 1}, true
-	}
-	return p.Until, p.Until.Position != 0
+	return Bound{p.Until.Position, max(p.Until.Stamp, 1) - 1, max(p.Until.Accepted, 1) - 1}, p.Until != Bound{}
 }
 
 // past is a moment with the means to replay its history.
@@ -80,26 +75,38 @@ func (l *Ledger) HashAt(position entry.Position) (entry.Hash, entry.Position, er
 }
 
 // BalanceAt gives an account's final balance after a position, or after all
-// entries at or below a stamp.
+// entries at or below a stamp. For a time of acceptance it gives the balance
+// after all the entries held here that were accepted by then, final or not.
 func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	name, at, err := l.about(id)
 	result := PastBalance{Name: name, FinalPosition: at.tip.Position}
 	if err != nil {
 		return result, err
 	}
-	to, err := l.past(at).finalPoint(b)
+	p := l.past(at)
+	var start history.Point // all up to it lies at or before b
+	var to []entry.Number
+	if b.Accepted == 0 {
+		start, err = p.finalPoint(b)
+		to, result.Position = start.Counts, start.Position
+	} else if start, err = p.pointAt(Bound{Stamp: entry.Stamp(b.Accepted)}); err == nil {
+		to, err = p.countsAt(b, unbounded)
+	}
 	if err != nil {
 		return result, err
 	}
-	balance, from, err := l.archive.BalanceBefore(to.Position, id)
+	balance, from, err := l.archive.BalanceBefore(start.Position, id)
 	if err != nil {
 		return result, err
 	}
 	// Sums may wrap on the way, as streams are not taken in final order. The total fits.
 	for s := range entry.Outpost(l.outposts) {
-		for m, err := range at.view.Mentions(s, id, entry.Range{First: from.Counts[s] + 1, Last: to.Counts[s]}, false) {
+		for m, err := range at.view.Mentions(s, id, entry.Range{First: from.Counts[s] + 1, Last: to[s]}, false) {
 			if err != nil {
 				return result, err
+			}
+			if b.precedes(&m.Entry) {
+				break
 			}
 			if m.Entry.From == id {
 				balance -= m.Entry.Amount
@@ -109,37 +116,69 @@ func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 			}
 		}
 	}
-	result.Final, result.Position = balance, to.Position
+	result.Final = balance
 	return result, nil
+}
+
+// finalCounts gives how many final entries of each stream lie at or before b.
+func (p past) finalCounts(b Bound) ([]entry.Number, error) {
+	if b.Accepted == 0 {
+		point, err := p.pointAt(b)
+		return point.Counts, err
+	}
+	counts, err := p.countsAt(b, 0)
+	for s := range counts {
+		counts[s] = min(counts[s], p.tip.Counts[s])
+	}
+	return counts, err
 }
 
 // Settlement sums the final payments of a period for each pair of outposts.
 func (l *Ledger) Settlement(period Period) (Settlement, error) {
 	p := l.past(l.current())
 	result := Settlement{FinalPosition: p.tip.Position}
-	from, err := p.pointAt(period.before())
+	after, err := p.finalCounts(period.before())
 	if err != nil {
 		return result, err
 	}
-	to := p.tip.Point
+	upTo := p.tip.Counts
 	if last, ends := period.last(); ends {
-		if to, err = p.pointAt(last); err != nil {
+		if upTo, err = p.finalCounts(last); err == nil && last.Accepted == 0 {
+			result.Complete, err = p.final(last)
+		}
+		if err != nil {
 			return result, err
 		}
-		if result.Complete, err = p.final(last); err != nil {
+	}
+	var before entry.Position
+	for s := range entry.Outpost(l.outposts) {
+		before += entry.Position(after[s])
+		if err := p.addStream(&result, s, entry.Range{First: after[s] + 1, Last: upTo[s]}); err != nil {
 			return result, err
 		}
 	}
-	if to.Position < from.Position {
-		to = from
-	}
-	result.First, result.Last = from.Position+1, to.Position
-	gross := make([]entry.Total, len(to.Gross))
-	for i := range gross {
-		gross[i] = to.Gross[i].Minus(from.Gross[i])
-	}
-	for a := range l.outposts {
-		result.Gross = append(result.Gross, gross[a*l.outposts:(a+1)*l.outposts])
+	if result.Last == 0 {
+		result.First, result.Last = before+1, before
 	}
 	return result, nil
+}
+
+// addStream adds the next stream's row to a settlement, from its final entries in a range.
+func (p past) addStream(to *Settlement, s entry.Outpost, within entry.Range) error {
+	gross := make([]entry.Total, len(p.tip.Counts))
+	if to.Gross = append(to.Gross, gross); within.First > within.Last {
+		return nil
+	}
+	before, beforeErr := p.archive.GrossAt(p.view, p.tip.Point, s, within.First-1)
+	after, afterErr := p.archive.GrossAt(p.view, p.tip.Point, s, within.Last)
+	first, firstErr := p.payment(s, within.First)
+	last, lastErr := p.payment(s, within.Last)
+	if err := cmp.Or(beforeErr, afterErr, firstErr, lastErr); err != nil {
+		return err
+	}
+	for i := range gross {
+		gross[i] = after[i].Minus(before[i])
+	}
+	to.First, to.Last = min(cmp.Or(to.First, first.Row.Position), first.Row.Position), max(to.Last, last.Row.Position)
+	return nil
 }

@@ -18,15 +18,28 @@ var (
 	ErrBadCursor = errors.New("invalid cursor")
 )
 
-// Bound is one end of a period: a position, a stamp, or open if both are zero.
+// Bound is one end of a period: a position, a stamp, a time of acceptance, or
+// open if all are zero. The history can't be read by acceptance time.
 type Bound struct {
 	Position entry.Position
 	Stamp    entry.Stamp
+	Accepted entry.Time
 }
 
+// precedes reports whether an entry lies after a bound that is a time.
+func (b Bound) precedes(e *entry.Entry) bool {
+	return b.Stamp != 0 && e.Stamp > b.Stamp || b.Accepted != 0 && e.AcceptedAt > b.Accepted
+}
+
+// follows reports whether an entry lies before a bound that is a time.
+func (b Bound) follows(e *entry.Entry) bool { return e.Stamp < b.Stamp || e.AcceptedAt < b.Accepted }
+
 // Period is a part of the history. Positions are included at both ends. A
-// stamp is included as Since and left out as Until, so that periods tile.
+// time is included as Since and left out as Until, so that periods tile.
 type Period struct{ Since, Until Bound }
+
+// ByAcceptance reports whether either bound is a time of acceptance.
+func (p Period) ByAcceptance() bool { return p.Since.Accepted != 0 || p.Until.Accepted != 0 }
 
 // State is how far an entry has come, at the outpost that was asked.
 type State uint8
@@ -66,7 +79,8 @@ type Balance struct {
 	FinalPosition entry.Position
 }
 
-// PastBalance is an account's final balance after Position.
+// PastBalance is an account's final balance after Position. By acceptance time
+// it counts pending entries too, and has no Position.
 type PastBalance struct {
 	Name          string
 	Final         entry.Amount
@@ -112,8 +126,10 @@ type Settlement struct {
 	// Gross[a][b] is all that accounts of a paid to accounts of b.
 	Gross [][]entry.Total
 	// First and Last are the positions covered. Last is First-1 if there are none.
+	// By acceptance time, entries of other periods can lie between them.
 	First, Last entry.Position
-	// Complete is false if the period reaches past what is final here.
+	// Complete is false if the period reaches past what is final here. For an end
+	// by acceptance time it is always false, and Coverage says.
 	Complete      bool
 	FinalPosition entry.Position
 }

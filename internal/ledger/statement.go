@@ -15,6 +15,9 @@ import (
 const (
 	statementCursor = 's'
 	feedCursor      = 'f'
+	// These have a time of acceptance in place of the stamp.
+	acceptedStatementCursor = 't'
+	acceptedFeedCursor      = 'g'
 )
 
 // unbounded is above every number.
@@ -40,9 +43,13 @@ func decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number, error) {
 	return numbers, nil
 }
 
-// mentions merges an account's entries in one range of each stream, in final
-// order or its reverse.
-func (m moment) mentions(id entry.Account, ranges []entry.Range, newestFirst bool) iter.Seq2[Row, error] {
+// The times by which rows can be sorted. Neither falls within a stream.
+func stampOf(r *Row) int64      { return int64(r.Stamp) }
+func acceptanceOf(r *Row) int64 { return int64(r.AcceptedAt) }
+
+// mentions merges an account's entries in one range of each stream, in order of
+// time and outpost, or its reverse. By stamp, that is the final order.
+func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Row) int64, newestFirst bool) iter.Seq2[Row, error] {
 	type source struct {
 		next func() (store.Mention, error, bool)
 		head Row
@@ -71,7 +78,7 @@ func (m moment) mentions(id entry.Account, ranges []entry.Range, newestFirst boo
 		for err == nil && len(sources) > 0 {
 			best := sources[0]
 			for _, src := range sources[1:] { // in outpost order, which breaks ties
-				if (src.head.Stamp >= best.head.Stamp) == newestFirst {
+				if (timeOf(&src.head) >= timeOf(&best.head)) == newestFirst {
 					best = src
 				}
 			}
@@ -89,13 +96,19 @@ func (m moment) mentions(id entry.Account, ranges []entry.Range, newestFirst boo
 // countsAt gives how many entries of each stream lie at or before b. Where
 // that isn't known yet, as more may arrive, it gives ifUnknown or what is held.
 func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) {
-	if b.Stamp == 0 {
+	if b.Stamp == 0 && b.Accepted == 0 {
 		point, err := p.finalPoint(b)
 		return slices.Clone(point.Counts), err
 	}
 	counts := make([]entry.Number, len(p.tip.Counts))
 	for s := range entry.Outpost(len(counts)) {
-		count, err := p.view.CountAt(s, b.Stamp)
+		var count entry.Number
+		var err error
+		if b.Accepted != 0 {
+			count, err = countAccepted(p.view, s, b.Accepted)
+		} else {
+			count, err = p.view.CountAt(s, b.Stamp)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +120,8 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 }
 
 // Statement gives a page of an account's entries, pending and final, newest
-// first. An empty cursor asks for the first page.
+// first: by acceptance time if either bound is one, and else by stamp. An empty
+// cursor asks for the first page.
 func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
 	_, at, err := l.about(id)
 	page := Page{FinalPosition: at.tip.Position}
@@ -121,11 +135,15 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 	}
 	upTo := slices.Repeat([]entry.Number{unbounded}, l.outposts)
 	last, ends := period.last()
-	// shown is the stamp and outpost of the last row so far. A gap below the pinned
+	tag, timeOf := byte(statementCursor), stampOf
+	if period.ByAcceptance() {
+		tag, timeOf = acceptedStatementCursor, acceptanceOf
+	}
+	// shown is the time and outpost of the last row so far. A gap below the pinned
 	// top can fill between pages, with entries that belonged on an earlier one.
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
-		if upTo, err = decodeCursor(statementCursor, cursor, l.outposts+len(shown)); err == nil {
+		if upTo, err = decodeCursor(tag, cursor, l.outposts+len(shown)); err == nil {
 			upTo, shown = upTo[:l.outposts], upTo[l.outposts:]
 		}
 	} else if ends {
@@ -144,20 +162,20 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 		upTo[s] = min(upTo[s], top)
 		ranges[s] = entry.Range{First: after[s] + 1, Last: upTo[s]}
 	}
-	for row, err := range at.mentions(id, ranges, true) {
+	for row, err := range at.mentions(id, ranges, timeOf, true) {
 		if err != nil {
 			return page, err
 		}
-		// Entries ahead of a gap can be placed by their stamps only.
-		if row.Stamp < period.Since.Stamp || last.Stamp != 0 && row.Stamp > last.Stamp {
+		// Entries ahead of a gap can be placed by their times only.
+		if period.Since.follows(&row.Entry) || last.precedes(&row.Entry) {
 			continue
 		}
-		place := []entry.Number{entry.Number(row.Stamp), entry.Number(row.Outpost)}
-		if slices.Compare(place, shown) >= 0 {
+		place := []entry.Number{entry.Number(timeOf(&row)), entry.Number(row.Outpost)}
+		if slices.Compare(place, shown) > 0 {
 			continue
 		}
 		if len(page.Rows) == limit {
-			page.Next = encodeCursor(statementCursor, upTo, shown)
+			page.Next = encodeCursor(tag, upTo, shown)
 			break
 		}
 		page.Rows, upTo[row.Outpost] = append(page.Rows, row), row.Number-1

@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/entry"
@@ -23,6 +24,8 @@ type news struct {
 	arrived []time.Duration // when each report came
 	marks   []*Mark         // by Mark.slot
 	growth  [][]sample      // each stream's length at its home
+	// latest is each stream's mark with the highest clock. Any goroutine may read it.
+	latest []atomic.Pointer[Mark]
 }
 
 type sample struct {
@@ -34,6 +37,7 @@ func newNews(outposts int) *news {
 	return &news{
 		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts),
 		marks: make([]*Mark, 2*outposts), growth: make([][]sample, outposts),
+		latest: make([]atomic.Pointer[Mark], outposts),
 	}
 }
 
@@ -53,11 +57,27 @@ func (n *news) hearReport(r *report, now time.Duration) bool {
 
 // hearMark keeps m if it is news, and says whether it was.
 func (n *news) hearMark(m Mark) bool {
+	// A promise keeps the count that it was made at, so it tells nothing of its clock's time.
+	if old := n.latest[m.Stream].Load(); !m.Promise && (old == nil || m.Clock > old.Clock) {
+		n.latest[m.Stream].Store(&m)
+	}
 	if old := n.marks[m.slot()]; old != nil && !m.newerThan(*old) {
 		return false
 	}
 	n.marks[m.slot()] = &m
 	return true
+}
+
+// LatestMarks gives, by stream, the last watermark that its home is known to
+// have made, or the zero Mark. It takes no lock.
+func (l *Links) LatestMarks() []Mark {
+	marks := make([]Mark, len(l.news.latest))
+	for s := range marks {
+		if m := l.news.latest[s].Load(); m != nil {
+			marks[s] = *m
+		}
+	}
+	return marks
 }
 
 // lengthAt estimates how long a stream was at its home at time t.

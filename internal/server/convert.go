@@ -56,6 +56,9 @@ func bound(b *api.Bound) ledger.Bound {
 	if t := b.GetTime(); t != nil {
 		return ledger.Bound{Stamp: entry.Stamp(missionTime(t))}
 	}
+	if t := b.GetAcceptedAt(); t != nil {
+		return ledger.Bound{Accepted: missionTime(t)}
+	}
 	return ledger.Bound{Position: entry.Position(b.GetPosition())}
 }
 

@@ -65,6 +65,9 @@ var pageCompressor = sync.OnceValue(func() *zstd.Encoder {
 
 func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.HistoryPage, error) {
 	within, periodErr := period(in.Since, in.Until)
+	if within.ByAcceptance() {
+		periodErr = malformed(`the history is in order of stamps, so its bounds are a "position" or a "time"`)
+	}
 	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
 	if in.Packed {
 		limit, limitErr = pageSize(in.Limit, api.MaxPackedPage, api.MaxPackedPage)

@@ -99,14 +99,23 @@ func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, ac
 	if err != nil {
 		return nil, err
 	}
-	b, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.PastBalance, error) { return l.BalanceAt(account, at) })
+	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
+	b, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.PastBalance, err error) {
+		if at.Accepted != 0 {
+			if out.Coverage, err = s.coverage(l, at.Accepted); err != nil {
+				return none, err
+			}
+		}
+		return l.BalanceAt(account, at)
+	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.Balance{
-		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), PendingInMinor: "0", PendingOutMinor: "0",
-		AsOfPosition: new(uint64(b.Position)), FinalPosition: uint64(b.FinalPosition),
-	}, nil
+	out.Name, out.FinalMinor, out.FinalPosition = b.Name, int64(b.Final), uint64(b.FinalPosition)
+	if at.Accepted == 0 {
+		out.AsOfPosition = new(uint64(b.Position))
+	}
+	return out, nil
 }
 
 func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
@@ -117,11 +126,19 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err := errors.Join(accountErr, periodErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
-	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) { return l.Statement(account, within, cursor, limit) })
+	var coverage *api.Coverage
+	page, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Page, err error) {
+		if cursor == nil { // later pages leave out what has arrived since the first
+			if coverage, err = s.periodCoverage(l, within); err != nil {
+				return none, err
+			}
+		}
+		return l.Statement(account, within, cursor, limit)
+	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.Statement{Entries: s.entries(ctx, page.Rows, nil), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.Statement{Entries: s.entries(ctx, page.Rows, nil), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
 }
 
 func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {
@@ -143,13 +160,19 @@ func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementReques
 	if err != nil {
 		return nil, err
 	}
-	sums, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Settlement, error) { return l.Settlement(within) })
+	var coverage *api.Coverage
+	sums, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Settlement, err error) {
+		if coverage, err = s.periodCoverage(l, within); err != nil {
+			return none, err
+		}
+		return l.Settlement(within)
+	})
 	if err != nil {
 		return nil, err
 	}
 	out := &api.Settlement{
 		FirstPosition: uint64(sums.First), LastPosition: uint64(sums.Last),
-		Final: sums.Complete, FinalPosition: uint64(sums.FinalPosition),
+		Final: sums.Complete || coverage.GetFinal(), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
 	}
 	for from, row := range sums.Gross {
 		for to, gross := range row {

@@ -19,7 +19,7 @@ func (s *service) Locate(context.Context, *api.LocateRequest) (*api.Location, er
 // location reads the leader after the term was read, so it never pairs a new term with an old leader.
 func (s *service) location(term uint64) *api.Location {
 	out := &api.Location{
-		Network: s.net.ID, Outpost: s.net.Name(s.home), Term: term, Speed: s.net.Speed, Emulated: s.net.Emulator != nil,
+		Network: s.net.ID, Outpost: s.net.Name(s.home), Term: term, Speed: s.net.Speed, Emulated: s.net.Emulator != nil, Decimals: api.Decimals,
 		Outposts: each(s.sites.Load().outposts, func(o *network.Outpost) *api.Location_Site {
 			return &api.Location_Site{Name: o.Name, Replicas: each(o.Replicas, func(r *network.Replica) string { return r.API })}
 		}),

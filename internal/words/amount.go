@@ -7,11 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/entry"
 )
 
 // Decimals is the number of digits after an amount's point.
-const Decimals = 2
+const Decimals = api.Decimals
 
 // ParseAmount reads an amount such as 12.50, 12.5 or 12.
 func ParseAmount(text string) (entry.Amount, error) {

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/words"
+)
+
+// point is a flag for a position or a time. Its bound is nil if it was not
+// given, and a time in it is compared with stamps.
+type point struct{ bound *api.Bound }
+
+func (p *point) UnmarshalText(text []byte) error {
+	if position, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		p.bound = api.AtPosition(position)
+		return nil
+	}
+	t, err := words.ParseTime(string(text))
+	if err != nil {
+		return fmt.Errorf("%w, or give a position", err)
+	}
+	p.bound = api.AtTime(t)
+	return nil
+}
+
+type periodFlags struct {
+	Since point `placeholder:"POSITION|TIME" help:"Start at this position or time. A time is UTC unless it has an offset."`
+	Until point `placeholder:"POSITION|TIME" help:"End with this position, or just before this time. A date means its first moment."`
+}
+
+func (f *periodFlags) check() error {
+	since, until := f.Since.bound, f.Until.bound
+	switch {
+	case until == nil:
+	case until.GetTime() == nil && until.GetPosition() == 0:
+		return usagef("--until needs a time, or a position from 1")
+	case until.GetTime() == nil && since.GetPosition() > until.GetPosition(),
+		until.GetTime() != nil && since.GetTime() != nil && !since.GetTime().AsTime().Before(until.GetTime().AsTime()):
+		return usagef("the period is empty: --until must come after --since (a date means its first moment, so for one day give the next as --until)")
+	}
+	return nil
+}
+
+type byFlag struct {
+	By string `enum:"accepted,stamp" default:"accepted" placeholder:"accepted|stamp" help:"Compare times with when entries were accepted (the default), or with their stamps, which a lead or a planned conjunction makes later."`
+}
+
+// bound gives a point as --by means it.
+func (f byFlag) bound(p point) *api.Bound {
+	if t := p.bound.GetTime(); t != nil && f.By == "accepted" {
+		return api.AtAcceptance(t.AsTime())
+	}
+	return p.bound
+}
+
+// checkCoverage notices a replica of the first release, which takes a start by acceptance time for no start at all.
+func checkCoverage(since, until *api.Bound, c *api.Coverage) error {
+	if since.GetAcceptedAt() != nil && until == nil && c == nil {
+		return errors.New("the replica's release has no periods by acceptance time; upgrade it, or add --by stamp")
+	}
+	return nil
+}
+
+// coverageReport says in JSON whether an answer by acceptance time may be incomplete.
+type coverageReport struct {
+	Complete       *bool     `json:"complete,omitempty"`
+	Awaited        []string  `json:"awaited,omitempty"`
+	CompleteBefore time.Time `json:"complete_before,omitzero"`
+}
+
+func newCoverageReport(c *api.Coverage) coverageReport {
+	if c == nil {
+		return coverageReport{}
+	}
+	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore)}
+}
+
+// caveat is a sentence on what the outpost that was asked may lack, or "" if it lacks nothing.
+func (r coverageReport) caveat(at string) string {
+	if r.Complete == nil || *r.Complete {
+		return ""
+	}
+	return fmt.Sprintf("This may be incomplete: %s has everything accepted before %s, and later entries may still come from %s.\n",
+		at, words.Time(r.CompleteBefore), strings.Join(r.Awaited, ", "))
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"math"
+	"sort"
+
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/store"
+)
+
+// Acceptance times never fall within a stream, so what was accepted by some
+// time is a prefix of each stream. Unlike the entries up to a stamp, those
+// prefixes are not a prefix of the final history.
+
+// maxStampAhead is the most by which a stamp can follow its entry's acceptance.
+const maxStampAhead = MaxPromise + network.MaxLead
+
+// countAccepted is how many held entries of a stream were accepted at or before t.
+func countAccepted(view *store.View, s entry.Outpost, t entry.Time) (entry.Number, error) {
+	// No entry is stamped before it is accepted, and most are stamped just then,
+	// so the first block that is tried usually has the answer.
+	low, err := view.CountAt(s, entry.Stamp(t))
+	for high, probe := view.Count(s), low+1; err == nil && low < high; probe = low + (high-low+1)/2 {
+		var entries []entry.Entry
+		if entries, err = view.Read(s, probe); err != nil {
+			break
+		}
+		within := sort.Search(len(entries), func(i int) bool { return entries[i].AcceptedAt > t })
+		if within > 0 {
+			low = probe - 1 + entry.Number(within)
+		}
+		if within < len(entries) {
+			high = probe - 1 + entry.Number(within)
+		}
+	}
+	return low, err
+}
+
+// ClockMark is an outpost's word that the first Count entries of its stream are
+// all that it accepted before Clock. A watermark can't say that, since a lead
+// or a promise puts it ahead of the clock.
+type ClockMark struct {
+	Count entry.Number
+	Clock entry.Time
+}
+
+// Coverage says how much of a period by acceptance time an outpost holds.
+type Coverage struct {
+	// CompleteBefore is the time before which every outpost's entries are held.
+	CompleteBefore entry.Time
+	// Awaited lists the outposts from which more entries of the period may come.
+	Awaited []entry.Outpost
+	// Final means that none is awaited, and that all the period's entries are final.
+	Final bool
+}
+
+// Coverage judges the entries accepted up to and including last, given the
+// latest mark heard of each stream. It holds for every read made after it.
+func (l *Ledger) Coverage(last entry.Time, heard []ClockMark) (Coverage, error) {
+	summary := l.Summary()
+	view := summary.View
+	result := Coverage{CompleteBefore: math.MaxInt64, Final: true}
+	for s := range entry.Outpost(l.outposts) {
+		before := summary.Reading
+		if s != l.home {
+			newest, _, err := view.Get(s, view.Count(s))
+			if err != nil {
+				return result, err
+			}
+			before = max(newest.AcceptedAt, entry.Time(summary.Usable[s]).Add(-maxStampAhead), l.config.Genesis.Reading())
+			if int(s) < len(heard) && heard[s].Count <= view.Count(s) {
+				before = max(before, heard[s].Clock)
+			}
+		}
+		if result.CompleteBefore = min(result.CompleteBefore, before); before <= last {
+			result.Awaited, result.Final = append(result.Awaited, s), false
+		}
+		if result.Final {
+			count, err := countAccepted(view, s, last)
+			if err != nil {
+				return result, err
+			}
+			result.Final = count <= summary.Final.Counts[s]
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,140 @@
+package ledger_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// clockMarks is what every outpost would say of itself now.
+func clockMarks(all []*outpost) (marks []ledger.ClockMark) {
+	for _, o := range all {
+		s := o.Summary()
+		marks = append(marks, ledger.ClockMark{Count: s.Watermark.Count, Clock: s.Reading})
+	}
+	return marks
+}
+
+// readAccepted makes every read of a period by acceptance time. Its result judges them, given the whole history.
+func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockMark, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
+	period := ledger.Period{Since: ledger.Bound{Accepted: since}, Until: ledger.Bound{Accepted: until}}
+	coverage, err := o.Coverage(until-1, heard)
+	must(t, err)
+	settlement, err := o.Settlement(period)
+	must(t, err)
+	opened, err := o.BalanceAt(id, ledger.Bound{Accepted: since - 1})
+	must(t, err)
+	closed, err := o.BalanceAt(id, ledger.Bound{Accepted: until - 1})
+	must(t, err)
+	var statement []ledger.Row
+	for page := (ledger.Page{Next: []byte{}}); page.Next != nil; statement = append(statement, page.Rows...) {
+		page, err = o.Statement(id, period, page.Next, 37)
+		must(t, err)
+	}
+	slices.Reverse(statement)
+	cursor, err := o.FeedCursor(period.Since)
+	must(t, err)
+
+	change := func(rows []ledger.Row) (sum entry.Amount) {
+		for _, row := range rows {
+			if row.To == id {
+				sum += row.Amount
+			}
+			if row.From == id {
+				sum -= row.Amount
+			}
+		}
+		return sum
+	}
+	want(t, "the balances differ by the statement", closed.Final-opened.Final, change(statement))
+	return coverage, func(rows []ledger.Row) {
+		accepted := func(from, to entry.Time) []ledger.Row {
+			return slices.DeleteFunc(slices.Clone(rows), func(r ledger.Row) bool { return r.AcceptedAt < from || r.AcceptedAt >= to })
+		}
+		inside := accepted(since, until)
+		final := slices.DeleteFunc(slices.Clone(inside), func(r ledger.Row) bool { return r.Position > settlement.FinalPosition })
+		want(t, "a final period has it all", !coverage.Final || len(final) == len(inside), true)
+		var gross entry.Total
+		for _, row := range final {
+			if row.Kind == entry.Payment && row.Outpost == mars && row.To.Home() == earth {
+				gross.Add(row.Amount)
+			}
+		}
+		want(t, "gross", settlement.Gross[mars][earth], gross)
+		if len(final) > 0 {
+			want(t, "positions", [2]entry.Position{settlement.First, settlement.Last}, [2]entry.Position{final[0].Position, final[len(final)-1].Position})
+		}
+
+		mine := mentioning(inside, id)
+		slices.SortStableFunc(mine, func(a, b ledger.Row) int {
+			return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), cmp.Compare(a.Outpost, b.Outpost))
+		})
+		if len(coverage.Awaited) == 0 {
+			want(t, "a complete statement's rows", len(statement), len(mine))
+			want(t, "a complete balance", closed.Final, change(accepted(0, until)))
+		}
+		for _, row := range statement {
+			row.State = ledger.StateFinal
+			i := slices.Index(mine, row)
+			want(t, "a row is of the period, in order and there once", i >= 0, true)
+			mine = mine[i+1:]
+		}
+		page, err := o.Feed(id, cursor, len(rows))
+		must(t, err)
+		want(t, "feed", slices.Equal(page.Rows, mentioning(accepted(since, o.clock+1), id)), true)
+	}
+}
+
+// Reads are made while leads change, promises are out and entries wait behind gaps.
+func TestReadsByAcceptanceAgreeWithWhatBecomesFinal(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 2))
+			var verdicts []func([]ledger.Row)
+			seen := map[[2]bool]int{}
+			all := busyNetwork(t, rng, func(all []*outpost) {
+				o := all[rng.IntN(3)]
+				switch rng.IntN(15) {
+				case 0:
+					must(t, o.control(ledger.Control{Lead: new(time.Duration(rng.IntN(20)) * time.Millisecond)}))
+				case 1:
+					must(t, o.control(ledger.Control{Plan: new(ledger.NewPlan(o.clock, 15*time.Millisecond, 0, 0))}))
+				}
+				until := o.clock.Add(time.Duration(2-rng.IntN(20)) * time.Millisecond)
+				since := until.Add(-time.Duration(1+rng.IntN(8)) * time.Millisecond)
+				coverage, verdict := readAccepted(t, o, clockMarks(all), since, until, account(entry.Outpost(rng.IntN(3)), 1))
+				verdicts = append(verdicts, verdict)
+				seen[[2]bool{len(coverage.Awaited) == 0, coverage.Final}]++
+			})
+			rows := all[earth].history(ledger.Period{})
+			for _, verdict := range verdicts {
+				verdict(rows)
+			}
+			want(t, "incomplete, complete and final periods were all read", len(seen), 3)
+		})
+	}
+}
+
+func TestAQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
+	all := newOutposts(t)
+	at := all[earth].clock
+	must(t, all[mars].control(ledger.Control{Plan: new(ledger.NewPlan(at, 24*time.Hour, 0, 0))}))
+	converge(all)
+	awaited := func(heard []ledger.ClockMark) string {
+		coverage, err := all[earth].Coverage(at, heard)
+		must(t, err)
+		return fmt.Sprint(coverage.Awaited)
+	}
+	want(t, "with watermarks alone", awaited(nil), "[1 2]")
+	want(t, "with their clocks", awaited(clockMarks(all)), "[]")
+	all[mars].tick(32 * 24 * time.Hour)
+	converge(all)
+	want(t, "once no promise could reach so far", awaited(nil), "[]")
+}
