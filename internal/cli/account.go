@@ -35,6 +35,7 @@ type openCommand struct {
 	Name    string `placeholder:"NAME" help:"The holder's name, which payers can check with --payee-name."`
 	Balance string `default:"0" placeholder:"AMOUNT" help:"The opening balance."`
 	keyFlag
+	duplicateFlag
 }
 
 func (*openCommand) Help() string {
@@ -76,7 +77,7 @@ func (c *openCommand) send(ctx context.Context, env *Env, r *receipt) (_ *api.An
 	if err != nil {
 		return nil, err
 	}
-	return home.OpenAccount(ctx, &api.OpenAccountRequest{Key: r.Key, Account: r.Account, Name: c.Name, BalanceMinor: r.Amount})
+	return home.OpenAccount(ctx, &api.OpenAccountRequest{Key: r.Key, Account: r.Account, Name: c.Name, BalanceMinor: r.Amount, AllowDuplicate: c.AllowDuplicate})
 }
 
 // accountFlags are those of a request about an account that is open.
@@ -107,6 +108,7 @@ func (f *accountFlags) act(ctx context.Context, env *Env, r *receipt, done strin
 type cashFlags struct {
 	accountFlags
 	Amount string `arg:"" help:"Such as 500.00."`
+	duplicateFlag
 }
 
 func (f *cashFlags) move(ctx context.Context, env *Env, done string, call func(*client.Client, context.Context, *api.CashRequest) (*api.Answer, error)) error {
@@ -116,7 +118,7 @@ func (f *cashFlags) move(ctx context.Context, env *Env, done string, call func(*
 	}
 	r := &receipt{Amount: int64(amount)}
 	return f.act(ctx, env, r, words.Amount(amount)+" "+done, func(home *client.Client) (*api.Answer, error) {
-		return call(home, ctx, &api.CashRequest{Key: r.Key, Account: f.Account, AmountMinor: r.Amount, Memo: f.Memo})
+		return call(home, ctx, &api.CashRequest{Key: r.Key, Account: f.Account, AmountMinor: r.Amount, Memo: f.Memo, AllowDuplicate: f.AllowDuplicate})
 	})
 }
 

@@ -17,6 +17,7 @@ type payCommand struct {
 	keyFlag
 	Memo      string `type:"text" placeholder:"M" help:"Up to 140 characters, which the payee sees."`
 	PayeeName string `placeholder:"N" help:"Refuse the payment unless the payee's account has this name."`
+	duplicateFlag
 	waitFlags
 
 	Sheet sheetFlags `embed:"" group:"sheet"`
@@ -80,5 +81,5 @@ func (c *payCommand) send(ctx context.Context, env *Env, r *receipt) (*api.Answe
 	if err != nil {
 		return nil, err
 	}
-	return home.Pay(ctx, &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName})
+	return home.Pay(ctx, &api.Payment{Key: r.Key, From: c.From, To: c.To, AmountMinor: r.Amount, Memo: c.Memo, PayeeName: c.PayeeName, AllowDuplicate: c.AllowDuplicate})
 }

@@ -20,18 +20,24 @@ type receipt struct {
 	Message       string `json:"message,omitempty"`
 	// Error marks a refusal of the request itself, such as key_reused or
 	// token_expired. It is not recorded, and says nothing of earlier attempts.
-	Error   string `json:"error,omitempty"`
-	Key     string `json:"key"`
-	Account string `json:"account,omitempty"`
-	From    string `json:"from,omitempty"`
-	To      string `json:"to,omitempty"`
-	Amount  int64  `json:"amount_minor,string,omitempty"`
-	Memo    string `json:"memo,omitempty"`
-	State   string `json:"state,omitempty"`
+	Error string `json:"error,omitempty"`
+	// DuplicateOf comes with possible_duplicate.
+	DuplicateOf string `json:"duplicate_of,omitempty"`
+	Key         string `json:"key"`
+	Account     string `json:"account,omitempty"`
+	From        string `json:"from,omitempty"`
+	To          string `json:"to,omitempty"`
+	Amount      int64  `json:"amount_minor,string,omitempty"`
+	Memo        string `json:"memo,omitempty"`
+	State       string `json:"state,omitempty"`
 }
 
 type keyFlag struct {
 	Key *string `type:"text" placeholder:"K" help:"Makes a repeat harmless: the same key never acts twice. By default one is made up, and shown before sending."`
+}
+
+type duplicateFlag struct {
+	AllowDuplicate bool `help:"Go ahead after possible_duplicate: this is new, though it looks like something that was done before."`
 }
 
 // key gives the request's key. One that is made up is shown first, so that a crash can't lose it.
@@ -51,7 +57,7 @@ func (f keyFlag) key(env *Env) (string, error) {
 // take fills in what the outpost said. It gives back an error that is not about the request.
 func (r *receipt) take(answer *api.Answer, err error) error {
 	if failed, ok := errors.AsType[*client.Error](err); ok {
-		r.Outcome, r.Reason, r.Message = failed.Outcome, failed.Reason, failed.Message
+		r.Outcome, r.Reason, r.Message, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, failed.DuplicateOf
 		if r.Outcome == api.OutcomeInvalid {
 			r.Outcome, r.Error = api.OutcomeRefused, r.Reason+": "+r.Message
 		}
@@ -76,6 +82,8 @@ func (r *receipt) report(env *Env, done string) error {
 	switch {
 	case r.Outcome == api.OutcomeAccepted:
 		return nil
+	case r.DuplicateOf != "":
+		return fmt.Errorf("%s\nIf you sent this before, it is done, as %s. If it is new, run it again with --allow-duplicate --key %s", r.Error, r.DuplicateOf, shellQuote(r.Key))
 	case r.Error != "":
 		return errors.New(r.Error)
 	case r.Outcome == api.OutcomeRefused:

@@ -34,6 +34,9 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 		}
 	}
 	if verdict.Outcome == 0 {
+		if err := l.checkDuplicateRows(b, answers); err != nil {
+			return err
+		}
 		if verdict = l.decide(b, answers); verdict.Outcome != Invalid {
 			l.record(b.key, b.fields, verdict)
 		}

@@ -32,6 +32,9 @@ type Proposal struct {
 	Done func()
 
 	encoded []byte
+	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
+	flagsAt int
+	allowed []int
 }
 
 // Prepare checks and encodes a batch, which needs no state, so that callers
@@ -73,6 +76,9 @@ func (p *Proposal) Size() int { return len(p.encoded) }
 const (
 	atomicFlag = 1 << iota
 	rowKeysFlag
+	// allowedFlag, from Format2 on, says that the batch ends with the rows that allow
+	// a duplicate. They stand apart from the rows so as to change no fingerprint.
+	allowedFlag
 )
 
 func (p *Proposal) encode(b *Batch, valid int) {
@@ -84,19 +90,39 @@ func (p *Proposal) encode(b *Batch, valid int) {
 		flags |= rowKeysFlag
 	}
 	buf := append(wire.Uint(make([]byte, 0, 32+32*valid), b.Token), flags)
+	p.flagsAt = len(buf) - 1
 	buf = wire.Uint(buf, valid)
+	row := 0
 	for i := range b.Requests {
 		if r := &b.Requests[i]; p.Receipt.Answers[i].Outcome == 0 {
 			buf = r.appendFields(buf)
 			if flags&rowKeysFlag != 0 {
 				buf = keys.AppendText(buf, r.Key)
 			}
+			if r.AllowDuplicate {
+				p.allowed = append(p.allowed, row)
+			}
+			row++
 		}
 	}
 	if b.Atomic {
 		buf = keys.AppendText(buf, b.Key)
 	}
 	p.encoded = buf
+}
+
+// append appends the batch as a command of that format has it.
+func (p *Proposal) append(buf []byte, format Format) []byte {
+	flagsAt := len(buf) + p.flagsAt
+	if buf = append(buf, p.encoded...); len(p.allowed) == 0 || format < Format2 {
+		return buf
+	}
+	buf[flagsAt] |= allowedFlag
+	buf = wire.Uint(buf, len(p.allowed))
+	for _, row := range p.allowed {
+		buf = wire.Uint(buf, row)
+	}
+	return buf
 }
 
 // Flags beside an encoded request's kind.
@@ -171,6 +197,11 @@ func (b *orders) read(r *wire.Reader, home entry.Outpost) {
 		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
 		b.key = readKey(r, scope)
 	}
+	if flags&allowedFlag != 0 && r.Err() == nil {
+		for range r.Count() {
+			b.rows[r.Below(uint64(len(b.rows)))].AllowDuplicate = true
+		}
+	}
 }
 
 func (o *order) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
@@ -225,7 +256,7 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 	}
 	buf := header(format, batchesCommand, reading, size)
 	for _, p := range ps {
-		buf = append(buf, p.encoded...)
+		buf = p.append(buf, format)
 	}
 	return buf
 }

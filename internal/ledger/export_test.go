@@ -48,3 +48,23 @@ func (l *Ledger) Load(streams [][]entry.Entry, position entry.Position) error {
 
 // Deposited is all that the outpost has brought into the ledger.
 func (l *Ledger) Deposited() entry.Amount { return l.state.Deposited }
+
+// ComeBack gives the ledger entries of its own stream, as peers do after a restore.
+func (l *Ledger) ComeBack(s Step) error {
+	if err := l.install(); err != nil {
+		return err
+	}
+	s.Limit = 1 << 20
+	in := l.takeIn(&s, l.state.Marks)
+	l.step.Store(&step{
+		intake: func() intake { return in },
+		final:  func() finality { return finality{Step: history.Step{Tip: l.tip}} },
+	})
+	defer l.step.Store(nil)
+	return l.install()
+}
+
+// Restored notes a restore that has ended, and the closings that are decided.
+func (l *Ledger) Restored(r Restoration, lineage closing.Lineage) {
+	l.state.Restorations, l.state.Lineage = append(l.state.Restorations, r), lineage
+}

@@ -47,6 +47,9 @@ func (l *Ledger) raiseFormat(to Format) error {
 	l.step.Store(nil)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.state.Format < Format2 {
+		l.adoptKeyless()
+	}
 	l.setFormat(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil

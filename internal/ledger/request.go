@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 )
 
@@ -25,6 +26,8 @@ type Request struct {
 	Key       string
 	Memo      string
 	PayeeName string // if set, it must match the payee's name, letter case and spacing aside
+	// AllowDuplicate says that the request is new, even if an entry without its key has the same fields.
+	AllowDuplicate bool
 }
 
 // Batch is one client call.
@@ -75,7 +78,8 @@ const (
 	InvalidAmount
 	InvalidMemo
 	InvalidAccount
-	InvalidBatch // another row of an atomic batch was invalid
+	InvalidBatch      // another row of an atomic batch was invalid
+	PossibleDuplicate // the answer's Number is an entry that has the same fields and has lost its key
 )
 
 var reasonNames = map[Reason]string{
@@ -95,6 +99,7 @@ var reasonNames = map[Reason]string{
 	InvalidMemo:       "invalid_memo",
 	InvalidAccount:    "invalid_account",
 	InvalidBatch:      "invalid_batch",
+	PossibleDuplicate: "possible_duplicate",
 }
 
 // String is the reason's stable name in the API. The zero Reason has none.
@@ -113,6 +118,8 @@ type Answer struct {
 type Receipt struct {
 	Answers       []Answer
 	FinalPosition entry.Position
+	// Lineage turns the answers' numbers into ids.
+	Lineage closing.Lineage
 }
 
 // scope is the account that the request acts on, which scopes its key. Opens

@@ -207,6 +207,7 @@ func (l *Ledger) drop(s entry.Outpost, x *suffix) error {
 		}
 		l.state.Deposited -= x.deposited
 		l.state.Drops = l.state.Drops.with(x.kept, count)
+		l.state.Keyless.rewind(x.kept)
 	}
 	return l.store.Rewind(s, x.kept)
 }

@@ -27,6 +27,8 @@ type state struct {
 	HighestAccount uint32
 	// Drops tells which keys have lost their entries.
 	Drops drops `json:",omitempty"`
+	// Keyless tells which entries have lost their keys.
+	Keyless keyless `json:",omitzero"`
 
 	// Marks holds the watermarks heard of each stream.
 	Marks []marks

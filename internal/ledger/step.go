@@ -17,6 +17,8 @@ type step struct {
 	intake  loop.Future[intake]
 	final   loop.Future[finality]
 	running atomic.Int32
+	// guarding says that the step left guards to build.
+	guarding bool
 }
 
 // intake is the result of taking in what the links brought.
@@ -50,7 +52,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.intake(), s.final()
-	return in.More || final.More, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
+	return in.More || final.More || s.guarding, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
 }
 
 func (l *Ledger) applyStep(index uint64, format Format, body []byte) error {
@@ -64,6 +66,7 @@ func (l *Ledger) applyStep(index uint64, format Format, body []byte) error {
 	l.mu.Lock()
 	if err = l.clearStreams(); err == nil {
 		l.tick(next)
+		err = l.buildGuards()
 	}
 	l.mu.Unlock()
 	if err != nil {
@@ -95,7 +98,7 @@ func (l *Ledger) tick(next *Step) {
 func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
 	l.screen(next)
-	s := &step{}
+	s := &step{guarding: l.guardsDue()}
 	s.running.Store(2)
 	done := func() {
 		if s.running.Add(-1) == 0 {
@@ -136,6 +139,7 @@ func (l *Ledger) install() error {
 	}
 	for _, run := range in.Held {
 		if run.Stream == l.home { // it has come back after a restore
+			l.state.cameBack(run.First, len(run.Entries))
 			for i := range run.Entries {
 				l.book(&run.Entries[i])
 			}

@@ -22,6 +22,9 @@ type teller struct {
 func (l *Ledger) applyBatches(body []byte, proposals Proposals) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err := l.buildGuards(); err != nil {
+		return err
+	}
 	t, r := &l.teller, wire.Reader{Rest: body}
 	for i := 0; len(r.Rest) > 0; i++ {
 		if t.batch.read(&r, l.home); r.Err() != nil {
@@ -54,6 +57,8 @@ func (l *Ledger) turnAway(token TokenID) error {
 		return ErrRevoked
 	case l.recovering():
 		return ErrHalted
+	case l.state.Keyless.Next != 0:
+		return ErrGuarding
 	}
 	return nil
 }
@@ -87,7 +92,7 @@ func (l *Ledger) deliver(p *Proposal) error {
 		}
 		row++
 	}
-	p.Receipt.FinalPosition = l.tip.Position
+	p.Receipt.FinalPosition, p.Receipt.Lineage = l.tip.Position, l.state.Lineage
 	return nil
 }
 
@@ -95,10 +100,13 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 	t := &l.teller
 	t.answers = slices.Grow(t.answers[:0], len(b.rows))[:len(b.rows)]
 	clear(t.answers)
+	guarding := l.state.Keyless.guarding(l.state.Reading)
 	if b.rowKeys && len(b.rows) > 1 {
 		t.keys = t.keys[:0]
 		for i := range b.rows {
-			t.keys = append(t.keys, b.rows[i].key)
+			if t.keys = append(t.keys, b.rows[i].key); guarding && !b.atomic {
+				t.keys = append(t.keys, l.state.Keyless.guardKey(&b.rows[i].Request))
+			}
 		}
 		l.keys.Prefetch(t.keys)
 	}
@@ -110,7 +118,10 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 			l.accounts.warm(b.rows[i:min(i+warmRows, len(b.rows))])
 		}
 		o := &b.rows[i]
-		if t.answers[i], err = l.recall(&o.key, o.fields); err != nil {
+		if t.answers[i], err = l.recall(&o.key, o.fields); guarding && err == nil && t.answers[i].Outcome == 0 {
+			t.answers[i], err = l.checkDuplicate(&o.Request)
+		}
+		if err != nil {
 			return err
 		}
 		if t.answers[i].Outcome != 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (*api.Answer, error) {
-	request := ledger.Request{Kind: entry.Open, To: entry.NewAccount(s.home, 0), Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name}
+	request := ledger.Request{Kind: entry.Open, To: entry.NewAccount(s.home, 0), Amount: entry.Amount(in.BalanceMinor), Key: in.Key, Memo: in.Name, AllowDuplicate: in.AllowDuplicate}
 	if in.Account == "" {
 		return s.submitOne(ctx, apiconnect.LedgerOpenAccountProcedure, in, request)
 	}
@@ -20,11 +20,15 @@ func (s *service) OpenAccount(ctx context.Context, in *api.OpenAccountRequest) (
 }
 
 func (s *service) Deposit(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
-	return s.actOn(ctx, apiconnect.LedgerDepositProcedure, in, ledger.Request{Kind: entry.Deposit, Amount: entry.Amount(in.AmountMinor), Key: in.Key, Memo: in.Memo})
+	return s.actOn(ctx, apiconnect.LedgerDepositProcedure, in, cashRequest(entry.Deposit, in))
 }
 
 func (s *service) Withdraw(ctx context.Context, in *api.CashRequest) (*api.Answer, error) {
-	return s.actOn(ctx, apiconnect.LedgerWithdrawProcedure, in, ledger.Request{Kind: entry.Withdrawal, Amount: entry.Amount(in.AmountMinor), Key: in.Key, Memo: in.Memo})
+	return s.actOn(ctx, apiconnect.LedgerWithdrawProcedure, in, cashRequest(entry.Withdrawal, in))
+}
+
+func cashRequest(kind entry.Kind, in *api.CashRequest) ledger.Request {
+	return ledger.Request{Kind: kind, Amount: entry.Amount(in.AmountMinor), Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate}
 }
 
 func (s *service) Freeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {

@@ -24,6 +24,7 @@ var reasons = []struct {
 	{node.ErrOverloaded, api.ReasonOverloaded},
 	{node.ErrDiskFull, api.ReasonDiskFull},
 	{node.ErrHalted, api.ReasonHalted},
+	{ledger.ErrGuarding, api.ReasonHalted},
 	{node.ErrUnavailable, api.ReasonNoMajority},
 	{context.Canceled, api.ReasonUnknown},
 	{context.DeadlineExceeded, api.ReasonUnknown},
@@ -93,4 +94,5 @@ var advice = map[ledger.Reason]string{
 	ledger.InvalidMemo:       "a memo or name is up to 140 characters of valid UTF-8",
 	ledger.InvalidAccount:    "an account is <outpost>:<number>",
 	ledger.InvalidBatch:      "another payment of the atomic batch is invalid",
+	ledger.PossibleDuplicate: "has the same fields, and its key was lost in a restore, so this may be a retry of it; nothing was done",
 }

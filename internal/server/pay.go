@@ -61,7 +61,7 @@ var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only fro
 
 // paymentRequest converts a payment. With a problem, the request names no accounts.
 func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
-	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName}
+	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
 	from, problem := s.account(p.From)
 	if problem != nil {
 		return request, problem
@@ -92,7 +92,7 @@ func (s *service) submitOne(ctx context.Context, procedure string, in proto.Mess
 			s.audit(who, procedure, in, "outcome", answer.Outcome, "reason", answer.Reason, "id", answer.Id, "replayed", answer.Replayed)
 		}
 		if answer.Outcome == api.OutcomeInvalid {
-			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message}
+			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message, DuplicateOf: answer.DuplicateOf}
 		}
 		return answer, nil
 	})
@@ -112,14 +112,18 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 	for i, a := range receipt.Answers {
 		out := &slab[i]
 		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
-		if a.Outcome == ledger.Accepted {
+		switch {
+		case a.Outcome == ledger.Accepted:
 			start := ids.Len()
 			ids.Write(s.net.AppendID(id[:0], s.home, a.Number))
 			out.Id = ids.String()[start:]
 			if !a.Account.None() {
 				out.Account = s.net.FormatAccount(a.Account)
 			}
-		} else {
+		case a.Reason == ledger.PossibleDuplicate:
+			out.Reason, out.DuplicateOf = a.Reason.String(), s.net.FormatID(s.home, a.Number)
+			out.Message = out.DuplicateOf + " " + advice[a.Reason]
+		default:
 			out.Reason, out.Message = a.Reason.String(), advice[a.Reason]
 		}
 		answers[i] = out

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,12 +38,27 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	switch {
 	case err != nil:
 		return nil, err
+	case !visible && in.Key != "":
+		return nil, s.keyNotFound(ctx)
 	case !visible:
 		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home))
 	case found.Refusal != 0:
 		return &api.GetPaymentResponse{Outcome: api.OutcomeRefused, Reason: found.Refusal.String(), Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition)}, nil
 	}
 	return s.describe(found), nil
+}
+
+// keyNotFound is the error for a key with no answer, which after a restore doesn't prove that it was never paid.
+func (s *service) keyNotFound(ctx context.Context) error {
+	lostUntil, err := read(ctx, s, (*ledger.Ledger).KeysLostUntil)
+	if err != nil {
+		return err
+	}
+	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key", s.net.Name(s.home))
+	if problem.KeyMayBeLost = lostUntil != 0; problem.KeyMayBeLost {
+		problem.Message += fmt.Sprintf(", but it lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", lostUntil.UTC().Format(time.RFC3339Nano))
+	}
+	return problem
 }
 
 // finder returns the look-up that a request asks for. Other people's payments
@@ -90,18 +106,25 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 	if len(in.Keys) > api.MaxLookUps {
 		return nil, rpc.Problemf(api.ReasonTooLarge, "one call looks up at most %d keys", api.MaxLookUps)
 	}
-	payers := make([]entry.Account, len(in.Keys))
+	requests := make([]ledger.Request, len(in.Keys))
 	for i, k := range in.Keys {
-		if payers[i], err = s.keyScope(ctx, k.Payer, k.Key); err != nil {
+		if requests[i], err = s.lookUpRequest(ctx, k); err != nil {
 			return nil, err
 		}
 	}
 	return scan(ctx, s, func(l *ledger.Ledger) (*api.LookUpKeysResponse, error) {
-		out, reader := &api.LookUpKeysResponse{FinalPosition: uint64(l.FinalPosition())}, l.KeyReader()
+		lostUntil, err := l.KeysLostUntil()
+		if err != nil {
+			return nil, err
+		}
+		out, reader := &api.LookUpKeysResponse{FinalPosition: uint64(l.FinalPosition()), KeysLostUntil: stamp(lostUntil)}, l.KeyReader()
 		for i, k := range in.Keys {
 			result := &api.LookUpKeysResponse_Result{}
-			switch found, err := reader.Find(payers[i], k.Key); {
+			switch found, err := reader.Find(requests[i].From, k.Key); {
 			case errors.Is(err, ledger.ErrNotFound):
+				if result.DuplicateOf, err = s.duplicateOf(l, &requests[i]); err != nil {
+					return nil, err
+				}
 			case err != nil:
 				return nil, err
 			case found.Refusal != 0:
@@ -113,6 +136,36 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 		}
 		return out, nil
 	})
+}
+
+// lookUpRequest converts a key, with as much of its payment as the caller gave.
+func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
+	r = ledger.Request{Kind: entry.Payment, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
+	if r.From, err = s.keyScope(ctx, k.Payer, k.Key); err != nil || k.To == "" {
+		return r, err
+	}
+	var problem *rpc.Problem
+	if r.To, problem = s.account(k.To); problem != nil {
+		return r, problem
+	}
+	return r, nil
+}
+
+// duplicateOf gives the id that a payment with a new key would be taken for, or "".
+func (s *service) duplicateOf(l *ledger.Ledger, r *ledger.Request) (string, error) {
+	if r.To.None() {
+		return "", nil
+	}
+	switch id, err := l.DuplicateOf(r); {
+	case errors.Is(err, ledger.ErrNotFound):
+		return "", nil
+	case errors.Is(err, ledger.ErrGuarding):
+		return "", rpc.Problemf(api.ReasonHalted, "%v", err)
+	case err != nil:
+		return "", err
+	default:
+		return s.net.FormatID(id.Stream, id.Number), nil
+	}
 }
 
 func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {

@@ -1,0 +1,258 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/block"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/keys"
+)
+
+// Own entries that come back from peers after a restore have no keys, so a
+// retry of one would look new. Each therefore gets a guard (R14): a record in
+// the key store, under a hash of its fields that no client can use as a key.
+//
+// Records never change, and a guard must name the newest entry with its
+// fields. So guards are built from the newest entry backwards, once the
+// recovery is over, and all again under a new generation if the entries change.
+
+// DuplicateWindow is how long after its acceptance an entry without its key is guarded.
+const DuplicateWindow = 60 * 24 * time.Hour
+
+// guardsPerCommand is how many entries one command guards, which takes about as
+// long as a step's intake. It decides answers, so it is part of the format.
+const guardsPerCommand = 1 << 16
+
+// ErrGuarding is the error of a batch that came before the guards were complete.
+var ErrGuarding = errors.New("this outpost is indexing the entries whose keys were lost in a restore, which takes about a second for each million")
+
+// keyless is the replicated state of the entries that have no keys. It is zero before Format2.
+type keyless struct {
+	// Ranges are their numbers in the own stream, in order.
+	Ranges []entry.Range
+	// Generation seeds the guards' hash, so that raising it voids all guards.
+	Generation uint64
+	// Next is the highest number that may still lack its guard, or 0 if the guards are complete.
+	Next entry.Number
+	// Newest is when the last of them was accepted. It is set as guards are built.
+	Newest entry.Time
+}
+
+// add notes that the entries after one number, up to another, have no keys.
+func (k *keyless) add(after, last entry.Number) {
+	if last <= after {
+		return
+	}
+	ranges := rangesUpTo(k.Ranges, after)
+	if n := len(ranges) - 1; n >= 0 && ranges[n].Last == after {
+		ranges[n].Last = last
+	} else {
+		ranges = append(ranges, entry.Range{First: after + 1, Last: last})
+	}
+	k.replace(ranges)
+}
+
+// rewind forgets the entries after count, which the own stream has dropped.
+func (k *keyless) rewind(count entry.Number) {
+	if ranges := rangesUpTo(k.Ranges, count); !slices.Equal(ranges, k.Ranges) {
+		k.replace(ranges)
+	}
+}
+
+func (k *keyless) replace(ranges []entry.Range) {
+	*k = keyless{Ranges: ranges, Generation: k.Generation + 1}
+	if len(ranges) > 0 {
+		k.Next = ranges[len(ranges)-1].Last
+	}
+}
+
+// rangesUpTo gives a copy of ranges without the numbers after last.
+func rangesUpTo(ranges []entry.Range, last entry.Number) (kept []entry.Range) {
+	for _, r := range ranges {
+		if r.First <= last {
+			kept = append(kept, entry.Range{First: r.First, Last: min(r.Last, last)})
+		}
+	}
+	return kept
+}
+
+// guarding reports whether any entry is young enough to be guarded.
+func (k *keyless) guarding(now entry.Time) bool {
+	return k.Newest != 0 && now.Sub(k.Newest) < DuplicateWindow
+}
+
+// guardKey is where the guard for a request's fields is kept. Its first byte is not printable.
+func (k *keyless) guardKey(r *Request) keys.Key {
+	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	var buf [entry.MaxMemoBytes + 32]byte
+	hash := xxh3.Hash128Seed(fields.appendFields(buf[:0]), k.Generation)
+	var text [16]byte
+	binary.BigEndian.PutUint64(text[:], hash.Hi>>8)
+	binary.BigEndian.PutUint64(text[8:], hash.Lo)
+	return keys.Make(r.scope(), string(text[:]))
+}
+
+// appendGuardKeys appends the keys of the requests that could have made an entry.
+func (k *keyless) appendGuardKeys(dst []keys.Key, e *entry.Entry) []keys.Key {
+	r := Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
+	switch e.Kind {
+	case entry.Freeze, entry.Unfreeze: // they move no money, and a freeze must never wait for a flag
+		return dst
+	case entry.Open:
+		unnumbered := r
+		unnumbered.To = r.scope()
+		dst = append(dst, k.guardKey(&unnumbered))
+	}
+	return append(dst, k.guardKey(&r))
+}
+
+// cameBack notes own entries that peers have given back.
+func (s *state) cameBack(first entry.Number, count int) {
+	if s.Format >= Format2 {
+		s.Keyless.add(first-1, first-1+entry.Number(count))
+	}
+}
+
+// adoptKeyless notes the entries that came back under Format1, which had no guards.
+func (l *Ledger) adoptKeyless() {
+	s := &l.state
+	for _, r := range s.Restorations {
+		s.Keyless.add(r.Backup, r.Recovered)
+	}
+	if l.recovering() {
+		s.Keyless.add(s.KeysUpTo, l.view.Count(l.home))
+	}
+}
+
+// guardsDue reports whether buildGuards has work to do.
+func (l *Ledger) guardsDue() bool { return l.state.Keyless.Next != 0 && !l.recovering() }
+
+// buildGuards guards the next entries, if any are due. It needs the lock.
+func (l *Ledger) buildGuards() error {
+	k := &l.state.Keyless
+	for done := 0; done < guardsPerCommand && l.guardsDue(); {
+		ranges := rangesUpTo(k.Ranges, k.Next)
+		if len(ranges) == 0 {
+			k.Next = 0
+			break
+		}
+		r := ranges[len(ranges)-1]
+		first := max(r.First, r.Last-(r.Last-1)%block.Size)
+		entries, err := l.view.Read(l.home, first)
+		if err != nil {
+			return err
+		}
+		entries = entries[:r.Last-first+1]
+		if err := l.guard(first, entries); err != nil {
+			return err
+		}
+		done += len(entries)
+		l.work += requestWork * len(entries)
+		// No entry was accepted after its stamp, and earlier entries have lower stamps.
+		if k.Next = first - 1; k.Next < k.Ranges[0].First || l.state.Reading.Sub(entry.Time(entries[0].Stamp)) >= DuplicateWindow {
+			k.Next = 0
+		}
+	}
+	return nil
+}
+
+// guard records the guards of consecutive entries, newest first. A guard holds
+// the time of acceptance where a key holds a fingerprint.
+func (l *Ledger) guard(first entry.Number, entries []entry.Entry) error {
+	k, t := &l.state.Keyless, &l.teller
+	var records []keys.Record
+	t.keys = t.keys[:0]
+	for i := len(entries) - 1; i >= 0; i-- {
+		e := &entries[i]
+		k.Newest = max(k.Newest, e.AcceptedAt)
+		for t.keys = k.appendGuardKeys(t.keys, e); len(records) < len(t.keys); {
+			records = append(records, keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(first) + uint64(i)})
+		}
+	}
+	l.keys.Prefetch(t.keys)
+	for i, key := range t.keys {
+		if _, found, err := l.keys.Get(key); err != nil {
+			return err
+		} else if !found {
+			l.keys.Put(key, records[i])
+		}
+	}
+	return nil
+}
+
+// duplicateOf gives the number of the guarded entry that has r's fields, or 0.
+func (k *keyless) duplicateOf(r *Request, now entry.Time, get func(keys.Key) (keys.Record, bool, error)) (entry.Number, error) {
+	guard, found, err := get(k.guardKey(r))
+	if err != nil || !found || now.Sub(entry.Time(guard.Fields)) >= DuplicateWindow {
+		return 0, err
+	}
+	return entry.Number(guard.Number), nil
+}
+
+// checkDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.
+func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
+	if r.AllowDuplicate {
+		return Answer{}, nil
+	}
+	number, err := l.state.Keyless.duplicateOf(r, l.state.Reading, l.keys.Get)
+	if number == 0 {
+		return Answer{}, err
+	}
+	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: number}, nil
+}
+
+// checkDuplicateRows checks the unanswered rows of a new atomic batch.
+func (l *Ledger) checkDuplicateRows(b *orders, answers []Answer) (err error) {
+	if !l.state.Keyless.guarding(l.state.Reading) {
+		return nil
+	}
+	for i := 0; i < len(answers) && err == nil; i++ {
+		if answers[i].Outcome == 0 {
+			answers[i], err = l.checkDuplicate(&b.rows[i].Request)
+		}
+	}
+	return err
+}
+
+// DuplicateOf gives the entry for which r would get PossibleDuplicate if its key were new, or ErrNotFound.
+func (l *Ledger) DuplicateOf(r *Request) (entry.ID, error) {
+	now := l.Summary().Reading
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	k := &l.state.Keyless
+	if k.Next != 0 {
+		return entry.ID{}, ErrGuarding
+	}
+	if k.guarding(now) {
+		if number, err := k.duplicateOf(r, now, l.keys.Lookup); number != 0 || err != nil {
+			return l.state.Lineage.Name(l.home, number), err
+		}
+	}
+	return entry.ID{}, ErrNotFound
+}
+
+// KeysLostUntil gives when the last entry that lacks its key was accepted, or 0 if every entry has its key.
+func (l *Ledger) KeysLostUntil() (entry.Time, error) {
+	l.mu.RLock()
+	at, last := l.moment(), entry.Number(0)
+	if ranges := l.state.Keyless.Ranges; len(ranges) > 0 {
+		last = ranges[len(ranges)-1].Last
+	} else if l.state.Format < Format2 {
+		for _, r := range l.state.Restorations {
+			if r.Recovered > r.Backup {
+				last = r.Recovered
+			}
+		}
+	}
+	l.mu.RUnlock()
+	if last == 0 {
+		return 0, nil
+	}
+	e, _, err := at.view.Get(at.home, last)
+	return e.AcceptedAt, err
+}
