@@ -24,14 +24,15 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/status.proto2\x80\x10\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xd3\x10\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
 	"\n" +
 	"GetPayment\x12\x1e.meridian.v1.GetPaymentRequest\x1a\x1f.meridian.v1.GetPaymentResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\n" +
-	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x01\x12G\n" +
+	"LookUpKeys\x12\x1e.meridian.v1.LookUpKeysRequest\x1a\x1f.meridian.v1.LookUpKeysResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\fFindPayments\x12 .meridian.v1.FindPaymentsRequest\x1a\x1a.meridian.v1.FoundPayments\"\x03\x90\x02\x01\x12G\n" +
 	"\n" +
 	"GetBalance\x12\x1e.meridian.v1.GetBalanceRequest\x1a\x14.meridian.v1.Balance\"\x03\x90\x02\x01\x12M\n" +
 	"\fGetStatement\x12 .meridian.v1.GetStatementRequest\x1a\x16.meridian.v1.Statement\"\x03\x90\x02\x01\x12T\n" +
@@ -66,104 +67,108 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*PayBatchRequest)(nil),          // 1: meridian.v1.PayBatchRequest
 	(*GetPaymentRequest)(nil),        // 2: meridian.v1.GetPaymentRequest
 	(*LookUpKeysRequest)(nil),        // 3: meridian.v1.LookUpKeysRequest
-	(*GetBalanceRequest)(nil),        // 4: meridian.v1.GetBalanceRequest
-	(*GetStatementRequest)(nil),      // 5: meridian.v1.GetStatementRequest
-	(*AccountFeedRequest)(nil),       // 6: meridian.v1.AccountFeedRequest
-	(*HistoryRequest)(nil),           // 7: meridian.v1.HistoryRequest
-	(*GetHashRequest)(nil),           // 8: meridian.v1.GetHashRequest
-	(*GetSettlementRequest)(nil),     // 9: meridian.v1.GetSettlementRequest
-	(*OpenAccountRequest)(nil),       // 10: meridian.v1.OpenAccountRequest
-	(*CashRequest)(nil),              // 11: meridian.v1.CashRequest
-	(*FreezeRequest)(nil),            // 12: meridian.v1.FreezeRequest
-	(*IssueTokenRequest)(nil),        // 13: meridian.v1.IssueTokenRequest
-	(*ListTokensRequest)(nil),        // 14: meridian.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),       // 15: meridian.v1.RevokeTokenRequest
-	(*PlanConjunctionRequest)(nil),   // 16: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 17: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 18: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 19: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 20: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 21: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 22: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 23: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 24: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 25: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 26: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 27: meridian.v1.LookUpKeysResponse
-	(*Balance)(nil),                  // 28: meridian.v1.Balance
-	(*Statement)(nil),                // 29: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 30: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 31: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 32: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 33: meridian.v1.Settlement
-	(*IssueTokenResponse)(nil),       // 34: meridian.v1.IssueTokenResponse
-	(*ListTokensResponse)(nil),       // 35: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 36: meridian.v1.Done
-	(*Plan)(nil),                     // 37: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 38: meridian.v1.ListConjunctionsResponse
-	(*AcceptClockResponse)(nil),      // 39: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 40: meridian.v1.Status
-	(*Location)(nil),                 // 41: meridian.v1.Location
+	(*FindPaymentsRequest)(nil),      // 4: meridian.v1.FindPaymentsRequest
+	(*GetBalanceRequest)(nil),        // 5: meridian.v1.GetBalanceRequest
+	(*GetStatementRequest)(nil),      // 6: meridian.v1.GetStatementRequest
+	(*AccountFeedRequest)(nil),       // 7: meridian.v1.AccountFeedRequest
+	(*HistoryRequest)(nil),           // 8: meridian.v1.HistoryRequest
+	(*GetHashRequest)(nil),           // 9: meridian.v1.GetHashRequest
+	(*GetSettlementRequest)(nil),     // 10: meridian.v1.GetSettlementRequest
+	(*OpenAccountRequest)(nil),       // 11: meridian.v1.OpenAccountRequest
+	(*CashRequest)(nil),              // 12: meridian.v1.CashRequest
+	(*FreezeRequest)(nil),            // 13: meridian.v1.FreezeRequest
+	(*IssueTokenRequest)(nil),        // 14: meridian.v1.IssueTokenRequest
+	(*ListTokensRequest)(nil),        // 15: meridian.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),       // 16: meridian.v1.RevokeTokenRequest
+	(*PlanConjunctionRequest)(nil),   // 17: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 18: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 19: meridian.v1.CancelConjunctionRequest
+	(*SetLeadRequest)(nil),           // 20: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 21: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 22: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 23: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 24: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 25: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 26: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 27: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 28: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 29: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 30: meridian.v1.Balance
+	(*Statement)(nil),                // 31: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 32: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 33: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 34: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 35: meridian.v1.Settlement
+	(*IssueTokenResponse)(nil),       // 36: meridian.v1.IssueTokenResponse
+	(*ListTokensResponse)(nil),       // 37: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 38: meridian.v1.Done
+	(*Plan)(nil),                     // 39: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 40: meridian.v1.ListConjunctionsResponse
+	(*AcceptClockResponse)(nil),      // 41: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 42: meridian.v1.Status
+	(*Location)(nil),                 // 43: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
 	1,  // 1: meridian.v1.Ledger.PayBatch:input_type -> meridian.v1.PayBatchRequest
 	2,  // 2: meridian.v1.Ledger.GetPayment:input_type -> meridian.v1.GetPaymentRequest
 	3,  // 3: meridian.v1.Ledger.LookUpKeys:input_type -> meridian.v1.LookUpKeysRequest
-	4,  // 4: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
-	5,  // 5: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
-	6,  // 6: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
-	6,  // 7: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
-	7,  // 8: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
-	7,  // 9: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
-	8,  // 10: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
-	9,  // 11: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
-	10, // 12: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
-	11, // 13: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
-	11, // 14: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
-	12, // 15: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
-	12, // 16: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
-	13, // 17: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	14, // 18: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	15, // 19: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	16, // 20: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	17, // 21: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	18, // 22: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	19, // 23: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	20, // 24: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	21, // 25: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	22, // 26: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	23, // 27: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	24, // 28: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	25, // 29: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	26, // 30: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	27, // 31: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	28, // 32: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	29, // 33: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	30, // 34: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	30, // 35: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	31, // 36: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	31, // 37: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	32, // 38: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	33, // 39: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	24, // 40: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	24, // 41: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	24, // 42: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	24, // 43: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	24, // 44: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	34, // 45: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	35, // 46: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	36, // 47: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	37, // 48: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	38, // 49: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	36, // 50: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	36, // 51: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	39, // 52: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	36, // 53: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	40, // 54: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	41, // 55: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	28, // [28:56] is the sub-list for method output_type
-	0,  // [0:28] is the sub-list for method input_type
+	4,  // 4: meridian.v1.Ledger.FindPayments:input_type -> meridian.v1.FindPaymentsRequest
+	5,  // 5: meridian.v1.Ledger.GetBalance:input_type -> meridian.v1.GetBalanceRequest
+	6,  // 6: meridian.v1.Ledger.GetStatement:input_type -> meridian.v1.GetStatementRequest
+	7,  // 7: meridian.v1.Ledger.GetAccountFeed:input_type -> meridian.v1.AccountFeedRequest
+	7,  // 8: meridian.v1.Ledger.FollowAccount:input_type -> meridian.v1.AccountFeedRequest
+	8,  // 9: meridian.v1.Ledger.GetHistory:input_type -> meridian.v1.HistoryRequest
+	8,  // 10: meridian.v1.Ledger.FollowHistory:input_type -> meridian.v1.HistoryRequest
+	9,  // 11: meridian.v1.Ledger.GetHash:input_type -> meridian.v1.GetHashRequest
+	10, // 12: meridian.v1.Ledger.GetSettlement:input_type -> meridian.v1.GetSettlementRequest
+	11, // 13: meridian.v1.Ledger.OpenAccount:input_type -> meridian.v1.OpenAccountRequest
+	12, // 14: meridian.v1.Ledger.Deposit:input_type -> meridian.v1.CashRequest
+	12, // 15: meridian.v1.Ledger.Withdraw:input_type -> meridian.v1.CashRequest
+	13, // 16: meridian.v1.Ledger.Freeze:input_type -> meridian.v1.FreezeRequest
+	13, // 17: meridian.v1.Ledger.Unfreeze:input_type -> meridian.v1.FreezeRequest
+	14, // 18: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	15, // 19: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	16, // 20: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	17, // 21: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	18, // 22: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	19, // 23: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	20, // 24: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	21, // 25: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	22, // 26: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	23, // 27: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	24, // 28: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	25, // 29: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	26, // 30: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	27, // 31: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	28, // 32: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	29, // 33: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	30, // 34: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	31, // 35: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	32, // 36: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	32, // 37: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	33, // 38: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	33, // 39: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	34, // 40: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	35, // 41: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	25, // 42: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	25, // 43: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	25, // 44: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	25, // 45: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	25, // 46: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	36, // 47: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	37, // 48: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	38, // 49: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	39, // 50: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	40, // 51: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	38, // 52: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	38, // 53: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	41, // 54: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	38, // 55: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	42, // 56: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	43, // 57: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	29, // [29:58] is the sub-list for method output_type
+	0,  // [0:29] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -177,6 +182,7 @@ func file_meridian_v1_ledger_proto_init() {
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_init()
+	file_meridian_v1_search_proto_init()
 	file_meridian_v1_status_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

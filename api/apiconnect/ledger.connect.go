@@ -32,6 +32,8 @@ const (
 	LedgerGetPaymentProcedure = "/meridian.v1.Ledger/GetPayment"
 	// LedgerLookUpKeysProcedure is the procedure name of the Ledger's LookUpKeys RPC.
 	LedgerLookUpKeysProcedure = "/meridian.v1.Ledger/LookUpKeys"
+	// LedgerFindPaymentsProcedure is the procedure name of the Ledger's FindPayments RPC.
+	LedgerFindPaymentsProcedure = "/meridian.v1.Ledger/FindPayments"
 	// LedgerGetBalanceProcedure is the procedure name of the Ledger's GetBalance RPC.
 	LedgerGetBalanceProcedure = "/meridian.v1.Ledger/GetBalance"
 	// LedgerGetStatementProcedure is the procedure name of the Ledger's GetStatement RPC.
@@ -110,6 +112,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("LookUpKeys"),
 			Procedure:        LedgerLookUpKeysProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	ledgerFindPaymentsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("FindPayments"),
+			Procedure:        LedgerFindPaymentsProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -306,6 +316,8 @@ type LedgerClient interface {
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
+	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
+	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
 	// GetBalance gives an account's balance, now or in the final past.
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
@@ -415,6 +427,8 @@ type LedgerHandler interface {
 	GetPayment(context.Context, *api.GetPaymentRequest) (*api.GetPaymentResponse, error)
 	// LookUpKeys gives the recorded answers to up to 500 keys of payers at this outpost.
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
+	// FindPayments gives the recent payments that have a payee, amount and memo from a list.
+	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
 	// GetBalance gives an account's balance, now or in the final past.
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 	// GetStatement gives a page of an account's entries, newest first.
@@ -473,6 +487,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerPayBatchSpec(), Handler: adapter.payBatch},
 		connect.Method{Spec: ledgerGetPaymentSpec(), Handler: adapter.getPayment},
 		connect.Method{Spec: ledgerLookUpKeysSpec(), Handler: adapter.lookUpKeys},
+		connect.Method{Spec: ledgerFindPaymentsSpec(), Handler: adapter.findPayments},
 		connect.Method{Spec: ledgerGetBalanceSpec(), Handler: adapter.getBalance},
 		connect.Method{Spec: ledgerGetStatementSpec(), Handler: adapter.getStatement},
 		connect.Method{Spec: ledgerGetAccountFeedSpec(), Handler: adapter.getAccountFeed},
@@ -547,6 +562,10 @@ func (UnimplementedLedgerHandler) GetPayment(context.Context, *api.GetPaymentReq
 
 func (UnimplementedLedgerHandler) LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.LookUpKeys is not implemented")
+}
+
+func (UnimplementedLedgerHandler) FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.FindPayments is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error) {
@@ -676,6 +695,14 @@ func (c *ledgerClient) GetPayment(ctx context.Context, req *api.GetPaymentReques
 func (c *ledgerClient) LookUpKeys(ctx context.Context, req *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
 	var res api.LookUpKeysResponse
 	if err := c.client.CallUnary(ctx, ledgerLookUpKeysSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) FindPayments(ctx context.Context, req *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	var res api.FoundPayments
+	if err := c.client.CallUnary(ctx, ledgerFindPaymentsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -917,6 +944,18 @@ func (h ledgerHandler) lookUpKeys(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.LookUpKeys(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) findPayments(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.FindPaymentsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FindPayments(ctx, &req)
 	if err != nil {
 		return err
 	}

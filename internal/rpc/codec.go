@@ -154,8 +154,11 @@ func decodeRows[T any, P interface {
 
 // MaxRequestBytes is the largest body that a procedure takes.
 func MaxRequestBytes(procedure string) int {
-	if procedure == apiconnect.LedgerPayBatchProcedure {
+	switch procedure {
+	case apiconnect.LedgerPayBatchProcedure:
 		return api.MaxBatchBytes
+	case apiconnect.LedgerFindPaymentsProcedure:
+		return api.MaxSearchBytes
 	}
 	return api.MaxRequestBytes
 }

@@ -52,6 +52,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerPayBatchProcedure:          payer,
 	apiconnect.LedgerGetPaymentProcedure:        reader,
 	apiconnect.LedgerLookUpKeysProcedure:        reader,
+	apiconnect.LedgerFindPaymentsProcedure:      reader,
 	apiconnect.LedgerGetBalanceProcedure:        reader,
 	apiconnect.LedgerGetStatementProcedure:      reader,
 	apiconnect.LedgerGetAccountFeedProcedure:    reader,

@@ -112,6 +112,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"PayBatch":          {payers, `{"payments":[` + pay + `]}`},
 		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
 		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
+		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
 		"GetBalance":        {readers, account},
 		"GetStatement":      {readers, account},
 		"GetAccountFeed":    {readers, account},

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/text/unicode/norm"
+
+	"meridian.example/meridian/internal/block"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/store"
+)
+
+const (
+	searchCursor = 'p'
+	// searchSpan is how many entries one page of a search looks at. It trades the
+	// number of calls against how long each keeps a core: about 0.1 s.
+	searchSpan = 512 * block.Size
+	// memoBits is the part of a digest that depends on the memo. A search works it
+	// out only for the few payments whose payee and amount give the rest.
+	memoBits = 8
+)
+
+// PaymentDigest is the same for payments that a person would take for the same, whoever pays them.
+func PaymentDigest(to entry.Account, amount entry.Amount, memo string) uint32 {
+	var space [entry.MaxMemoBytes]byte
+	plain := space[:0]
+	for _, r := range norm.NFC.String(memo) {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) && r != '0' {
+			plain = utf8.AppendRune(plain, unicode.ToLower(r))
+		}
+	}
+	return moneyDigest(to, amount)<<memoBits | uint32(xxh3.Hash(plain))%(1<<memoBits)
+}
+
+func moneyDigest(to entry.Account, amount entry.Amount) uint32 {
+	var b [12]byte
+	binary.LittleEndian.PutUint32(b[:], uint32(to))
+	binary.LittleEndian.PutUint64(b[4:], uint64(amount))
+	return uint32(xxh3.Hash(b[:])) >> memoBits
+}
+
+// Search asks for the payments of one stream that have one of some digests.
+type Search struct {
+	Stream  entry.Outpost
+	Since   entry.Time // of acceptance
+	Digests []uint32   // sorted
+	// Sees says whose payments, as payer or payee, may be found. If that is one
+	// account, Only names it, and the search reads just the blocks that have it.
+	Sees func(entry.Account) bool
+	Only entry.Account
+}
+
+// FindPayments gives a page of a search, oldest first. An empty cursor asks for the first.
+func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) {
+	at := l.current()
+	page := Page{FinalPosition: at.tip.Position}
+	done, end, err := q.remaining(at.view, cursor)
+	if err != nil {
+		return page, err
+	}
+	wanted := make([]uint64, 1<<(32-memoBits)/64)
+	for _, digest := range q.Digests {
+		wanted[digest>>memoBits/64] |= 1 << (digest >> memoBits % 64)
+	}
+	span := entry.Range{First: done + 1, Last: min(end, done+searchSpan)}
+	done = max(done, span.Last)
+	for m, err := range q.candidates(at.view, span, func(e *entry.Entry) bool {
+		money := moneyDigest(e.To, e.Amount)
+		return wanted[money/64]>>(money%64)&1 != 0 && q.matches(e)
+	}) {
+		if err != nil {
+			return page, err
+		}
+		if page.Rows = append(page.Rows, at.row(q.Stream, m.Number, m.Entry)); len(page.Rows) == limit {
+			done = m.Number
+			break
+		}
+	}
+	if done < end {
+		page.Next = encodeCursor(searchCursor, []entry.Number{done, end})
+	}
+	return page, nil
+}
+
+// remaining gives the entries still to be searched: those after done, up to the end that the first page saw.
+func (q *Search) remaining(view *store.View, cursor []byte) (done, end entry.Number, err error) {
+	if len(cursor) == 0 {
+		// No entry is stamped before it was accepted.
+		done, err = view.CountAt(q.Stream, entry.Stamp(q.Since)-1)
+		return done, view.Count(q.Stream), err
+	}
+	numbers, err := decodeCursor(searchCursor, cursor, 2)
+	if err != nil {
+		return 0, 0, err
+	}
+	end = min(numbers[1], view.Count(q.Stream))
+	return min(numbers[0], end), end, nil
+}
+
+func (q *Search) matches(e *entry.Entry) bool {
+	if e.Kind != entry.Payment || e.AcceptedAt < q.Since || !q.Sees(e.From) && !q.Sees(e.To) {
+		return false
+	}
+	_, found := slices.BinarySearch(q.Digests, PaymentDigest(e.To, e.Amount, e.Memo))
+	return found
+}
+
+// candidates gives the entries of a span that keep accepts. It leaves the cache of blocks to finality.
+func (q *Search) candidates(view *store.View, span entry.Range, keep func(*entry.Entry) bool) iter.Seq2[store.Mention, error] {
+	return func(yield func(store.Mention, error) bool) {
+		if !q.Only.None() {
+			for m, err := range view.Mentions(q.Stream, q.Only, span, false) {
+				if (err != nil || keep(&m.Entry)) && !yield(m, err) {
+					return
+				}
+			}
+			return
+		}
+		space := make([]entry.Entry, 0, block.Size)
+		for n := span.First; n <= span.Last; {
+			var entries []entry.Entry
+			var err error
+			if (n-1)%block.Size == 0 && n+block.Size-1 <= span.Last {
+				entries, err = view.Borrow(q.Stream, block.Of(n), space)
+			} else {
+				entries, err = view.Read(q.Stream, n)
+			}
+			if err != nil {
+				yield(store.Mention{}, err)
+				return
+			}
+			for i := 0; i < len(entries) && n <= span.Last; i, n = i+1, n+1 {
+				if keep(&entries[i]) && !yield(store.Mention{Number: n, Entry: entries[i]}, nil) {
+					return
+				}
+			}
+		}
+	}
+}

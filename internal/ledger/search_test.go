@@ -1,0 +1,66 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/block"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+func TestFindPaymentsGivesRecentMatchesThatTheCallerSees(t *testing.T) {
+	o := newOutpost(t, earth)
+	ada, ben, payee := account(earth, 1), account(earth, 2), account(mars, 1)
+	pay := func(from entry.Account, amount entry.Amount, memo string) entry.Number {
+		return o.request(ledger.Request{From: from, To: payee, Amount: amount, Memo: memo}).Number
+	}
+	// With a lead, the old payment is stamped inside the period.
+	o.step(ledger.Step{FileLead: 3 * time.Hour})
+	pay(ada, 5, "Café 7")
+	o.tick(time.Hour)
+	since := o.clock
+	var adas, all []entry.Number
+	for range 3 {
+		filler := &ledger.Batch{}
+		for range 2*block.Size - 100 {
+			filler.Requests = append(filler.Requests, ledger.Request{Key: o.newKey(), From: ben, To: ben, Amount: 5})
+		}
+		o.submit(filler)
+		pay(ada, 6, "Café 7")
+		pay(ada, 5, "Café 8")
+		adas = append(adas, pay(ada, 5, "CAFE\u0301  007"))
+		all = append(all, adas[len(adas)-1], pay(ben, 5, "Café 7"))
+		o.tick(time.Second)
+	}
+	for name, c := range map[string]struct {
+		sees func(entry.Account) bool
+		only entry.Account
+		want []entry.Number
+	}{
+		"everything":      {func(entry.Account) bool { return true }, 0, all},
+		"one payer":       {func(a entry.Account) bool { return a == ada }, ada, adas},
+		"payees' outpost": {func(a entry.Account) bool { return a.Home() == mars }, 0, all},
+		"another outpost": {func(a entry.Account) bool { return a.Home() == ceres }, 0, nil},
+	} {
+		search := ledger.Search{Stream: earth, Since: since, Digests: []uint32{ledger.PaymentDigest(payee, 5, "Café 7")}, Sees: c.sees, Only: c.only}
+		var got []entry.Number
+		for cursor := []byte{}; cursor != nil; {
+			page, err := o.FindPayments(search, cursor, 2)
+			must(t, err)
+			for _, row := range page.Rows {
+				got = append(got, row.Number)
+			}
+			cursor = page.Next
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// Clients work digests out for themselves, from docs/formats/runs.md.
+func TestPaymentDigestsNeverChange(t *testing.T) {
+	want(t, "digest", ledger.PaymentDigest(account(mars, 42), 310_00, "March salary"), 406725892)
+}

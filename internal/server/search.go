@@ -1,0 +1,36 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/rpc"
+)
+
+func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	stream, badOutpost := s.net.Outpost(in.Outpost[:min(len(in.Outpost), maxAccountText)])
+	cursor, err := decodeCursor(in.Page)
+	switch {
+	case err != nil:
+		return nil, err
+	case badOutpost != nil:
+		return nil, malformed("%v", badOutpost)
+	case in.Within.AsDuration() <= 0:
+		return nil, malformed(`within says how far back to look, such as "86400s"`)
+	case len(in.Digests) > api.MaxDigests:
+		return nil, rpc.Problemf(api.ReasonTooLarge, "one search takes at most %d digests", api.MaxDigests)
+	case !slices.IsSorted(in.Digests):
+		return nil, malformed("digests must be in rising order")
+	}
+	who := callerOf(ctx)
+	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) {
+		since := s.node.Now().Add(-in.Within.AsDuration())
+		return l.FindPayments(ledger.Search{Stream: stream, Since: since, Digests: in.Digests, Sees: who.Reads, Only: who.Account}, cursor, api.MaxPage)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.FoundPayments{Entries: s.entries(ctx, page.Rows, nil), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+}
