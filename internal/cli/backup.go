@@ -19,7 +19,7 @@ import (
 
 type backupCommand struct {
 	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas, running or not."`
-	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from a backup, when most of its disks are gone."`
+	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from a backup or from its peers, when most of its disks are gone."`
 }
 
 // localReplica names a replica whose folder is on this machine.
@@ -56,9 +56,9 @@ func (f localReplica) load(ctx context.Context, env *Env) (*folder.Replica, erro
 }
 
 type backupReport struct {
-	Backup  string    `json:"backup"`
+	Backup  string    `json:"backup,omitempty"`
 	Outpost string    `json:"outpost"`
-	MadeAt  time.Time `json:"made_at"`
+	MadeAt  time.Time `json:"made_at,omitzero"`
 	Index   uint64    `json:"index"`
 	Replica string    `json:"replica"`
 	OldData string    `json:"old_data,omitempty"`
@@ -70,7 +70,7 @@ type createBackupCommand struct {
 }
 
 func (*createBackupCommand) Help() string {
-	return `Copies what the replica knows to be committed, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets.
+	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. If the outpost has no majority, it also holds the last payments that reached this disk, since they may have been acknowledged.
 
 Examples:
 
@@ -83,7 +83,7 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := r.BackUp(c.To)
+	b, err := r.BackUp(c.To, servingFellow(ctx, r) != "")
 	if err != nil {
 		return err
 	}
@@ -93,29 +93,48 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 }
 
 type restoreBackupCommand struct {
-	From string `arg:"" help:"A folder that 'backup create' wrote."`
+	From      string `arg:"" optional:"" help:"A folder that 'backup create' wrote, or a stopped replica's data folder."`
+	FromPeers bool   `help:"Use no backup. The other outposts give back all that they received."`
 	localReplica
 	Revoke []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
 	consent
 }
 
 func (*restoreBackupCommand) Help() string {
-	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. The outpost turns payments away until it has its own stream back from every other outpost, and 'meridian status' then shows whose keys are lost. docs/runbook.md has the whole procedure.
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Any backup of the outpost will do, and the newest loses least. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost. docs/runbook.md has the whole procedure.
 
-Example:
+Examples:
 
-	meridian backup restore /backups/mars-monday --dir /var/lib/meridian --revoke 3f9c2a71d04be815`
+	meridian backup restore /backups/mars-monday --dir /var/lib/meridian --revoke 3f9c2a71d04be815
+	meridian backup restore /var/lib/meridian/data --dir /var/lib/meridian
+	meridian backup restore --from-peers --dir /var/lib/meridian`
 }
 
-const restoreWarning = `This starts %s again from its backup of %s. Of what it did after that:
+const restoreWarning = `This starts %s again from %s. Of what it did after that:
   - Entries that no other outpost received are lost, acknowledged or not.
-  - The other entries come back without their keys, so a retry of one pays again.
-  - Tokens revoked since then work again, except those given with --revoke.
+  - The others come back without their keys. For 60 days, a request that repeats
+    one is answered with possible_duplicate, and moves no money.
+  - Refusals are forgotten, so a retry of one is decided afresh.
+  - Tokens that were revoked work again, except those given with --revoke.
 Conjunction plans that are not yet promised are dropped. No outpost makes anything
-new final until all of them have heard from this one, twice over.
+new final until all of them have agreed where the old stream ends.
 Restore %[1]s?`
 
+// source reads the backup, if there is one, and says in words what the restore starts from.
+func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, what string, err error) {
+	if c.FromPeers {
+		return folder.Backup{Outpost: r.Network.Name(r.Home)}, "the network's opening balances", nil
+	}
+	if b, err = r.ReadBackup(c.From); b.Made.IsZero() {
+		return b, "the data in " + c.From, err
+	}
+	return b, "its backup of " + words.Time(b.Made), err
+}
+
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
+	if c.FromPeers == (c.From != "") {
+		return usagef("give either a backup's folder or --from-peers")
+	}
 	command, err := c.firstCommand()
 	if err != nil {
 		return err
@@ -124,7 +143,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := r.ReadBackup(c.From)
+	b, source, err := c.source(r)
 	if err != nil {
 		return err
 	}
@@ -136,10 +155,10 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if name := servingFellow(ctx, r); name != "" {
 		return fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, b.Outpost, r.Name())
 	}
-	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, words.Time(b.Made))); err != nil {
+	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
 		return err
 	}
-	aside, err := r.Restore(c.From, command)
+	aside, err := r.Restore(b, command)
 	if err != nil {
 		return err
 	}

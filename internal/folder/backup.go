@@ -23,10 +23,14 @@ type Backup struct {
 	Made    time.Time `toml:"made"`
 	// Index is the last command of the log that it holds.
 	Index uint64 `toml:"index"`
+	// Data is the folder of the copy itself.
+	Data string `toml:"-"`
 }
 
-// BackUp copies what the replica has committed to the new folder to. The replica may be running.
-func (r *Replica) BackUp(to string) (b Backup, err error) {
+// BackUp copies the replica's data to the new folder to. The replica may be
+// running. Unless its outpost is serving, it may be the last one left, so the
+// copy also has the commands that it doesn't know to be committed.
+func (r *Replica) BackUp(to string, serving bool) (b Backup, err error) {
 	if !r.HasData() {
 		return b, fmt.Errorf("%s has no data in %s", r.Name(), r.DataDir)
 	}
@@ -39,7 +43,11 @@ func (r *Replica) BackUp(to string) (b Backup, err error) {
 		return b, err
 	}
 	b = Backup{Network: identity(r.Network), Outpost: r.Network.Name(r.Home), Made: time.Now().UTC().Truncate(time.Second)}
-	if b.Index, err = group.Export(vfs.Default, r.DataDir, filepath.Join(to, DataFolder)); err == nil {
+	export := group.Salvage
+	if b.Data = filepath.Join(to, DataFolder); serving {
+		export = group.Export
+	}
+	if b.Index, err = export(vfs.Default, r.DataDir, b.Data); err == nil {
 		// This comes last, so that a copy that was cut short is never taken for a backup.
 		err = errors.Join(WriteTOML(filepath.Join(to, backupFile), b), makeDir(to))
 	}
@@ -50,10 +58,15 @@ func (r *Replica) BackUp(to string) (b Backup, err error) {
 }
 
 // ReadBackup describes the backup in dir, which must be of the replica's outpost.
+// A data folder within a replica's folder will do, and has no Made or Index.
 func (r *Replica) ReadBackup(dir string) (b Backup, err error) {
-	switch err = ReadTOML(filepath.Join(dir, backupFile), &b); {
+	b.Data = filepath.Join(dir, DataFolder)
+	if err = ReadTOML(filepath.Join(dir, backupFile), &b); errors.Is(err, os.ErrNotExist) {
+		b, err = readDataFolder(dir)
+	}
+	switch {
 	case errors.Is(err, os.ErrNotExist):
-		return b, fmt.Errorf("%s is not a whole backup: it has no %s", dir, backupFile)
+		return b, fmt.Errorf("%s is not a whole backup, which has a %s, nor a data folder within a replica's folder", dir, backupFile)
 	case err != nil:
 		return b, err
 	case b.Network != identity(r.Network):
@@ -64,17 +77,31 @@ func (r *Replica) ReadBackup(dir string) (b Backup, err error) {
 	return b, nil
 }
 
+// readDataFolder asks the folder around dir whose data it is, since the data itself may not say.
+func readDataFolder(dir string) (Backup, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return Backup{}, err
+	}
+	var secrets replicaSecrets
+	if err = ReadTOML(filepath.Join(filepath.Dir(dir), secretsFile), &secrets); err == nil && (secrets.Outpost == "" || !hasFiles(dir)) {
+		err = os.ErrNotExist
+	}
+	return Backup{Network: secrets.Network, Outpost: secrets.Outpost, Data: dir}, err
+}
+
 // Restore makes the replica the first of a new group, with a backup's data and
-// then one more command. The caller holds the folder's lock. Data that was there
-// is set aside, and only once the backup has proved sound.
-func (r *Replica) Restore(from string, command []byte) (aside string, err error) {
+// then one more command. The zero Backup stands for the network's genesis. The
+// caller holds the folder's lock. Data that was there is set aside, and only
+// once the backup has proved sound.
+func (r *Replica) Restore(from Backup, command []byte) (aside string, err error) {
 	partial := r.DataDir + ".restoring"
 	if err := os.RemoveAll(partial); err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(partial)
 	err = group.Restore(vfs.Default, partial, group.Restoration{
-		From: filepath.Join(from, DataFolder), Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Entry: command,
+		From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Entry: command,
 	})
 	if err != nil {
 		return "", err

@@ -22,12 +22,24 @@ const exportAttempts = 20
 // disk knows to be committed, to the new folder to. It only reads dir, and the
 // replica may be running. It returns the index of the last entry copied.
 func Export(fs vfs.FS, dir, to string) (index uint64, err error) {
+	return export(fs, dir, to, copying{})
+}
+
+// Salvage is Export for a replica that may be the last of its group. It copies
+// the whole log, since a disk learns that an entry is committed only after the
+// leader has answered for it. If the others committed something else in that
+// entry's place, the machine must find that out after the restoration.
+func Salvage(fs vfs.FS, dir, to string) (index uint64, err error) {
+	return export(fs, dir, to, copying{wholeLog: true})
+}
+
+func export(fs vfs.FS, dir, to string, c copying) (index uint64, err error) {
 	target := folder{fs, to}
 	if err := target.checkVacant(); err != nil {
 		return 0, err
 	}
 	for range exportAttempts {
-		index, err = copyCommitted(folder{fs, dir}, target, nil, nil)
+		index, err = c.copy(folder{fs, dir}, target)
 		// A segment of the log can be listed, and gone by the time that it is opened.
 		if !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, os.ErrNotExist) {
 			break
@@ -38,7 +50,8 @@ func Export(fs vfs.FS, dir, to string) (index uint64, err error) {
 
 // Restoration says how to start an outpost again from a backup.
 type Restoration struct {
-	// From is what Export wrote, or the folder of a stopped replica.
+	// From is what Export or Salvage wrote, or the folder of a stopped replica,
+	// which is salvaged. If it is empty, the new group starts from genesis.
 	From           string
 	Slot, Replicas int
 	// Lineage must not be zero, nor that of an earlier restoration of this outpost.
@@ -63,14 +76,73 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range ms {
 		ms[slot].learner = slot != r.Slot
 	}
-	if _, err := copyCommitted(folder{fs, r.From}, target, ms, r.Entry); err != nil {
+	c := copying{wholeLog: true, members: ms, extra: r.Entry}
+	if r.From == "" {
+		if err := c.fromGenesis(target); err != nil {
+			return err
+		}
+	} else if _, err := c.copy(folder{fs, r.From}, target); err != nil {
 		return fmt.Errorf("restore from %s: %w", r.From, err)
 	}
 	return target.writeIdentity(identity{lineage: r.Lineage, id: ms[r.Slot].id, replicas: r.Replicas})
 }
 
-// copyCommitted writes the snapshot last, so a copy that was cut short is never taken for whole.
-func copyCommitted(from, to folder, ms members, extra []byte) (index uint64, err error) {
+// Replay gives a machine all that Salvage would save of dir, and leaves it
+// open. The machine works in a copy, in the new folder scratch.
+func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
+	end, err := Salvage(fs, dir, scratch)
+	if err != nil {
+		return err
+	}
+	f := folder{fs, scratch}
+	s, err := f.readSnapshot(f.path(snapshotName))
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Inspect(fs, f.path(logName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if err := open(f.state(s.generation), s.forMachine()); err != nil {
+		return err
+	}
+	for index := s.point.Index; index < end; {
+		entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if index++; len(e.Data) > 0 {
+				if err := apply(index, e.Data); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// copying says how a copy differs from its source. All that it has counts as committed.
+type copying struct {
+	wholeLog bool
+	members  members // nil keeps those of the source
+	extra    []byte  // an entry to add
+}
+
+func (c copying) fromGenesis(to folder) error {
+	log, err := raftlog.Create(to.fs, to.path(logName), raftlog.Point{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.addExtra(log), log.Close()); err != nil {
+		return err
+	}
+	return to.writeSnapshot(&stored{members: c.members})
+}
+
+// copy writes the snapshot last, so a copy that was cut short is never taken for whole.
+func (c copying) copy(from, to folder) (index uint64, err error) {
 	s, err := from.readSnapshot(from.path(snapshotName))
 	if err != nil {
 		return 0, err
@@ -84,30 +156,31 @@ func copyCommitted(from, to folder, ms members, extra []byte) (index uint64, err
 			err = errors.Join(err, to.fs.RemoveAll(to.path(logName)), to.fs.RemoveAll(to.state(0)))
 		}
 	}()
-	if index, err = copyLog(from, to, s.point, extra); err != nil {
+	if index, err = c.copyLog(from, to, s.point); err != nil {
 		return 0, err
 	}
 	if err := files.CopyTo(to.fs, to.state(0)); err != nil {
 		return 0, err
 	}
-	if s.generation = 0; ms != nil {
-		s.members = ms
+	if s.generation = 0; c.members != nil {
+		s.members = c.members
 	}
 	return index, to.writeSnapshot(s)
 }
 
-// copyLog leaves out what may be uncommitted: the outpost may have gone on to
-// commit something else there, and sent it to its peers.
-func copyLog(from, to folder, snapshot raftlog.Point, extra []byte) (index uint64, err error) {
+func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64, err error) {
 	in, err := raftlog.Inspect(from.fs, from.path(logName))
 	if err != nil {
 		return 0, err
 	}
 	defer in.Close()
 	end := snapshot.Index
-	if in.Has(snapshot) {
+	switch {
+	case in.Has(snapshot) && c.wholeLog:
+		end = in.Last().Index
+	case in.Has(snapshot):
 		end = max(end, in.State().Commit)
-	} else if snapshot.Index < in.Base().Index {
+	case snapshot.Index < in.Base().Index:
 		return 0, disk.Corruptf("the log doesn't reach back to the snapshot")
 	}
 	out, err := raftlog.Create(to.fs, to.path(logName), snapshot)
@@ -124,10 +197,14 @@ func copyLog(from, to folder, snapshot raftlog.Point, extra []byte) (index uint6
 			return 0, err
 		}
 	}
-	if len(extra) > 0 {
-		err = appendCommitted(out, []*pb.Entry{{Term: new(out.Last().Term + 1), Data: extra}})
+	return end, c.addExtra(out)
+}
+
+func (c copying) addExtra(log *raftlog.Log) error {
+	if len(c.extra) == 0 {
+		return nil
 	}
-	return end, err
+	return appendCommitted(log, []*pb.Entry{{Term: new(log.Last().Term + 1), Data: c.extra}})
 }
 
 // appendCommitted blanks changes of members, which mean nothing to a new group.

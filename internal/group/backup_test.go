@@ -3,6 +3,7 @@ package group_test
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,13 +18,15 @@ const backupDir = "/backup"
 
 // restore makes n the first replica of a new group, whose history is the
 // backup's and then one marker.
-func (c *cluster) restore(n *node) (marker uint64) {
+func (c *cluster) restore(n *node) (marker uint64) { return c.restoreFrom(n, backupDir) }
+
+func (c *cluster) restoreFrom(n *node, dir string) (marker uint64) {
 	c.kill(n)
 	c.must(n.disk.RemoveAll(dataDir))
 	marker = uint64(len(c.proposals))
 	c.proposals = append(c.proposals, &proposal{value: marker})
 	c.must(group.Restore(n.disk, dataDir, group.Restoration{
-		From: backupDir, Slot: n.slot, Replicas: len(c.nodes), Lineage: 1 + marker,
+		From: dir, Slot: n.slot, Replicas: len(c.nodes), Lineage: 1 + marker,
 		Entry: binary.LittleEndian.AppendUint64(nil, marker),
 	}))
 	c.start(n)
@@ -67,6 +70,58 @@ func TestRestore(t *testing.T) {
 			c.require(c.history[kept] == marker, "the marker doesn't follow the backup")
 		}
 	}
+}
+
+// joinEmpty starts all but n with empty disks.
+func (c *cluster) joinEmpty(n *node) {
+	for _, other := range c.nodes {
+		if other != n {
+			other.wipe()
+			c.start(other)
+		}
+	}
+	c.converge()
+}
+
+func TestRestoreFromGenesis(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		c := startedCluster(t, 1, size)
+		c.commit(5)
+		c.kill(c.nodes...)
+		c.history = nil
+		marker := c.restoreFrom(c.nodes[0], "")
+		c.joinEmpty(c.nodes[0])
+		c.require(c.history[0] == marker, "the marker is not the first entry")
+	}
+}
+
+// The power fails as the leader answers, so no disk knows yet that the last entry is committed.
+func TestTheLastDiskKeepsAllThatWasAnswered(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	last := c.followers()[0]
+	c.followers()[1].isolate(true)
+	c.commit(5)
+	c.cutPower(c.nodes...)
+	answered := slices.Clone(c.history)
+	committed, err := group.Export(last.disk, dataDir, "/committed")
+	c.must(err)
+	whole, err := group.Salvage(last.disk, dataDir, backupDir)
+	c.must(err)
+	c.require(whole > committed, "the disk knew of every commit, so this tests nothing")
+
+	var replayed []uint64
+	c.must(group.Replay(last.disk, dataDir, "/scratch", func(string, *group.Snapshot) error { return nil }, func(_ uint64, data []byte) error {
+		replayed = append(replayed, binary.LittleEndian.Uint64(data))
+		return nil
+	}))
+	c.require(len(replayed) > 0 && slices.Equal(replayed, answered[len(answered)-len(replayed):]), "replayed %v of %v", replayed, answered)
+
+	for _, n := range c.nodes {
+		n.isolate(false)
+	}
+	marker := c.restore(last)
+	c.joinEmpty(last)
+	c.require(c.history[len(answered)] == marker, "the marker doesn't follow the last answered entry")
 }
 
 func TestRestoreBesideALiveMajorityHarmsNothing(t *testing.T) {

@@ -21,11 +21,10 @@ func (p Period) last() (Bound, bool) {
 // past is a moment with the means to replay its history.
 type past struct {
 	moment
-	archive *history.Archive
 	summary *Summary
 }
 
-func (l *Ledger) past(at moment) past { return past{at, l.archive, l.Summary()} }
+func (l *Ledger) past(at moment) past { return past{at, l.Summary()} }
 
 // pointAt replays to the last entry at or before b, or to the tip if that comes first.
 func (p past) pointAt(b Bound) (history.Point, error) {
@@ -95,7 +94,7 @@ func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if err != nil {
 		return result, err
 	}
-	balance, from, err := l.archive.BalanceBefore(start.Position, id)
+	balance, from, err := at.archive.BalanceBefore(start.Position, id)
 	if err != nil {
 		return result, err
 	}
