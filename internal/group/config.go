@@ -106,6 +106,8 @@ type Config struct {
 	OnGossip func(slot int, data []byte)
 	// OnAside, if set, gets what a fellow replica passed to TellLeader. It must not block.
 	OnAside func(data []byte)
+	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
+	Space func(slot int) Space
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -126,7 +127,7 @@ func (r *replica) campaignSoon(turns int) {
 
 func (r *replica) mayStand() bool {
 	g := r.g
-	return g.trust.current && !r.writing && g.ticks >= r.election.leavingUntil &&
+	return g.trust.current && !r.writing && g.ticks >= r.election.leavingUntil && !r.standsAside(g.config.Slot) &&
 		r.log.Bytes(g.applied.Load(), r.state.Commit) <= maxReplayBytes
 }
 
@@ -143,20 +144,27 @@ func (r *replica) watchOwnDisk() {
 	}
 }
 
-// transferLead picks the current voter that is furthest along, if there is one.
-func (r *replica) transferLead() bool {
-	best, progress := -1, r.progress()
+// successor is the current voter that is best placed to lead, or -1: of those
+// with the most space, the one that is furthest along.
+func (r *replica) successor() int {
+	g, best, progress := r.g, -1, r.progress()
 	for slot, m := range r.members() {
-		h := &r.g.peers[slot].hello
-		if r.g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
-			(best < 0 || progress[slot].Match > progress[best].Match) {
+		h := &g.peers[slot].hello
+		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
+			(best < 0 || cmp.Or(cmp.Compare(g.space(best), g.space(slot)), cmp.Compare(progress[slot].Match, progress[best].Match)) > 0) {
 			best = slot
 		}
 	}
-	if best >= 0 {
-		r.node.TransferLeader(r.members()[best].id)
+	return best
+}
+
+// transferLead reports whether there is a successor to pass the lead to.
+func (r *replica) transferLead() bool {
+	slot := r.successor()
+	if slot >= 0 {
+		r.node.TransferLeader(r.members()[slot].id)
 	}
-	return best >= 0
+	return slot >= 0
 }
 
 // HandOver passes the lead to another replica, ahead of a planned stop. It

@@ -213,6 +213,9 @@ func (r *replica) sendNotice(slot int) {
 }
 
 func (r *replica) send(m *pb.Message) {
+	if r.dropsWhilePaused(m) {
+		return
+	}
 	lane := LaneControl
 	switch m.GetType() {
 	case pb.MsgApp:
@@ -239,7 +242,7 @@ func (r *replica) onMessage(from int, body []byte) error {
 	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
 		return nil
 	}
-	if r.admits(m) {
+	if !r.dropsWhilePaused(m) && r.admits(m) {
 		r.step(m)
 		r.observe(m)
 	}
@@ -287,6 +290,7 @@ func (r *replica) onTick() {
 			r.promote(slot, progress)
 		}
 		r.watchOwnDisk()
+		r.leaveIfShortOfSpace()
 		r.earlierCommit = r.state.Commit
 	} else {
 		r.watchLeader()

@@ -97,7 +97,7 @@ func (r *replica) compact(covered uint64) {
 	index := covered
 	for slot := range g.peers {
 		limit := g.config.Options.RetainBytes
-		if r.leading() && g.isUp(slot) {
+		if r.leading() && g.isUp(slot) && !r.logPaused(slot) {
 			limit = g.config.Options.CatchUpBytes
 		}
 		if g.isPeer(slot) {

@@ -34,6 +34,8 @@ type Status struct {
 	Leader int
 	// HasMajority stays true through a prompt election.
 	HasMajority bool
+	// LogPaused says that the replica takes no entries, for lack of space.
+	LogPaused bool
 	// ID is the Raft id, which changes when the replica rejoins.
 	ID                    uint64
 	Term, Commit, Applied uint64
@@ -72,7 +74,7 @@ func (g *Group) publish() {
 	s := &Status{Role: RoleWaiting, Leader: -1}
 	if r := g.replica; r != nil {
 		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
-		s.LogBytes = r.log.Bytes(0, r.log.Last().Index)
+		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
 	} else if g.rejoin != nil {
 		s.Role = RoleRejoining
 	}
@@ -116,6 +118,8 @@ func (g *Group) why(s *Status) string {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
 		return fmt.Sprintf("this disk has not been seen since the machine booted, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+	case s.LogPaused:
+		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
 	case r.fetching:
 		done, total := r.fetcher.Progress()
 		return fmt.Sprintf("fetching a snapshot: %d of %d MiB", done>>20, total>>20)

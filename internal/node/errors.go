@@ -14,7 +14,7 @@ var (
 	ErrNoMajority  = group.ErrNoMajority
 	ErrOverloaded  = group.ErrOverloaded
 	ErrUnknown     = group.ErrUnknown
-	ErrDiskFull    = errors.New("a disk of this outpost is nearly full")
+	ErrDiskFull    = errors.New("too few replicas of this outpost have room on their disks")
 	ErrHalted      = ledger.ErrHalted
 	ErrUnavailable = errors.New("this replica can't read its data just now")
 )

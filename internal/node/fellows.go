@@ -2,9 +2,7 @@ package node
 
 import (
 	"encoding/json"
-	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
@@ -24,9 +22,6 @@ const roleUnreachable = "unreachable"
 // wall clocks, their free disk and their health.
 type fellows struct {
 	r *Replica
-	// leastDisk is the free space of the fullest disk. Replicas hold the same
-	// data, so the outpost goes by the one that will fill first.
-	leastDisk atomic.Int64
 
 	mu      sync.Mutex
 	latest  []ReplicaStatus
@@ -39,9 +34,7 @@ type fellows struct {
 }
 
 func newFellows(r *Replica, replicas int) *fellows {
-	f := &fellows{r: r, latest: make([]ReplicaStatus, replicas), heardAt: make([]time.Duration, replicas)}
-	f.leastDisk.Store(math.MaxInt64)
-	return f
+	return &fellows{r: r, latest: make([]ReplicaStatus, replicas), heardAt: make([]time.Duration, replicas)}
 }
 
 // self describes this replica.
@@ -62,6 +55,9 @@ func (f *fellows) tell() {
 	if data, err := json.Marshal(s); err == nil {
 		f.r.Group().Gossip(data)
 	}
+	if f.r.LogPaused() {
+		f.r.announce() // no news will come, so waiting calls should fail and go elsewhere
+	}
 }
 
 func (f *fellows) hear(slot int, data []byte) {
@@ -80,13 +76,7 @@ func (f *fellows) note(s ReplicaStatus) {
 		f.first.bytes, f.first.at = s.HistoryBytes+s.KeyBytes, now
 	}
 	f.mu.Unlock()
-	least := int64(math.MaxInt64)
-	for _, fellow := range f.all() {
-		if fellow.Role != roleUnreachable {
-			least = min(least, fellow.DiskFreeBytes)
-		}
-	}
-	f.leastDisk.Store(least)
+	f.r.space.update(f.all())
 }
 
 // all lists the replicas by slot.
@@ -115,7 +105,7 @@ func (f *fellows) readFormat() ledger.Format {
 	return format
 }
 
-// diskDays is the mission days until payments are turned away, at the growth seen so far, or -1.
+// diskDays is the mission days until the fullest disk is low, at the growth seen so far, or -1.
 func (f *fellows) diskDays() float64 {
 	c := &f.r.config
 	f.mu.Lock()
@@ -125,5 +115,5 @@ func (f *fellows) diskDays() float64 {
 	if f.first.bytes == 0 || grown <= 0 || span < time.Minute {
 		return -1
 	}
-	return float64(max(f.leastDisk.Load()-c.Options.LowDisk, 0)) / float64(grown) * span.Hours() / 24
+	return float64(max(f.r.space.least.Load()-c.Options.LowDisk, 0)) / float64(grown) * span.Hours() / 24
 }

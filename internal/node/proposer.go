@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/group"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/loop"
 )
@@ -64,7 +65,7 @@ func (r *Replica) Overloaded() bool {
 
 // SubmitAsync settles a batch, or says why it couldn't. It keeps no reference to b.
 func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error)) {
-	err := r.admit()
+	err := r.admit(isUrgent(b))
 	var proposal *ledger.Proposal
 	if err == nil {
 		proposal, err = ledger.Prepare(b, r.config.Home, len(r.config.Network.Outposts))
@@ -80,17 +81,17 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	}
 }
 
-func (r *Replica) admit() error {
+func (r *Replica) admit(urgent bool) error {
 	switch {
 	case !r.leading.Load():
 		if _, err := r.mayPropose(); err != nil {
 			return err
 		}
-	case r.Overloaded():
+	case r.Overloaded() && !urgent:
 		return ErrOverloaded
 	}
 	switch {
-	case r.fellows.leastDisk.Load() < r.config.Options.LowDisk:
+	case r.space.ofOutpost() != group.SpaceEnough && !urgent:
 		return ErrDiskFull
 	case r.news.summary().Halted, r.news.summary().Era(r.config.Home).Recovering():
 		return ErrHalted

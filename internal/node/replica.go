@@ -58,8 +58,8 @@ type Config struct {
 
 // Options sizes a replica. Zero values are the defaults.
 type Options struct {
-	// Below LowDisk free bytes on any replica, the outpost turns payments away.
-	// Below half of it, it also stops taking in other streams (R9).
+	// Below LowDisk free bytes a replica gives up the lead, and below half of it pauses its log.
+	// If no majority has LowDisk, the outpost turns payments away, and below half also other streams (R9).
 	LowDisk int64
 	// StepLimit is the ledger.Step.Limit that this replica proposes.
 	StepLimit int
@@ -88,6 +88,7 @@ type Replica struct {
 	stepper      *stepper
 	time         *timekeeper
 	fellows      *fellows
+	space        *diskSpace
 	news         *news
 	recovery     *recovery
 	changed      atomic.Pointer[chan struct{}]
@@ -99,7 +100,7 @@ func Start(c Config) (*Replica, error) {
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	r := &Replica{config: c, log: c.Log, lead: c.Runtime.NewLoop("lead"), chores: c.Runtime.NewLoop("chores")}
 	replicas := len(c.Network.Outposts[c.Home].Replicas)
-	r.time, r.fellows = newTimekeeper(r, replicas), newFellows(r, replicas)
+	r.time, r.fellows, r.space = newTimekeeper(r, replicas), newFellows(r, replicas), newDiskSpace(&c, replicas)
 	r.proposer, r.stepper, r.news = newProposer(r), newStepper(r), newNews(r)
 	r.recovery = newRecovery(r)
 	r.links = link.Start(link.Config{
@@ -112,7 +113,7 @@ func Start(c Config) (*Replica, error) {
 	apply := &gate{Loop: c.Runtime.NewLoop("apply")}
 	g, err := group.Start(group.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: replicas,
-		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply,
+		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Space: r.space.ofReplica,
 		Machine: &machine{r: r, loops: ledger.NewLoops(c.Runtime)},
 		Log:     c.Log, OnGossip: r.fellows.hear, OnAside: r.links.Borrow, OnFatal: c.OnFatal, Options: c.Options.Group,
 	})

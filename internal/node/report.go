@@ -81,8 +81,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	} else if astray {
 		alarm(AlarmClock, "the replicas' wall clocks are %v behind the outpost's clock, which never goes back; set them", -off.Round(time.Second))
 	}
-	if free := r.fellows.leastDisk.Load(); free < r.config.Options.LowDisk {
-		alarm(AlarmDisk, "a replica has only %d MiB free, so payments are turned away until it has %d MiB", free>>20, r.config.Options.LowDisk>>20)
+	if detail := r.space.alarm(); detail != "" {
+		alarm(AlarmDisk, "%s", detail)
 	}
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/group"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/loop"
@@ -120,7 +121,7 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	c, summary := &s.r.config, l.Summary()
 	room := stepBytes
-	if s.r.fellows.leastDisk.Load() < c.Options.LowDisk/2 {
+	if s.r.space.ofOutpost() == group.SpaceCritical {
 		room = 0
 	}
 	s.news.Store(false)

@@ -65,7 +65,11 @@ type gatedMux struct {
 }
 
 func (g gatedMux) Handle(pattern string, h http.Handler) {
-	g.mux.Handle(pattern, g.s.gate(pattern, accessOf(pattern), h))
+	a := accessOf(pattern)
+	if _, known := accessByProcedure[pattern]; known && (a.class == classRead || a.class == classStream) && pattern != apiconnect.LedgerGetStatusProcedure {
+		h = g.s.relayIfPaused(h)
+	}
+	g.mux.Handle(pattern, g.s.gate(pattern, a, h))
 }
 
 // gate makes every check of one procedure's calls that needs no body.

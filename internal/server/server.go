@@ -44,6 +44,7 @@ type Node interface {
 	Changed() <-chan struct{}
 	Revoked(ledger.TokenID) bool
 	Overloaded() bool
+	LogPaused() bool
 	Leader() int
 	Now() entry.Time
 	TokenTime() time.Time

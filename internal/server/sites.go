@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"net/http"
 
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/network"
@@ -11,7 +12,8 @@ import (
 // sites is where every replica is, which changes when one is replaced.
 type sites struct {
 	outposts []network.Outpost
-	peers    []*rpc.Peer // this outpost's, by slot
+	peers    []*rpc.Peer    // this outpost's, by slot
+	relays   []http.Handler // the same
 }
 
 func (s *service) peer(slot int) *rpc.Peer { return s.sites.Load().peers[slot] }
@@ -20,6 +22,7 @@ func (s *service) peer(slot int) *rpc.Peer { return s.sites.Load().peers[slot] }
 func (s *service) move(n *network.Network, tls *folder.TLS) {
 	old, next := s.sites.Load(), &sites{outposts: n.Outposts}
 	for slot, replica := range n.Outposts[s.home].Replicas {
+		next.relays = append(next.relays, s.newRelay(replica.API, tls.PeerClient(slot)))
 		if old != nil && old.peers[slot].Address == replica.API {
 			next.peers = append(next.peers, old.peers[slot])
 			continue

@@ -159,28 +159,6 @@ func TestOutpostThatReissuesNumbersIsCaught(t *testing.T) {
 	w.require(hash == before.FinalHash, "the history was rewritten")
 }
 
-func TestFullDisk(t *testing.T) {
-	for name, free := range map[string]int64{"first threshold": tight, "second threshold": full} {
-		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			w.watch()
-			leader, follower, _ := w.roles(far)
-			follower.diskFree = free
-			w.sim.Run(500 * ms)
-			w.require(errors.Is(w.tryOnce(leader), node.ErrDiskFull), "a payment was not turned away")
-			w.require(leader.alarmed(node.AlarmDisk), "there is no alarm")
-			w.must(w.readOnce(leader))
-			w.settle(near)
-			w.settle(third)
-			w.await(5*time.Second, "finality elsewhere", func() bool { return w.leader(near).own().FinalPosition == w.total() })
-			w.sim.Run(time.Second)
-			takesIn := leader.own().FinalPosition == w.total()
-			w.require(takesIn == (free == tight), "taking other streams in: %t", takesIn)
-			w.finish()
-		})
-	}
-}
-
 func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
 	w := calmWorld(t)
 	w.watch()

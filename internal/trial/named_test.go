@@ -158,20 +158,31 @@ func TestRetryRacesItsOriginalAcrossAFailover(t *testing.T) {
 
 func TestFullDisk(t *testing.T) {
 	s := newScene(t)
-	leader, follower, _ := s.roles()
+	first, follower, _ := s.roles()
+	s.fault("fill-disk", first)
+	labtest.Await(t, "another leader", func() bool { leader, _, _ := s.roles(); return leader.name != first.name })
+	for range 2 {
+		s.pay(s.far)
+		labtest.Await(t, "a payment through the full replica", func() bool { return s.tryOnce(first) == nil })
+		labtest.Await(t, "a read from the full replica", func() bool { return s.readBalance(s.far, first, s.far.poor[0]) != nil })
+		s.fault("kill", first)
+		s.fault("restart", first)
+	}
+
 	s.fault("fill-disk", follower)
-	labtest.Await(t, "payments to be turned away", func() bool { return client.Reason(s.tryOnce(leader)) == api.ReasonDiskFull })
+	labtest.Await(t, "payments to be turned away", func() bool { return client.Reason(s.tryOnce(follower)) == api.ReasonDiskFull })
 	paid := s.pay(s.near)
 	labtest.Await(t, "finality elsewhere", func() bool {
 		got, _ := s.near.leader.GetPayment(s.ctx, &api.GetPaymentRequest{Id: paid.Id})
 		return got.GetState() == api.StateFinal
 	})
-	labtest.Await(t, "a read from the full replica", func() bool { return s.readBalance(s.far, follower, s.far.poor[0]) != nil })
-	if s.tryOnce(leader) == nil {
-		t.Error("a payment was settled while the disk was still full")
+	labtest.Await(t, "a read from a full replica", func() bool { return s.readBalance(s.far, follower, s.far.poor[0]) != nil })
+	if s.tryOnce(follower) == nil {
+		t.Error("a payment was settled while most disks were still full")
 	}
 	s.fault("free-disk", follower)
 	s.pay(s.far)
+	s.fault("free-disk", first)
 	s.end()
 }
 

@@ -51,6 +51,7 @@ type scripted struct {
 }
 
 func (n *scripted) Revoked(ledger.TokenID) bool { return false }
+func (n *scripted) LogPaused() bool             { return false }
 func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
 
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
