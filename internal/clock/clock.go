@@ -6,6 +6,10 @@
 // that a majority of the replicas has reached, unless that is more than Bound
 // away: forward at once, and backward by running slow. It never goes back.
 //
+// So the first reading matters most, and it is judged against the genesis. Wall
+// clocks further than Bound from that may be wrong, or the outpost may be
+// starting late. Its readings stay at the genesis until other outposts tell which.
+//
 // A Clock reads no time itself. The caller passes in its uptime, which must be
 // monotonic and on the mission scale, and must serialize calls.
 package clock
@@ -25,7 +29,8 @@ const slowdown = 20
 
 // Clock is one replica's view of the outpost's clock.
 type Clock struct {
-	// now was the time at uptime at. It is 0 until a reading has been committed.
+	genesis entry.Time
+	// now was the time at uptime at. It is 0 until the clock is set.
 	now entry.Time
 	at  time.Duration
 
@@ -39,8 +44,8 @@ type sample struct {
 }
 
 // New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
-func New(replicas int, keepFor time.Duration) *Clock {
-	return &Clock{walls: make([]sample, replicas), keepFor: keepFor}
+func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
+	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), keepFor: keepFor}
 }
 
 // Heard notes a replica's wall time, this replica's own included.
@@ -50,9 +55,12 @@ func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
 
 // Reach moves the clock forward to t, whatever the bound. It is for committed
 // readings, a peer outpost's reading as it was sent, and an operator's word.
+// The genesis itself doesn't set a clock, since it is the reading of one that is not set.
 func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 	if c.now != 0 {
 		c.advance(uptime)
+	} else if t == c.genesis {
+		return
 	}
 	c.now, c.at = max(c.now, t), max(c.at, uptime)
 }
@@ -60,9 +68,41 @@ func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 // Set reports whether the clock runs from a committed reading.
 func (c *Clock) Set() bool { return c.now != 0 }
 
-// Now is the time. Before the first committed reading there is nothing to
-// judge wall clocks by, so it is the majority's, or 0 if that is unknown. That
-// is not remembered: a replica that is about to catch up must not learn a leap.
+// Unconfirmed reports whether the clock is not set, and the wall time is too far from the genesis to set it.
+func (c *Clock) Unconfirmed(uptime time.Duration) bool {
+	if c.now != 0 {
+		return false
+	}
+	wall := c.Wall(uptime)
+	return wall != 0 && wall.Sub(c.genesis).Abs() > Bound
+}
+
+// Confirm sets an unconfirmed clock to its wall time if a majority of the
+// outposts, counting this one, have come within Bound of it. peers has the
+// least that each other outpost's clock can show by now, or 0 if that is unknown.
+func (c *Clock) Confirm(peers []entry.Time, uptime time.Duration) {
+	wall, agreeing := c.Wall(uptime), 1
+	for _, t := range peers {
+		if wall > c.genesis && t >= wall.Add(-Bound) {
+			agreeing++
+		}
+	}
+	if c.Unconfirmed(uptime) && 2*agreeing > len(peers)+1 {
+		c.Reach(wall, uptime)
+	}
+}
+
+// Reading is the time to put in a command, or 0 if that is unknown.
+func (c *Clock) Reading(uptime time.Duration) entry.Time {
+	if c.Unconfirmed(uptime) {
+		return c.genesis
+	}
+	return c.Now(uptime)
+}
+
+// Now is the time to show, and to tell other outposts. Until the clock is set it is
+// the majority's wall time, or 0 if that is unknown. That is not remembered: a
+// replica that is about to catch up must not learn a leap.
 func (c *Clock) Now(uptime time.Duration) entry.Time {
 	if c.now == 0 {
 		return c.Wall(uptime)

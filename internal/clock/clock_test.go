@@ -14,7 +14,7 @@ var start = entry.TimeOf(time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC))
 
 // after gives a clock that was right at uptime 0, ten minutes on, with its replicas' walls off by the given amounts.
 func after(offsets ...time.Duration) (off time.Duration, alarm bool) {
-	c := clock.New(3, time.Minute)
+	c := clock.New(start.Add(-time.Minute), 3, time.Minute)
 	c.Reach(start, 0)
 	var uptime time.Duration
 	for uptime < 10*time.Minute {
@@ -51,7 +51,7 @@ func TestClockCases(t *testing.T) {
 }
 
 func TestReplicaThatIsCatchingUpLearnsNoLeap(t *testing.T) {
-	c := clock.New(3, time.Minute)
+	c := clock.New(start.Add(-time.Minute), 3, time.Minute)
 	for slot := range 3 {
 		c.Heard(slot, start.Add(decade), 0)
 	}
@@ -61,5 +61,38 @@ func TestReplicaThatIsCatchingUpLearnsNoLeap(t *testing.T) {
 	c.Reach(start, time.Second)
 	if got := c.Now(2 * time.Second); got != start.Add(time.Second) {
 		t.Fatalf("after a committed reading it shows %v", got.UTC())
+	}
+}
+
+func TestFirstReading(t *testing.T) {
+	const late, unheard = 90 * 24 * time.Hour, time.Duration(1)
+	for name, c := range map[string]struct {
+		wall    time.Duration // all after the genesis
+		peers   []time.Duration
+		reading time.Duration
+	}{
+		"on time, and dark":               {time.Minute, []time.Duration{unheard, unheard}, time.Minute},
+		"late, and dark":                  {late, []time.Duration{unheard, unheard}, 0},
+		"late, and alone in its network":  {late, nil, late},
+		"late, as one of two others is":   {late, []time.Duration{unheard, late - time.Minute}, late},
+		"late, beside one that is ahead":  {late, []time.Duration{decade}, late},
+		"two hours ahead":                 {late + 2*time.Hour, []time.Duration{late, late}, 0},
+		"a decade ahead, as one of four":  {decade, []time.Duration{decade, late, late, late}, 0},
+		"a decade ahead of its only peer": {decade, []time.Duration{late}, 0},
+		"before the genesis":              {-decade, []time.Duration{late, late}, 0},
+	} {
+		k := clock.New(start, 1, time.Minute)
+		k.Heard(0, start.Add(c.wall), 0)
+		k.Reach(start, 0) // as it has committed before, or a peer that is waiting too has sent
+		peers := make([]entry.Time, len(c.peers))
+		for i, peer := range c.peers {
+			if peer != unheard {
+				peers[i] = start.Add(peer)
+			}
+		}
+		k.Confirm(peers, 0)
+		if got := k.Reading(0).Sub(start); got != c.reading || k.Unconfirmed(0) != (c.reading == 0) {
+			t.Errorf("%s: it reads %v after the genesis, want %v", name, got, c.reading)
+		}
 	}
 }

@@ -209,7 +209,7 @@ func (r *Replica) mayPropose() (entry.Time, error) {
 		}
 		return 0, ErrNoMajority
 	}
-	if now := r.time.now(); now != 0 {
+	if now := r.time.reading(); now != 0 {
 		return now, nil
 	}
 	return 0, ErrNoMajority

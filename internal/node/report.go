@@ -76,7 +76,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 			alarm(AlarmFork, "finality has stopped: %s", s.Fork)
 		}
 	}
-	if off, astray := r.time.astray(); astray && off > 0 {
+	if off, astray := r.time.astray(); r.time.unconfirmed() {
+		alarm(AlarmClock, "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`")
+	} else if astray && off > 0 {
 		alarm(AlarmClock, "the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
 	} else if astray {
 		alarm(AlarmClock, "the replicas' wall clocks are %v behind the outpost's clock, which never goes back; set them", -off.Round(time.Second))

@@ -107,7 +107,7 @@ func (s *stepper) step() {
 		})
 	}
 	format := max(l.Format(), s.r.fellows.readFormat()) // a step in a newer format raises the outpost's
-	s.r.Group().Propose(step.Command(format, s.r.time.now()), ended, ended)
+	s.r.Group().Propose(step.Command(format, s.r.time.reading()), ended, ended)
 }
 
 func (s *stepper) wakeAt(due, now time.Duration) {
@@ -144,6 +144,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		s.r.time.pull(m.Clock)
 		step.Marks = append(step.Marks, ledger.Mark{Stream: m.Stream, Watermark: m.Watermark})
 	}
+	s.r.time.confirm()
 	s.r.news.audit(in.Notes)
 	if now-s.cursorAt >= c.Network.Wall(cursorEvery) {
 		s.cursorAt = now

@@ -34,7 +34,7 @@ type timekeeper struct {
 }
 
 func newTimekeeper(r *Replica, replicas int) *timekeeper {
-	return &timekeeper{r: r, clock: clock.New(replicas, r.config.Network.Mission(silentAfter))}
+	return &timekeeper{r: r, clock: clock.New(entry.TimeOf(r.config.Network.Genesis), replicas, r.config.Network.Mission(silentAfter))}
 }
 
 // with calls f with the clock and the uptime.
@@ -49,6 +49,33 @@ func (t *timekeeper) now() (now entry.Time) {
 	return now
 }
 
+// reading is the time to put in a command.
+func (t *timekeeper) reading() (reading entry.Time) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { reading = c.Reading(uptime) })
+	return reading
+}
+
+func (t *timekeeper) unconfirmed() (is bool) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { is = c.Unconfirmed(uptime) })
+	return is
+}
+
+// confirm sets an unconfirmed clock if other outposts' notes bear out the wall
+// clocks. Only the leader may, as only it knows that no reading was committed.
+func (t *timekeeper) confirm() {
+	if !t.unconfirmed() {
+		return
+	}
+	config := &t.r.config
+	var peers []entry.Time
+	for i, o := range t.r.outposts() {
+		if from := entry.Outpost(i); from != config.Home {
+			peers = append(peers, o.Clock.Add(config.Network.LightTime(from, config.Home)))
+		}
+	}
+	t.with(func(c *clock.Clock, uptime time.Duration) { c.Confirm(peers, uptime) })
+}
+
 func (t *timekeeper) heard(slot int, wall entry.Time) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { c.Heard(slot, wall, uptime) })
 }
@@ -58,10 +85,9 @@ func (t *timekeeper) reach(reading entry.Time) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
 }
 
-// pull takes in a peer outpost's reading, which is a light time old. An
-// outpost that has committed no reading yet starts from its own wall clocks.
+// pull takes in a peer outpost's reading, which is a light time old. It is 0 for a watermark that was passed on.
 func (t *timekeeper) pull(reading entry.Time) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Now(uptime)), uptime) })
+	t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Reading(uptime)), uptime) })
 }
 
 // wall is the median of this machine's wall time, the majority's and the

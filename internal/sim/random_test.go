@@ -91,7 +91,10 @@ func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*s
 	w.heal()
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
 	w.watch()
-	w.sim.Run(500 * ms) // an outpost's first reading can only be its wall clocks'
+	for range pick(sim, 0, 0, 1, 2) { // before any outpost has a reading
+		m := pick(sim, w.machines()...)
+		s.strike(m, s.clockFaults(m))
+	}
 	stop := w.load(pick(sim, 10, 10, 100, 100, 500, 3000))
 	for range 40 {
 		w.sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms)))
