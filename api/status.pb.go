@@ -514,7 +514,8 @@ type OutpostStatus struct {
 	// Entries that it holds and that are not final there.
 	Pending  uint64                 `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	Frontier *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=frontier,proto3" json:"frontier,omitempty"`
-	// The outpost whose watermark is the frontier.
+	// The outpost whose watermark is the frontier. One that can't finalize at all, for lack of
+	// a majority, a recovery or a fork, names itself.
 	HeldBackBy string                  `protobuf:"bytes,12,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
 	Streams    []*OutpostStatus_Stream `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`
 	Lead       *durationpb.Duration    `protobuf:"bytes,14,opt,name=lead,proto3" json:"lead,omitempty"`
@@ -800,17 +801,21 @@ type LinkStatus struct {
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Nothing has lately been heard to get through.
-	Dark           bool   `protobuf:"varint,3,opt,name=dark,proto3" json:"dark,omitempty"`
+	Dark bool `protobuf:"varint,3,opt,name=dark,proto3" json:"dark,omitempty"`
+	// Entries that have yet to be sent. While the link is dark, or the far end says
+	// that it is behind, all entries that the far end has yet to confirm.
 	BacklogEntries uint64 `protobuf:"varint,4,opt,name=backlog_entries,json=backlogEntries,proto3" json:"backlog_entries,omitempty"`
 	BacklogBytes   uint64 `protobuf:"varint,5,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// Fractions of the link's rate, and of its datagrams.
 	Use  float64 `protobuf:"fixed64,6,opt,name=use,proto3" json:"use,omitempty"`
 	Loss float64 `protobuf:"fixed64,7,opt,name=loss,proto3" json:"loss,omitempty"`
 	// How long the backlog needs once the link is up.
-	CatchUp       *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	SentBytes     uint64               `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUp   *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	SentBytes uint64               `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// The backlog, and what is on its way or not yet confirmed.
+	UnconfirmedEntries uint64 `protobuf:"varint,10,opt,name=unconfirmed_entries,json=unconfirmedEntries,proto3" json:"unconfirmed_entries,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -906,6 +911,13 @@ func (x *LinkStatus) GetSentBytes() uint64 {
 	return 0
 }
 
+func (x *LinkStatus) GetUnconfirmedEntries() uint64 {
+	if x != nil {
+		return x.UnconfirmedEntries
+	}
+	return 0
+}
+
 // Site is an outpost and the API addresses (host:port) of its replicas.
 type Location_Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -964,8 +976,10 @@ type OutpostStatus_Stream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Entries held without a gap.
-	Held          uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
-	Watermark     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Held      uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	Watermark *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// It lacks entries that are overdue by more than five minutes, as during and after a blackout.
+	Behind        bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1033,13 @@ func (x *OutpostStatus_Stream) GetWatermark() *timestamppb.Timestamp {
 		return x.Watermark
 	}
 	return nil
+}
+
+func (x *OutpostStatus_Stream) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 type OutpostStatus_Alarm struct {
@@ -1124,7 +1145,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05clock\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\x10 \x01(\x04R\rfinalPosition\x129\n" +
 	"\n" +
-	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\xed\a\n" +
+	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\x86\b\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1148,11 +1169,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\tdisk_days\x18\x11 \x01(\x01H\x00R\bdiskDays\x88\x01\x01\x12P\n" +
 	"\x16certificates_expire_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\x14certificatesExpireAt\x12!\n" +
 	"\freads_format\x18\x1e \x01(\rR\vreadsFormat\x12<\n" +
-	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x1aj\n" +
+	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x1a\x82\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x128\n" +
-	"\twatermark\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\twatermark\x1a3\n" +
+	"\twatermark\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\twatermark\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind\x1a3\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detailB\f\n" +
@@ -1164,7 +1186,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\trecovered\x18\x03 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
-	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\x8d\x02\n" +
+	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\xbe\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1176,7 +1198,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04loss\x18\a \x01(\x01R\x04loss\x124\n" +
 	"\bcatch_up\x18\b \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\t \x01(\x04R\tsentBytesB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"sent_bytes\x18\t \x01(\x04R\tsentBytes\x12/\n" +
+	"\x13unconfirmed_entries\x18\n" +
+	" \x01(\x04R\x12unconfirmedEntriesB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_status_proto_rawDescOnce sync.Once

@@ -528,6 +528,16 @@ func (m *OutpostStatus_Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Behind {
+		i--
+		if m.Behind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Watermark != nil {
 		size, err := (*timestamppb.Timestamp)(m.Watermark).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -912,6 +922,11 @@ func (m *LinkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedEntries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedEntries))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.SentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentBytes))
 		i--
@@ -1191,6 +1206,9 @@ func (m *OutpostStatus_Stream) SizeVT() (n int) {
 		l = (*timestamppb.Timestamp)(m.Watermark).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Behind {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1371,6 +1389,9 @@ func (m *LinkStatus) SizeVT() (n int) {
 	}
 	if m.SentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentBytes))
+	}
+	if m.UnconfirmedEntries != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedEntries))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2812,6 +2833,26 @@ func (m *OutpostStatus_Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Behind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4026,6 +4067,25 @@ func (m *LinkStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedEntries", wireType)
+			}
+			m.UnconfirmedEntries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedEntries |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,6 +98,8 @@ func (p *Problem) Wire() *connect.Error {
 		problem.RetryAfter = durationpb.New(p.RetryAfter)
 	}
 	detail, _ := connectproto.NewErrorDetail(problem) // reasons are ASCII, so this cannot fail
+	// Browsers and curl can't read the detail's binary form.
+	detail.Debug, _ = AppendJSON(nil, problem)
 	return err.WithDetail(detail)
 }
 

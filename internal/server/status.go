@@ -77,7 +77,9 @@ func (s *service) outpostStatus(outpost entry.Outpost, o *node.OutpostStatus) *a
 		}),
 	}
 	for i := range min(len(o.Held), len(o.Watermarks)) {
-		out.Streams = append(out.Streams, &api.OutpostStatus_Stream{Name: s.net.Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: stamp(o.Watermarks[i])})
+		out.Streams = append(out.Streams, &api.OutpostStatus_Stream{
+			Name: s.net.Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: stamp(o.Watermarks[i]), Behind: i < len(o.Behind) && o.Behind[i],
+		})
 	}
 	if o.DiskDays >= 0 {
 		out.DiskDays = &o.DiskDays
@@ -88,7 +90,7 @@ func (s *service) outpostStatus(outpost entry.Outpost, o *node.OutpostStatus) *a
 func (s *service) linkStatus(l *node.LinkStatus) *api.LinkStatus {
 	return &api.LinkStatus{
 		From: s.net.Name(s.home), To: s.net.Name(l.To), Dark: l.Dark,
-		BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
+		BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes, UnconfirmedEntries: l.UnconfirmedEntries,
 		Use: l.Use, Loss: l.Loss, CatchUp: durationpb.New(l.CatchUp), SentBytes: l.SentBytes,
 	}
 }
