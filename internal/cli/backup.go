@@ -20,6 +20,7 @@ import (
 type backupCommand struct {
 	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas, running or not."`
 	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from a backup or from its peers, when most of its disks are gone."`
+	Compare compareBackupCommand `cmd:"" help:"List the entries that only an old copy of an outpost's data has."`
 }
 
 // localReplica names a replica whose folder is on this machine.
@@ -101,7 +102,7 @@ type restoreBackupCommand struct {
 }
 
 func (*restoreBackupCommand) Help() string {
-	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Any backup of the outpost will do, and the newest loses least. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost. docs/runbook.md has the whole procedure.
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Any backup of the outpost will do, and the newest loses least. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
 
 Examples:
 
@@ -164,7 +165,10 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	}
 	return env.Print(backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
-		mentionOldData(w, aside)
+		if aside != "" {
+			fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", aside)
+			fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(aside), shellQuote(r.Dir))
+		}
 	})
 }
 

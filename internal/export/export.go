@@ -70,17 +70,23 @@ type Encoder struct {
 	Format  Format
 	// Account makes the rows those of its statement, in place of the history's.
 	Account entry.Account
+	// ByID gives rows an id and a state in place of a position, as a statement's always have.
+	ByID bool
 
 	stamps, acceptances clock
 }
+
+func (e *Encoder) byPosition() bool { return e.Account.None() && !e.ByID }
 
 // Header is the line before the rows, if the format has one.
 func (e *Encoder) Header() string {
 	switch {
 	case e.Format > ScreenCSV:
 		return ""
-	case e.Account.None():
+	case e.byPosition():
 		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
+	case e.Account.None():
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
 	}
 	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change\n"
 }
@@ -98,7 +104,7 @@ func (e *Encoder) Append(b []byte, r *Row) []byte {
 
 func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	n := e.Network
-	if e.Account.None() {
+	if e.byPosition() {
 		b = strconv.AppendUint(b, uint64(r.Position), 10)
 	} else {
 		b = append(append(n.AppendID(b, r.Outpost, r.Number), ','), r.State...)
@@ -124,7 +130,7 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 
 func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	n := e.Network
-	if e.Account.None() {
+	if e.byPosition() {
 		b = strconv.AppendUint(append(b, `{"position":`...), uint64(r.Position), 10)
 	} else {
 		b = n.AppendID(append(b, `{"id":"`...), r.Outpost, r.Number)

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sort"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/export"
+	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/words"
+)
+
+type compareBackupCommand struct {
+	Old string `arg:"" help:"A backup, or a data folder that a restore set aside."`
+	localReplica
+	Format string `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"text is the default. csv is safe to open in a spreadsheet. jsonl is lossless."`
+}
+
+func (*compareBackupCommand) Help() string {
+	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for another in $TMPDIR.
+
+Examples:
+
+	meridian backup compare /var/lib/meridian/data.old-20310302T101500.000 --dir /var/lib/meridian
+	meridian backup compare mars-monday --replica mars/1 --format csv > missing.csv`
+}
+
+type comparison struct {
+	Outpost string `json:"outpost"`
+	// Shared entries begin both streams, and Missing ones follow in the old copy.
+	Shared  entry.Number `json:"shared"`
+	Missing entry.Number `json:"missing"`
+}
+
+func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
+	r, err := c.load(ctx, env)
+	if err != nil {
+		return err
+	}
+	b, err := r.ReadBackup(c.Old)
+	if err != nil {
+		return err
+	}
+	outpost, err := env.auditAs(r)
+	if err != nil {
+		return err
+	}
+	// Asked first, since copying may take minutes.
+	if _, err := outpost.GetHistory(ctx, &api.HistoryRequest{Limit: 1}); err != nil {
+		return fmt.Errorf("%s must be serving, with its restore at an end, to be compared: %w", b.Outpost, err)
+	}
+	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
+	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: b.Outpost}
+	err = node.Inspect(ctx, r, b, func(old *ledger.Ledger) (err error) {
+		if result.Shared, err = sharedEntries(ctx, r, old, outpost); err != nil {
+			return err
+		}
+		result.Missing = old.Count(r.Home) - result.Shared
+		return listMissing(ctx, old, r.Home, result.Shared+1, out, text)
+	})
+	switch {
+	case !text:
+		return out.end(result, err)
+	case err != nil:
+	case result.Missing == 0:
+		fmt.Fprintf(env.Stdout, "%s has all %d entries that it made in %s.\n", b.Outpost, result.Shared, c.Old)
+	default:
+		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. They moved no money.\n", result.Missing, c.Old, result.Shared, b.Outpost)
+		fmt.Fprintln(env.Stdout, "Before you make one again, look in its payer's statement: a client may have done so already.")
+	}
+	return err
+}
+
+// auditAs calls a replica's outpost with a short-lived token from the replica's own key, as its folder has no operator's.
+func (env *Env) auditAs(r *folder.Replica) (*client.Client, error) {
+	authority, err := token.NewAuthority(r.Network, r.Home, r.TokenKey[:])
+	if err != nil {
+		return nil, err
+	}
+	config := client.Config{TLS: &tls.Config{}}
+	if config.Token, _, err = authority.Issue(token.Claims{Role: token.Auditor, Home: r.Home, Expires: time.Now().Add(24 * time.Hour)}); err != nil {
+		return nil, err
+	}
+	if config.TLS.RootCAs, err = folder.LoadCA(filepath.Join(r.Dir, folder.CAFile)); err != nil {
+		return nil, err
+	}
+	for _, peer := range r.Peers() {
+		config.Addresses = append(config.Addresses, peer.API)
+	}
+	return env.Open(config)
+}
+
+// sharedEntries finds where the two streams part. They never meet again, since
+// later entries have other ids, or else other stamps and times of acceptance.
+func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client) (entry.Number, error) {
+	shares := func(n entry.Number) (bool, error) {
+		found, err := old.Payment(r.Home, n)
+		if err != nil {
+			return false, err
+		}
+		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(r.Home, n)})
+		if client.Reason(err) == api.ReasonNotFound {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		running, err := export.RowOf(r.Network, answer.Entry)
+		return running.Entry == found.Row.Entry, err
+	}
+	var failure error
+	shared := sort.Search(int(old.Count(r.Home)), func(i int) (parted bool) {
+		if failure == nil {
+			same, err := shares(entry.Number(i + 1))
+			parted, failure = !same, err
+		}
+		return parted
+	})
+	return entry.Number(shared), failure
+}
+
+const missingLine = "%-20s  %-18s  %-10s  %-18s  %-18s  %14s  %s"
+
+func listMissing(ctx context.Context, old *ledger.Ledger, home entry.Outpost, first entry.Number, out *listing, text bool) error {
+	n := out.encoder.Network
+	for {
+		rows, err := old.Run(home, first)
+		if err = errors.Join(err, ctx.Err()); err != nil || len(rows) == 0 {
+			return err
+		}
+		var b []byte
+		if text && !out.begun {
+			out.begun, b = true, fmt.Appendf(b, missingLine+"\n", "ACCEPTED", "ID", "KIND", "FROM", "TO", "AMOUNT", "MEMO")
+		}
+		for _, row := range rows {
+			if !text {
+				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, Outpost: home, Number: row.Number, State: "missing"})
+				continue
+			}
+			line := fmt.Sprintf(missingLine, words.Time(row.AcceptedAt.UTC()), n.FormatID(home, row.Number), row.Kind,
+				n.AppendAccount(nil, row.From), n.AppendAccount(nil, row.To), words.Amount(row.Amount), words.Printable(row.Memo))
+			b = append(append(b, strings.TrimRight(line, " ")...), '\n')
+		}
+		if _, err := out.Write(b); err != nil {
+			return err
+		}
+		first += entry.Number(len(rows))
+	}
+}

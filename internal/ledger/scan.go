@@ -1,0 +1,18 @@
+package ledger
+
+import "meridian.example/meridian/internal/entry"
+
+// Count is how many entries of a stream are held without a gap.
+func (l *Ledger) Count(s entry.Outpost) entry.Number { return l.current().view.Count(s) }
+
+// Run gives a stream's entries from first to the end of its block, without
+// their positions. It gives none if first is beyond Count.
+func (l *Ledger) Run(s entry.Outpost, first entry.Number) ([]Row, error) {
+	at := l.current()
+	entries, err := at.view.Read(s, first)
+	rows := make([]Row, len(entries))
+	for i, e := range entries {
+		rows[i] = at.row(s, first+entry.Number(i), e)
+	}
+	return rows, err
+}
