@@ -17,7 +17,7 @@ type certsCommand struct {
 type renewCommand struct{}
 
 func (*renewCommand) Help() string {
-	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. Old certificates and tokens stay good until they expire.
+	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. Old certificates and tokens stay good until they expire, so this ends no leak: 'meridian token revoke' does.
 
 Example:
 
@@ -63,6 +63,7 @@ func (*renewCommand) Run(env *Env) error {
 	}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Renewed the certificates and the operators' tokens, until %s.\n", result.Expires.Format(time.DateOnly))
+		fmt.Fprintln(w, "The old tokens stay good until they expire. `meridian token list` shows them, and `meridian token revoke` ends them.")
 		rows := newTable(w)
 		defer rows.Flush()
 		for _, c := range result.Certificates {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,13 +16,15 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/token"
 	"meridian.example/meridian/internal/words"
 )
 
 type tokenCommand struct {
 	Issue  issueCommand      `cmd:"" help:"Make a token."`
-	List   listTokensCommand `cmd:"" help:"List the tokens that were issued or revoked."`
+	List   listTokensCommand `cmd:"" help:"List the tokens, those of the admin folder too."`
 	Revoke revokeCommand     `cmd:"" help:"End a token at once."`
 }
 
@@ -162,10 +165,60 @@ func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error)
 			}
 			request.Page = page.NextPage
 		}
+		own, err := env.adminTokens(ctx, name)
+		for _, t := range own {
+			if i := slices.IndexFunc(tokens[first:], func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
+				tokens = append(tokens, t)
+			} else if known := &tokens[first+i]; known.Role == "" || known.Label == token.AdminLabel {
+				t.IssuedAt, t.Revoked = known.IssuedAt, known.Revoked
+				*known = t
+			}
+		}
 		slices.SortStableFunc(tokens[first:], func(a, b tokenReport) int { return a.IssuedAt.Compare(b.IssuedAt) })
-		return nil
+		return err
 	})
 	return tokens, err
+}
+
+// adminTokens gives the tokens of an outpost that may have no record there,
+// since the admin folder signed them: the folder's own, and the one in --token-file.
+func (env *Env) adminTokens(ctx context.Context, outpost string) (tokens []tokenReport, err error) {
+	n, err := env.Network(ctx)
+	if err != nil {
+		return nil, err
+	}
+	home, err := n.Outpost(outpost)
+	if err != nil {
+		return nil, err
+	}
+	add := func(id token.ID, expires time.Time, label string) {
+		tokens = append(tokens, tokenReport{ID: id.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: expires.UTC()})
+	}
+	admin := env.adminOf(n)
+	if admin == nil {
+		own, err := env.ownToken(n)
+		if own != nil {
+			add(own.ID, own.Expires, token.AdminLabel)
+		}
+		return tokens, err
+	}
+	held, err := admin.Tokens(home)
+	for _, t := range held {
+		if t.Current {
+			add(t.ID, t.Expires, "admin/"+filepath.Base(admin.TokenPath(home)))
+		} else {
+			add(t.ID, t.Expires, "an earlier admin/"+filepath.Base(admin.TokenPath(home)))
+		}
+	}
+	return tokens, err
+}
+
+// adminOf gives the admin folder in --dir, or nil if that holds none of this network.
+func (env *Env) adminOf(n *network.Network) *folder.Admin {
+	if admin, err := folder.LoadAdmin(env.Dir); err == nil && admin.Network.ID == n.ID {
+		return admin
+	}
+	return nil
 }
 
 func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
@@ -190,60 +243,4 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", t.ID, t.Outpost, role, cmp.Or(t.Account, nothing), state, words.Printable(t.Label))
 		}
 	})
-}
-
-type revokeCommand struct {
-	ID string `arg:"" help:"The token's id, as 'token list' shows it, or a file that holds the token."`
-	At string `placeholder:"OUTPOST" help:"The token's outpost. By default it is looked for."`
-}
-
-func (*revokeCommand) Help() string {
-	return `It needs only the token's own outpost, so it works there during a blackout. To revoke a token that 'up' or 'init' made, give its file, after issuing another operator's token.
-
-Examples:
-
-	meridian token revoke 3f9c2a71d04be815 --at mars
-	meridian token revoke till.token`
-}
-
-func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
-	id, at, err := c.find(ctx, env)
-	if err != nil {
-		return err
-	}
-	outpost, err := env.Client(ctx, at)
-	if err != nil {
-		return err
-	}
-	if _, err := outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id}); err != nil {
-		return err
-	}
-	return env.Print(map[string]any{"id": id, "outpost": at, "revoked": true}, func(w io.Writer) {
-		fmt.Fprintf(w, "Revoked %s at %s.\n", id, at)
-	})
-}
-
-// find insists on a token that is known to exist. An outpost revokes any id,
-// and a mistyped one would report success while the real token lives on.
-func (c *revokeCommand) find(ctx context.Context, env *Env) (id, at string, err error) {
-	parsed, err := token.ParseID(c.ID)
-	if err != nil {
-		if _, noFile := os.Stat(c.ID); noFile != nil {
-			return "", "", usagef("give a token's id of 16 hexadecimal digits, as `meridian token list` shows it, or a file that holds the token")
-		}
-		n, err := env.Network(ctx)
-		if err != nil {
-			return "", "", err
-		}
-		claims, err := peekToken(n, c.ID)
-		if err != nil {
-			return "", "", err
-		}
-		return claims.ID.String(), n.Name(claims.Home), nil
-	}
-	tokens, err := listTokens(ctx, env, c.At)
-	if i := slices.IndexFunc(tokens, func(t tokenReport) bool { return t.ID == parsed.String() }); i >= 0 {
-		return tokens[i].ID, tokens[i].Outpost, nil
-	}
-	return "", "", cmp.Or(err, fmt.Errorf("no token %s was issued here; check `meridian token list`, or give the file that holds the token", c.ID))
 }

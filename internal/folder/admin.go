@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
@@ -89,22 +88,6 @@ func (a *Admin) TokenPath(home entry.Outpost) string {
 
 // Token reads an outpost's operator token.
 func (a *Admin) Token(home entry.Outpost) (string, error) { return ReadToken(a.TokenPath(home)) }
-
-// RenewTokens writes a new operator token for every outpost. They last as long
-// as a certificate, and the old ones stay good until they expire or are revoked.
-func (a *Admin) RenewTokens() error {
-	for i := range a.Network.Outposts {
-		home := entry.Outpost(i)
-		text, err := a.IssueToken(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(CertificateLife)})
-		if err != nil {
-			return err
-		}
-		if err := WriteFile(a.TokenPath(home), []byte(text+"\n")); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // IssueToken signs a token for claims.Home without asking the outpost, which
 // therefore doesn't list it.

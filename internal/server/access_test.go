@@ -215,6 +215,7 @@ func TestRevocationEndsAFeed(t *testing.T) {
 		t.Errorf("the feed went on with %v, %v", page, err)
 	}
 	tokens := rig.Must(operator.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens
+	tokens = slices.DeleteFunc(tokens, func(t *api.Token) bool { return t.Label == token.AdminLabel })
 	if len(tokens) != 1 || !tokens[0].Revoked || tokens[0].Label != "shop" || tokens[0].Account != "earth-1:2" {
 		t.Errorf("the list is %v", tokens)
 	}

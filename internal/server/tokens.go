@@ -54,6 +54,9 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		if err := s.checkOpen(ctx, claims.Account); err != nil {
 			return nil, err
 		}
+		if err := s.recordCaller(ctx); err != nil {
+			return nil, err
+		}
 		if err := s.control(ctx, procedure, s.tokenMessage(&record), ledger.Control{IssueToken: &record}); err != nil {
 			return nil, err
 		}
@@ -68,6 +71,21 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		secret, _, err := s.tokens.Issue(claims)
 		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)}, err
 	})
+}
+
+// recordCaller commits a record of the caller's token if there is none, as for one that the
+// admin folder signed. Whoever can list a token can then also list the one that issued it.
+func (s *service) recordCaller(ctx context.Context) error {
+	who := callerOf(ctx)
+	known, err := read(ctx, s, func(l *ledger.Ledger) (bool, error) {
+		_, found := l.Token(who.tokenID())
+		return found, nil
+	})
+	if err != nil || known {
+		return err
+	}
+	record := ledger.Token{ID: who.tokenID(), Role: string(who.Role), Label: token.AdminLabel, Issued: s.node.TokenTime(), Expires: who.Expires}
+	return s.node.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
 }
 
 // checkOpen insists that a token's account, if it has one, is open. A token for

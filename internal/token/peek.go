@@ -7,8 +7,8 @@ import (
 	"meridian.example/meridian/internal/network"
 )
 
-// Peek reads a token's id, outpost, role and account WITHOUT checking its signature
-// or expiry. It tells the token's own holder where to call, and grants nothing.
+// Peek reads a token's claims WITHOUT checking its signature or
+// expiry. It tells the token's own holder where to call, and grants nothing.
 func Peek(net *network.Network, text string) (*Claims, error) {
 	var p payload
 	_, _, err := parser.ParseUnverified(strings.TrimSpace(text), &p)
@@ -19,6 +19,9 @@ func Peek(net *network.Network, text string) (*Claims, error) {
 		return nil, errors.New("the token is for another network")
 	}
 	c := &Claims{Role: p.Role, ReadOnly: p.ReadOnly}
+	if p.ExpiresAt != nil {
+		c.Expires = p.ExpiresAt.Time
+	}
 	if c.ID, err = ParseID(p.ID); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,9 @@ const (
 	Operator Role = api.RoleOperator // does everything
 )
 
+// AdminLabel is the label under which a token that the admin folder signed is listed.
+const AdminLabel = "made by the admin folder"
+
 // ID names a token in the ledger's records. It is not a secret, and never 0.
 type ID uint64
 

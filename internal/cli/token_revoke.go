@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/token"
+)
+
+type revokeCommand struct {
+	ID string `arg:"" help:"The token's id, as 'token list' shows it, or a file that holds the token."`
+	At string `placeholder:"OUTPOST" help:"The token's outpost. By default it is looked for."`
+}
+
+func (*revokeCommand) Help() string {
+	return `It needs only the token's own outpost, so it works there during a blackout.
+
+Revoking the token that the admin folder uses writes a new one in its place. Naming the folder's own file also revokes every earlier token of that file.
+
+Examples:
+
+	meridian token revoke 3f9c2a71d04be815 --at mars
+	meridian token revoke till.token
+	meridian token revoke .meridian/admin/mars.token`
+}
+
+type revokeReport struct {
+	ID      string `json:"id"`
+	Outpost string `json:"outpost"`
+	Revoked bool   `json:"revoked"`
+	// Earlier are the tokens that the same file of the admin folder held before.
+	Earlier []string `json:"earlier,omitempty"`
+	// Renewed is the file of the admin folder that was given a new token.
+	Renewed string `json:"renewed,omitempty"`
+}
+
+func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
+	n, err := env.Network(ctx)
+	if err != nil {
+		return err
+	}
+	id, home, err := c.find(ctx, env, n)
+	if err != nil {
+		return err
+	}
+	r := &revokeReport{ID: id.String(), Outpost: n.Name(home), Revoked: true}
+	if admin := env.adminOf(n); admin != nil {
+		if err := c.renew(admin, home, id, r); err != nil {
+			return err
+		}
+	}
+	// The named token goes last, since it may be the one that makes these calls.
+	outpost, err := env.Client(ctx, r.Outpost)
+	for _, id := range append(slices.Clone(r.Earlier), r.ID) {
+		if err == nil {
+			_, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the token %s may still work: %w", r.ID, err)
+	}
+	return env.Print(r, func(w io.Writer) {
+		fmt.Fprintf(w, "Revoked %s at %s.\n", r.ID, r.Outpost)
+		for _, id := range r.Earlier {
+			fmt.Fprintf(w, "Revoked %s, which that file held earlier.\n", id)
+		}
+		if r.Renewed != "" {
+			fmt.Fprintf(w, "%s now holds a new token.\n", r.Renewed)
+		}
+	})
+}
+
+// renew keeps the admin folder working if its own token is to be revoked. Whoever
+// names the folder's file may mean any token that it has held, as it may have
+// been renewed since it leaked, so all those are to be revoked too.
+func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.ID, r *revokeReport) error {
+	held, err := admin.Tokens(home)
+	if err != nil || !slices.ContainsFunc(held, func(t folder.AdminToken) bool { return t.Current && t.ID == id }) {
+		return err
+	}
+	r.Renewed = admin.TokenPath(home)
+	named, namedErr := os.Stat(c.ID)
+	own, ownErr := os.Stat(r.Renewed)
+	for _, t := range held {
+		if !t.Current && namedErr == nil && ownErr == nil && os.SameFile(named, own) {
+			r.Earlier = append(r.Earlier, t.ID.String())
+		}
+	}
+	return admin.RenewToken(home)
+}
+
+// find insists on a token that is known to exist. An outpost revokes any id,
+// and a mistyped one would report success while the real token lives on.
+func (c *revokeCommand) find(ctx context.Context, env *Env, n *network.Network) (token.ID, entry.Outpost, error) {
+	id, err := token.ParseID(c.ID)
+	if err != nil {
+		if _, noFile := os.Stat(c.ID); noFile != nil {
+			return 0, 0, usagef("give a token's id of 16 hexadecimal digits, as `meridian token list` shows it, or a file that holds the token")
+		}
+		claims, err := peekToken(n, c.ID)
+		if err != nil {
+			return 0, 0, err
+		}
+		return claims.ID, claims.Home, nil
+	}
+	tokens, err := listTokens(ctx, env, c.At)
+	if i := slices.IndexFunc(tokens, func(t tokenReport) bool { return t.ID == id.String() }); i >= 0 {
+		home, err := n.Outpost(tokens[i].Outpost)
+		return id, home, err
+	}
+	return 0, 0, cmp.Or(err, fmt.Errorf("no token %s was issued here; check `meridian token list`, or give the file that holds the token", c.ID))
+}
