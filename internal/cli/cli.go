@@ -9,6 +9,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,26 +119,27 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		args = append([]string{"version"}, args[1:]...)
 	}
 	var all commands
-	helped := false
+	helped, out := false, &output{to: stdout}
 	parser := kong.Must(&all,
 		kong.Name("meridian"), kong.Description("A payment ledger for outposts that are light minutes apart."),
-		kong.Writers(stdout, stderr), kong.Exit(func(int) { helped = true }),
+		kong.Writers(out, stderr), kong.Exit(func(int) { helped = true }),
 		kong.ExplicitGroups(groups), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.NamedMapper("text", kong.MapperFunc(freeText)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed, err := parser.Parse(shieldFaultValue(args))
-	if helped {
-		return exitDone
+	env := &Env{Globals: all.Globals, Stdin: stdin, Stdout: out, Stderr: stderr, probes: map[string]context.CancelFunc{}}
+	if helped || out.err != nil {
+		return env.finish(nil)
 	}
-	env := &Env{Globals: all.Globals, Stdin: stdin, Stdout: stdout, Stderr: stderr}
 	if err != nil {
 		env.JSON = slices.Contains(args, "--json") // the parser may have stopped before it
 		return env.finish(usagef("%w\nSee `%s --help`.", err, commandPath(err)))
 	}
 	env.dirGiven = slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "dir" })
-	defer env.close()
-	return env.finish(parsed.Run(env))
+	err = parsed.Run(env)
+	env.close()
+	return env.finish(err)
 }
 
 // commandPath is as much of the command as was understood.
@@ -149,7 +151,7 @@ func commandPath(err error) string {
 }
 
 func (env *Env) finish(err error) int {
-	if err == nil {
+	if err = cmp.Or(err, env.Stdout.err); err == nil {
 		return exitDone
 	}
 	code := exitFailed
@@ -162,8 +164,8 @@ func (env *Env) finish(err error) int {
 	} else if badValue(client.Reason(err)) {
 		code = exitUsage
 	}
-	if code == exitUnsettled && env.stopped() {
-		err = fmt.Errorf("%w\nThe network in %s is stopped; `meridian up%s` resumes it", err, env.Dir, env.dirFlag())
+	if code == exitUnsettled {
+		err = fmt.Errorf("%w%s", err, env.stoppedAdvice())
 	}
 	fmt.Fprintf(env.Stderr, "meridian: %s\n", words.PrintableLines(err.Error()))
 	// A script that asked for JSON gets its one object, whatever happened.

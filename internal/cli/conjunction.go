@@ -152,17 +152,8 @@ Who doesn't:
 	}
 }
 
-type listPlansCommand struct {
-	Outpost string `arg:"" optional:"" help:"Only this outpost's."`
-}
-
-func (*listPlansCommand) Help() string {
-	return `Example:
-
-	meridian conjunction list mars`
-}
-
-func listPlans(ctx context.Context, env *Env, at string) ([]planReport, error) {
+// ownPlans lists the plans that this command could cancel.
+func ownPlans(ctx context.Context, env *Env, at string) ([]planReport, error) {
 	plans := []planReport{}
 	err := env.askEach(ctx, at, func(name string, outpost *client.Client) error {
 		list, err := outpost.ListConjunctions(ctx, &api.ListConjunctionsRequest{})
@@ -175,29 +166,6 @@ func listPlans(ctx context.Context, env *Env, at string) ([]planReport, error) {
 		return nil
 	})
 	return plans, err
-}
-
-func (c *listPlansCommand) Run(ctx context.Context, env *Env) error {
-	plans, err := listPlans(ctx, env, c.Outpost)
-	if err != nil {
-		return err
-	}
-	return env.Print(map[string]any{"plans": plans}, func(w io.Writer) {
-		if len(plans) == 0 {
-			fmt.Fprintln(w, "No conjunction is planned.")
-			return
-		}
-		rows := newTable(w)
-		defer rows.Flush()
-		fmt.Fprintln(rows, "OUTPOST\tPLAN\tDARK FROM\tTO\tITS PAYMENTS WAIT UNTIL\tPROMISE")
-		for _, p := range plans {
-			promise := "due " + words.Time(p.PromiseAt)
-			if p.Promised {
-				promise = "out"
-			}
-			fmt.Fprintf(rows, "%s\t%d\t%s\t%s\t%s\t%s\n", p.Outpost, p.ID, words.Time(p.Start), words.Time(p.End), words.Time(p.Until), promise)
-		}
-	})
 }
 
 type cancelPlanCommand struct {
@@ -213,14 +181,14 @@ func (*cancelPlanCommand) Help() string {
 }
 
 func (c *cancelPlanCommand) Run(ctx context.Context, env *Env) error {
-	plans, err := listPlans(ctx, env, c.Outpost)
+	plans, err := ownPlans(ctx, env, c.Outpost)
 	if err != nil {
 		return err
 	}
 	plans = slices.DeleteFunc(plans, func(p planReport) bool { return c.ID != 0 && p.ID != c.ID })
 	switch {
 	case len(plans) == 0:
-		return fmt.Errorf("there is no such plan; `meridian conjunction list%s` shows those that are not over or cancelled", env.dirFlag())
+		return fmt.Errorf("there is no such plan at an outpost that takes this token; `meridian conjunction list%s` shows those that are not over or cancelled", env.dirFlag())
 	case len(plans) > 1:
 		return usagef("there are %d plans; give an outpost and a plan's number, as `meridian conjunction list%s` shows them", len(plans), env.dirFlag())
 	}

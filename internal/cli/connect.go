@@ -64,7 +64,11 @@ func (env *Env) Client(ctx context.Context, outpost string) (*client.Client, err
 	if err != nil {
 		return nil, err
 	}
-	return env.Open(config)
+	c, err := env.Open(config)
+	if err == nil {
+		env.reportOutages(ctx, outpost, config)
+	}
+	return c, err
 }
 
 // Open makes a client that is closed when the command ends.
@@ -144,6 +148,10 @@ func bareAddress(address string) string {
 }
 
 func (env *Env) close() {
+	for _, stop := range env.probes {
+		stop()
+	}
+	env.probing.Wait()
 	for _, c := range env.clients {
 		c.Close()
 	}

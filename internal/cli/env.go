@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -30,13 +32,16 @@ type Globals struct {
 // clients that they give are for any number.
 type Env struct {
 	Globals
-	Stdin          io.Reader
-	Stdout, Stderr io.Writer
+	Stdin  io.Reader
+	Stdout *output
+	Stderr io.Writer
 
 	dirGiven bool // --dir is on the command line
 	printed  bool
 	clients  []*client.Client
 	location *api.Location
+	probes   map[string]context.CancelFunc // by outpost
+	probing  sync.WaitGroup
 }
 
 // Print gives a command's result: as JSON if that was asked for, or else by calling text.
@@ -44,7 +49,7 @@ func (env *Env) Print(result any, text func(w io.Writer)) error {
 	env.printed = true
 	if !env.JSON {
 		text(env.Stdout)
-		return nil
+		return env.Stdout.err
 	}
 	var line strings.Builder
 	encoder := json.NewEncoder(&line)
@@ -82,13 +87,15 @@ func (env *Env) adminLab() (*lab.Lab, error) {
 	return env.Lab()
 }
 
-// stopped reports whether --dir holds a network that `up` could resume on this machine.
-func (env *Env) stopped() bool {
+// stoppedAdvice is a line to add to a message if --dir holds a network that `up` could resume on this machine.
+func (env *Env) stoppedAdvice() string {
 	if env.Remote() {
-		return false
+		return ""
 	}
-	l, err := lab.Attach(env.Dir)
-	return err == nil && l.Network.Emulator != nil && l.Replica(0, 0).Here() && !l.Running()
+	if l, err := lab.Attach(env.Dir); err != nil || l.Network.Emulator == nil || !l.Replica(0, 0).Here() || l.Running() {
+		return ""
+	}
+	return fmt.Sprintf("\nThe network in %s is stopped; `meridian up%s` resumes it", env.Dir, env.dirFlag())
 }
 
 // dirFlag is what to add to a suggested command so that it finds the same network.

@@ -42,20 +42,25 @@ type leadsReport struct {
 
 // currentLeads asks each outpost that it can for its own lead, and goes by their news for the rest.
 func currentLeads(ctx context.Context, env *Env, n *network.Network) ([]time.Duration, error) {
-	leads, first := make([]time.Duration, len(n.Outposts)), true
+	leads, known := make([]time.Duration, len(n.Outposts)), make([]bool, len(n.Outposts))
 	err := env.askEach(ctx, "", func(name string, outpost *client.Client) error {
 		status, err := freshStatus(ctx, outpost)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		for i, news := range status.Outposts[:min(len(status.Outposts), len(leads))] {
-			if first || news.Name == name {
-				leads[i] = news.Lead.AsDuration()
+			if news.Heard && !known[i] || news.Name == name {
+				leads[i], known[i] = news.Lead.AsDuration(), true
 			}
 		}
-		first = false
 		return nil
 	})
+	for i, o := range n.Outposts {
+		if err == nil && !known[i] {
+			leads[i] = o.Lead
+			env.notef("There is no news of %s, so its lead may not be as shown.", o.Name)
+		}
+	}
 	return leads, err
 }
 

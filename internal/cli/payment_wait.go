@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -18,6 +19,8 @@ const (
 	lookEvery = 100 * time.Millisecond
 	// payeePatience keeps a payee's outpost that is down from holding up the payer's answer.
 	payeePatience = 2 * time.Second
+	// explainAfter is how long a wait lasts before it says what it is waiting for.
+	explainAfter = 2 * time.Second
 )
 
 type waitFlags struct {
@@ -44,7 +47,7 @@ func (f *waitFlags) await(ctx context.Context, env *Env, at string, request *api
 	}
 	bar := env.progress()
 	defer bar.clear()
-	for {
+	for began, told := time.Now(), ""; ; {
 		latest, err := w.look(ctx)
 		// A payment from elsewhere is unknown until light brings it.
 		if err != nil && !client.Unsettled(err) && (client.Reason(err) != api.ReasonNotFound || w.at == w.home) {
@@ -56,6 +59,10 @@ func (f *waitFlags) await(ctx context.Context, env *Env, at string, request *api
 			}
 			end := max(seen.ExpectedFinal.Unix(), seen.ExpectedFinalAtPayee.Unix())
 			bar.show("It is "+seen.State, seen.Clock.Unix()-seen.AcceptedAt.Unix(), max(end-seen.AcceptedAt.Unix(), 1))
+		}
+		if why := w.delay(latest, err); why != "" && why != told && time.Since(began) > explainAfter {
+			told = why
+			env.notef("%s", why)
 		}
 		if rpc.Pause(ctx, lookEvery) {
 			continue
@@ -125,6 +132,19 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 		r.State, r.ExpectedFinalAtPayee = api.StateSpendable, time.Time{}
 	}
 	return r, nil
+}
+
+// delay says why a wait goes on, given the last look. An outage is reported elsewhere.
+func (w *watcher) delay(r *paymentReport, err error) string {
+	switch {
+	case client.Reason(err) == api.ReasonNotFound:
+		return fmt.Sprintf("%s shows this token no such payment yet. Still waiting, since one from %s takes time to arrive.", w.at, w.home)
+	case err != nil:
+		return ""
+	case len(r.Silent) > 0:
+		return fmt.Sprintf("%s is %s. Still waiting, and there is no recent news of %s.", r.ID, r.State, strings.Join(r.Silent, ", "))
+	}
+	return fmt.Sprintf("%s is %s. Still waiting; `meridian payment %[1]s%[3]s` says when it should be final.", r.ID, r.State, w.env.dirFlag())
 }
 
 // reached reports whether the payment has come as far as a state.

@@ -76,10 +76,10 @@ func (r *receipt) take(answer *api.Answer, err error) error {
 
 // report prints the receipt, with what was done in words, and gives the command's error.
 func (r *receipt) report(env *Env, done string) error {
-	if err := env.Print(r, func(w io.Writer) { r.write(w, done) }); err != nil {
-		return err
-	}
-	switch {
+	// With the output lost, exit code 1 would invite a second payment under a new key.
+	switch err := env.Print(r, func(w io.Writer) { r.write(w, done) }); {
+	case r.Outcome == api.OutcomeAccepted && err != nil:
+		return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, shellQuote(r.Key))}
 	case r.Outcome == api.OutcomeAccepted:
 		return nil
 	case r.DuplicateOf != "":

@@ -46,7 +46,7 @@ func (c *statusCommand) Run(ctx context.Context, env *Env) error {
 				page.WriteString("\x1b[H\x1b[2J")
 			}
 			report.write(&page)
-			_, _ = page.WriteTo(w) // as unchecked as any other printing
+			_, _ = page.WriteTo(w) // Print reports a failure
 		})
 		if err != nil {
 			return err

@@ -206,18 +206,24 @@ func (o *outpostReport) findLeader() {
 
 // takeHearsay uses the freshest news that other outposts have of outpost i.
 func (o *outpostReport) takeHearsay(answers []*api.Status, i int) {
-	var freshest *api.OutpostStatus
-	for _, s := range answers {
-		if news := s.Outposts[i]; news.Heard && (freshest == nil || news.Clock.AsTime().After(freshest.Clock.AsTime())) {
-			freshest, o.NewsFrom = news, s.Location.Outpost
-		}
+	if len(answers) == 0 {
+		return
 	}
-	if freshest != nil {
-		o.takeNews(freshest)
-		for slot, role := range freshest.Roles[:min(len(freshest.Roles), len(o.Replicas))] {
+	from := freshestNews(answers, i)
+	if news := from.Outposts[i]; news.Heard {
+		o.NewsFrom = from.Location.Outpost
+		o.takeNews(news)
+		for slot, role := range news.Roles[:min(len(news.Roles), len(o.Replicas))] {
 			o.Replicas[slot].Role = role
 		}
 	}
+}
+
+// freshestNews picks the answer with the latest news of outpost i, if any has news. There must be an answer.
+func freshestNews(answers []*api.Status, i int) *api.Status {
+	return slices.MaxFunc(answers, func(a, b *api.Status) int {
+		return a.Outposts[i].Clock.AsTime().Compare(b.Outposts[i].Clock.AsTime())
+	})
 }
 
 func (r *statusReport) takeLinks(s *api.Status) {

@@ -35,6 +35,9 @@ func roughBytes(n uint64) string {
 }
 
 func isTerminal(stream any) bool {
+	if out, ok := stream.(*output); ok {
+		stream = out.to
+	}
 	f, ok := stream.(*os.File)
 	if !ok {
 		return false

@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+)
+
+// output is standard output. It keeps the first error of any write, so that
+// printing need not check each one, and no command can lose its result and succeed.
+type output struct {
+	to  io.Writer
+	err error
+}
+
+func (o *output) Write(p []byte) (n int, _ error) {
+	if o.err == nil {
+		var err error
+		if n, err = o.to.Write(p); err != nil {
+			o.err = fmt.Errorf("the output could not be written: %w", err)
+		}
+	}
+	return n, o.err
+}
