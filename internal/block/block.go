@@ -62,12 +62,20 @@ func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 	if len(data) == 0 {
 		return dst, wire.ErrMalformed
 	}
-	if err := disk.CheckVersion("block", data[0]>>4, version); err != nil {
+	if err := disk.CheckVersion("block", Version(data), version); err != nil {
 		return dst, err
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
 	return d.decode(dst, data, m)
+}
+
+// Version is the version of an encoded block, or 0 if data is empty.
+func Version(data []byte) byte {
+	if len(data) == 0 {
+		return 0
+	}
+	return data[0] >> 4
 }
 
 // NeedsModel reports whether data can be decoded only with its epoch's model.

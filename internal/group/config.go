@@ -108,6 +108,8 @@ type Config struct {
 	OnAside func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
 	Space func(slot int) Space
+	// OnDigest, if set, gets what a fellow replica passed to SendDigest. It runs in Deliver.
+	OnDigest func(slot int, data []byte)
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
 	OnFatal func(error)

@@ -143,6 +143,10 @@ func (g *Group) Deliver(from int, msg []byte) {
 		}
 		return
 	}
+	if err == nil && e.kind == kindDigest {
+		g.receiveDigest(from, e)
+		return
+	}
 	const taskSize = 256
 	size := int64(len(msg) + taskSize)
 	if g.inbound.Load() > maxInbound {

@@ -18,6 +18,7 @@ const (
 	kindAsk
 	kindChunk
 	kindAside
+	kindDigest
 	kinds
 )
 

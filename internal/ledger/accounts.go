@@ -19,6 +19,9 @@ type account struct {
 	opened entry.Stamp
 	name   uint32
 	frozen bool
+	// changing says that the account is left out of the sum for now. Otherwise check is the end of its hash.
+	changing bool
+	check    uint16
 }
 
 // accounts is every account that a held entry mentions, at any outpost.
@@ -26,6 +29,9 @@ type accounts struct {
 	table.Table[account]
 	home  entry.Outpost
 	names []string // append-only
+	// sum is that of the hashes of all accounts but those that changed lists, by index.
+	sum     uint64
+	changed []int32
 	// warmed keeps the compiler from dropping the loads in warm.
 	warmed entry.Stamp
 }

@@ -99,7 +99,7 @@ func (l *Ledger) decide(b *orders, answers []Answer) Answer {
 // refused, and puts the money back.
 func (l *Ledger) rehearse(b *orders, answers []Answer) (row int, reason Reason) {
 	for ; row < len(b.rows); row++ {
-		r := &b.rows[row].Request
+		r := &b.rows[row]
 		if answers[row].Outcome != 0 {
 			reason = answers[row].Reason
 		} else if reason = l.authorize(r); reason == 0 {

@@ -35,6 +35,8 @@ type Proposal struct {
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
 	flagsAt int
 	allowed []int
+	// named lists the encoded rows that have a payee name.
+	named []namedPayee
 }
 
 // Prepare checks and encodes a batch, which needs no state, so that callers
@@ -102,6 +104,9 @@ func (p *Proposal) encode(b *Batch, valid int) {
 			if r.AllowDuplicate {
 				p.allowed = append(p.allowed, row)
 			}
+			if r.PayeeName != "" {
+				p.named = append(p.named, namedPayee{payee: r.To, name: r.PayeeName})
+			}
 			row++
 		}
 	}
@@ -114,7 +119,10 @@ func (p *Proposal) encode(b *Batch, valid int) {
 // append appends the batch as a command of that format has it.
 func (p *Proposal) append(buf []byte, format Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
-	if buf = append(buf, p.encoded...); len(p.allowed) == 0 || format < Format2 {
+	if buf = append(buf, p.encoded...); format < Format2 {
+		return buf
+	}
+	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
 		return buf
 	}
 	buf[flagsAt] |= allowedFlag
@@ -159,32 +167,40 @@ func (r *Request) Fingerprint() uint64 { return xxh3.Hash(r.appendFields(nil)) }
 // order is a request as read from the log.
 type order struct {
 	Request
-	fields uint64
-	key    keys.Key
+	fields  uint64
+	key     keys.Key
+	verdict verdict
 }
 
 // orders is a batch as read from the log.
 type orders struct {
 	token           TokenID
 	atomic, rowKeys bool
+	judged          bool // some row has a verdict
 	rows            []order
 	// key and fields are an atomic batch's own.
 	key    keys.Key
 	fields uint64
 }
 
-func (b *orders) read(r *wire.Reader, home entry.Outpost) {
+// read takes the space for the rows from the end of all.
+func (b *orders) read(r *wire.Reader, all *[]order, format Format, home entry.Outpost) error {
 	b.token = TokenID(r.Uint())
 	flags := r.Byte()
+	if flags&^(atomicFlag|rowKeysFlag|allowedFlag) != 0 || flags&allowedFlag != 0 && format < Format2 {
+		return unknown("a batch with the flags %#x", flags)
+	}
 	b.atomic, b.rowKeys = flags&atomicFlag != 0, flags&rowKeysFlag != 0
 	count := r.Below(MaxBatch + 1)
-	start := r.Rest
-	b.rows = b.rows[:0]
+	start, first := r.Rest, len(*all)
 	for i := uint64(0); i < count && r.Err() == nil; i++ {
-		b.rows = append(b.rows, order{})
-		b.rows[i].read(r, home, b.rowKeys)
+		*all = append(*all, order{})
+		o := &(*all)[len(*all)-1]
+		if o.read(r, home, b.rowKeys); o.Kind > format.lastKind() {
+			return unknown("a request of kind %d", o.Kind)
+		}
 	}
-	if len(b.rows) == 0 {
+	if b.rows = (*all)[first:]; len(b.rows) == 0 {
 		r.Fail()
 	} else if b.atomic {
 		scope := b.rows[0].From
@@ -197,11 +213,15 @@ func (b *orders) read(r *wire.Reader, home entry.Outpost) {
 		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
 		b.key = readKey(r, scope)
 	}
+	if format >= Format2 {
+		b.readVerdicts(r)
+	}
 	if flags&allowedFlag != 0 && r.Err() == nil {
 		for range r.Count() {
 			b.rows[r.Below(uint64(len(b.rows)))].AllowDuplicate = true
 		}
 	}
+	return r.Err()
 }
 
 func (o *order) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
@@ -219,9 +239,6 @@ func (o *order) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
 	}
 	if tag&nameFlag != 0 {
 		o.PayeeName = string(r.Bytes())
-	}
-	if !o.Kind.Valid() {
-		r.Fail()
 	}
 	o.fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
 	if hasKey {
@@ -264,6 +281,9 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
+	if err == nil && format == Format1 && decodeStrictly(body, new(format1Control)) != nil {
+		return nil, ErrOldFormat
+	}
 	return append(header(format, controlCommand, reading, len(body)), body...), err
 }
 

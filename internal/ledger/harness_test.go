@@ -82,9 +82,11 @@ func (o *outpost) open() {
 
 // crash cuts the power, and replays the log from the last snapshot.
 func (o *outpost) crash() {
+	digest := o.Digest()
 	o.process.Kill()
 	o.fs = o.fs.CrashClone(vfs.CrashCloneCfg{})
 	o.open()
+	defer func() { want(o.t, "the digest after a restart", o.Digest(), digest) }()
 	from := 0
 	if o.snapshot != nil {
 		from = int(o.snapshot.Index)
@@ -114,6 +116,7 @@ func (o *outpost) submit(batches ...*ledger.Batch) (answers []ledger.Answer) {
 	for _, b := range batches {
 		p, err := ledger.Prepare(b, o.home, 3)
 		must(o.t, err)
+		o.JudgeNames(p)
 		p.Done = func() { must(o.t, p.Err) }
 		if all = append(all, p); p.Size() > 0 {
 			proposed = append(proposed, p)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"meridian.example/meridian/internal/loop"
 	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/wire"
 )
 
 // The ledger's folders.
@@ -79,7 +77,7 @@ type Ledger struct {
 
 	fs        *disk.Recorder
 	store     *store.Store
-	keys      *keys.Store
+	keys      keyStore
 	archive   *history.Archive
 	finalizer *history.Finalizer
 	// arrivals belongs to the intake.
@@ -97,6 +95,10 @@ type Ledger struct {
 	revocations sync.Map
 	// format mirrors state.Format, for the same reason.
 	format atomic.Uint32
+
+	digest     uint64
+	applying   atomic.Uint64
+	unreadable []store.Unreadable
 
 	teller      teller
 	step        atomic.Pointer[step]
@@ -144,7 +146,7 @@ func (l *Ledger) openParts(saved *savedState) (err error) {
 	if l.store, err = store.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
 		return err
 	}
-	if l.keys, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
+	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
 		return err
 	}
 	if l.archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), l.options.History, saved.Tip); err != nil {
@@ -172,7 +174,7 @@ func (l *Ledger) closeParts() (err error) {
 	if l.store != nil {
 		err = l.store.Close()
 	}
-	if l.keys != nil {
+	if l.keys.Store != nil {
 		err = errors.Join(err, l.keys.Close())
 	}
 	if l.archive != nil {
@@ -184,60 +186,59 @@ func (l *Ledger) closeParts() (err error) {
 // Apply applies a committed command. The tag is nil except on the replica that
 // proposed it, and is described with each kind of command. Apply answers the
 // tag unless it fails.
-func (l *Ledger) Apply(index uint64, command []byte, tag any) error {
-	r := wire.Reader{Rest: command}
-	format, err := readFormat("a command in the log", r.Byte())
-	if err == nil && format > l.state.Format {
-		err = l.raiseFormat(format)
-	}
-	if err != nil {
-		return err
-	}
-	kind, reading := r.Byte(), entry.Time(r.Int())
-	l.state.observe(reading) // readers don't look at Reading
-	l.work += commandWork
-	if err = l.keepUp(kind, len(command)); err != nil {
-		return err
-	}
-	switch kind {
-	case batchesCommand:
-		proposals, _ := tag.(Proposals)
-		if err = l.applyBatches(r.Rest, proposals); err == nil {
-			for _, p := range proposals {
-				p.Done()
-			}
-		}
-	case stepCommand:
-		if err = l.applyStep(index, format, r.Rest); err == nil && tag != nil {
-			tag.(func(error))(nil)
-		}
-	case controlCommand:
-		err = l.applyControl(index, r.Rest, tag)
-	default:
-		err = wire.ErrMalformed
-	}
+func (l *Ledger) Apply(index uint64, data []byte, tag any) error {
+	proposals, _ := tag.(Proposals)
+	answer, err := l.apply(index, data, proposals)
 	if err != nil {
 		return fmt.Errorf("apply command %d: %w", index, err)
+	}
+	for _, p := range proposals {
+		p.Done()
+	}
+	if done, ok := tag.(func(error)); ok {
+		done(answer)
 	}
 	return nil
 }
 
-func (l *Ledger) applyControl(index uint64, body []byte, tag any) error {
-	var c Control
-	if err := json.Unmarshal(body, &c); err != nil {
-		return err
+func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, err error) {
+	c, err := l.readCommand(data)
+	if err != nil {
+		return nil, err
 	}
-	var answer error
-	if c.Restore == nil {
-		answer = l.control(&c)
-	} else if err := l.restore(index, c.Restore); err != nil {
-		return err
+	if max(c.format, l.state.Format) >= Format2 {
+		l.applying.Store(index)
 	}
-	l.log.Info("operator command", "command", string(body), "refusal", answer)
-	if tag != nil {
-		tag.(func(error))(answer)
+	if c.format > l.state.Format {
+		if err := l.raiseFormat(c.format); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	l.state.observe(c.reading) // readers don't look at Reading
+	l.work += commandWork
+	if err := l.keepUp(c.kind, len(data)); err != nil {
+		return nil, err
+	}
+	switch c.kind {
+	case batchesCommand:
+		err = l.applyBatches(c.batches, proposals)
+	case stepCommand:
+		err = l.applyStep(index, c.step, len(c.body))
+	case controlCommand:
+		answer, err = l.applyControl(index, c.control)
+		l.log.Info("operator command", "command", string(c.body), "refusal", answer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, l.updateDigest(c.kind)
+}
+
+func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
+	if c.Restore != nil {
+		return nil, l.restore(index, c.Restore)
+	}
+	return l.control(c), nil
 }
 
 // control gives the answer to any command but a Restore.

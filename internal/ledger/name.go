@@ -2,16 +2,44 @@ package ledger
 
 import (
 	"strings"
+	"sync"
+	"unicode"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
 )
 
 // SameName compares names as people do: whatever their letter case, spacing
-// or Unicode composition. It decides whether a payee's name matches.
+// or Unicode composition. Its answer for new letters depends on the Unicode
+// tables of the build, so Apply must not call it (R13).
 func SameName(a, b string) bool {
-	plain := func(s string) string {
-		return cases.Fold().String(norm.NFC.String(strings.Join(strings.Fields(s), " ")))
+	return a == b || fold(singleSpaced(a)) == fold(singleSpaced(b))
+}
+
+func singleSpaced(s string) string { return strings.Join(strings.Fields(s), " ") }
+
+func fold(s string) string { return cases.Fold().String(norm.NFC.String(s)) }
+
+// sameNameInFormat1 is SameName as the release that wrote version 1 commands had it, with Unicode 15.0.
+func sameNameInFormat1(a, b string) bool {
+	return a == b || foldAsUnicode15(singleSpaced(a)) == foldAsUnicode15(singleSpaced(b))
+}
+
+var unicode15 = sync.OnceValue(func() *unicode.RangeTable { return rangetable.Assigned("15.0.0") })
+
+// foldAsUnicode15 leaves alone the characters that Unicode 15.0 didn't have, as
+// its tables did. Later tables treat the text between them as it did, and a
+// test holds every build to that.
+func foldAsUnicode15(s string) string {
+	var folded strings.Builder
+	start := 0
+	for i, r := range s {
+		if !unicode.Is(unicode15(), r) {
+			folded.WriteString(fold(s[start:i]))
+			n, _ := folded.WriteRune(r)
+			start = i + n
+		}
 	}
-	return a == b || plain(a) == plain(b)
+	return folded.String() + fold(s[start:])
 }

@@ -63,6 +63,9 @@ func (l *Ledger) Balance(id entry.Account) (Balance, error) {
 	if a == nil {
 		return Balance{FinalPosition: l.tip.Position}, ErrNotFound
 	}
+	if err := a.verify(id); err != nil {
+		return Balance{}, err
+	}
 	return Balance{
 		Name: l.accounts.names[a.name], Final: a.final, PendingIn: a.in, PendingOut: a.out,
 		AtHome: id.Home() == l.home, Available: a.available, Frozen: a.frozen, FinalPosition: l.tip.Position,

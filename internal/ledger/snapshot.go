@@ -38,6 +38,8 @@ type savedState struct {
 	Home  entry.Outpost
 	State state
 	Tip   history.Tip
+	// Digest has yet to cover the state at the step. That is hashed as the snapshot is opened, which checks it.
+	Digest uint64 `json:",omitempty"`
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
 }
@@ -51,7 +53,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Step: step.append(nil, l.state.Format)}
+	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Digest: l.digest, Step: step.append(nil, l.state.Format)}
 	saved.State.Tokens = maps.Clone(l.state.Tokens)
 	accounts, names, archive := l.accounts.Copy(), l.accounts.names, l.archive
 	l.mu.Lock()
@@ -119,6 +121,9 @@ func (s *savedState) encode(accounts iter.Seq2[entry.Account, *account], names [
 		opened entry.Stamp
 	}
 	for id, a := range accounts {
+		if err := a.verify(id); err != nil {
+			return nil, err
+		}
 		buf = wire.Int(wire.Int(buf, int64(id)-int64(previous.id)), a.opened-previous.opened)
 		buf = wire.Bool(wire.Int(wire.Int(buf, a.final), a.available-a.final), a.frozen)
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.in.Hi), a.in.Lo), a.out.Hi), a.out.Lo)
@@ -175,8 +180,13 @@ func (l *Ledger) load(data []byte) (*savedState, error) {
 // resume begins the work of the step at which the snapshot was cut.
 func (l *Ledger) resume(index uint64, saved *savedState) error {
 	next, err := readStep(slices.Clone(saved.Step), l.state.Format, l.outposts)
-	if err == nil {
-		l.begin(index, next)
+	if err != nil {
+		return err
 	}
-	return err
+	if l.state.Format >= Format2 {
+		l.applying.Store(index)
+	}
+	l.digest = saved.Digest
+	l.begin(index, next)
+	return l.updateDigest(stepCommand)
 }

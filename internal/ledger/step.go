@@ -55,11 +55,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 	return in.More || final.More || s.guarding, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
 }
 
-func (l *Ledger) applyStep(index uint64, format Format, body []byte) error {
-	next, err := readStep(body, format, l.outposts)
-	if err != nil {
-		return err
-	}
+func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	if err := l.install(); err != nil {
 		return err
 	}
@@ -72,7 +68,8 @@ func (l *Ledger) applyStep(index uint64, format Format, body []byte) error {
 	if err != nil {
 		return err
 	}
-	l.work += len(body) / bytesPerWork
+	l.work += size / bytesPerWork
+	l.foldTranscript()
 	l.snapshotIfDue(index, next)
 	l.begin(index, next)
 	return nil
@@ -98,6 +95,7 @@ func (l *Ledger) tick(next *Step) {
 func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
 	l.screen(next)
+	l.store.SetReadable(l.state.Format.readable())
 	s := &step{guarding: l.guardsDue()}
 	s.running.Store(2)
 	done := func() {
@@ -146,6 +144,7 @@ func (l *Ledger) install() error {
 		}
 	}
 	l.view, l.state.Marks = l.store.View(), in.marks
+	l.noteUnreadable(in.Unreadable)
 	l.settle(final.Step)
 	l.state.fork(in.fork)
 	return nil

@@ -29,6 +29,8 @@ type Summary struct {
 	Plans      []Plan
 	Fork       string
 	Halted     bool
+	// Unreadable describes data from another outpost that needs an upgrade here, if there is any.
+	Unreadable string
 	LinkCursor []byte
 	Lineage    closing.Lineage
 	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
@@ -54,6 +56,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, Halted: st.Halted, LinkCursor: st.LinkCursor,
 		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
 	}
+	s.Unreadable = l.describeUnreadable()
 	if st.Promise.Time > entry.Stamp(st.Reading) {
 		s.Promise = st.Promise
 	}

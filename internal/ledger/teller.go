@@ -6,12 +6,13 @@ import (
 
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/keys"
-	"meridian.example/meridian/internal/wire"
 )
 
 // teller is scratch space for applying batches.
 type teller struct {
-	batch   orders
+	batches []orders
+	rows    []order // of all the batches
+	batch   *orders // the one being answered
 	keys    []keys.Key
 	answers []Answer
 	// entries are those of the command being applied, not yet in the store.
@@ -19,26 +20,25 @@ type teller struct {
 }
 
 // applyBatches answers every request of a command (R6, R7).
-func (l *Ledger) applyBatches(body []byte, proposals Proposals) error {
+func (l *Ledger) applyBatches(batches []orders, proposals Proposals) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.buildGuards(); err != nil {
 		return err
 	}
-	t, r := &l.teller, wire.Reader{Rest: body}
-	for i := 0; len(r.Rest) > 0; i++ {
-		if t.batch.read(&r, l.home); r.Err() != nil {
-			return r.Err()
-		}
-		if err := l.turnAway(t.batch.token); err != nil {
+	t := &l.teller
+	for i := range batches {
+		t.batch = &batches[i]
+		if err := l.turnAway(t.batch); err != nil {
 			if proposals != nil {
 				proposals[i].Err = err
 			}
 			continue
 		}
-		if err := l.answerBatch(&t.batch); err != nil {
+		if err := l.answerBatch(t.batch); err != nil {
 			return err
 		}
+		l.keys.answered(t.answers)
 		l.work += requestWork * len(t.batch.rows)
 		if proposals != nil {
 			if err := l.deliver(proposals[i]); err != nil {
@@ -51,14 +51,16 @@ func (l *Ledger) applyBatches(body []byte, proposals Proposals) error {
 }
 
 // turnAway gives the reason, if there is one, why a batch gets no answer at all.
-func (l *Ledger) turnAway(token TokenID) error {
+func (l *Ledger) turnAway(b *orders) error {
 	switch {
-	case l.state.revoked(token):
+	case l.state.revoked(b.token):
 		return ErrRevoked
-	case l.recovering():
+	case l.recovering(), l.state.Halted && l.state.Format >= Format2:
 		return ErrHalted
 	case l.state.Keyless.Next != 0:
 		return ErrGuarding
+	case l.hasStaleVerdict(b):
+		return ErrStaleVerdict
 	}
 	return nil
 }
@@ -127,7 +129,7 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 		if t.answers[i].Outcome != 0 {
 			continue
 		}
-		if reason := l.authorize(&o.Request); reason != 0 {
+		if reason := l.authorize(o); reason != 0 {
 			t.answers[i] = Answer{Outcome: Refused, Reason: reason}
 		} else {
 			t.answers[i] = l.accept(&o.Request)
@@ -162,7 +164,7 @@ func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
 
 // authorize decides whether r may be the stream's next entry. What it lets
 // through can never fail in the final history.
-func (l *Ledger) authorize(r *Request) Reason {
+func (l *Ledger) authorize(r *order) Reason {
 	if r.Kind == entry.Open {
 		switch {
 		case r.To.None() && l.state.HighestAccount == entry.MaxAccountNumber:
@@ -186,8 +188,10 @@ func (l *Ledger) authorize(r *Request) Reason {
 		if payee == nil || payee.opened >= l.state.nextStamp() {
 			return UnknownPayee
 		}
-		if r.PayeeName != "" && !SameName(r.PayeeName, l.accounts.names[payee.name]) {
-			return PayeeNameMismatch
+		if r.PayeeName != "" {
+			if reason := r.checkName(l.accounts.names[payee.name]); reason != 0 {
+				return reason
+			}
 		}
 	}
 	switch {

@@ -156,15 +156,19 @@ func (in *intake) take(batch []*candidate) (err error) {
 		}
 	}
 	if width := min(len(batch), scanWidth); width == 1 {
-		first.examine(m)
+		first.examine(m, in.store.readable)
 	} else {
 		in.store.parallel(width, func(worker int) {
 			for i := worker; i < len(batch); i += width {
-				batch[i].examine(m)
+				batch[i].examine(m, in.store.readable)
 			}
 		})
 	}
 	for _, c := range batch {
+		if in.skip(c.err) {
+			in.drop(c)
+			return nil
+		}
 		if err := in.accept(c); err != nil {
 			return err
 		}
@@ -176,8 +180,8 @@ func (in *intake) take(batch []*candidate) (err error) {
 }
 
 // examine does the heavy work, which needs nothing from the stream.
-func (c *candidate) examine(m *block.Model) {
-	if c.entries, c.err = decodeOffered(c.Piece, m); c.err != nil {
+func (c *candidate) examine(m *block.Model, r *Readable) {
+	if c.entries, c.err = decodeOffered(c.Piece, m, r); c.err != nil {
 		return
 	}
 	c.chain = hashEntries(c.hash, c.Stream, c.entries[c.skip:])
@@ -186,11 +190,14 @@ func (c *candidate) examine(m *block.Model) {
 	}
 }
 
-// decodeOffered decodes a piece from outside. Its error is a Fork.
-func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
+// decodeOffered decodes a piece from outside. Its error is a Fork or an Unreadable.
+func decodeOffered(p block.Piece, m *block.Model, r *Readable) ([]entry.Entry, error) {
 	entries, err := decode(nil, p, m)
 	if err != nil {
 		return nil, &Fork{p.Stream, p.First, "a piece can't be decoded: " + err.Error()}
+	}
+	if err := r.checkKinds(p, entries); err != nil {
+		return nil, err
 	}
 	if !rising(false, 0, entries) {
 		return nil, &Fork{p.Stream, p.First, "stamps don't rise"}

@@ -22,6 +22,8 @@ type Intake struct {
 	More bool
 	// Forks has at most one item for each stream, whose work ended there.
 	Forks []Fork
+	// Unreadable has at most one item for each stream, whose work went on without it.
+	Unreadable []Unreadable
 }
 
 // Run is consecutive entries of a stream, within one block. They are read-only.
@@ -71,10 +73,11 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
 	for i, st := range s.streams {
 		v := st.now.Load()
 		in := &intake{state: *v, start: v.count, incoming: incoming[i]}
+		in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool { return in.skip(s.readable.checkVersion(p)) })
 		slices.SortStableFunc(in.incoming, func(a, b block.Piece) int {
 			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Count, a.Count))
 		})
-		if len(in.incoming) > 0 || in.nextParked() != nil {
+		if len(incoming[i]) > 0 || in.nextParked() != nil {
 			in.limit = in.reach()
 			available += float64(in.limit - in.start)
 			work = append(work, in)
@@ -94,6 +97,7 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
 		all.Seen = append(all.Seen, in.Seen...)
 		all.Held = append(all.Held, in.Held...)
 		all.Forks = append(all.Forks, in.Forks...)
+		all.Unreadable = append(all.Unreadable, in.Unreadable...)
 		all.More = all.More || in.More
 	}
 	all.Forks = append(all.Forks, strangers...)
@@ -187,7 +191,7 @@ func (in *intake) work() error {
 		return err
 	}
 	for _, p := range in.incoming {
-		if err := in.park(p); err != nil {
+		if err := in.park(p); err != nil && !in.skip(err) {
 			return err
 		}
 	}

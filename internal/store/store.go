@@ -61,6 +61,7 @@ type Store struct {
 	parallel func(n int, f func(i int))
 	layout   layout
 	caps     caps
+	readable *Readable
 
 	files   *directory
 	streams []*stream

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/disk"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/wire"
+)
+
+// command is a command as read from the log. It is read whole before any of it
+// is applied, so that one with an unknown part changes nothing (R13).
+type command struct {
+	format  Format
+	kind    byte
+	reading entry.Time
+	body    []byte
+
+	// One of these is set, by kind.
+	batches []orders
+	step    *Step
+	control *Control
+}
+
+// unknown is the error of a command that only a later release can apply. The
+// replica must stop, since those that can apply it will.
+func unknown(format string, args ...any) error {
+	return fmt.Errorf("%w: upgrade needed: it has %s; run the release that wrote it, or a later one", disk.ErrVersion, fmt.Sprintf(format, args...))
+}
+
+func (l *Ledger) readCommand(data []byte) (c command, err error) {
+	r := wire.Reader{Rest: data}
+	if c.format, err = readFormat("a command in the log", r.Byte()); err != nil {
+		return c, err
+	}
+	c.kind, c.reading = r.Byte(), entry.Time(r.Int())
+	if c.body, err = r.Rest, r.Err(); err != nil {
+		return c, err
+	}
+	switch c.kind {
+	case batchesCommand:
+		c.batches, err = l.teller.read(&r, c.format, l.home)
+	case stepCommand:
+		c.step, err = readStep(c.body, c.format, l.outposts)
+	case controlCommand:
+		c.control, err = readControl(c.body, c.format)
+	default:
+		err = unknown("the kind %d", c.kind)
+	}
+	return c, err
+}
+
+// read gives the batches of a command, which are valid until the next call.
+func (t *teller) read(r *wire.Reader, format Format, home entry.Outpost) ([]orders, error) {
+	t.batches, t.rows = t.batches[:0], t.rows[:0]
+	for len(r.Rest) > 0 {
+		var b orders
+		if err := b.read(r, &t.rows, format, home); err != nil {
+			return nil, err
+		}
+		t.batches = append(t.batches, b)
+	}
+	return t.batches, nil
+}
+
+func readControl(body []byte, format Format) (*Control, error) {
+	if format == Format1 {
+		if err := decodeStrictly(body, new(format1Control)); err != nil {
+			return nil, err
+		}
+	}
+	c := new(Control)
+	return c, decodeStrictly(body, c)
+}
+
+func decodeStrictly(body []byte, into any) error {
+	d := json.NewDecoder(bytes.NewReader(body))
+	d.DisallowUnknownFields()
+	err := d.Decode(into)
+	if err == nil {
+		return nil
+	}
+	return unknown("a control that this release can't read (%s)", strings.TrimPrefix(err.Error(), "json: "))
+}
+
+// format1Control has all the fields that a version 1 control may have. The
+// release that wrote those passes over any other, so this must never change.
+type format1Control struct {
+	By, RevokeToken, CancelPlan uint64
+	AcceptClock                 bool
+	Lead                        time.Duration
+	IssueToken                  struct{ ID, Role, Account, ReadOnly, Label, Issued, Expires, Revoked any }
+	Plan                        struct{ ID, Start, End, PromiseAt, Until, Promised any }
+	Fork                        struct{ Why, Own, PeerHolds any }
+	Restore                     struct{ Era, Revoke any }
+	Era                         struct{ Stream, ID, Phase, Limit, Heard, Cleared, Earlier any }
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/disk"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/loop"
+	"meridian.example/meridian/internal/network"
+)
+
+// changeEachField calls check with each number or flag of *v changed in turn.
+func changeEachField[T any](t *testing.T, v *T, except []string, check func(field string)) {
+	var walk func(name string, f reflect.Value)
+	walk = func(name string, f reflect.Value) {
+		was := *v
+		switch f = reflect.NewAt(f.Type(), unsafe.Pointer(f.UnsafeAddr())).Elem(); {
+		case slices.Contains(except, name):
+			return
+		case f.Kind() == reflect.Struct:
+			for i := range f.NumField() {
+				walk(name+"."+f.Type().Field(i).Name, f.Field(i))
+			}
+			return
+		case f.CanInt():
+			f.SetInt(f.Int() + 1)
+		case f.CanUint():
+			f.SetUint(f.Uint() + 1)
+		case f.Kind() == reflect.Bool:
+			f.SetBool(!f.Bool())
+		default:
+			t.Fatalf("the digest must cover %s, and this test must change it", name)
+		}
+		check(name)
+		*v = was
+	}
+	walk("", reflect.ValueOf(v).Elem())
+}
+
+func TestTheDigestCoversEveryField(t *testing.T) {
+	a := account{opened: 1}
+	was := a.hash(1)
+	// A name's index differs between replicas, and the streams' chains cover the name.
+	changeEachField(t, &a, []string{".name", ".changing", ".check"}, func(field string) {
+		if a.hash(1) == was {
+			t.Errorf("an account's hash leaves out %s", field)
+		}
+	})
+	if a.hash(2) == was || unsafe.Sizeof(a) != 64 {
+		t.Error("an account's hash must cover its id, and an account must fill one cache line")
+	}
+
+	var all struct {
+		Answer Answer
+		Record keys.Record
+	}
+	transcript := func(key keys.Key) string {
+		var s keyStore
+		s.answered([]Answer{all.Answer})
+		return string(keys.AppendCanonical(s.transcript, &key, all.Record))
+	}
+	const uuid = "01900000-0000-7000-8000-00000000000"
+	seen := map[string]bool{}
+	for _, key := range []keys.Key{keys.Make(2, "k"), keys.Make(1, uuid+"1"), keys.Make(1, uuid+"2"), keys.Make(1, "12345678a"), keys.Make(1, "12345678b"), keys.Make(1, "k")} {
+		seen[transcript(key)] = true
+	}
+	if len(seen) != 6 {
+		t.Error("the transcript leaves out part of a key")
+	}
+	changeEachField(t, &all, nil, func(field string) {
+		if seen[transcript(keys.Make(1, "k"))] {
+			t.Errorf("the transcript leaves out %s", field)
+		}
+	})
+}
+
+var payer, payee = entry.NewAccount(0, 1), entry.NewAccount(1, 1)
+
+// digests applies a step, a payment, its retry and two more steps, and gives the digest after each.
+func digests(t *testing.T, plantAfter int, plant func(*Ledger)) (all []uint64) {
+	sim, now := loop.NewSim(1), entry.TimeOf(time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC))
+	process := sim.NewProcess()
+	l, err := Open(Config{
+		FS: vfs.NewMem(), Dir: "/", Names: []string{"earth", "mars"}, Genesis: now,
+		Openings: []network.Opening{{Account: payer, Name: "A", Balance: 100}, {Account: payee, Name: "B"}},
+		Loops:    NewLoops(process), Runtime: process, Log: slog.New(slog.DiscardHandler), OnReady: func() {},
+	}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, _ := Prepare(&Batch{Requests: []Request{{From: payer, To: payee, Amount: 5, Key: "k"}}}, 0, 2)
+	now = now.Add(time.Second)
+	pay := Proposals{p}.Command(Format2, now)
+	step := (&Step{Limit: 10, Marks: []Mark{{1, entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format2, now)
+	for i, command := range [][]byte{step, pay, pay, step, step} {
+		if err := l.Apply(uint64(i+1), command, nil); err != nil {
+			t.Fatal(err)
+		}
+		sim.Run(time.Millisecond)
+		if all = append(all, l.Digest()); i == plantAfter {
+			plant(l)
+		}
+	}
+	return all
+}
+
+func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
+	right := digests(t, -1, nil)
+	for name, c := range map[string]struct {
+		after, shows int
+		plant        func(*Ledger)
+	}{
+		"an idle account's balance": {0, 1, func(l *Ledger) { l.accounts.At(entry.NewAccount(1, 7)).final++ }},
+		"a bit of a balance":        {0, 1, func(l *Ledger) { l.accounts.Find(payer).available ^= 1 }},
+		"a recorded answer":         {0, 1, func(l *Ledger) { l.keys.Put(keys.Make(payer, "other"), keys.Record{Code: 1}) }},
+		"a record that is replayed": {0, 1, func(l *Ledger) { l.keys.Store.Put(keys.Make(payer, "k"), keys.Record{Code: 1}) }},
+		"a stream":                  {2, 3, func(l *Ledger) { l.store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
+		"the small state":           {2, 3, func(l *Ledger) { l.state.Deposited++ }},
+	} {
+		for i, digest := range digests(t, c.after, c.plant) {
+			if (digest != right[i]) != (i >= c.shows) {
+				t.Errorf("%s: digest %d is %x, and was %x", name, i, digest, right[i])
+			}
+		}
+	}
+	digests(t, 4, func(l *Ledger) {
+		before, _ := l.appendState(nil)
+		l.tip.Digest = slices.Clone(l.tip.Digest)
+		l.tip.Digest[10]++
+		if after, _ := l.appendState(nil); slices.Equal(before, after) {
+			t.Error("the digest leaves out the history's hash")
+		}
+		l.accounts.Find(payee).final ^= 1 << 40
+		if _, err := l.Balance(payee); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("a balance that changed in memory was read with %v", err)
+		}
+	})
+}
+
+// Replicas of every release that reads Format2 must come to the same digests, or a rolling restart would rebuild them.
+func TestFormat2DigestsNeverChange(t *testing.T) {
+	if got, want := digests(t, -1, nil)[4], uint64(0xe09a0147cc83e5b3); got != want {
+		t.Errorf("got %#x, want %#x; a new field of the state must be left out of its JSON while it is zero", got, want)
+	}
+}

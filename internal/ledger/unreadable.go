@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/store"
+)
+
+// lastKind is the last kind of entry that an outpost of this format knows. It
+// names the kind, so that a release with more doesn't take them in too early.
+func (Format) lastKind() entry.Kind { return entry.Unfreeze }
+
+// readable is what an outpost of this format takes in from the links. Format1 had no such rule.
+func (f Format) readable() *store.Readable {
+	if f < Format2 {
+		return nil
+	}
+	return &store.Readable{BlockVersion: 1, LastKind: f.lastKind()}
+}
+
+// noteUnreadable keeps each stream's latest unreadable piece until a readable
+// one has taken its place. It only serves an alarm, so it is no replicated state.
+func (l *Ledger) noteUnreadable(found []store.Unreadable) {
+	l.unreadable = append(slices.DeleteFunc(l.unreadable, func(old store.Unreadable) bool {
+		return slices.ContainsFunc(found, func(u store.Unreadable) bool { return u.Stream == old.Stream })
+	}), found...)
+	l.unreadable = slices.DeleteFunc(l.unreadable, func(u store.Unreadable) bool { return u.Number <= l.view.Count(u.Stream) })
+}
+
+func (l *Ledger) describeUnreadable() string {
+	if len(l.unreadable) == 0 {
+		return ""
+	}
+	u := l.unreadable[0]
+	return fmt.Sprintf("%s's stream has %s at number %d, which format %d doesn't have", l.config.Names[u.Stream], u.What, u.Number, l.state.Format)
+}
