@@ -64,7 +64,7 @@ groups:
         expr: max by (outpost) (meridian_alarm{kind="disk"}) == 1
         labels: {severity: page}
         annotations:
-          summary: "A disk at {{ $labels.outpost }} is nearly full, so payments are turned away"
+          summary: "A disk at {{ $labels.outpost }} is nearly full; payments stop if no majority has room"
 
       - alert: MeridianDiskFilling
         expr: max by (outpost) (meridian_disk_days) < 30
