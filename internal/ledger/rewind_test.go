@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -356,5 +358,41 @@ func TestTheDroppedRowsOfAnAtomicBatchArePaidAgainTogether(t *testing.T) {
 		expect("(5) batch_refused batch_refused insufficient_funds")
 		o.pay(account(earth, 2), payer, 500)
 		expect("(5) batch_refused batch_refused insufficient_funds")
+	}
+}
+
+// Mars is rewound again and again at Earth, beside reads, sealing, scrubbing and snapshots.
+func TestRewindsOnRealThreadsDisturbNoReader(t *testing.T) {
+	chance := rand.New(rand.NewPCG(5, 6))
+	e, m := newThreaded(t, earth), newThreaded(t, mars)
+	var reading sync.WaitGroup
+	var stopped atomic.Bool
+	defer reading.Wait()
+	defer stopped.Store(true)
+	reading.Go(func() {
+		for !stopped.Load() {
+			e.Scrub()
+			page, err := e.Statement(account(mars, 2), ledger.Period{}, nil, 5000)
+			if err != nil || !slices.IsSortedFunc(page.Rows, func(a, b ledger.Row) int { return cmp.Compare(b.Number, a.Number) }) {
+				t.Errorf("a statement is out of order, or failed: %v", err)
+				return
+			}
+		}
+	})
+	for range 6 {
+		m.work(chance, 10_000)
+		m.work(chance, 10_000)
+		m.tick(time.Second)
+		step := m.entries(e.Count(mars) + 1)
+		step.Limit = 1 << 18
+		e.commit(step.Command(e.format, e.clock), nil)
+		keep := uncut()
+		keep[mars] = m.Count(mars) - entry.Number(chance.IntN(15_000))
+		for _, o := range []*threaded{e, m} {
+			must(t, o.Rewind(uint64(len(o.log)), keep))
+		}
+		want(t, "the fork", e.Summary().Fork, "")
+		want(t, "the same stream", slices.Equal(e.held()[mars], m.held()[mars]), true)
+		want(t, "pending", e.balance(account(mars, 2)).PendingOut, m.balance(account(mars, 2)).PendingOut)
 	}
 }
