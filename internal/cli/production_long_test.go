@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -128,18 +129,23 @@ func freeAddresses(o *operator) *network.Network {
 	return n
 }
 
-// TestProductionUpkeep has no emulator, runs at speed 1, and shares no folder between processes.
-func TestProductionUpkeep(t *testing.T) {
-	o := newOperator(t)
+// newProduction starts a network that has no emulator, runs at speed 1, and shares no folder between processes.
+func newProduction(t *testing.T) (o *operator, stops map[string]func()) {
+	o, stops = newOperator(t), map[string]func(){}
 	o.check(folder.WriteNetwork(o.dir, freeAddresses(o)))
 	o.write("accounts.csv", runbookAccounts)
 	o.run("init --network network.toml --accounts accounts.csv", 0, "Made the network")
-	names, stops := []string{"earth-1", "mars-1", "mars-2", "mars-3", "ceres-1"}, map[string]func(){}
-	for _, name := range names {
+	for _, name := range []string{"earth-1", "mars-1", "mars-2", "mars-3", "ceres-1"} {
 		o.ship(name)
 		stops[name] = o.serve(name)
 	}
 	o.awaitVoters()
+	return o, stops
+}
+
+func TestProductionUpkeep(t *testing.T) {
+	o, stops := newProduction(t)
+	names := slices.Sorted(maps.Keys(stops))
 	stop := o.keepPaying()
 
 	// Once the other two have been restarted in turn, the new replica has had to vote.
