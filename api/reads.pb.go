@@ -164,69 +164,6 @@ func (x *Entry) GetState() string {
 	return ""
 }
 
-// Incarnation is one life of an outpost's stream after a restore. An entry belongs to the
-// last listed incarnation of its outpost that starts at or below its number, if there is one.
-type Incarnation struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Outpost     string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
-	FirstNumber uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	// What follows the full stop in the ids of its entries.
-	Suffix        string `protobuf:"bytes,3,opt,name=suffix,proto3" json:"suffix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Incarnation) Reset() {
-	*x = Incarnation{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Incarnation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Incarnation) ProtoMessage() {}
-
-func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
-func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Incarnation) GetOutpost() string {
-	if x != nil {
-		return x.Outpost
-	}
-	return ""
-}
-
-func (x *Incarnation) GetFirstNumber() uint64 {
-	if x != nil {
-		return x.FirstNumber
-	}
-	return 0
-}
-
-func (x *Incarnation) GetSuffix() string {
-	if x != nil {
-		return x.Suffix
-	}
-	return ""
-}
-
 // Bound is a point in the history. A period includes the positions at both of its
 // ends. It includes the time `since` and leaves out the time `until`, so that periods tile.
 type Bound struct {
@@ -243,7 +180,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[2]
+	mi := &file_meridian_v1_reads_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +192,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[2]
+	mi := &file_meridian_v1_reads_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +205,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Bound) GetAt() isBound_At {
@@ -347,7 +284,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +296,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[3]
+	mi := &file_meridian_v1_reads_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +309,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Coverage) GetComplete() bool {
@@ -419,7 +356,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +368,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[4]
+	mi := &file_meridian_v1_reads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +381,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPaymentRequest) GetId() string {
@@ -505,7 +442,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +454,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[5]
+	mi := &file_meridian_v1_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +467,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPaymentResponse) GetOutcome() string {
@@ -605,7 +542,7 @@ type LookUpKeysRequest struct {
 
 func (x *LookUpKeysRequest) Reset() {
 	*x = LookUpKeysRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +554,7 @@ func (x *LookUpKeysRequest) String() string {
 func (*LookUpKeysRequest) ProtoMessage() {}
 
 func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[6]
+	mi := &file_meridian_v1_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +567,7 @@ func (x *LookUpKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookUpKeysRequest) GetKeys() []*LookUpKeysRequest_Key {
@@ -655,7 +592,7 @@ type LookUpKeysResponse struct {
 
 func (x *LookUpKeysResponse) Reset() {
 	*x = LookUpKeysResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +604,7 @@ func (x *LookUpKeysResponse) String() string {
 func (*LookUpKeysResponse) ProtoMessage() {}
 
 func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[7]
+	mi := &file_meridian_v1_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +617,7 @@ func (x *LookUpKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookUpKeysResponse) GetResults() []*LookUpKeysResponse_Result {
@@ -716,7 +653,7 @@ type GetBalanceRequest struct {
 
 func (x *GetBalanceRequest) Reset() {
 	*x = GetBalanceRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +665,7 @@ func (x *GetBalanceRequest) String() string {
 func (*GetBalanceRequest) ProtoMessage() {}
 
 func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[8]
+	mi := &file_meridian_v1_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +678,7 @@ func (x *GetBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceRequest.ProtoReflect.Descriptor instead.
 func (*GetBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBalanceRequest) GetAccount() string {
@@ -781,7 +718,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +730,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[9]
+	mi := &file_meridian_v1_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +743,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Balance) GetAccount() string {
@@ -894,7 +831,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +843,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[10]
+	mi := &file_meridian_v1_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +856,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatementRequest) GetAccount() string {
@@ -973,7 +910,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +922,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[11]
+	mi := &file_meridian_v1_reads_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +935,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Statement) GetEntries() []*Entry {
@@ -1047,7 +984,7 @@ type AccountFeedRequest struct {
 
 func (x *AccountFeedRequest) Reset() {
 	*x = AccountFeedRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +996,7 @@ func (x *AccountFeedRequest) String() string {
 func (*AccountFeedRequest) ProtoMessage() {}
 
 func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[12]
+	mi := &file_meridian_v1_reads_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1009,7 @@ func (x *AccountFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedRequest.ProtoReflect.Descriptor instead.
 func (*AccountFeedRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountFeedRequest) GetAccount() string {
@@ -1122,7 +1059,7 @@ type AccountFeedPage struct {
 
 func (x *AccountFeedPage) Reset() {
 	*x = AccountFeedPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1071,7 @@ func (x *AccountFeedPage) String() string {
 func (*AccountFeedPage) ProtoMessage() {}
 
 func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1084,7 @@ func (x *AccountFeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFeedPage.ProtoReflect.Descriptor instead.
 func (*AccountFeedPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountFeedPage) GetEntries() []*Entry {
@@ -1190,7 +1127,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1139,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1152,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRequest) GetSince() *Bound {
@@ -1271,15 +1208,16 @@ type HistoryPage struct {
 	// The page reaches `until`: there will never be more.
 	Complete      bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,6,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	// Of every outpost that has been restored, oldest first. The ids of packed entries follow from them.
-	Incarnations  []*Incarnation `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The first id after each restore of any outpost, oldest first, such as "mars-1201.7f3a9c01". A packed
+	// entry's id ends like the last of these that is of its outpost and has no higher number, if there is one.
+	Incarnations  []string `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1229,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1242,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryPage) GetEntries() []*Entry {
@@ -1349,7 +1287,7 @@ func (x *HistoryPage) GetFinalPosition() uint64 {
 	return 0
 }
 
-func (x *HistoryPage) GetIncarnations() []*Incarnation {
+func (x *HistoryPage) GetIncarnations() []string {
 	if x != nil {
 		return x.Incarnations
 	}
@@ -1366,7 +1304,7 @@ type GetHashRequest struct {
 
 func (x *GetHashRequest) Reset() {
 	*x = GetHashRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1316,7 @@ func (x *GetHashRequest) String() string {
 func (*GetHashRequest) ProtoMessage() {}
 
 func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1329,7 @@ func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashRequest.ProtoReflect.Descriptor instead.
 func (*GetHashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHashRequest) GetPosition() uint64 {
@@ -1413,7 +1351,7 @@ type GetHashResponse struct {
 
 func (x *GetHashResponse) Reset() {
 	*x = GetHashResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1363,7 @@ func (x *GetHashResponse) String() string {
 func (*GetHashResponse) ProtoMessage() {}
 
 func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1376,7 @@ func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashResponse.ProtoReflect.Descriptor instead.
 func (*GetHashResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHashResponse) GetPosition() uint64 {
@@ -1472,7 +1410,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1422,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1435,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetSettlementRequest) GetSince() *Bound {
@@ -1532,7 +1470,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1482,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1495,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settlement) GetFlows() []*Settlement_Flow {
@@ -1616,7 +1554,7 @@ type LookUpKeysRequest_Key struct {
 
 func (x *LookUpKeysRequest_Key) Reset() {
 	*x = LookUpKeysRequest_Key{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1566,7 @@ func (x *LookUpKeysRequest_Key) String() string {
 func (*LookUpKeysRequest_Key) ProtoMessage() {}
 
 func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1579,7 @@ func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysRequest_Key.ProtoReflect.Descriptor instead.
 func (*LookUpKeysRequest_Key) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *LookUpKeysRequest_Key) GetPayer() string {
@@ -1697,7 +1635,7 @@ type LookUpKeysResponse_Result struct {
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1647,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1660,7 @@ func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpKeysResponse_Result.ProtoReflect.Descriptor instead.
 func (*LookUpKeysResponse_Result) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{7, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LookUpKeysResponse_Result) GetOutcome() string {
@@ -1774,7 +1712,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1724,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[22]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1737,7 @@ func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Flow.ProtoReflect.Descriptor instead.
 func (*Settlement_Flow) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Settlement_Flow) GetFrom() string {
@@ -1849,11 +1787,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"acceptedAt\x12\x0e\n" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
-	"\x05state\x18\f \x01(\tR\x05state\"b\n" +
-	"\vIncarnation\x12\x18\n" +
-	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12!\n" +
-	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
-	"\x06suffix\x18\x03 \x01(\tR\x06suffix\"\x9c\x01\n" +
+	"\x05state\x18\f \x01(\tR\x05state\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +
@@ -1944,15 +1878,15 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
-	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\x8f\x02\n" +
+	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xf5\x01\n" +
 	"\vHistoryPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12%\n" +
-	"\x0efinal_position\x18\x06 \x01(\x04R\rfinalPosition\x12<\n" +
-	"\fincarnations\x18\a \x03(\v2\x18.meridian.v1.IncarnationR\fincarnations\">\n" +
+	"\x0efinal_position\x18\x06 \x01(\x04R\rfinalPosition\x12\"\n" +
+	"\fincarnations\x18\a \x03(\tR\fincarnations\">\n" +
 	"\x0eGetHashRequest\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
 	"\t_position\"h\n" +
@@ -1990,72 +1924,70 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Entry)(nil),                     // 0: meridian.v1.Entry
-	(*Incarnation)(nil),               // 1: meridian.v1.Incarnation
-	(*Bound)(nil),                     // 2: meridian.v1.Bound
-	(*Coverage)(nil),                  // 3: meridian.v1.Coverage
-	(*GetPaymentRequest)(nil),         // 4: meridian.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),        // 5: meridian.v1.GetPaymentResponse
-	(*LookUpKeysRequest)(nil),         // 6: meridian.v1.LookUpKeysRequest
-	(*LookUpKeysResponse)(nil),        // 7: meridian.v1.LookUpKeysResponse
-	(*GetBalanceRequest)(nil),         // 8: meridian.v1.GetBalanceRequest
-	(*Balance)(nil),                   // 9: meridian.v1.Balance
-	(*GetStatementRequest)(nil),       // 10: meridian.v1.GetStatementRequest
-	(*Statement)(nil),                 // 11: meridian.v1.Statement
-	(*AccountFeedRequest)(nil),        // 12: meridian.v1.AccountFeedRequest
-	(*AccountFeedPage)(nil),           // 13: meridian.v1.AccountFeedPage
-	(*HistoryRequest)(nil),            // 14: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 15: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 16: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 17: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 18: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 19: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 20: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 21: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 22: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
+	(*Bound)(nil),                     // 1: meridian.v1.Bound
+	(*Coverage)(nil),                  // 2: meridian.v1.Coverage
+	(*GetPaymentRequest)(nil),         // 3: meridian.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),        // 4: meridian.v1.GetPaymentResponse
+	(*LookUpKeysRequest)(nil),         // 5: meridian.v1.LookUpKeysRequest
+	(*LookUpKeysResponse)(nil),        // 6: meridian.v1.LookUpKeysResponse
+	(*GetBalanceRequest)(nil),         // 7: meridian.v1.GetBalanceRequest
+	(*Balance)(nil),                   // 8: meridian.v1.Balance
+	(*GetStatementRequest)(nil),       // 9: meridian.v1.GetStatementRequest
+	(*Statement)(nil),                 // 10: meridian.v1.Statement
+	(*AccountFeedRequest)(nil),        // 11: meridian.v1.AccountFeedRequest
+	(*AccountFeedPage)(nil),           // 12: meridian.v1.AccountFeedPage
+	(*HistoryRequest)(nil),            // 13: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),               // 14: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),            // 15: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),           // 16: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),      // 17: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                // 18: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),     // 19: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysResponse_Result)(nil), // 20: meridian.v1.LookUpKeysResponse.Result
+	(*Settlement_Flow)(nil),           // 21: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	23, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	23, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	23, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	23, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	23, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	24, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	22, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	22, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	22, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	22, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	22, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	23, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 6: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	23, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	23, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	23, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	20, // 10: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	21, // 11: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	23, // 12: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	2,  // 13: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	3,  // 14: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	2,  // 15: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	2,  // 16: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	22, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	22, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	22, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	19, // 10: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	20, // 11: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	22, // 12: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	1,  // 13: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 14: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	1,  // 15: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 16: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
 	0,  // 17: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	3,  // 18: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	2,  // 19: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	24, // 20: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	2,  // 18: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	1,  // 19: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	23, // 20: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 21: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	2,  // 22: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	2,  // 23: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	24, // 24: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 22: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 23: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	23, // 24: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 25: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 26: meridian.v1.HistoryPage.incarnations:type_name -> meridian.v1.Incarnation
-	2,  // 27: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	2,  // 28: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	22, // 29: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	3,  // 30: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 31: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	1,  // 26: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 27: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	21, // 28: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 29: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 30: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2063,20 +1995,20 @@ func file_meridian_v1_reads_proto_init() {
 	if File_meridian_v1_reads_proto != nil {
 		return
 	}
-	file_meridian_v1_reads_proto_msgTypes[2].OneofWrappers = []any{
+	file_meridian_v1_reads_proto_msgTypes[1].OneofWrappers = []any{
 		(*Bound_Position)(nil),
 		(*Bound_Time)(nil),
 		(*Bound_AcceptedAt)(nil),
 	}
-	file_meridian_v1_reads_proto_msgTypes[9].OneofWrappers = []any{}
-	file_meridian_v1_reads_proto_msgTypes[16].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[8].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/check"
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
 )
@@ -40,7 +41,10 @@ type Result struct {
 	// Complete says that every outpost was checked.
 	Complete bool `json:"complete"`
 	// Verified says that some history was checked, and that none breaks a rule.
+	// It doesn't say that nothing was lost or paid twice around the Restores.
 	Verified bool `json:"verified"`
+	// Restores are those of the outposts that were checked.
+	Restores []Restore `json:"restores"`
 }
 
 // Outpost is what one history adds up to, or why it was not checked.
@@ -59,14 +63,18 @@ type Outpost struct {
 // Run replays each history that can be reached, from its start.
 func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	checker := check.New(a.Network)
-	for _, r := range a.Receipts {
-		checker.Holds(r.Outpost, r.Receipt)
-	}
 	if a.Checkpoint != nil {
 		checker.SawHash("the checkpoint", a.Checkpoint.Position, a.Checkpoint.Hash)
 	}
-	result := &Result{Outposts: make([]Outpost, len(a.Clients))}
+	result := &Result{Outposts: make([]Outpost, len(a.Clients)), Restores: []Restore{}}
 	histories := a.reach(ctx, checker, result)
+	for _, r := range a.Receipts {
+		if checker.Lineage.Lost(r.ID) {
+			checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and was lost when %s was restored", a.Network.FormatID(r.ID), a.Network.Name(r.ID.Stream))
+		} else if checker.Lineage.Name(r.ID.Stream, r.Number) == r.ID {
+			checker.Holds(r.ID.Stream, r.Receipt)
+		}
+	}
 	summaries, _ := checker.Histories(ctx, histories) // each summary has its own error
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -75,10 +83,15 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	checked := 0
 	for i, s := range summaries {
 		o := &result.Outposts[histories[i].Outpost]
+		var restores []Restore
+		if s.Err == nil {
+			restores, s.Err = a.restores(ctx, histories[i].Outpost, checker.Lineage, histories[i].Open)
+		}
 		if s.Err != nil {
 			o.Why, o.Err = s.Err.Error(), s.Err
 			continue
 		}
+		result.Restores = append(result.Restores, restores...)
 		checked++
 		*o = Outpost{Name: o.Name, Checked: true, FinalPosition: s.Length, FinalHash: s.Hash.String(), Payments: s.Payments, Accounts: s.Accounts, Money: s.Money}
 		if longest == nil || s.Length > longest.Length {
@@ -110,39 +123,57 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 		}
 		calls.Go(func() {
 			history, err := History(ctx, checker, a.Network, entry.Outpost(i), c)
+			var lineage closing.Lineage
+			if err == nil {
+				lineage, err = a.lineage(ctx, c)
+			}
 			if err != nil {
 				o.Why, o.Err = err.Error(), err
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			histories = append(histories, history)
+			if histories = append(histories, history); len(lineage) > len(checker.Lineage) {
+				checker.Lineage = lineage
+			}
 		})
 	}
 	calls.Wait()
 	return histories
 }
 
+// lineage asks an outpost how entries are named. Every outpost knows a prefix of the same answer.
+func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage, error) {
+	page, err := c.GetHistory(ctx, &api.HistoryRequest{Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	firsts, err := a.Network.ParseIDs(page.Incarnations)
+	return closing.FromFirstIDs(firsts), err
+}
+
 // lookUpPending asks for the receipts that are not final yet at their homes,
 // since an id that was never given would otherwise pass as pending for ever.
 func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, longest *check.Summary, result *Result) (pending int) {
+	asking := true
 	for _, r := range a.Receipts {
-		if r.Number <= longest.Counts[r.Outpost] {
+		home, id := r.ID.Stream, a.Network.FormatID(r.ID)
+		if checker.Lineage.Lost(r.ID) || r.Number <= longest.Counts[home] && checker.Lineage.Name(home, r.Number) == r.ID {
 			continue
 		}
 		pending++
-		if !result.Outposts[r.Outpost].Checked {
+		if !result.Outposts[home].Checked || !asking {
 			continue
 		}
-		response, err := a.Clients[r.Outpost].GetPayment(ctx, &api.GetPaymentRequest{Id: a.Network.FormatID(r.Outpost, r.Number)})
-		switch {
-		case client.Reason(err) == api.ReasonNotFound:
+		response, err := a.Clients[home].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
+		switch reason := client.Reason(err); {
+		case reason == api.ReasonNotFound, reason == api.ReasonLost:
 			pending--
-			checker.Read(r.Outpost, r.Receipt, nil)
+			checker.Fail(check.RuleRead, "%s was acknowledged, and a later read at its home did not find it", id)
 		case err == nil:
-			checker.Read(r.Outpost, r.Receipt, new(Fields(a.Network, response.Entry)))
+			checker.Read(home, r.Receipt, new(Fields(a.Network, response.Entry)))
 		default:
-			return len(a.Receipts) - longest.Receipts
+			asking = false
 		}
 	}
 	return pending

@@ -119,7 +119,7 @@ func FuzzReadReceipts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		receipts, _ := ReadReceipts(bytes.NewReader(text), n)
 		for _, r := range receipts {
-			if r.Number == 0 || r.Outpost >= entry.Outpost(len(n.Outposts)) || r.Amount < 0 {
+			if r.Number == 0 || r.ID.Stream >= entry.Outpost(len(n.Outposts)) || r.Amount < 0 {
 				t.Errorf("read %+v", r)
 			}
 		}

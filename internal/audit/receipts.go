@@ -21,7 +21,7 @@ import (
 
 // Receipt is a payment that its home outpost acknowledged.
 type Receipt struct {
-	Outpost entry.Outpost
+	ID entry.ID
 	check.Receipt
 }
 
@@ -108,7 +108,8 @@ func csvReceipts(source io.Reader) func(*receiptText) error {
 
 func (t *receiptText) parse(n *network.Network) (r Receipt, err error) {
 	r.Memo = t.Memo
-	r.Outpost, r.Number, err = n.ParseID(t.ID)
+	r.ID, err = n.ParseID(t.ID)
+	r.Number = r.ID.Number
 	if err == nil && t.From != "" {
 		r.From, err = n.ParseAccount(t.From)
 	}

@@ -81,7 +81,7 @@ func (r *rig) highestAcknowledged() []entry.Number {
 
 // position asks an entry's home for its position, which is 0 until it is final.
 func (r *rig) position(home entry.Outpost, number entry.Number) (position entry.Position, err error) {
-	id := r.network.FormatID(home, number)
+	id := r.id(home, number)
 	err = r.persist(func() error {
 		response, err := r.clients[home].GetPayment(r.ctx, &api.GetPaymentRequest{Id: id})
 		position = entry.Position(response.GetEntry().GetPosition())
@@ -100,7 +100,7 @@ func (r *rig) awaitFinal(last []entry.Number) (end entry.Position, when time.Tim
 		if last[home] == 0 {
 			continue
 		}
-		err := r.await(r.network.FormatID(home, last[home])+" to be final at its home", func() (bool, error) {
+		err := r.await(r.id(home, last[home])+" to be final at its home", func() (bool, error) {
 			position, err := r.position(home, last[home])
 			end = max(end, position)
 			return position != 0, err
@@ -209,7 +209,7 @@ func (r *rig) timeFinality(samples []sample) (*finalityTimes, error) {
 		for _, s := range samples {
 			reached, ok := r.growth[at].reached(s.position)
 			if !ok || s.position == 0 {
-				return nil, fmt.Errorf("%s was never seen final at %s", r.network.FormatID(s.home, s.number), r.network.Name(at))
+				return nil, fmt.Errorf("%s was never seen final at %s", r.id(s.home, s.number), r.network.Name(at))
 			}
 			took := r.network.Mission(reached.Sub(s.due))
 			times.excessAt[at].add(took-floors[s.home], 1)

@@ -44,7 +44,7 @@ func (l *liveLane) offer(due time.Time, r *check.Receipt) {
 func (l *liveLane) watch(due time.Time, home entry.Outpost, number entry.Number) {
 	r := l.rig
 	earliest := due.Add(r.network.Wall(l.paths.LightTime(home, l.at)))
-	request := &api.GetPaymentRequest{Id: r.network.FormatID(home, number)}
+	request := &api.GetPaymentRequest{Id: r.id(home, number)}
 	// Polls thin out as a payment gets late, which adds at most a tenth to its excess.
 	for wait := time.Until(earliest) + livePoll; r.sleep(wait); wait = max(livePoll, time.Since(earliest)/10) {
 		if _, err := r.clients[l.at].GetPayment(r.ctx, request); err == nil {

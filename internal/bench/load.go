@@ -59,6 +59,13 @@ type site struct {
 	requests atomic.Uint64 // numbers the generators, so that no two requests share one
 	highest  atomic.Uint64 // the highest number acknowledged
 	latest   atomic.Pointer[check.Receipt]
+	// incarnation is that of the ids in its answers.
+	incarnation atomic.Uint64
+}
+
+// id names an entry that this run has had acknowledged.
+func (r *rig) id(home entry.Outpost, n entry.Number) string {
+	return r.network.FormatID(entry.ID{Stream: home, Number: n, Incarnation: entry.Incarnation(r.sites[home].incarnation.Load())})
 }
 
 func (s *site) acknowledged(r check.Receipt) {

@@ -28,7 +28,7 @@ func (r *rig) probeReads(home entry.Outpost) {
 			continue
 		}
 		replica, floor := r.replicas[home][slot].client, r.checker.Floor(home)
-		response, err := replica.GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.network.FormatID(home, receipt.Number)})
+		response, err := replica.GetPayment(r.ctx, &api.GetPaymentRequest{Id: r.id(home, receipt.Number)})
 		switch {
 		case client.Reason(err) == api.ReasonNotFound:
 			r.checker.Read(home, *receipt, nil)

@@ -190,11 +190,13 @@ func (r *rig) readAnswer(home entry.Outpost, m *api.Answer) (check.Answer, error
 	if m.Outcome != api.OutcomeAccepted {
 		return answer, nil
 	}
-	stream, number, err := r.network.ParseID(m.Id)
-	if err != nil || stream != home {
+	id, err := r.network.ParseID(m.Id)
+	if err != nil || id.Stream != home {
 		return answer, fmt.Errorf("%s accepted a payment under the id %q", r.network.Name(home), m.Id)
 	}
-	answer.Number = number
+	if answer.Number = id.Number; id.Incarnation != 0 {
+		r.sites[home].incarnation.Store(uint64(id.Incarnation))
+	}
 	return answer, nil
 }
 

@@ -80,7 +80,7 @@ func (c *Checker) Acknowledged(home entry.Outpost, final entry.Position, receipt
 	for i := range receipts {
 		r := &receipts[i]
 		if o.firstOwn == 0 || r.Number < o.firstOwn || r.Number > maxNumber {
-			c.Fail(RuleExactlyOnce, "a new request was acknowledged as %s, which can't be new", c.network.FormatID(home, r.Number))
+			c.Fail(RuleExactlyOnce, "a new request was acknowledged as %s, which can't be new", c.id(home, r.Number))
 			continue
 		}
 		index := bucketOf(r.Number)
@@ -116,7 +116,7 @@ func (c *Checker) Retried(key string, first, second Answer) {
 // Read compares an acknowledged entry with what a later read at its home
 // showed. A nil shown means that the read did not find it.
 func (c *Checker) Read(home entry.Outpost, r Receipt, shown *Fields) {
-	switch id := c.network.FormatID(home, r.Number); {
+	switch id := c.id(home, r.Number); {
 	case shown == nil:
 		c.Fail(RuleRead, "%s was acknowledged, and a later read at its home did not find it", id)
 	case !r.admits(*shown):

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
 )
@@ -47,6 +48,9 @@ const findingsPerRule = 10
 
 // Checker gathers evidence about one network, and judges it.
 type Checker struct {
+	// Lineage gives the ids in findings their incarnations. No verdict depends on it.
+	Lineage closing.Lineage
+
 	network  *network.Network
 	outposts []outpost
 
@@ -65,6 +69,10 @@ func New(n *network.Network) *Checker {
 		watched:  map[entry.Account]*watchedAccount{},
 		broken:   map[Rule]int{},
 	}
+}
+
+func (c *Checker) id(stream entry.Outpost, n entry.Number) string {
+	return c.network.FormatID(c.Lineage.Name(stream, n))
 }
 
 // Findings lists the first few breaches of each rule. None means that all is well.

@@ -131,7 +131,7 @@ func (r *replay) fail(rule Rule, format string, args ...any) {
 }
 
 // id names the entry that was read last.
-func (r *replay) id(e *record) string { return r.network.FormatID(e.stream, r.streams[e.stream].count) }
+func (r *replay) id(e *record) string { return r.Checker.id(e.stream, r.streams[e.stream].count) }
 
 func (r *replay) checkOrder(e *record) {
 	r.streams[e.stream].count++

@@ -69,7 +69,7 @@ func (c *Checker) explain(stream entry.Outpost, index int, held, acknowledged bu
 		if held.weighted-acknowledged.weighted != uint64(n)*(held.sum-acknowledged.sum) {
 			continue
 		}
-		switch id := c.network.FormatID(stream, n); {
+		switch id := c.id(stream, n); {
 		case held.count < acknowledged.count:
 			return id + " was acknowledged, but is missing or was given to two payments"
 		case held.count > acknowledged.count:
@@ -79,5 +79,5 @@ func (c *Checker) explain(stream entry.Outpost, index int, held, acknowledged bu
 		}
 	}
 	return fmt.Sprintf("from %s to %s, the %d entries held are not the %d acknowledged",
-		c.network.FormatID(stream, first), c.network.FormatID(stream, first+bucketSize-1), held.count, acknowledged.count)
+		c.id(stream, first), c.id(stream, first+bucketSize-1), held.count, acknowledged.count)
 }

@@ -109,8 +109,8 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 		if err != nil {
 			return false, err
 		}
-		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(r.Home, n)})
-		if client.Reason(err) == api.ReasonNotFound {
+		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(found.Row.ID())})
+		if reason := client.Reason(err); reason == api.ReasonNotFound || reason == api.ReasonLost {
 			return false, nil
 		} else if err != nil {
 			return false, err
@@ -144,10 +144,10 @@ func listMissing(ctx context.Context, old *ledger.Ledger, home entry.Outpost, fi
 		}
 		for _, row := range rows {
 			if !text {
-				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, Outpost: home, Number: row.Number, State: "missing"})
+				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, ID: row.ID(), State: "missing"})
 				continue
 			}
-			line := fmt.Sprintf(missingLine, words.Time(row.AcceptedAt.UTC()), n.FormatID(home, row.Number), row.Kind,
+			line := fmt.Sprintf(missingLine, words.Time(row.AcceptedAt.UTC()), n.FormatID(row.ID()), row.Kind,
 				n.AppendAccount(nil, row.From), n.AppendAccount(nil, row.To), words.Amount(row.Amount), words.Printable(row.Memo))
 			b = append(append(b, strings.TrimRight(line, " ")...), '\n')
 		}

@@ -18,7 +18,7 @@ type historyCommand struct {
 }
 
 func (*historyCommand) Help() string {
-	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo and accepted_at. Its periods go by stamps, as its order does. It needs an auditor's or operator's token.
+	return `Prints the final history, oldest first, with the fields position, stamp, outpost, number, kind, from, to, amount_minor, memo, accepted_at and id. CSV leaves out the id until an outpost has been restored, since it is just outpost-number. Its periods go by stamps, as its order does. It needs an auditor's or operator's token.
 
 Examples:
 
@@ -76,7 +76,10 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 		if err != nil {
 			return err
 		}
-		complete = page.Complete
+		if complete = page.Complete; !out.begun {
+			out.encoder.IDColumn = len(page.Incarnations) > 0
+			history.Encoder = out.encoder
+		}
 		if extra := uint64(page.Count) - min(left, uint64(page.Count)); extra > 0 {
 			page.Count, page.LastPosition = page.Count-uint32(extra), page.LastPosition-extra
 		}

@@ -92,10 +92,10 @@ func newWatcher(ctx context.Context, env *Env, at string, request *api.GetPaymen
 	}
 	if request.Id == "" {
 		_, _, err = env.account(ctx, request.Payer)
-	} else if home, _, bad := w.net.ParseID(request.Id); bad != nil {
+	} else if id, bad := w.net.ParseID(request.Id); bad != nil {
 		err = usagef("%w", bad)
 	} else {
-		w.home = w.net.Name(home)
+		w.home = w.net.Name(id.Stream)
 	}
 	if err != nil {
 		return nil, err
@@ -163,8 +163,8 @@ func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) 
 	if r.Position > 0 && news.FinalPosition >= r.Position {
 		return true
 	}
-	_, number, _ := w.net.ParseID(r.ID) // the outpost wrote it
-	holds := func(s *api.OutpostStatus_Stream) bool { return s.Name == w.home && s.Held >= uint64(number) }
+	id, _ := w.net.ParseID(r.ID) // the outpost wrote it
+	holds := func(s *api.OutpostStatus_Stream) bool { return s.Name == w.home && s.Held >= uint64(id.Number) }
 	if wanted != api.StateIncoming || !slices.ContainsFunc(news.Streams, holds) {
 		return false
 	}

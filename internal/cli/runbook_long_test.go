@@ -162,7 +162,7 @@ func TestRunbookThreeDeadDisks(t *testing.T) {
 	o.run("fault restart mars", 0, "")
 	o.awaitStatus("ALARM at mars: recovering")
 	o.run("pay mars:1 earth:1 1.00 --timeout 1s", 3, "")
-	o.awaitStatus(fmt.Sprintf("to mars-%d are lost, so a retry", 3+paid))
+	o.awaitStatus(fmt.Sprintf("to %d came back without their keys", 3+paid))
 	o.run("balance mars:1 --token-file leaked.token", 1, "revoked")
 	o.run(payBefore, 0, `"replayed":true`)
 	o.run("pay mars:1 earth:1 30.00 --key lost", 0, fmt.Sprint("mars-", 4+paid))

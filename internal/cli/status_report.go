@@ -56,9 +56,23 @@ type outpostReport struct {
 // restorationReport is what a restore from backup cost, in entries of the outpost's own stream.
 type restorationReport struct {
 	EndedAt time.Time `json:"ended_at"`
-	// KeysLost came back from peers without their keys. Lost were acknowledged, and no peer had them.
+	// KeysLost came back from peers without their keys.
 	KeysLost *rangeReport `json:"keys_lost"`
-	Lost     *rangeReport `json:"lost"`
+	Lost     lostReport   `json:"lost"`
+}
+
+// lostReport is never null, since nobody can know that nothing was lost. All that was
+// acknowledged from First on is lost. AtLeast entries are known to be, which end at Last.
+type lostReport struct {
+	First   uint64 `json:"first"`
+	Last    uint64 `json:"last"`
+	AtLeast uint64 `json:"at_least"`
+}
+
+// newRestorationReport uses only the fields that a replica of any release fills.
+func newRestorationReport(r *api.Restoration) restorationReport {
+	last := max(r.Issued, r.Recovered)
+	return restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), lostReport{r.Recovered + 1, last, last - r.Recovered}}
 }
 
 type rangeReport struct {
@@ -174,7 +188,7 @@ func (o *outpostReport) takeNews(news *api.OutpostStatus) {
 	}
 	o.ReadsFormat = news.ReadsFormat
 	for _, r := range news.Restorations {
-		o.Restorations = append(o.Restorations, restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), rangeAfter(r.Recovered, r.Issued)})
+		o.Restorations = append(o.Restorations, newRestorationReport(r))
 	}
 	for _, a := range news.Alarms {
 		o.Alarms = append(o.Alarms, alarmReport{a.Kind, a.Detail})

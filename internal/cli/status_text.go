@@ -105,12 +105,13 @@ func (r *statusReport) notes() (notes []string) {
 func (r restorationReport) describe(outpost string) string {
 	text := fmt.Sprintf("%s recovered from a backup on %s.", outpost, r.EndedAt.Format(time.DateOnly))
 	if k := r.KeysLost; k != nil {
-		text += fmt.Sprintf(" The keys of %s-%d to %[1]s-%[3]d are lost, so a retry of one pays again.", outpost, k.First, k.Last)
+		text += fmt.Sprintf(" Its entries %d to %d came back without their keys, so a retry within 60 days gets possible_duplicate.", k.First, k.Last)
 	}
-	if k := r.Lost; k != nil {
-		text += fmt.Sprintf(" What it had acknowledged as %s-%d to %[1]s-%[3]d is lost, and those ids were given out again.", outpost, k.First, k.Last)
+	text += fmt.Sprintf(" Anything that it had acknowledged after entry %d is lost", r.Lost.First-1)
+	if r.Lost.AtLeast == 0 {
+		return text + "; how much is unknown."
 	}
-	return text
+	return text + fmt.Sprintf(": at least %d entries, and perhaps more.", r.Lost.AtLeast)
 }
 
 // linkFaults describes the links whose weather is not what the network file says.

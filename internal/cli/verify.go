@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/audit"
@@ -21,7 +22,7 @@ type verifyCommand struct {
 }
 
 func (*verifyCommand) Help() string {
-	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. An outpost that can't be reached is "not checked". It exits with 1 if a rule is broken or the token is turned down, and with 3 if no outpost could be reached.
+	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. An outpost that can't be reached is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if no outpost could be reached.
 
 Examples:
 
@@ -98,6 +99,9 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 	if c.Receipts != "" {
 		fmt.Fprintf(w, "\nReceipts: %d are final, and %d are not final yet.\n", result.ReceiptsFinal, result.ReceiptsPending)
 	}
+	for i := range result.Restores {
+		writeRestore(w, &result.Restores[i])
+	}
 	for _, finding := range result.Findings {
 		fmt.Fprintf(w, "\nBROKEN %v", finding)
 	}
@@ -105,10 +109,29 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 	case !result.Verified:
 		fmt.Fprintln(w)
 		return
+	case len(result.Restores) > 0:
+		fmt.Fprintln(w, "\nThe histories that were checked keep the rules, and are prefixes of the longest. That can't show that nothing was lost or paid twice around the restores above.")
 	case result.Complete:
 		fmt.Fprintln(w, "\nVerified: every history keeps the rules, and is a prefix of the longest.")
 	default:
 		fmt.Fprintln(w, "\nVerified in part: the histories that were checked keep the rules, and are prefixes of the longest.")
 	}
 	fmt.Fprintf(w, "To show later that none of it has changed: --checkpoint %s\n", result.Checkpoint)
+}
+
+func writeRestore(w io.Writer, r *audit.Restore) {
+	const shown = 10
+	fmt.Fprintf(w, "\n%s was restored on %s. It lost at least %d entries, and the keys of %d more.\n", r.Outpost, r.EndedAt.Format(time.DateOnly), r.LostAtLeast, r.Keyless)
+	if r.PossibleDuplicates == 0 {
+		fmt.Fprintln(w, "No later entry in its final history repeats one of those.")
+	} else {
+		fmt.Fprintf(w, "POSSIBLE DUPLICATES: %d later entries repeat one of those. Each was meant, or is a retry that was paid again:\n", r.PossibleDuplicates)
+	}
+	for _, repeat := range r.Listed[:min(len(r.Listed), shown)] {
+		fmt.Fprintf(w, "  %s repeats %s\n", repeat.ID, repeat.DuplicateOf)
+	}
+	if len(r.Listed) > shown {
+		fmt.Fprintf(w, "  --json lists %d of them.\n", len(r.Listed))
+	}
+	fmt.Fprintln(w, "A request that it refused just before may since have been paid. Nothing records that.")
 }

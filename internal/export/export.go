@@ -17,8 +17,7 @@ import (
 // Row is an entry and where it stands.
 type Row struct {
 	entry.Entry
-	Outpost  entry.Outpost
-	Number   entry.Number
+	ID       entry.ID
 	Position entry.Position // in the history only
 	State    string         // in statements only
 }
@@ -32,7 +31,7 @@ func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 	for row.Kind.Valid() && row.Kind.String() != e.Kind {
 		row.Kind++
 	}
-	row.Outpost, row.Number, err = n.ParseID(e.Id)
+	row.ID, err = n.ParseID(e.Id)
 	if err == nil && e.From != "" {
 		row.From, err = n.ParseAccount(e.From)
 	}
@@ -72,6 +71,8 @@ type Encoder struct {
 	Account entry.Account
 	// ByID gives rows an id and a state in place of a position, as a statement's always have.
 	ByID bool
+	// IDColumn ends the history's CSV with ids. Until a restore they follow from the outpost and number.
+	IDColumn bool
 
 	stamps, acceptances clock
 }
@@ -83,6 +84,8 @@ func (e *Encoder) Header() string {
 	switch {
 	case e.Format > ScreenCSV:
 		return ""
+	case e.byPosition() && e.IDColumn:
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id\n"
 	case e.byPosition():
 		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
 	case e.Account.None():
@@ -107,11 +110,11 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	if e.byPosition() {
 		b = strconv.AppendUint(b, uint64(r.Position), 10)
 	} else {
-		b = append(append(n.AppendID(b, r.Outpost, r.Number), ','), r.State...)
+		b = append(append(n.AppendID(b, r.ID), ','), r.State...)
 	}
 	b = e.stamps.append(append(b, ','), entry.Time(r.Stamp))
-	b = append(append(b, ','), n.Name(r.Outpost)...)
-	b = strconv.AppendUint(append(b, ','), uint64(r.Number), 10)
+	b = append(append(b, ','), n.Name(r.ID.Stream)...)
+	b = strconv.AppendUint(append(b, ','), uint64(r.ID.Number), 10)
 	b = append(append(b, ','), r.Kind.String()...)
 	b = n.AppendAccount(append(b, ','), r.From)
 	b = n.AppendAccount(append(b, ','), r.To)
@@ -124,6 +127,8 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
 	if !e.Account.None() {
 		b = append(append(b, ','), words.Amount(r.Change(e.Account))...)
+	} else if e.IDColumn {
+		b = n.AppendID(append(b, ','), r.ID)
 	}
 	return b
 }
@@ -133,12 +138,12 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	if e.byPosition() {
 		b = strconv.AppendUint(append(b, `{"position":`...), uint64(r.Position), 10)
 	} else {
-		b = n.AppendID(append(b, `{"id":"`...), r.Outpost, r.Number)
+		b = n.AppendID(append(b, `{"id":"`...), r.ID)
 		b = appendString(append(b, `","state":`...), r.State)
 	}
 	b = e.stamps.append(append(b, `,"stamp":"`...), entry.Time(r.Stamp))
-	b = append(append(b, `","outpost":"`...), n.Name(r.Outpost)...)
-	b = strconv.AppendUint(append(b, `","number":`...), uint64(r.Number), 10)
+	b = append(append(b, `","outpost":"`...), n.Name(r.ID.Stream)...)
+	b = strconv.AppendUint(append(b, `","number":`...), uint64(r.ID.Number), 10)
 	b = append(append(b, `,"kind":"`...), r.Kind.String()...)
 	b = n.AppendAccount(append(b, `","from":"`...), r.From)
 	b = n.AppendAccount(append(b, `","to":"`...), r.To)
@@ -147,6 +152,8 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	b = e.acceptances.append(append(b, `,"accepted_at":"`...), r.AcceptedAt)
 	if !e.Account.None() {
 		b = strconv.AppendInt(append(b, `","change_minor":"`...), int64(r.Change(e.Account)), 10)
+	} else if e.byPosition() {
+		b = n.AppendID(append(b, `","id":"`...), r.ID)
 	}
 	return append(b, `"}`...)
 }

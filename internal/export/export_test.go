@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func newHistory(rows int) history {
 			stream = entry.Outpost(i % 5)
 		}
 		numbers[stream]++
-		h[i] = Row{Position: entry.Position(i + 1), Outpost: stream, Number: numbers[stream], Entry: entry.Entry{
+		h[i] = Row{Position: entry.Position(i + 1), ID: entry.ID{Stream: stream, Number: numbers[stream]}, Entry: entry.Entry{
 			Stamp: entry.Stamp(1.8e18 + i*2_500_001), AcceptedAt: entry.Time(1.8e18 + i*1_000_000), Amount: entry.Amount(i),
 			From: entry.NewAccount(stream, uint32(1+i%9000)), To: entry.NewAccount(3, uint32(1+i%777)),
 		}}
@@ -41,13 +42,13 @@ func newHistory(rows int) history {
 
 func (h history) GetHistory(_ context.Context, r *api.HistoryRequest) (*api.HistoryPage, error) {
 	row := h[min(r.Since.GetPosition()-1, uint64(len(h)-1))]
-	return &api.HistoryPage{Entries: []*api.Entry{{Number: uint64(row.Number)}}}, nil
+	return &api.HistoryPage{Entries: []*api.Entry{{Number: uint64(row.ID.Number)}}}, nil
 }
 
 func (h history) page() *api.HistoryPage {
 	page := &api.HistoryPage{Count: uint32(len(h)), LastPosition: uint64(h[len(h)-1].Position)}
 	for i := range h {
-		page.Packed = h[i].AppendCanonical(page.Packed, h[i].Outpost)
+		page.Packed = h[i].AppendCanonical(page.Packed, h[i].ID.Stream)
 	}
 	return page
 }
@@ -67,6 +68,28 @@ func TestPackedPagesGiveEachRowItsNumber(t *testing.T) {
 	}
 	if !bytes.Equal(got.Bytes(), want) {
 		t.Error("the packed pages were written differently from their rows")
+	}
+}
+
+func TestPackedPagesGiveLaterIncarnationsTheirIDs(t *testing.T) {
+	all := newHistory(12)
+	page := all.page()
+	page.Incarnations = []string{"mars-2.0000abcd", "luna-9.00000001", "mars-3.7f3a9c01"}
+	for _, encoder := range []Encoder{{Format: JSONLines}, {Format: CSV, IDColumn: true}} {
+		var got bytes.Buffer
+		encoder.Network = network.Reference()
+		if err := (&History{Encoder: encoder, Source: all, To: &got}).Write(t.Context(), page); err != nil {
+			t.Fatal(err)
+		}
+		lines := strings.Split(got.String(), "\n")
+		for i, id := range map[int]string{3: "mars-1", 6: "luna-2", 7: "mars-2.0000abcd"} {
+			if !strings.HasSuffix(strings.TrimRight(lines[i], `"}`), id) {
+				t.Errorf("want the id %s in %s", id, lines[i])
+			}
+		}
+	}
+	if err := (&History{Encoder: Encoder{Network: network.Reference()}, Source: all, To: io.Discard}).Write(t.Context(), page); !errors.Is(err, errRestored) {
+		t.Errorf("CSV with no column for ids went on after a restore: %v", err)
 	}
 }
 

@@ -9,13 +9,17 @@ import (
 	"sync"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 )
 
 // chunkRows is how many rows one goroutine formats at a time.
 const chunkRows = 4096
 
-var errDamaged = errors.New("the outpost sent a page of history that can't be read")
+var (
+	errDamaged  = errors.New("the outpost sent a page of history that can't be read")
+	errRestored = errors.New("an outpost has been restored, so later rows need a column for their ids")
+)
 
 // Source is the part of a client that History needs.
 type Source interface {
@@ -30,6 +34,7 @@ type History struct {
 
 	// last is the number of each stream's latest entry, or 0 before its first.
 	last    [entry.MaxOutposts]entry.Number
+	lineage closing.Lineage
 	buffers [][]byte
 }
 
@@ -37,6 +42,9 @@ type History struct {
 func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 	if int(page.Count) > len(page.Packed)/entry.CanonicalHeader || uint64(page.Count) > page.LastPosition {
 		return errDamaged
+	}
+	if err := h.follow(page.Incarnations); err != nil {
+		return err
 	}
 	chunks := (int(page.Count) + chunkRows - 1) / chunkRows
 	for len(h.buffers) < chunks {
@@ -52,7 +60,7 @@ func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 			return err
 		}
 		packed, after := rest[:size], position
-		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], h.Encoder, packed, before, after) })
+		formatting.Go(func() { h.buffers[i] = appendPacked(h.buffers[i][:0], h.Encoder, h.lineage, packed, before, after) })
 		rest, position = rest[size:], position+entry.Position(rows)
 	}
 	formatting.Wait()
@@ -62,6 +70,20 @@ func (h *History) Write(ctx context.Context, page *api.HistoryPage) error {
 		}
 	}
 	return nil
+}
+
+// follow takes in a page's list of restores.
+func (h *History) follow(incarnations []string) error {
+	if len(incarnations) == len(h.lineage) {
+		return nil
+	}
+	if h.Encoder.Format <= ScreenCSV && !h.Encoder.IDColumn {
+		return errRestored
+	}
+	firsts, err := h.Encoder.Network.ParseIDs(incarnations)
+	h.lineage = closing.FromFirstIDs(firsts)
+	clear(h.last[:]) // the outpost that was restored may have shown entries that are gone
+	return err
 }
 
 // count checks and numbers the rows that follow a position. It gives their
@@ -103,7 +125,7 @@ func recordSize(record []byte) int {
 }
 
 // appendPacked formats records that count has checked. Entry.AppendCanonical has their layout.
-func appendPacked(dst []byte, e Encoder, packed []byte, last [entry.MaxOutposts]entry.Number, after entry.Position) []byte {
+func appendPacked(dst []byte, e Encoder, lineage closing.Lineage, packed []byte, last [entry.MaxOutposts]entry.Number, after entry.Position) []byte {
 	le, row := binary.LittleEndian, Row{Position: after}
 	for b := packed; len(b) > 0; b = b[recordSize(b):] {
 		row.Entry = entry.Entry{
@@ -111,9 +133,9 @@ func appendPacked(dst []byte, e Encoder, packed []byte, last [entry.MaxOutposts]
 			From: entry.Account(le.Uint32(b[24:])), To: entry.Account(le.Uint32(b[28:])),
 			Kind: entry.Kind(b[33]), Memo: string(b[entry.CanonicalHeader:recordSize(b)]),
 		}
-		row.Outpost = entry.Outpost(b[32])
-		last[row.Outpost]++
-		row.Position, row.Number = row.Position+1, last[row.Outpost]
+		stream := entry.Outpost(b[32])
+		last[stream]++
+		row.Position, row.ID = row.Position+1, lineage.Name(stream, last[stream])
 		dst = e.Append(dst, &row)
 	}
 	return dst

@@ -151,6 +151,7 @@ func (l *Ledger) buildGuards() error {
 		if err := l.guard(first, entries); err != nil {
 			return err
 		}
+		l.state.observe(k.Newest) // the restored clock may be behind, and times of acceptance must never fall
 		done += len(entries)
 		l.work += requestWork * len(entries)
 		// No entry was accepted after its stamp, and earlier entries have lower stamps.

@@ -15,15 +15,15 @@ func (l *Ledger) FeedCursor(since Bound) ([]byte, error) {
 		}
 	}
 	if since.Accepted != 0 {
-		return encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
+		return p.encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
 	}
-	return encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
+	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
 }
 
 // Feed gives an account's next events. Each entry comes exactly once as final,
 // in final order. Before that it comes once as pending, unless it is final by
 // then or a later entry of its stream was seen first. A cursor is good on
-// every replica of the outpost.
+// every replica of the outpost, and after any restore.
 func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
 	_, at, err := l.about(id)
 	page := Page{FinalPosition: at.tip.Position}
@@ -34,11 +34,13 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
 		tag, timeOf = acceptedFeedCursor, acceptanceOf
 	}
-	numbers, err := decodeCursor(tag, cursor, 2*l.outposts+1)
+	numbers, cuts, err := at.decodeCursor(tag, cursor, 2*l.outposts+1)
 	if err != nil {
 		return page, err
 	}
 	final, seen := numbers[:l.outposts], numbers[l.outposts:2*l.outposts]
+	clampToCuts(final, cuts)
+	clampToCuts(seen, cuts)
 	// Entries from before a feed's starting time can arrive after it has started.
 	since := int64(numbers[2*l.outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
@@ -69,6 +71,6 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 		}
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
-	page.Next = encodeCursor(tag, numbers)
+	page.Next = at.encodeCursor(tag, numbers)
 	return page, err
 }

@@ -51,8 +51,9 @@ func (r *HistoryReader) follow(p past) error {
 func (r *HistoryReader) Rows(limit int) (HistoryPage, error) {
 	return r.next(limit, func(items []history.Item) {
 		for i, it := range items {
-			position := r.position + entry.Position(i+1)
-			r.page.Rows = append(r.page.Rows, Row{Entry: *it.Entry, Outpost: it.Outpost, Number: it.Number, State: StateFinal, Position: position})
+			row := r.at.row(it.Outpost, it.Number, *it.Entry)
+			row.Position = r.position + entry.Position(i+1)
+			r.page.Rows = append(r.page.Rows, row)
 		}
 	})
 }
@@ -71,7 +72,7 @@ func (r *HistoryReader) next(limit int, add func([]history.Item)) (HistoryPage, 
 		return HistoryPage{}, ErrClosed
 	}
 	p := r.ledger.past(r.ledger.current())
-	r.page = HistoryPage{First: r.period.Since.Position, Rows: r.page.Rows[:0], Packed: r.page.Packed[:0], FinalPosition: p.tip.Position}
+	r.page = HistoryPage{First: r.period.Since.Position, Rows: r.page.Rows[:0], Packed: r.page.Packed[:0], FinalPosition: p.tip.Position, Lineage: p.lineage}
 	if err := r.follow(p); err != nil || r.merge == nil {
 		return r.page, err
 	}

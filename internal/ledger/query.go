@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 )
 
@@ -59,9 +60,10 @@ func (s State) String() string {
 // Row is an entry with its id and state.
 type Row struct {
 	entry.Entry
-	Outpost entry.Outpost
-	Number  entry.Number
-	State   State
+	Outpost     entry.Outpost
+	Number      entry.Number
+	Incarnation entry.Incarnation
+	State       State
 	// Position is set for final entries by Payment and History. Statements
 	// leave it out, as it costs a look-up in every stream.
 	Position entry.Position
@@ -119,6 +121,8 @@ type HistoryPage struct {
 	// but not done has caught up with FinalPosition.
 	Done          bool
 	FinalPosition entry.Position
+	// Lineage names the packed entries.
+	Lineage closing.Lineage
 }
 
 // Settlement is the payments between outposts in a period.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/history"
 	"meridian.example/meridian/internal/store"
@@ -17,6 +18,7 @@ type moment struct {
 	view    *store.View
 	tip     history.Tip
 	archive *history.Archive
+	lineage closing.Lineage
 }
 
 func (l *Ledger) current() moment {
@@ -26,7 +28,7 @@ func (l *Ledger) current() moment {
 }
 
 // moment needs the lock.
-func (l *Ledger) moment() moment { return moment{l.home, l.view, l.tip, l.archive} }
+func (l *Ledger) moment() moment { return moment{l.home, l.view, l.tip, l.archive, l.state.Lineage} }
 
 // about gives an account's name, and the moment at which it was known.
 func (l *Ledger) about(id entry.Account) (name string, at moment, err error) {
@@ -40,7 +42,7 @@ func (l *Ledger) about(id entry.Account) (name string, at moment, err error) {
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
-	row := Row{Entry: e, Outpost: s, Number: n, State: StateAccepted}
+	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.lineage.Incarnation(s, n), State: StateAccepted}
 	switch {
 	case n <= m.tip.Counts[s]:
 		row.State = StateFinal
@@ -72,7 +74,7 @@ func (l *Ledger) Balance(id entry.Account) (Balance, error) {
 	}, nil
 }
 
-// Payment finds an entry by its id.
+// Payment finds the entry that has a number now.
 func (l *Ledger) Payment(s entry.Outpost, n entry.Number) (Found, error) {
 	return l.current().payment(s, n)
 }

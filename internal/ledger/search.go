@@ -59,7 +59,7 @@ type Search struct {
 func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) {
 	at := l.current()
 	page := Page{FinalPosition: at.tip.Position}
-	done, end, err := q.remaining(at.view, cursor)
+	done, end, err := q.remaining(at, cursor)
 	if err != nil {
 		return page, err
 	}
@@ -82,23 +82,24 @@ func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) 
 		}
 	}
 	if done < end {
-		page.Next = encodeCursor(searchCursor, []entry.Number{done, end})
+		page.Next = at.encodeCursor(searchCursor, []entry.Number{done, end})
 	}
 	return page, nil
 }
 
 // remaining gives the entries still to be searched: those after done, up to the end that the first page saw.
-func (q *Search) remaining(view *store.View, cursor []byte) (done, end entry.Number, err error) {
+func (q *Search) remaining(at moment, cursor []byte) (done, end entry.Number, err error) {
+	view := at.view
 	if len(cursor) == 0 {
 		// No entry is stamped before it was accepted.
 		done, err = view.CountAt(q.Stream, entry.Stamp(q.Since)-1)
 		return done, view.Count(q.Stream), err
 	}
-	numbers, err := decodeCursor(searchCursor, cursor, 2)
+	numbers, cuts, err := at.decodeCursor(searchCursor, cursor, 2)
 	if err != nil {
 		return 0, 0, err
 	}
-	end = min(numbers[1], view.Count(q.Stream))
+	end = min(numbers[1], cuts.Kept(q.Stream), view.Count(q.Stream))
 	return min(numbers[0], end), end, nil
 }
 

@@ -2,46 +2,12 @@ package ledger
 
 import (
 	"iter"
-	"math"
 	"slices"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/wire"
 )
-
-// A cursor is a tag, a number for each stream or two, and a stamp. Entries reach
-// an outpost late and out of stamp order, so the stamp alone would not do.
-const (
-	statementCursor = 's'
-	feedCursor      = 'f'
-	// These have a time of acceptance in place of the stamp.
-	acceptedStatementCursor = 't'
-	acceptedFeedCursor      = 'g'
-)
-
-// unbounded is above every number.
-const unbounded entry.Number = math.MaxInt64
-
-func encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
-	buf := []byte{tag}
-	for _, n := range slices.Concat(numbers...) {
-		buf = wire.Uint(buf, n)
-	}
-	return buf
-}
-
-func decodeCursor(tag byte, cursor []byte, count int) ([]entry.Number, error) {
-	r := wire.Reader{Rest: cursor}
-	numbers, found := make([]entry.Number, count), r.Byte()
-	for i := range numbers {
-		numbers[i] = entry.Number(r.Below(uint64(unbounded) + 1))
-	}
-	if r.Close() != nil || found != tag {
-		return nil, ErrBadCursor
-	}
-	return numbers, nil
-}
 
 // The times by which rows can be sorted. Neither falls within a stream.
 func stampOf(r *Row) int64      { return int64(r.Stamp) }
@@ -143,8 +109,10 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 	// top can fill between pages, with entries that belonged on an earlier one.
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
-		if upTo, err = decodeCursor(tag, cursor, l.outposts+len(shown)); err == nil {
+		var cuts closing.Lineage
+		if upTo, cuts, err = at.decodeCursor(tag, cursor, l.outposts+len(shown)); err == nil {
 			upTo, shown = upTo[:l.outposts], upTo[l.outposts:]
+			clampToCuts(upTo, cuts)
 		}
 	} else if ends {
 		upTo, err = p.countsAt(last, unbounded)
@@ -175,7 +143,7 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 			continue
 		}
 		if len(page.Rows) == limit {
-			page.Next = encodeCursor(tag, upTo, shown)
+			page.Next = at.encodeCursor(tag, upTo, shown)
 			break
 		}
 		page.Rows, upTo[row.Outpost] = append(page.Rows, row), row.Number-1

@@ -3,6 +3,7 @@ package network
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 
@@ -38,30 +39,60 @@ func (n *Network) FormatAccount(a entry.Account) string {
 	return string(n.AppendAccount(buf[:0], a))
 }
 
-// ParseID reads the network-wide id of an entry, such as "mars-1234".
-func (n *Network) ParseID(text string) (entry.Outpost, entry.Number, error) {
-	cut := strings.LastIndexByte(text, '-')
-	number, ok := parseCount(text[cut+1:], math.MaxInt64)
+// incarnationDigits is the least length of an incarnation in an id.
+const incarnationDigits = 8
+
+// ParseID reads the network-wide id of an entry, such as "mars-1234" or, after a restore, "mars-1234.7f3a9c01".
+func (n *Network) ParseID(text string) (entry.ID, error) {
+	plain, suffix, restored := strings.Cut(text, ".")
+	cut := strings.LastIndexByte(plain, '-')
+	number, ok := parseCount(plain[cut+1:], math.MaxInt64)
+	var incarnation uint64
+	if restored {
+		var spelt [16]byte
+		incarnation, _ = strconv.ParseUint(suffix, 16, 64) // on failure, the spelling differs
+		ok = ok && incarnation != 0 && string(appendIncarnation(spelt[:0], entry.Incarnation(incarnation))) == suffix
+	}
 	if cut < 0 || !ok {
-		return 0, 0, fmt.Errorf("%q is not a payment id; write <outpost>-<number>, such as %s-1234", text, n.Name(0))
+		return entry.ID{}, fmt.Errorf("%q is not a payment id; write it as the outpost gave it, such as %s-1234 or %[2]s-1234.7f3a9c01", text, n.Name(0))
 	}
-	stream, err := n.Outpost(text[:cut])
+	stream, err := n.Outpost(plain[:cut])
 	if err != nil {
-		return 0, 0, fmt.Errorf("payment id %q: %w", text, err)
+		return entry.ID{}, fmt.Errorf("payment id %q: %w", text, err)
 	}
-	return stream, entry.Number(number), nil
+	return entry.ID{Stream: stream, Number: entry.Number(number), Incarnation: entry.Incarnation(incarnation)}, nil
+}
+
+// ParseIDs reads a list of ids.
+func (n *Network) ParseIDs(texts []string) (ids []entry.ID, err error) {
+	ids = make([]entry.ID, len(texts))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		ids[i], err = n.ParseID(texts[i])
+	}
+	return ids, err
 }
 
 // AppendID appends an entry's id.
-func (n *Network) AppendID(dst []byte, stream entry.Outpost, number entry.Number) []byte {
-	dst = append(append(dst, n.Name(stream)...), '-')
-	return strconv.AppendUint(dst, uint64(number), 10)
+func (n *Network) AppendID(dst []byte, id entry.ID) []byte {
+	dst = append(append(dst, n.Name(id.Stream)...), '-')
+	dst = strconv.AppendUint(dst, uint64(id.Number), 10)
+	if id.Incarnation == 0 {
+		return dst
+	}
+	return appendIncarnation(append(dst, '.'), id.Incarnation)
+}
+
+func appendIncarnation(dst []byte, incarnation entry.Incarnation) []byte {
+	for digits := (bits.Len64(uint64(incarnation)) + 3) / 4; digits < incarnationDigits; digits++ {
+		dst = append(dst, '0')
+	}
+	return strconv.AppendUint(dst, uint64(incarnation), 16)
 }
 
 // FormatID is an entry's id.
-func (n *Network) FormatID(stream entry.Outpost, number entry.Number) string {
-	var buf [56]byte
-	return string(n.AppendID(buf[:0], stream, number))
+func (n *Network) FormatID(id entry.ID) string {
+	var buf [72]byte
+	return string(n.AppendID(buf[:0], id))
 }
 
 // parseCount reads a number from 1 to limit. Signs and leading zeros are

@@ -103,19 +103,20 @@ func TestLightTimeTakesTheQuickestPath(t *testing.T) {
 func TestReadingNamesDoesNotAllocate(t *testing.T) {
 	n := Reference()
 	var account entry.Account
-	var number entry.Number
+	var id entry.ID
 	allocations := testing.AllocsPerRun(10, func() {
 		account, _ = n.ParseAccount("mars:42")
-		_, number, _ = n.ParseID("earth-1-1234")
+		id, _ = n.ParseID("earth-2-1234.0f3a9c01")
 	})
-	if allocations != 0 || account != entry.NewAccount(Mars, 42) || number != 1234 {
-		t.Errorf("got account %d and number %d with %v allocations", account, number, allocations)
+	if allocations != 0 || account != entry.NewAccount(Mars, 42) || id != (entry.ID{Stream: Earth2, Number: 1234, Incarnation: 0xf3a9c01}) {
+		t.Errorf("got account %d and id %v with %v allocations", account, id, allocations)
 	}
 }
 
 // Whatever is accepted must be the one spelling of what it names.
 func FuzzNames(f *testing.F) {
-	for _, seed := range []string{"mars:42", "mars:042", "mars:+1", "mars:0", "mars:67108864", "earth-1-7", "earth-1", "luna-99999999999999999999", "-1", ""} {
+	for _, seed := range []string{"mars:42", "mars:042", "mars:+1", "mars:0", "mars:67108864", "earth-1-7", "earth-1", "luna-99999999999999999999", "-1", "",
+		"mars-1.7f3a9c01", "mars-1.7F3A9C01", "mars-1.00000000", "mars-1.1", "mars-1.07f3a9c01", "mars-1.", "mars-1.ffffffffffffffff", "mars-1.fffffffffffffffff"} {
 		f.Add(seed)
 	}
 	n := Reference()
@@ -123,8 +124,8 @@ func FuzzNames(f *testing.F) {
 		if a, err := n.ParseAccount(text); err == nil && (a.None() || n.FormatAccount(a) != text) {
 			t.Errorf("%q was read as %q", text, n.FormatAccount(a))
 		}
-		if stream, number, err := n.ParseID(text); err == nil && n.FormatID(stream, number) != text {
-			t.Errorf("%q was read as %q", text, n.FormatID(stream, number))
+		if id, err := n.ParseID(text); err == nil && n.FormatID(id) != text {
+			t.Errorf("%q was read as %q", text, n.FormatID(id))
 		}
 	})
 }

@@ -111,7 +111,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		AmountMinor: int64(row.Amount),
 		Memo:        row.Memo,
 		AcceptedAt:  stamp(row.AcceptedAt),
-		Id:          s.net.FormatID(row.Outpost, row.Number),
+		Id:          s.net.FormatID(row.ID()),
 		State:       row.State.String(),
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -99,6 +100,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	return &api.HistoryPage{
 		Entries: s.entries(ctx, page.Rows, page.Packed), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
+		Incarnations: each(page.Lineage.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
 	}, nil
 }
 

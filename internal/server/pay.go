@@ -102,12 +102,15 @@ var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused:
 
 // answers converts a receipt, in three allocations however many rows it has.
 func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
-	const idDigits = 12
+	idDigits := 12
+	if len(receipt.Lineage) > 0 {
+		idDigits += 17 // for the incarnation
+	}
 	n := len(receipt.Answers)
 	slab, answers := make([]api.Answer, n), make([]*api.Answer, n)
 	var ids strings.Builder
 	ids.Grow(n * (len(s.net.Name(s.home)) + idDigits))
-	var id [64]byte
+	var id [72]byte
 	var counts [len(outcomes)]int
 	for i, a := range receipt.Answers {
 		out := &slab[i]
@@ -115,13 +118,13 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 		switch {
 		case a.Outcome == ledger.Accepted:
 			start := ids.Len()
-			ids.Write(s.net.AppendID(id[:0], s.home, a.Number))
+			ids.Write(s.net.AppendID(id[:0], receipt.Lineage.Name(s.home, a.Number)))
 			out.Id = ids.String()[start:]
 			if !a.Account.None() {
 				out.Account = s.net.FormatAccount(a.Account)
 			}
 		case a.Reason == ledger.PossibleDuplicate:
-			out.Reason, out.DuplicateOf = a.Reason.String(), s.net.FormatID(s.home, a.Number)
+			out.Reason, out.DuplicateOf = a.Reason.String(), s.net.FormatID(receipt.Lineage.Name(s.home, a.Number))
 			out.Message = out.DuplicateOf + " " + advice[a.Reason]
 		default:
 			out.Reason, out.Message = a.Reason.String(), advice[a.Reason]

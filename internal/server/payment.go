@@ -66,13 +66,16 @@ func (s *service) keyNotFound(ctx context.Context) error {
 func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Ledger) (ledger.Found, error), error) {
 	switch {
 	case in.Id != "" && in.Payer == "" && in.Key == "":
-		stream, number, err := s.net.ParseID(in.Id)
+		id, err := s.net.ParseID(in.Id)
 		if err != nil {
 			return nil, malformed("%v", err)
 		}
 		who := callerOf(ctx)
 		return func(l *ledger.Ledger) (ledger.Found, error) {
-			found, err := l.Payment(stream, number)
+			found, err := l.PaymentByID(id)
+			if errors.Is(err, ledger.ErrLost) {
+				return found, rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history and moved no money", in.Id, s.net.Name(id.Stream))
+			}
 			if err == nil && !who.Reads(found.Row.From) && !who.Reads(found.Row.To) {
 				return ledger.Found{}, ledger.ErrNotFound
 			}
@@ -164,7 +167,7 @@ func (s *service) duplicateOf(l *ledger.Ledger, r *ledger.Request) (string, erro
 	case err != nil:
 		return "", err
 	default:
-		return s.net.FormatID(id.Stream, id.Number), nil
+		return s.net.FormatID(id), nil
 	}
 }
 

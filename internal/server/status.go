@@ -70,7 +70,10 @@ func (s *service) outpostStatus(outpost entry.Outpost, o *node.OutpostStatus) *a
 		Lead: durationpb.New(o.Lead), Plans: each(o.Plans, planMessage), CertificatesExpireAt: wallStamp(o.CertsExpire),
 		ReadsFormat: uint32(o.ReadsFormat),
 		Restorations: each(o.Restorations, func(r *ledger.Restoration) *api.Restoration {
-			return &api.Restoration{EndedAt: stamp(r.Ended), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued)}
+			return &api.Restoration{
+				EndedAt: stamp(r.Ended), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
+				LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered) - r.Recovered),
+			}
 		}),
 		Alarms: each(o.Alarms, func(a *node.Alarm) *api.OutpostStatus_Alarm {
 			return &api.OutpostStatus_Alarm{Kind: string(a.Kind), Detail: a.Detail}

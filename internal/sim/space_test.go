@@ -56,7 +56,9 @@ func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
 
 			// Without the leader it is needed again, for all but payments.
 			leader.kill()
-			w.await(2*time.Second, "a commit", func() bool { return w.leader(far) != nil && short.replica.Group().Status().Term > term && short.own().FinalPosition == w.total() })
+			w.await(2*time.Second, "a commit", func() bool {
+				return w.leader(far) != nil && short.replica.Group().Status().Term > term && short.own().FinalPosition == w.total()
+			})
 			w.stopsFraud(w.leader(far))
 			w.finish()
 		})

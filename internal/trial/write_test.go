@@ -174,12 +174,12 @@ func (s *site) keep(w *write) {
 
 func (tr *trial) accepted(w *write, row int, final uint64) uint64 {
 	s, f, a := w.site, w.rows[row], w.answers[row]
-	stream, n, err := tr.lab.Network.ParseID(a.Id)
-	number := uint64(n)
+	id, err := tr.lab.Network.ParseID(a.Id)
+	number := uint64(id.Number)
 	if f.kind == entry.Open && err == nil {
 		f.to, err = tr.lab.Network.ParseAccount(a.Account)
 	}
-	if err != nil || stream != s.home || number <= w.first.number || !s.claim(number, claim{f.sum(), w.first.sent}) {
+	if err != nil || id.Stream != s.home || number <= w.first.number || !s.claim(number, claim{f.sum(), w.first.sent}) {
 		tr.require(false, saved, "%s gave %s the id %s, which is taken or earlier than %d, acknowledged before it", s.name, w.keys[row], a.Id, w.first.number)
 		return number
 	}

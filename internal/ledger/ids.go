@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/entry"
+)
+
+// ErrLost is the kind of ErrNotFound that lasts: a restore cut the stream before that entry.
+var ErrLost = fmt.Errorf("%w: it was lost in a restore", ErrNotFound)
+
+// ID is the row's full name.
+func (r *Row) ID() entry.ID {
+	return entry.ID{Stream: r.Outpost, Number: r.Number, Incarnation: r.Incarnation}
+}
+
+// PaymentByID finds an entry, and never another that has since taken its number (R14).
+func (l *Ledger) PaymentByID(id entry.ID) (Found, error) {
+	switch at := l.current(); {
+	case at.lineage.Name(id.Stream, id.Number) == id:
+		return at.payment(id.Stream, id.Number)
+	case at.lineage.Lost(id):
+		return Found{FinalPosition: at.tip.Position}, ErrLost
+	default:
+		return Found{FinalPosition: at.tip.Position}, ErrNotFound
+	}
+}
