@@ -13,7 +13,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"time"
@@ -24,6 +23,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/rpc"
 )
 
 // DefaultTimeout is the deadline of a call whose context has none.
@@ -34,7 +34,7 @@ type Config struct {
 	// Addresses are replicas of one outpost, as host:port or as URLs. One is enough.
 	Addresses []string
 	Token     string
-	// TLS is used on any address but loopback. Nil trusts the system's roots.
+	// TLS is used for an https URL, and on any address but loopback. Nil trusts the system's roots.
 	TLS *tls.Config
 	// Timeout replaces DefaultTimeout. A call that asks to wait gets that time on top.
 	Timeout time.Duration
@@ -80,14 +80,15 @@ func New(config Config) (*Client, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errors.New("client: give the address of at least one replica")
 	}
-	addresses := make([]string, len(config.Addresses))
-	for i, a := range config.Addresses {
-		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(a, "https://"), "http://"), "/")
-		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
-			return nil, fmt.Errorf("client: %q is not a host and port: %w", a, err)
+	endpoints := make([]rpc.Endpoint, len(config.Addresses))
+	for i, address := range config.Addresses {
+		var err error
+		if endpoints[i], err = rpc.ParseEndpoint(address); err != nil {
+			return nil, fmt.Errorf("client: %w", err)
 		}
+		config.Pinned = config.Pinned || endpoints[i].Prefix != "" // only a proxy has a path
 	}
-	config.Addresses, config.Token = addresses, strings.TrimSpace(config.Token)
+	config.Token = strings.TrimSpace(config.Token)
 	if strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("client: a token is one word of printable ASCII")
 	}
@@ -96,7 +97,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.router = newRouter(c.ctx, config)
+	c.router = newRouter(c.ctx, config, endpoints)
 	c.LedgerClient = apiconnect.NewLedgerClient(connect.NewClient(transport{c}))
 	if !config.NoBatching {
 		c.startSenders()

@@ -31,7 +31,18 @@ func errorOf(p *rpc.Problem) *Error {
 }
 
 func notSent(ctx context.Context) *Error {
-	return &Error{Outcome: api.OutcomeUnavailable, Reason: api.ReasonUnreachable, Message: "the call ended before it was sent", cause: ctx.Err()}
+	return &Error{Outcome: api.OutcomeUnavailable, Reason: api.ReasonUnreachable, Message: whyEnded(ctx) + " before it was sent", cause: ctx.Err()}
+}
+
+// whyEnded says what ended a call on the caller's side.
+func whyEnded(ctx context.Context) string {
+	switch {
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return "the call's deadline passed"
+	case ctx.Err() != nil:
+		return "the call was cancelled"
+	}
+	return "the client was closed"
 }
 
 func (e *Error) Error() string { return e.Reason + ": " + e.Message }

@@ -59,7 +59,7 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 	case <-p.done:
 		return p.answer, p.err
 	default:
-		return nil, &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: "the call ended before its answer came", cause: ctx.Err()}
+		return nil, &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: whyEnded(ctx) + " before its answer came", cause: ctx.Err()}
 	}
 }
 
@@ -110,6 +110,12 @@ func (c *Client) send(batch []*pendingPayment) {
 	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	response, err := c.PayBatch(ctx, request)
+	// A proxy may take less than a replica does, and these callers didn't ask to be sent together.
+	if Reason(err) == api.ReasonTooLarge && !Unsettled(err) && len(batch) > 1 {
+		c.send(batch[:len(batch)/2])
+		c.send(batch[len(batch)/2:])
+		return
+	}
 	if err == nil && len(response.Answers) != len(batch) {
 		err = &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonInternal, Message: "the response lacks an answer for each payment"}
 	}

@@ -35,8 +35,11 @@ type replica struct {
 
 // router decides which replica gets the next attempt.
 type router struct {
-	ctx     context.Context
-	config  Config
+	ctx    context.Context
+	config Config
+	// onlyTLS keeps a caller who asked for TLS from being led to a replica without it. Behind
+	// a proxy, replicas name loopback addresses, which may be another machine's.
+	onlyTLS bool
 	current atomic.Pointer[replica]
 	count   atomic.Int32
 	located atomic.Bool
@@ -49,28 +52,40 @@ type router struct {
 	term       uint64
 }
 
-func newRouter(ctx context.Context, config Config) *router {
+func newRouter(ctx context.Context, config Config, endpoints []rpc.Endpoint) *router {
 	r := &router{ctx: ctx, config: config}
-	for _, address := range config.Addresses {
-		r.learn(address)
+	for _, e := range endpoints {
+		if r.find(e.Address) == nil {
+			r.add(e)
+		}
+		r.onlyTLS = r.onlyTLS || e.TLS
 	}
 	r.current.Store(r.replicas[0])
 	r.located.Store(config.Pinned)
 	return r
 }
 
-// learn finds or adds a replica. It returns nil if there are too many.
-func (r *router) learn(address string) *replica {
+func (r *router) find(address string) *replica {
 	if i := slices.IndexFunc(r.replicas, func(p *replica) bool { return p.Address == address }); i >= 0 {
 		return r.replicas[i]
 	}
-	if len(r.replicas) == maxReplicas {
-		return nil
-	}
-	p := &replica{Peer: rpc.NewPeer(address, r.config.TLS)}
+	return nil
+}
+
+func (r *router) add(e rpc.Endpoint) *replica {
+	p := &replica{Peer: rpc.NewPeer(e, r.config.TLS)}
 	r.replicas = append(r.replicas, p)
 	r.count.Add(1)
 	return p
+}
+
+// learn finds or adds a replica that another has named. It returns nil if there are too many, or it can't be used.
+func (r *router) learn(address string) *replica {
+	e := rpc.EndpointAt(address)
+	if p := r.find(address); p != nil || len(r.replicas) >= maxReplicas || r.onlyTLS && !e.TLS {
+		return p
+	}
+	return r.add(e)
 }
 
 func (r *router) size() int { return int(r.count.Load()) }

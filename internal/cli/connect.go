@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"slices"
-	"strings"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -13,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/rpc"
 )
 
 // How --dir, --api, --token-file and --ca become clients.
@@ -140,11 +140,12 @@ func (env *Env) remoteConfig(ctx context.Context, outpost string) (config client
 	return config, nil
 }
 
+// bareAddress is the host and port of an address. One that is malformed is left for the client to refuse.
 func bareAddress(address string) string {
-	if _, rest, found := strings.Cut(address, "://"); found {
-		address = rest
+	if e, err := rpc.ParseEndpoint(address); err == nil {
+		return e.Address
 	}
-	return strings.TrimSuffix(address, "/")
+	return address
 }
 
 func (env *Env) close() {

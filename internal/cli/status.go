@@ -103,12 +103,15 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 		home, _ := n.Outpost(name)
 		addresses := slices.Clone(config.Addresses)
 		for _, r := range n.Outposts[home].Replicas {
-			addresses = append(addresses, r.API)
+			// Those behind a proxy with TLS may have none, and may be another machine's loopback.
+			if given, _ := rpc.ParseEndpoint(addresses[0]); !given.TLS || rpc.EndpointAt(r.API).TLS {
+				addresses = append(addresses, r.API)
+			}
 		}
 		for _, address := range addresses {
-			if address = bareAddress(address); answers[address] == nil {
+			if bare := bareAddress(address); answers[bare] == nil {
 				answer := &replicaAnswer{}
-				answers[address] = answer
+				answers[bare] = answer
 				asking.Go(func() { answer.status, answer.err = c.ask(ctx, config, address) })
 			}
 		}

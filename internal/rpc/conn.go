@@ -58,9 +58,22 @@ func (c *conn) exchange(ctx context.Context, call *Call, request []byte) (r resp
 		return r, err
 	}
 	if _, err := c.stream.Write(request); err != nil {
-		return r, err
+		return c.earlyResponse(err)
 	}
 	return readResponse(c.reader)
+}
+
+// earlyResponse looks for a refusal that came before the request was all sent,
+// as a proxy's does for a body that is too large. Without one, it gives failure.
+func (c *conn) earlyResponse(failure error) (response, error) {
+	c.socket.unwatch()
+	if c.socket.SetDeadline(time.Now().Add(promptly)) == nil {
+		if r, err := readResponse(c.reader); err == nil {
+			r.last = true
+			return r, nil
+		}
+	}
+	return response{}, failure
 }
 
 // promptly is how long a call goes without watching its context. Most calls are
@@ -72,7 +85,7 @@ const promptly = 20 * time.Millisecond
 type socket struct {
 	*net.TCPConn
 	ctx  context.Context
-	call *Call       // nil during a handshake
+	call *Call       // nil outside a call
 	due  time.Time   // the call's next check
 	stop func() bool // ends the watch on ctx, if there is one
 }

@@ -27,13 +27,13 @@ const (
 )
 
 // encodeRequest writes a whole HTTP request into buf.
-func encodeRequest(buf *[]byte, host string, call *Call) ([]byte, *Problem) {
+func encodeRequest(buf *[]byte, to Endpoint, call *Call) ([]byte, *Problem) {
 	size := call.Request.(generated).SizeVT()
 	if size > MaxRequestBytes(call.Procedure) {
 		return nil, TooLarge(call.Procedure)
 	}
-	b := append(append((*buf)[:0], "POST "...), call.Procedure...)
-	b = append(append(b, " HTTP/1.1\r\nHost: "...), host...)
+	b := append(append(append((*buf)[:0], "POST "...), to.Prefix...), call.Procedure...)
+	b = append(append(b, " HTTP/1.1\r\nHost: "...), to.Address...)
 	b = append(append(b, "\r\nContent-Type: "+ContentType+"\r\nAuthorization: Bearer "...), call.Token...)
 	// The timeout lets a held call be answered in time.
 	b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
@@ -56,17 +56,19 @@ type response struct {
 	last   bool // the server will close the connection
 	leader string
 	body   []byte
+
+	retryAfter time.Duration
 }
 
-var errNotHTTP = errors.New("the response is not HTTP/1.1 with a body of known length; is this a Meridian API address, as `meridian status` lists it? One that uses TLS needs its host name")
+var errNotHTTP = errors.New("the response is not HTTP/1; is this a Meridian API address, as `meridian status` lists it?")
 
 func readResponse(in *bufio.Reader) (r response, err error) {
 	line, err := in.ReadSlice('\n')
 	if err != nil {
 		return r, err
 	}
-	status, ok := bytes.CutPrefix(line, []byte("HTTP/1.1 "))
-	if !ok || len(status) < 3 {
+	version, status, _ := bytes.Cut(line, []byte(" "))
+	if r.last = string(version) == "HTTP/1.0"; !r.last && string(version) != "HTTP/1.1" || len(status) < 3 {
 		return r, errNotHTTP
 	}
 	if r.status, err = strconv.Atoi(string(status[:3])); err != nil {
@@ -85,13 +87,18 @@ func readResponse(in *bufio.Reader) (r response, err error) {
 		case is("Content-Type"):
 			r.proto = string(value) == ContentType
 		case is("Connection"):
-			r.last = bytes.EqualFold(value, []byte("close"))
+			r.last = r.last || bytes.EqualFold(value, []byte("close"))
 		case is(HeaderLeader):
 			r.leader = string(value)
+		case is("Retry-After"):
+			seconds, _ := strconv.ParseUint(string(value), 10, 16) // a date counts as no advice
+			r.retryAfter = time.Duration(seconds) * time.Second
 		}
 	})
 	switch {
 	case err != nil:
+	case !chunked && length < 0 && r.status != http.StatusOK: // the body ends with the connection, and isn't needed
+		r.last = true
 	case chunked:
 		if r.body, err = readAll(io.LimitReader(httputil.NewChunkedReader(in), maxResponseBytes+1)); len(r.body) > maxResponseBytes {
 			err = errNotHTTP
@@ -134,7 +141,7 @@ func (r *response) decode(msg proto.Message) *Problem {
 		Details []struct{ Type, Value string }
 	}
 	if json.Unmarshal(r.body, &wire) != nil || wire.Code == 0 {
-		return Problemf(api.ReasonUnknown, "the response is HTTP status %d, and not from a Meridian API", r.status)
+		return r.foreign()
 	}
 	for _, detail := range wire.Details {
 		var p api.Problem
@@ -147,4 +154,25 @@ func (r *response) decode(msg proto.Message) *Problem {
 		return Problemf(api.ReasonMalformed, "the replica's release lacks this call: %s", wire.Message)
 	}
 	return &Problem{Reason: api.ReasonUnknown, Message: fmt.Sprint(wire.Code, ": ", wire.Message)}
+}
+
+// foreign reads the status of a response that no replica wrote, such as a proxy's.
+// A proxy refuses a request before passing it on, but can fail at any time.
+func (r *response) foreign() *Problem {
+	p := Problemf(api.ReasonUnknown, "the response is HTTP status %d %s, and not from a Meridian API", r.status, http.StatusText(r.status))
+	switch r.status {
+	case http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong, http.StatusRequestHeaderFieldsTooLarge:
+		p.Reason, p.Message = api.ReasonTooLarge, p.Message+"; send less at a time, or raise the proxy's limit"
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+		p.Reason = api.ReasonForbidden
+	case http.StatusTooManyRequests:
+		p.Reason, p.RetryAfter = api.ReasonRateLimited, r.retryAfter
+	case http.StatusRequestTimeout:
+		p.Reason = api.ReasonUnreachable
+	case http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusUnsupportedMediaType,
+		http.StatusMisdirectedRequest, http.StatusUpgradeRequired, http.StatusNotImplemented,
+		http.StatusMovedPermanently, http.StatusFound, http.StatusTemporaryRedirect, http.StatusPermanentRedirect:
+		p.Reason, p.Message = api.ReasonMalformed, p.Message+"; check the address, and whether it needs https://"
+	}
+	return p
 }

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/network"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 	trustIdle = 10 * time.Millisecond
 )
 
-// ReasonUntrusted is for a replica whose certificate is not accepted. Trying again won't help.
+// ReasonUntrusted is for a replica whose certificate is not accepted, or that has no TLS where it should. Trying again won't help.
 const ReasonUntrusted = "untrusted"
 
 // Peer makes unary calls to one replica, once each. It is safe for concurrent use.
@@ -31,20 +30,19 @@ const ReasonUntrusted = "untrusted"
 // It speaks the Connect protocol over HTTP/1.1 on the caller's goroutine. With
 // net/http's client, a call changes goroutine four times and costs twice the CPU.
 type Peer struct {
-	Address string
-	tls     *tls.Config // nil on loopback
-	slots   chan struct{}
+	Endpoint
+	tls   *tls.Config // nil without TLS
+	slots chan struct{}
 
 	mu     sync.Mutex
 	idle   []*conn // the most recently used last
 	closed bool
 }
 
-// NewPeer connects when first used, with TLS unless the address is loopback.
-// A nil config trusts the system's roots.
-func NewPeer(address string, config *tls.Config) *Peer {
-	p := &Peer{Address: address, slots: make(chan struct{}, maxConns)}
-	if !network.IsLoopback(address) {
+// NewPeer connects when first used. A nil config trusts the system's roots.
+func NewPeer(to Endpoint, config *tls.Config) *Peer {
+	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns)}
+	if to.TLS {
 		if p.tls = config.Clone(); p.tls == nil {
 			p.tls = new(tls.Config)
 		}
@@ -91,13 +89,15 @@ func (call *Call) nextCheck() time.Time {
 func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Problem) {
 	buf := getBuffer()
 	defer putBuffer(buf)
-	request, problem := encodeRequest(buf, p.Address, call)
+	request, problem := encodeRequest(buf, p.Endpoint, call)
 	if problem != nil {
 		return "", problem
 	}
 	c, err := p.acquire(ctx, call)
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "", Problemf(ReasonUntrusted, "%s: %v; give the network's CA certificate", p.Address, err)
+	} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+		return "", Problemf(ReasonUntrusted, "%s does not speak TLS; for a replica on loopback, leave out https://", p.Address)
 	} else if err != nil {
 		return "", Problemf(api.ReasonUnreachable, "%s: %v", p.Address, err)
 	}

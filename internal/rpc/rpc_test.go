@@ -130,7 +130,7 @@ func TestCallToAReplicaThatDiedEarlierIsNotInDoubt(t *testing.T) {
 }
 
 func peerOf(t *testing.T, server *httptest.Server) *Peer {
-	p := NewPeer(server.Listener.Addr().String(), nil)
+	p := NewPeer(EndpointAt(server.Listener.Addr().String()), nil)
 	t.Cleanup(p.Close)
 	return p
 }

@@ -49,6 +49,8 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 				who.response.Set(rpc.HeaderLeader, s.peer(leader).Address)
 				return response, nil
 			case problem.Reason == api.ReasonNotLeader, problem.Reason == api.ReasonNoMajority:
+			case problem.Reason == api.ReasonUnreachable && ctx.Err() != nil:
+				return nil, ctx.Err()
 			case problem.Reason == api.ReasonUnreachable, problem.Reason == rpc.ReasonUntrusted:
 				wait = redial
 			default:

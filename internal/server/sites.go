@@ -27,7 +27,7 @@ func (s *service) move(n *network.Network, tls *folder.TLS) {
 			next.peers = append(next.peers, old.peers[slot])
 			continue
 		}
-		next.peers = append(next.peers, rpc.NewPeer(replica.API, tls.PeerClient(slot)))
+		next.peers = append(next.peers, rpc.NewPeer(rpc.EndpointAt(replica.API), tls.PeerClient(slot)))
 		if old != nil {
 			defer old.peers[slot].Close()
 		}
