@@ -26,14 +26,14 @@ type payCommand struct {
 func (*payCommand) Help() string {
 	return `Pays at the payer's home outpost. "Accepted" means saved for good. It exits with 1 if the payment is refused, and with 3 if it is not settled or --wait runs out: run it again with the same key.
 
-With --file, the whole sheet is checked before anything is paid. Keys come from the run and each row's reference, so sorting, fixing or rerunning it never pays twice.
+With --file, the whole sheet is checked before anything is paid. Keys come from the run and each row's reference, so the sheet can be sorted, fixed and run again. Nothing is paid if a row differs from what its reference has paid, or repeats a payment of the last 5 days.
 
 Examples:
 
 	meridian pay earth-1:1 mars:42 12.50 --memo "Seed potatoes" --key order-1041
 	meridian pay earth-1:1 mars:42 12.50 --wait spendable --timeout 2m
-	meridian pay --file march.csv --run payroll-2027-03 --dry-run
-	meridian pay --file march.csv --run payroll-2027-03 --results paid.csv`
+	meridian pay --file march.xlsx --run payroll-2027-03 --dry-run
+	meridian pay --file march.xlsx --run payroll-2027-03 --results paid.csv`
 }
 
 func (c *payCommand) Run(ctx context.Context, env *Env) error {
@@ -45,7 +45,7 @@ func (c *payCommand) Run(ctx context.Context, env *Env) error {
 	case c.From != "" || c.Key != nil || c.Memo != "" || c.PayeeName != "" || c.Wait != "":
 		return usagef("FROM, TO, AMOUNT, --key, --memo, --payee-name and --wait are for one payment, and can't go with a sheet's flags")
 	}
-	return c.Sheet.pay(ctx, env)
+	return c.Sheet.pay(ctx, env, c.AllowDuplicate)
 }
 
 func (c *payCommand) payOne(ctx context.Context, env *Env) error {

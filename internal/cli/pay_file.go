@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -14,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/payrun"
 	"meridian.example/meridian/internal/sheet"
+	"meridian.example/meridian/internal/words"
 )
 
 type sheetFlags struct {
@@ -31,17 +34,17 @@ func (f *sheetFlags) given() bool {
 	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != ""
 }
 
-func (f *sheetFlags) pay(ctx context.Context, env *Env) (err error) {
+func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (err error) {
 	if f.File == "" {
 		return usagef("--run, --worksheet, --dry-run, --atomic, --retry-refused and --results are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
-		return usagef("name the run, such as --run payroll-2027-03; running a sheet again under the same name never pays a row twice")
+		return usagef("name the run, such as --run payroll-2027-03; a sheet that is run again under the same name pays only what is left")
 	}
 	bar := env.progress()
 	defer bar.clear()
-	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused}
-	if err := connectRun(ctx, env, run); err != nil {
+	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate}
+	if err := connectRun(ctx, env, run, announceTurns(env, bar)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
 	}
 	rows, err := f.read(env, run)
@@ -52,28 +55,46 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env) (err error) {
 		return err
 	}
 	defer run.Payers.Close()
-	results, err := f.createResults()
+	results, err := openResults(f.Results)
 	if err != nil {
 		return err
 	}
-	work, verb := run.Pay, "Paying"
+	work := run.Pay
 	if f.DryRun {
-		work, verb = run.Preview, "Checking"
+		work = run.Preview
 	}
-	run.Progress = func(done int64) { bar.show(verb, done, int64(len(rows))) }
+	run.Progress = func(stage payrun.Stage, done, total int64) { bar.show(string(stage), done, total) }
 	stuck := work(ctx, rows)
 	bar.clear()
 
 	report := newRunReport(run, rows, f.DryRun)
 	if f.DryRun && stuck == nil {
-		report.Warnings = run.Forecast(ctx, rows)
+		report.Warnings = append(report.Warnings, run.Forecast(ctx, rows)...)
 	}
-	err = errors.Join(writeResults(results, run.Network, rows, f.DryRun), env.Print(report, report.write))
+	err = errors.Join(results.write(env, run.Network, rows, report), env.Print(report, report.write))
 	return errors.Join(report.verdict(stuck), err)
 }
 
+// announceTurns says why a run is slow when its token has used up its share, at most once a minute.
+func announceTurns(env *Env, bar *progress) func(client.Attempt) {
+	var mu sync.Mutex
+	var said time.Time
+	return func(a client.Attempt) {
+		if a.Err == nil || a.Err.Reason != api.ReasonRateLimited {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(said) >= time.Minute {
+			said = time.Now()
+			bar.clear()
+			fmt.Fprintf(env.Stderr, "%s\nThe run waits its turn and goes on. If you stop it, the same command pays the rest.\n", words.Printable(a.Err.Error()))
+		}
+	}
+}
+
 // connectRun gives a run the outposts that will take this command's token.
-func connectRun(ctx context.Context, env *Env, run *payrun.Run) (err error) {
+func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(client.Attempt)) (err error) {
 	if run.Network, err = env.Network(ctx); err != nil {
 		return err
 	}
@@ -95,7 +116,12 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run) (err error) {
 		if err != nil {
 			return err
 		}
-		if run.Outposts[home], err = env.Client(ctx, name); err != nil {
+		config, err := env.ClientConfig(ctx, name)
+		if err != nil {
+			return err
+		}
+		config.OnAttempt = onAttempt
+		if run.Outposts[home], err = env.Open(config); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/payrun"
@@ -18,42 +21,60 @@ const (
 
 // runReport is the result of paying a sheet. In a dry run, "new" rows are those that would be sent.
 type runReport struct {
-	Run            string       `json:"run"`
-	DryRun         bool         `json:"dry_run"`
-	Rows           int          `json:"rows"`
-	New            int          `json:"new"`
-	Replayed       int          `json:"replayed"`
-	Refused        int          `json:"refused"`
-	Unsettled      int          `json:"unsettled"`
-	NewMinor       string       `json:"new_minor"`
-	ReplayedMinor  string       `json:"replayed_minor"`
-	RefusedMinor   string       `json:"refused_minor"`
-	UnsettledMinor string       `json:"unsettled_minor"`
-	Problems       []rowProblem `json:"problems"`
-	Warnings       []string     `json:"warnings,omitempty"`
+	Run            string `json:"run"`
+	DryRun         bool   `json:"dry_run"`
+	Rows           int    `json:"rows"`
+	New            int    `json:"new"`
+	Replayed       int    `json:"replayed"`
+	Refused        int    `json:"refused"`
+	Unsettled      int    `json:"unsettled"`
+	NewMinor       string `json:"new_minor"`
+	ReplayedMinor  string `json:"replayed_minor"`
+	RefusedMinor   string `json:"refused_minor"`
+	UnsettledMinor string `json:"unsettled_minor"`
+	// Reason is why nothing was paid, if a row stopped the run.
+	Reason   string       `json:"reason,omitempty"`
+	Problems []rowProblem `json:"problems"`
+	Warnings []string     `json:"warnings,omitempty"`
 
-	retryable bool
+	conflicts, duplicates int
+	allowDuplicate        bool
+	lastPaid              time.Time
 }
 
 type rowProblem struct {
-	Row       int    `json:"row"`
-	Reference string `json:"reference"`
-	Reason    string `json:"reason"`
-	Message   string `json:"message"`
-	PaidAs    string `json:"paid_as,omitempty"`
+	Row         int    `json:"row"`
+	Reference   string `json:"reference"`
+	Reason      string `json:"reason"`
+	Message     string `json:"message"`
+	PaidAs      string `json:"paid_as,omitempty"`
+	DuplicateOf string `json:"duplicate_of,omitempty"`
 }
 
 func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
-	r := &runReport{Run: run.Name, DryRun: dryRun, Rows: len(rows), Problems: []rowProblem{}}
+	r := &runReport{
+		Run: run.Name, DryRun: dryRun, Rows: len(rows), Problems: []rowProblem{},
+		Warnings: run.Warnings(), allowDuplicate: run.AllowDuplicate, lastPaid: run.LastPaid(),
+	}
 	var counts [payrun.Refused + 1]int
 	var sums [payrun.Refused + 1]entry.Total
 	for _, row := range rows {
 		counts[row.Status]++
 		sums[row.Status].Add(row.Amount)
-		// The rows that an atomic run drags down would bury the one that matters.
-		if row.Status == payrun.Refused && row.Reason != ledger.BatchRefused.String() && len(r.Problems) < maxListedRows {
-			r.Problems = append(r.Problems, rowProblem{row.Row, row.Reference, row.Reason, row.Message, row.ID})
-			r.retryable = r.retryable || !row.PaidDifferently() && row.Reason != payrun.ReasonPayerChanged
+		switch {
+		case row.Conflicts():
+			r.conflicts, r.Reason = r.conflicts+1, row.Reason
+		case row.DuplicateOf != "":
+			r.duplicates, r.Reason = r.duplicates+1, cmp.Or(r.Reason, row.Reason)
+		}
+	}
+	// The rows that stop a run come first, and those that are only dragged down would bury them.
+	for _, stoppers := range []bool{true, false} {
+		for _, row := range rows {
+			dragged := row.Reason == ledger.BatchRefused.String() || row.Reason == payrun.ReasonRunStopped
+			if row.Status == payrun.Refused && !dragged && row.Stops() == stoppers && len(r.Problems) < maxListedRows {
+				r.Problems = append(r.Problems, rowProblem{row.Row, row.Reference, row.Reason, row.Message, row.ID, row.DuplicateOf})
+			}
 		}
 	}
 	r.New, r.NewMinor = counts[payrun.New], sums[payrun.New].String()
@@ -76,11 +97,14 @@ func (r *runReport) write(w io.Writer) {
 	line("replayed", r.Replayed, r.ReplayedMinor)
 	line("refused", r.Refused, r.RefusedMinor)
 	line("unsettled", r.Unsettled, r.UnsettledMinor)
+	if r.Replayed == r.Rows {
+		fmt.Fprintf(w, "\nNothing is left to pay: this run paid its last row at %s. New payments need a new run name.\n", words.Time(r.lastPaid))
+	}
 	if len(r.Problems)+len(r.Warnings) > 0 {
 		fmt.Fprintln(w)
 	}
 	for _, p := range r.Problems[:min(len(r.Problems), maxShownRows)] {
-		fmt.Fprintf(w, "row %d, %s: %s: %s\n", p.Row, words.Printable(p.Reference), p.Reason, p.Message)
+		fmt.Fprintf(w, "row %d, %s: %s: %s\n", p.Row, words.Printable(p.Reference), p.Reason, words.Printable(p.Message))
 	}
 	if len(r.Problems) > maxShownRows {
 		fmt.Fprintln(w, "There are more; --results FILE lists every row.")
@@ -92,13 +116,27 @@ func (r *runReport) write(w io.Writer) {
 
 // verdict gives the command's error. stuck is why rows are unsettled, if any are.
 func (r *runReport) verdict(stuck error) error {
+	outcome := "Nothing was paid"
+	if r.New > 0 && !r.DryRun { // only if an outpost was restored in the middle of the run
+		outcome = "They were not paid"
+	}
 	switch {
+	case r.conflicts > 0:
+		return fmt.Errorf("the sheet conflicts with the run %s: %d of %d rows have a reference that it has used for another payment. %s.\n"+
+			"If these are new payments, such as another month's, give the run a new name. If not, put those rows and their references back as they were, "+
+			"and give anything that is still owed a new reference", shellQuote(r.Run), r.conflicts, r.Rows, outcome)
+	case r.duplicates > 0:
+		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n"+
+			"If they are those payments, delete the rows, or go back to the run name, references and payers that they were paid with. "+
+			"Only if they are meant to be paid as well, add --allow-duplicate", api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome)
 	case stuck != nil:
-		return fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s, until they are; no row is paid twice", stuck, r.Unsettled, shellQuote(r.Run))
-	case r.retryable:
-		return fmt.Errorf("%d of %d rows are refused. Fix them and run the same command again, with --retry-refused if the fix was outside the sheet, such as a deposit", r.Refused, r.Rows)
+		promise := "what has been paid is not paid again"
+		if r.allowDuplicate {
+			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate, or rows can be paid twice"
+		}
+		return fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
 	case r.Refused > 0:
-		return fmt.Errorf("%d of %d rows are refused", r.Refused, r.Rows)
+		return fmt.Errorf("%d of %d rows are refused. Fix them and run the same command again, with --retry-refused if the fix was outside the sheet, such as a deposit", r.Refused, r.Rows)
 	}
 	return nil
 }

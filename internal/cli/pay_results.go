@@ -2,9 +2,13 @@ package cli
 
 import (
 	"bufio"
+	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -16,29 +20,109 @@ import (
 
 const resultsHeader = "row,reference,status,outcome,id,key,from,to,amount_minor,reason,message\n"
 
-// createResults opens the results file before any money moves, so that a bad path costs nothing.
-func (f *sheetFlags) createResults() (*os.File, error) {
-	if f.Results == "" {
-		return nil, nil
-	}
-	// Anything but an earlier results file may be the sheet itself, or another that matters.
-	if old, err := os.Open(f.Results); err == nil {
-		defer old.Close()
-		if info, err := old.Stat(); err == nil && info.Mode().IsRegular() {
-			start, _ := io.ReadAll(io.LimitReader(old, int64(len(resultsHeader))))
-			if !strings.HasPrefix(resultsHeader, string(start)) {
-				return nil, usagef("%s exists and is not a results file; give --results another name", f.Results)
-			}
-		}
-	}
-	return os.Create(f.Results)
+// resultsFile is where --results goes. It keeps its old content until the run has ended.
+type resultsFile struct {
+	*os.File
+	regular bool // and not a terminal or a pipe
 }
 
-// writeResults fills and closes the results file, if there is one.
-func writeResults(file *os.File, n *network.Network, rows []*payrun.Row, dryRun bool) error {
-	if file == nil {
+// openResults opens the file before any money moves, so that a bad path costs nothing. It gives nil if there is no path.
+func openResults(path string) (*resultsFile, error) {
+	if path == "" {
+		return nil, nil
+	}
+	info, err := os.Stat(path)
+	regular, access := err != nil || info.Mode().IsRegular(), os.O_WRONLY
+	if regular {
+		access = os.O_RDWR | os.O_CREATE
+	}
+	file, err := os.OpenFile(path, access, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	f := &resultsFile{file, regular}
+	// Anything but an earlier results file may be the sheet itself, or another that matters.
+	if regular {
+		if start, _ := io.ReadAll(io.LimitReader(f.content(), int64(len(resultsHeader)))); !strings.HasPrefix(resultsHeader, string(start)) {
+			file.Close()
+			return nil, usagef("%s exists and is not a results file; give --results another name", path)
+		}
+	}
+	return f, nil
+}
+
+// write fills and closes the file, if there is one. It never loses a receipt: a run that paid
+// nothing leaves a file that has others as it is, and a run that paid keeps a copy of it.
+func (f *resultsFile) write(env *Env, n *network.Network, rows []*payrun.Row, report *runReport) (err error) {
+	if f == nil {
 		return nil
 	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	if f.regular && f.hasOtherReceipts(rows) {
+		if report.DryRun || report.Reason != "" {
+			return fmt.Errorf("%s was left as it is, since it has receipts that these results lack; give --results another name", f.Name())
+		}
+		kept, err := f.copyAside()
+		if err != nil {
+			return fmt.Errorf("%s was left as it is, since its earlier receipts can't be kept: %w; run the same command with another name for --results", f.Name(), err)
+		}
+		fmt.Fprintf(env.Stderr, "%s had other receipts, which are now in %s.\n", f.Name(), kept)
+	}
+	if f.regular {
+		if err := f.Truncate(0); err != nil {
+			return err
+		}
+	}
+	return writeResults(f, n, rows, report.DryRun)
+}
+
+// content reads the file without moving its offset from the start.
+func (f *resultsFile) content() io.Reader { return io.NewSectionReader(f, 0, math.MaxInt64) }
+
+// hasOtherReceipts reports whether the file has an accepted payment that rows lack, or may have.
+func (f *resultsFile) hasOtherReceipts(rows []*payrun.Row) bool {
+	const outcomeColumn, idColumn = 3, 4
+	var ids map[string]bool
+	old := csv.NewReader(f.content())
+	old.FieldsPerRecord, old.ReuseRecord = strings.Count(resultsHeader, ",")+1, true
+	for {
+		cells, err := old.Read()
+		if err != nil {
+			return !errors.Is(err, io.EOF)
+		}
+		if cells[outcomeColumn] != api.OutcomeAccepted {
+			continue
+		}
+		if ids == nil {
+			ids = make(map[string]bool, len(rows))
+			for _, row := range rows {
+				ids[row.ID] = row.Status != payrun.Refused
+			}
+		}
+		if !ids[cells[idColumn]] {
+			return true
+		}
+	}
+}
+
+// copyAside copies paid.csv to paid.1.csv, or the next such name that is free.
+func (f *resultsFile) copyAside() (string, error) {
+	extension := filepath.Ext(f.Name())
+	for n := 1; ; n++ {
+		path := fmt.Sprintf("%s.%d%s", strings.TrimSuffix(f.Name(), extension), n, extension)
+		kept, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if errors.Is(err, os.ErrExist) {
+			continue
+		}
+		if err != nil {
+			return "", err
+		}
+		_, err = io.Copy(kept, f.content())
+		return path, errors.Join(err, kept.Sync(), kept.Close())
+	}
+}
+
+func writeResults(file io.Writer, n *network.Network, rows []*payrun.Row, dryRun bool) error {
 	outcomes := [...]string{payrun.Unsettled: api.OutcomeUnknown, payrun.New: api.OutcomeAccepted, payrun.Replayed: api.OutcomeAccepted, payrun.Refused: api.OutcomeRefused}
 	if dryRun {
 		outcomes[payrun.New] = "not_sent"
@@ -55,5 +139,5 @@ func writeResults(file *os.File, n *network.Network, rows []*payrun.Row, dryRun 
 		}
 		_, _ = w.Write(append(b, '\n'))
 	}
-	return errors.Join(w.Flush(), file.Close())
+	return w.Flush()
 }

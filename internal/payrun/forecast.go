@@ -34,7 +34,7 @@ type sighting struct {
 // Forecast warns of what would be refused, as things stand, among the rows that
 // Preview marked as New. It says how many rows it could not check.
 func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return row.Status != New })
+	rows = having(New, rows)
 	seen, err := r.readAccounts(ctx, rows)
 	if err != nil {
 		return []string{fmt.Sprintf("funds and payees were not checked: %v", err)}
@@ -99,7 +99,7 @@ func (r *Run) readAccounts(ctx context.Context, rows []*Row) (map[sighting]*api.
 	group.SetLimit(forecastReaders)
 	for i, s := range wanted {
 		group.Go(func() (err error) {
-			balances[i], err = r.Outposts[s.at].GetBalance(ctx, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
+			balances[i], err = inTurn(ctx, r.Outposts[s.at].GetBalance, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
 			if client.Reason(err) == api.ReasonNotFound {
 				balances[i], err = nil, nil
 			}

@@ -9,6 +9,10 @@
 // Payers records whose chain a reference is using, and a row moves to another
 // payer only after its old chain has been closed with a refusal.
 //
+// Keys can't tell that a run was renamed or its references were. So nothing is
+// sent until every row has been looked up, and compared with recent payments.
+// One row that conflicts with its run, or may be a duplicate, stops them all.
+//
 // The caller's duty is to give every run of one name the same Payers.
 package payrun
 
@@ -22,6 +26,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -35,6 +40,7 @@ import (
 type Outpost interface {
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
+	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
 }
 
@@ -51,8 +57,13 @@ const (
 
 func (s Status) String() string { return [...]string{"unsettled", "new", "replayed", "refused"}[s] }
 
-// ReasonPayerChanged refuses a row whose earlier payer this token can't ask about.
-const ReasonPayerChanged = "payer_changed"
+// Reasons for a refused row, beside those of the API.
+const (
+	// ReasonPayerChanged means that this token can't ask about the row's earlier payer.
+	ReasonPayerChanged = "payer_changed"
+	// ReasonRunStopped means that the row was not sent, because another one stopped the run.
+	ReasonRunStopped = "run_stopped"
+)
 
 // Row is a payment and what has become of it.
 type Row struct {
@@ -61,10 +72,12 @@ type Row struct {
 	// ID names the accepted payment. A Refused row has one if it was paid earlier, with other details.
 	ID              string
 	Reason, Message string
+	// DuplicateOf is the payment that a possible duplicate repeats.
+	DuplicateOf string
 
 	chain   chainID
 	attempt uint32
-	edited  bool // since the last refusal that Preview found
+	edited  bool // since its last refusal
 }
 
 // chainID stands for a run and a reference.
@@ -83,6 +96,23 @@ func (r *Row) settle(status Status, id, reason, message string) {
 	r.Status, r.ID, r.Reason, r.Message = status, id, reason, message
 }
 
+// Conflicts reports whether the row's reference has been used in its run for another payment, or may have been.
+func (r *Row) Conflicts() bool {
+	return r.Status == Refused && (r.ID != "" || r.Reason == ReasonPayerChanged)
+}
+
+// Stops reports whether the row keeps its whole run from being paid.
+func (r *Row) Stops() bool { return r.Conflicts() || r.DuplicateOf != "" }
+
+// Stage is what a run is doing.
+type Stage string
+
+// The stages.
+const (
+	Checking Stage = "Checking"
+	Paying   Stage = "Paying"
+)
+
 // Run is one go at a sheet.
 type Run struct {
 	Name    string
@@ -91,17 +121,34 @@ type Run struct {
 	// says why the token can't pay from an account, if it can't.
 	Outposts map[entry.Outpost]Outpost
 	MayPay   func(entry.Account) error
-	// MayRead says whether the token can see an account. Only Forecast needs it.
+	// MayRead says whether the token can see an account.
 	MayRead func(entry.Account) bool
 	Payers  *Payers
 	// Atomic pays all rows that are not yet paid, or none.
 	Atomic bool
 	// RetryRefused tries rows again that were refused and have not been edited since.
 	RetryRefused bool
-	// Progress, if set, is told how many rows have been dealt with, from several goroutines.
-	Progress func(rows int64)
+	// AllowDuplicate says that unpaid rows are new, whatever payments they resemble.
+	AllowDuplicate bool
+	// Progress, if set, is told how many rows a stage has dealt with, from several goroutines.
+	Progress func(stage Stage, done, total int64)
 
-	done atomic.Int64
+	mu       sync.Mutex
+	warnings []string
+	lastPaid time.Time               // of the rows that were paid earlier
+	keysLost [entry.MaxOutposts]bool // in a restore
+}
+
+// Warnings says what the checks could not be sure of.
+func (r *Run) Warnings() []string { return slices.Sorted(slices.Values(r.warnings)) }
+
+// LastPaid is when the latest of the replayed rows was paid.
+func (r *Run) LastPaid() time.Time { return r.lastPaid }
+
+func (r *Run) warn(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.warnings = append(r.warnings, fmt.Sprintf(format, args...))
 }
 
 // Prepare checks that the run can send every payment. It calls no outpost.
@@ -126,25 +173,70 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 	return rows, problems.Err()
 }
 
+// Preview settles what needs no sending, and marks the rows that Pay would send as New.
+// It changes nothing. Its error says why some rows are left Unsettled.
+func (r *Run) Preview(ctx context.Context, rows []*Row) error {
+	// An outpost that is down must not use up the time that the others' rows need.
+	first := ctx
+	if deadline, ok := ctx.Deadline(); ok && slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() }) {
+		var cancel context.CancelFunc
+		first, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	stuck := r.recall(first, rows, r.counter(Checking, len(rows)))
+	r.warnOfLostKeys(rows)
+	if !r.AllowDuplicate {
+		stuck = cmp.Or(stuck, r.findDuplicates(ctx, rows))
+	}
+	switch {
+	case slices.ContainsFunc(rows, (*Row).Stops):
+		settleAll(having(New, rows), Refused, ReasonRunStopped, "it was not sent, since another row stopped the run")
+	case r.Atomic && stuck != nil:
+		settleAll(having(New, rows), Unsettled, "", "")
+	case r.Atomic && len(having(Refused, rows)) > 0:
+		settleAll(having(New, rows), Refused, reasonBatchRefused, batchRefused)
+	}
+	return stuck
+}
+
 // Pay settles the rows. Its error says why some are left Unsettled.
 func (r *Run) Pay(ctx context.Context, rows []*Row) error {
-	ready, stuck := r.claim(ctx, rows)
-	if r.Atomic && len(ready) < len(rows) {
-		if stuck == nil {
-			stuck = r.refuseUnpaid(ctx, ready)
-		}
+	unchecked := r.Preview(ctx, rows)
+	unpaid := having(New, rows)
+	settleAll(unpaid, Unsettled, "", "")
+	ready, stuck := r.claim(ctx, unpaid)
+	if r.Atomic && stuck != nil {
 		return stuck
 	}
-	for _, row := range ready {
+	if r.Atomic && len(having(Refused, unpaid)) > 0 {
+		settleAll(ready, Refused, reasonBatchRefused, batchRefused)
+		return nil
+	}
+	for _, row := range slices.Concat(having(Replayed, rows), ready) {
 		r.Payers.set(row.chain, row.From)
 	}
 	if err := r.Payers.save(); err != nil {
 		return err
 	}
+	advance := r.counter(Paying, len(ready))
 	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
-		defer r.advance(len(batch))
-		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused}).send(ctx, batch)
-	}), stuck)
+		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance}).send(ctx, batch)
+	}), stuck, unchecked)
+}
+
+func having(status Status, rows []*Row) (some []*Row) {
+	for _, row := range rows {
+		if row.Status == status {
+			some = append(some, row)
+		}
+	}
+	return some
+}
+
+func settleAll(rows []*Row, status Status, reason, message string) {
+	for _, row := range rows {
+		row.settle(status, "", reason, message)
+	}
 }
 
 // claim gives the rows that no other payer has paid, or ever will.
@@ -159,7 +251,7 @@ func (r *Run) claim(ctx context.Context, rows []*Row) (ready []*Row, err error) 
 			closing = append(closing, closers[row])
 		}
 	}
-	err = r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true}).send(ctx, batch) })
+	err = r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
 	for _, row := range rows {
 		switch closer := closers[row]; {
 		case row.Status != Unsettled:
@@ -188,17 +280,6 @@ func (r *Run) earlierPayer(row *Row) entry.Account {
 	return old
 }
 
-// refuseUnpaid ends an atomic run that has a row which can't be paid.
-func (r *Run) refuseUnpaid(ctx context.Context, rows []*Row) error {
-	err := r.Preview(ctx, rows)
-	for _, row := range rows {
-		if row.Status == New {
-			row.settle(Refused, "", reasonBatchRefused, batchRefused)
-		}
-	}
-	return err
-}
-
 // byOutpost works on batches of rows: each outpost's in the sheet's order, as
 // one row may fund the next, and the outposts side by side. An error stops only its outpost.
 func (r *Run) byOutpost(rows []*Row, work func(batch []*Row) error) error {
@@ -222,8 +303,13 @@ func (r *Run) byOutpost(rows []*Row, work func(batch []*Row) error) error {
 	return cmp.Or(failures[:]...)
 }
 
-func (r *Run) advance(rows int) {
-	if done := r.done.Add(int64(rows)); r.Progress != nil {
-		r.Progress(done)
+// counter gives a function that adds rows to a stage's progress.
+func (r *Run) counter(stage Stage, total int) func(rows int) {
+	if r.Progress == nil {
+		return uncounted
 	}
+	var done atomic.Int64
+	return func(rows int) { r.Progress(stage, done.Add(int64(rows)), int64(total)) }
 }
+
+func uncounted(int) {}

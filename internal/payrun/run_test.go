@@ -71,8 +71,9 @@ func (c connection) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.
 func (k *clerk) pay(atomic, retry, dry bool) []*Row {
 	payers := rig.Must(OpenPayers(k.dir, k.net.ID, k.run))(k.t)
 	defer payers.Close()
+	anything := func(entry.Account) bool { return true }
 	run := &Run{
-		Name: k.run, Network: k.net, Payers: payers, Atomic: atomic, RetryRefused: retry, MayPay: func(entry.Account) error { return nil },
+		Name: k.run, Network: k.net, Payers: payers, Atomic: atomic, RetryRefused: retry, MayPay: func(entry.Account) error { return nil }, MayRead: anything,
 		Outposts: map[entry.Outpost]Outpost{0: connection{k.clients[0], k}, 1: connection{k.clients[1], k}},
 	}
 	payments := slices.Clone(k.rows)
@@ -88,7 +89,22 @@ func (k *clerk) pay(atomic, retry, dry bool) []*Row {
 	if err != nil && !errors.Is(err, errLost) || err == nil && has(Unsettled) || atomic && has(New) && has(Refused) {
 		k.t.Errorf("atomic %v: %v, with rows that are new %v, refused %v, unsettled %v", atomic, err, has(New), has(Refused), has(Unsettled))
 	}
+	if slices.ContainsFunc(rows, (*Row).Stops) && has(New) {
+		k.t.Errorf("%s paid rows although it was stopped", k.run)
+	}
 	return rows
+}
+
+// putBack makes each row that conflicts with its run what it was paid as.
+func (k *clerk) putBack(rows []*Row) {
+	for _, row := range rows {
+		if row.Conflicts() {
+			home := slices.IndexFunc(k.net.Names(), func(name string) bool { return strings.HasPrefix(row.ID, name+"-") })
+			e := rig.Must(k.clients[home].GetPayment(k.t.Context(), &api.GetPaymentRequest{Id: row.ID}))(k.t).Entry
+			p := &k.rows[slices.IndexFunc(k.rows, func(p sheet.Payment) bool { return p.Identity == row.Identity })]
+			p.From, p.Amount, p.Memo = rig.Must(k.net.ParseAccount(e.From))(k.t), entry.Amount(e.AmountMinor), e.Memo
+		}
+	}
 }
 
 func (k *clerk) freeze(account entry.Account, on bool) {
@@ -115,7 +131,7 @@ func (k *clerk) step() {
 	case 6:
 		k.deliver()
 	}
-	k.pay(k.random.IntN(2) == 0, k.random.IntN(2) == 0, false)
+	k.putBack(k.pay(k.random.IntN(2) == 0, k.random.IntN(2) == 0, false))
 }
 
 func (k *clerk) deliver() {
@@ -157,6 +173,7 @@ func (k *clerk) finish() {
 	for i := range k.rows {
 		k.rows[i].Amount = min(k.rows[i].Amount, 2)
 	}
+	k.putBack(k.pay(false, true, true))
 	preview, last := k.pay(false, true, true), k.pay(false, true, false)
 	k.deliver()
 	again, paid := k.pay(false, false, false), k.paid()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -22,18 +23,27 @@ var (
 type sender struct {
 	*Run
 	atomic, retry bool
+	advance       func(rows int)
 	// batchAttempt gives an atomic batch that was refused a new key. Its rows'
 	// own keys are what keeps them from being paid twice.
 	batchAttempt int
 }
 
 func (s *sender) send(ctx context.Context, rows []*Row) error {
-	for len(rows) > 0 {
-		for _, row := range rows {
-			row.settle(Unsettled, "", "", "")
-		}
+	for unsettled := len(rows); len(rows) > 0; unsettled = len(rows) {
+		settleAll(rows, Unsettled, "", "")
 		response, err := s.Outposts[rows[0].From.Home()].PayBatch(ctx, s.request(rows))
-		if err != nil {
+		switch wait := client.RetryAfter(err); {
+		case wait > longestTurn && len(rows) > 1 && !s.atomic:
+			// A batch is admitted whole, and smaller ones keep the money moving.
+			if err := s.send(ctx, rows[:len(rows)/2]); err != nil {
+				return err
+			}
+			rows = rows[len(rows)/2:]
+			continue
+		case waitTurn(ctx, err):
+			continue
+		case err != nil:
 			return err
 		}
 		if len(response.Answers) != len(rows) {
@@ -49,6 +59,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 			return err
 		}
 		rows = s.remaining(rows, response.Answers)
+		s.advance(unsettled - len(rows))
 	}
 	return nil
 }
@@ -60,6 +71,7 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p := &slab[i]
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
+		p.AllowDuplicate = s.AllowDuplicate
 		request.Payments[i] = p
 	}
 	if s.atomic {
@@ -81,6 +93,8 @@ func take(row *Row, a *api.Answer) bool {
 		row.settle(New, a.Id, "", "")
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
+	case a.Reason == api.ReasonPossibleDuplicate:
+		row.repeatsLostKey(a.DuplicateOf)
 	case a.Replayed || a.Reason == api.ReasonKeyReused:
 		row.settle(Unsettled, "", a.Reason, a.Message)
 		return false
@@ -132,7 +146,7 @@ func (s *sender) remaining(rows []*Row, answers []*api.Answer) []*Row {
 	var next []*Row
 	again, refusedBefore := false, false
 	for i, row := range rows {
-		// A row whose memo was edited after it was paid makes an atomic batch invalid, and must leave it.
+		// A row whose payee_name was edited after it was paid makes an atomic batch invalid, and must leave it.
 		leaves := row.Status == Replayed && answers[i].Outcome != api.OutcomeAccepted
 		if row.Status == Unsettled || s.atomic && !leaves {
 			next = append(next, row)
@@ -143,12 +157,9 @@ func (s *sender) remaining(rows []*Row, answers []*api.Answer) []*Row {
 	switch {
 	case again:
 		return next
-	case s.atomic && s.retry && refusedBefore && !slices.ContainsFunc(rows, (*Row).PaidDifferently):
+	case s.atomic && s.retry && refusedBefore && !slices.ContainsFunc(rows, (*Row).Conflicts):
 		s.batchAttempt++
 		return next
 	}
 	return nil
 }
-
-// PaidDifferently reports whether the reference was paid earlier, with another payer, payee or amount.
-func (r *Row) PaidDifferently() bool { return r.Status == Refused && r.ID != "" }

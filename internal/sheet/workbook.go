@@ -124,7 +124,7 @@ func (w *worksheet) records(yield func(record) bool) {
 // storedAmount gives the text of an amount from a cell's value, if what the cell shows is that amount too.
 func storedAmount(value, shown string) (string, error) {
 	number, err := strconv.ParseFloat(value, 64)
-	if err != nil || value == shown && len(value) < len("0.00000000") {
+	if isText := err != nil; isText || value == shown && len(value) < len("0.00000000") {
 		return value, nil
 	}
 	if !showsNumber(shown, number) {

@@ -1,0 +1,172 @@
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/words"
+)
+
+// maxOtherPayers is how many of the latest payers of a like payment are asked
+// whether they paid a row's reference. A shop's usual price has thousands.
+const maxOtherPayers = 8
+
+// findDuplicates refuses the New rows that repeat a recent payment: one with the same
+// payee, amount and memo. Rows that it could not check become Unsettled.
+func (r *Run) findDuplicates(ctx context.Context, rows []*Row) (stuck error) {
+	s := r.searchRecent(ctx, rows)
+	var suspects []*Row
+	for _, row := range having(New, rows) {
+		if err := s.missed(row.From.Home()); err != nil {
+			row.Status, stuck = Unsettled, err
+		} else if len(s.found) > 0 && s.found[row.likeness()] != nil {
+			row.Status, row.attempt = Unsettled, 0
+			suspects = append(suspects, row)
+		}
+	}
+	if len(suspects) == 0 {
+		return stuck
+	}
+	// What the search found may be a row's own payment, which was still on its way when the row was looked up.
+	stuck = cmp.Or(stuck, r.recall(ctx, suspects, uncounted))
+	c := newComparison(s, rows)
+	for _, row := range having(New, suspects) {
+		c.compare(row)
+	}
+	c.compareUnasked(rows)
+	return cmp.Or(stuck, c.askOtherPayers(ctx))
+}
+
+func (r *Row) repeats(id, message string) {
+	r.settle(Refused, "", api.ReasonPossibleDuplicate, message)
+	r.DuplicateOf = id
+}
+
+// comparison decides which rows repeat the payments that a search found.
+//
+// A like payment from the row's own payer always counts. One from another payer
+// is often honest, as many people pay a shop the same sum. It counts if there is a
+// memo and only one such payer, or if that payer paid this very reference of this run.
+type comparison struct {
+	*search
+	ownRows  map[string]*Row // by the ids of their payments
+	payersOf map[likeness]*likePayers
+	// Doubts are rows with a like payment from another payer, who can be asked or can't.
+	askable, unaskable []doubt
+}
+
+type doubt struct {
+	row     *Row
+	payment *recentPayment
+}
+
+// likePayers has each payer's latest payment of one likeness.
+type likePayers struct {
+	outside []*recentPayment // not made by a row of this sheet, latest first
+	// byPayer has those too, and else one that a row of this sheet made.
+	byPayer map[entry.Account]*recentPayment
+}
+
+func newComparison(s *search, rows []*Row) *comparison {
+	c := &comparison{search: s, ownRows: map[string]*Row{}, payersOf: map[likeness]*likePayers{}}
+	for _, row := range having(Replayed, rows) {
+		c.ownRows[row.ID] = row
+	}
+	return c
+}
+
+func (c *comparison) payers(like likeness) *likePayers {
+	if p := c.payersOf[like]; p != nil {
+		return p
+	}
+	payments := c.found[like]
+	slices.SortStableFunc(payments, func(a, b recentPayment) int { return cmp.Compare(b.accepted, a.accepted) })
+	p := &likePayers{byPayer: map[entry.Account]*recentPayment{}}
+	for i := range payments {
+		payment := &payments[i]
+		known := p.byPayer[payment.from]
+		switch {
+		case c.ownRows[payment.id] == nil && (known == nil || c.ownRows[known.id] != nil):
+			p.byPayer[payment.from], p.outside = payment, append(p.outside, payment)
+		case known == nil:
+			p.byPayer[payment.from] = payment
+		}
+	}
+	if len(payments) > 1 { // most are needed once, and a million maps would be a burden
+		c.payersOf[like] = p
+	}
+	return p
+}
+
+func (c *comparison) compare(row *Row) {
+	like := row.likeness()
+	p := c.payers(like)
+	switch own := p.byPayer[row.From]; {
+	case own != nil && (c.ownRows[own.id] == nil || c.addedSince(row, c.ownRows[own.id])):
+		c.refuse(row, own)
+	case len(p.outside) == 1 && like.memo != "":
+		c.refuse(row, p.outside[0])
+	default:
+		for _, payment := range p.outside[:min(len(p.outside), maxOtherPayers)] {
+			if c.MayPay(payment.from) == nil && c.failed[payment.from.Home()] == nil {
+				c.askable = append(c.askable, doubt{row, payment})
+			} else if len(p.outside) == 1 {
+				c.unaskable = append(c.unaskable, doubt{row, payment})
+			}
+		}
+	}
+}
+
+// addedSince reports whether a row is known to have joined the sheet after its twin was paid.
+// Twins that were there from the start are two payments, also if a run stopped between them.
+func (c *comparison) addedSince(row, twin *Row) bool {
+	return row.attempt == 0 && c.Payers.get(row.chain).None() && !c.Payers.get(twin.chain).None()
+}
+
+// compareUnasked judges by numbers where there is no memo and no key to go by: a
+// payer has been swapped for another if most of its unpaid rows repeat that one's payments.
+func (c *comparison) compareUnasked(rows []*Row) {
+	if len(c.unaskable) == 0 {
+		return
+	}
+	unpaid, repeated := map[entry.Account]int{}, map[[2]entry.Account]int{}
+	for _, row := range having(New, rows) {
+		unpaid[row.From]++
+	}
+	for _, d := range c.unaskable {
+		repeated[[2]entry.Account{d.row.From, d.payment.from}]++
+	}
+	for _, d := range c.unaskable {
+		if 2*repeated[[2]entry.Account{d.row.From, d.payment.from}] > unpaid[d.row.From] {
+			c.refuse(d.row, d.payment)
+		}
+	}
+}
+
+// askOtherPayers looks each doubtful row's reference up under the payer that it may have had.
+func (c *comparison) askOtherPayers(ctx context.Context) error {
+	probes := make([]*Row, len(c.askable))
+	for i, d := range c.askable {
+		probes[i] = d.row.from(d.payment.from)
+	}
+	err := c.byOutpost(probes, func(batch []*Row) error { return c.follow(ctx, batch, true) })
+	for i, d := range c.askable {
+		switch probe := probes[i]; {
+		case d.row.Status == Refused:
+		case probe.ID != "":
+			d.row.repeats(probe.ID, fmt.Sprintf("%s paid this reference of this run as %s", c.Network.FormatAccount(probe.From), probe.ID))
+		case probe.Status == Unsettled:
+			d.row.Status = Unsettled
+		}
+	}
+	return err
+}
+
+func (c *comparison) refuse(row *Row, p *recentPayment) {
+	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with the same memo at %s, as %s",
+		c.Network.FormatAccount(p.from), words.Amount(row.Amount), c.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
+}

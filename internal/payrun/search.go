@@ -1,0 +1,153 @@
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet"
+)
+
+const (
+	// RecentDays is how far back duplicates are looked for, in mission time. It
+	// spans a long weekend, and lets a weekly sheet through even two days early.
+	RecentDays = 5
+	// bystanderPatience is how long a run waits to hear from an outpost that pays none of its rows.
+	bystanderPatience = 2 * time.Second
+)
+
+// likeness is what a duplicate shares with the payment that it repeats. Its payer may differ.
+type likeness struct {
+	to     entry.Account
+	amount entry.Amount
+	memo   string // as compared
+}
+
+func (r *Row) likeness() likeness { return likeness{r.To, r.Amount, sheet.Identity(r.Memo)} }
+
+// recentPayment is one that a search found.
+type recentPayment struct {
+	id       string
+	from     entry.Account
+	accepted entry.Time
+}
+
+// search finds the recent payments that are like some rows.
+type search struct {
+	*Run
+	digests []uint32
+	// paying has the outposts that the rows' payers are at, and down those known not to answer.
+	paying, down [entry.MaxOutposts]bool
+
+	mu    sync.Mutex
+	found map[likeness][]recentPayment
+	// failed says why an outpost didn't search its own payments, and unsearched why none did.
+	failed, unsearched [entry.MaxOutposts]error
+}
+
+var errNotAsked = errors.New("it could not be asked")
+
+// searchRecent looks through the payments of every outpost where the token could
+// see one like the rows. Those that are Unsettled show which outposts are down.
+func (r *Run) searchRecent(ctx context.Context, rows []*Row) *search {
+	s := &search{Run: r, found: map[likeness][]recentPayment{}, digests: make([]uint32, 0, len(rows))}
+	seesPayees := false
+	for _, row := range rows {
+		switch home := row.From.Home(); row.Status {
+		case New:
+			s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
+			s.paying[home], seesPayees = true, seesPayees || r.MayRead(row.To)
+		case Unsettled:
+			s.down[home] = true
+		}
+	}
+	slices.Sort(s.digests)
+	s.digests = slices.Compact(s.digests)
+	var searching sync.WaitGroup
+	for stream := range entry.Outpost(len(r.Network.Outposts)) {
+		if s.paying[stream] || seesPayees {
+			searching.Go(func() { s.searchAnywhere(ctx, stream) })
+		}
+	}
+	searching.Wait()
+	return s
+}
+
+// searchAnywhere asks an outpost for its own payments, or failing that asks a paying one for its copy.
+func (s *search) searchAnywhere(ctx context.Context, stream entry.Outpost) {
+	err := errNotAsked
+	if s.Outposts[stream] != nil && (s.paying[stream] || !s.down[stream]) {
+		err = s.searchAt(ctx, stream, stream)
+	}
+	s.failed[stream] = err
+	for home := range entry.Outpost(len(s.Network.Outposts)) {
+		if err == nil || !s.paying[home] || home == stream {
+			continue
+		}
+		if err = s.searchAt(ctx, home, stream); err == nil && s.Outposts[stream] != nil {
+			s.warn("%s did not answer, so its payments were compared only as far as they have reached %s", s.Network.Name(stream), s.Network.Name(home))
+		}
+	}
+	s.unsearched[stream] = err
+}
+
+func (s *search) searchAt(ctx context.Context, at, stream entry.Outpost) error {
+	request := &api.FindPaymentsRequest{Outpost: s.Network.Name(stream), Within: durationpb.New(RecentDays * 24 * time.Hour)}
+	if !s.paying[at] {
+		quick, cancel := context.WithTimeout(ctx, bystanderPatience)
+		defer cancel()
+		if _, err := s.Outposts[at].LookUpKeys(quick, &api.LookUpKeysRequest{}); err != nil {
+			return err
+		}
+	}
+	for request.Digests = range slices.Chunk(s.digests, api.MaxDigests) {
+		for more := true; more; more = request.Page != "" {
+			page, err := inTurn(ctx, s.Outposts[at].FindPayments, request)
+			if err == nil {
+				err = s.keep(page.Entries)
+			}
+			if err != nil {
+				return searchError(s.Network.Name(at), err)
+			}
+			request.Page = page.NextPage
+		}
+	}
+	return nil
+}
+
+func searchError(outpost string, err error) error {
+	if reason := client.Reason(err); reason == api.ReasonMalformed || reason == api.ReasonNotFound {
+		return fmt.Errorf("%s can't look for duplicates until it has been upgraded (%v); wait for that, or pay without the check with --allow-duplicate", outpost, err.Error())
+	}
+	return fmt.Errorf("%s: looking for duplicates: %w", outpost, err)
+}
+
+func (s *search) keep(entries []*api.Entry) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		from, badFrom := s.Network.ParseAccount(e.From)
+		to, badTo := s.Network.ParseAccount(e.To)
+		if err := cmp.Or(badFrom, badTo); err != nil {
+			return err
+		}
+		like := likeness{to, entry.Amount(e.AmountMinor), sheet.Identity(e.Memo)}
+		s.found[like] = append(s.found[like], recentPayment{e.Id, from, entry.TimeOf(e.AcceptedAt.AsTime())})
+	}
+	return nil
+}
+
+// missed says why the search is of no use to rows that are paid at an outpost, if it isn't.
+func (s *search) missed(home entry.Outpost) error {
+	return cmp.Or(s.failed[home], cmp.Or(s.unsearched[:]...))
+}
