@@ -6,7 +6,7 @@ that none can burn years of stamps.
 | Question | Choice | What the alternative would do |
 |---|---|---|
 | Whose wall clock? | The highest that a majority has reached, from gossip outside Raft | The leader's: one bad machine moves the outpost, for good, since stamps never go back |
-| What is the first reading judged against? | Nothing: it is the majority's wall time | Against genesis, an outpost started an hour after `init` (a minute, at 60x) would begin with an alarm |
+| What is the first reading judged against? | The genesis, and then the other outposts | See below |
 | Does a replica remember a wall time before it has seen a committed reading? | No | A wiped replica starts at genesis. If its outpost's wall clocks had leapt ten years, it would adopt the leap while it caught up, and commit it once it led |
 | How does the clock run on while every replica is down? | A small file ties it to the machine's uptime, for one boot | Without it, a restart of over an hour looks like a leap |
 | How slow, when ahead? | 5% | At 1%, an outpost pulled 50 minutes ahead would stay ahead for over three days |
@@ -15,6 +15,27 @@ After a reboot that lasted over an hour, nothing can tell a real outage from a l
 raises the alarm and carries on from its last reading. A peer's reading then brings it to within a
 light time, which is inside the bound, and it follows its wall clocks again. Only a dark or lone
 outpost needs `clock accept`.
+
+## The first reading
+
+It was at first simply the majority's wall time, so that a late start raised no alarm. One outpost that started ten
+years ahead then pulled all the others there, for good. The random simulation hid this by waiting half a second before
+its first fault. Now it begins half of its runs with clock faults.
+
+| Option | Outcome |
+|---|---|
+| Bound how far a peer can pull | The others are safe, but the wrong outpost has promised ten years, and its payments never become final. It also breaks the cure for a long power cut |
+| Believe any wall time within a month or a year of the genesis | Only moves the line. Two hours ahead is already two hours of waiting |
+| Refuse payments until a peer is heard | An outpost that starts while dark could not work |
+| Run the clock on from the genesis | After a restart nothing says that it was never confirmed, so a late network would need `clock accept` |
+| Keep readings at the genesis until the time is confirmed | Chosen. The reading itself says "unconfirmed", so no format changes. Stamps rise by 1 ns each meanwhile |
+
+Until then an outpost's notes carry its wall time, and those are the votes. It takes a majority of the outposts, not
+just two, because the two Earth stations may well share a bad time source. A vote counts if it is no more than an hour
+behind, so of two outposts the earlier wins: a clock that is behind can be put right, and one that is ahead can't.
+
+The cost is that payments accepted before the confirmation bear the date of the genesis. A dark outpost can't tell a
+late start from a wrong clock, so there it lasts until the link returns or an operator runs `clock accept`.
 
 ## A fork check that could have halted a healthy outpost
 

@@ -87,7 +87,7 @@ func (r *receipt) report(env *Env, done string) error {
 	case r.Error != "":
 		return errors.New(r.Error)
 	case r.Outcome == api.OutcomeRefused:
-		return fmt.Errorf("refused: %s: %s\nThis key will always get that answer. Once the cause is fixed, try again with a new key", r.Reason, r.Message)
+		return fmt.Errorf("refused: %s: %s\nThis key keeps that answer, unless the outpost loses every disk. Once the cause is fixed, try again with a new key", r.Reason, r.Message)
 	}
 	return &exitError{exitUnsettled, fmt.Errorf("%s: %s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
 		r.Outcome, r.Reason, r.Message, shellQuote(r.Key))}

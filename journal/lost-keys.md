@@ -1,0 +1,53 @@
+# Lost keys and lost ids
+
+Peers hold an outpost's entries but not its keys, which would cost five times the bytes on the links. After a restore
+of the first release, 6,282 of 6,308 retries with the same key paid twice, and 667 of 774 recorded refusals were paid.
+The ids of lost payments went to other payments, and `verify` said "Verified" over all of it.
+
+## Recognizing a retry
+
+All that is left of a request is its entry, so a retry can be recognized only by its fields. Rent has the same fields
+every month. The answer therefore settles nothing, and the caller decides.
+
+| Where to look | Why not, or what it costs |
+|---|---|
+| A set in memory | Two dark weeks are 73 million entries at Mars, and a restore from peers may bring more. R9 forbids it |
+| The payer's statement, for each request | No new state, but a Mars payer has about 8,000 entries in those two weeks, each in another block to decode. Not built |
+| Records in the key store, under a hash of the fields | Chosen. It already has bounded memory, snapshots and filters |
+
+The first plan was to write each guard as its entry came back. That fails twice. Records never change, so the oldest
+of several equal entries would win, and its 60 days end first. And a later cut can drop the entry that a guard names.
+Guards are now built when the recovery is over, from the newest entry backwards, and the build stops at the first
+block that is 60 days old. Any change to the set of keyless entries raises a generation that seeds the hash, and the
+build starts again. The same code serves entries that came back under format 1.
+
+The price is a pause. Each command guards 65,536 entries, and payments are turned away until all are done, since any
+of them could be a retry.
+
+`go test ./internal/ledger -run - -bench Guards -benchtime 2000x`, on 6 cores of a 32-core host that was fully loaded:
+
+| With 10 million keyless entries | |
+|---|---|
+| Building guards | 0.8 million a second, so 90 s for 73 million |
+| Disk | 20 bytes a guard, kept for good |
+| Applying a new payment | 2.6 µs, against 1.0 µs with no guards |
+
+An outpost without guards pays one comparison for each batch.
+
+`allow_duplicate` travels after a batch's rows, because a key's fingerprint is a hash of the rows' bytes. It is left
+out of a format 1 command, which an old replica must be able to read.
+
+Freezes are not guarded. They move no money, and an urgent one must not fail because the account was frozen last week.
+
+## Ids
+
+An id gains the incarnation only after a restore, so every stored id stays good. It is worked out from the lineage
+and the number, and is stored nowhere. One takes 22 ns to write, or 32 ns with an incarnation (`BenchmarkAppendID`).
+
+The history's CSV gains its `id` column only once there has been a restore. Until then the column says nothing new,
+and programs that read the first release's ten columns keep working.
+
+## What can't be done
+
+A refusal leaves no entry, so nothing can recognize it. `verify` sees a repeat, but not whether it was meant: the flag
+is in no entry, since the history hash must not change. It lists repeats and leaves the verdict to the reader.
