@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/ledger"
@@ -173,7 +175,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func (c *restoreBackupCommand) firstCommand() ([]byte, error) {
-	restore := &ledger.Restore{Era: uint64(max(time.Now().UnixMilli(), 1))}
+	restore := &ledger.Restore{Life: closing.NewLife(rand.Uint64()), Rank: uint64(max(time.Now().UnixNano(), 0))}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))
 		if err != nil {

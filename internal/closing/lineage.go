@@ -85,3 +85,8 @@ func (l Lineage) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarna
 	}
 	return 0
 }
+
+// Current gives the incarnation that a stream's next entries belong to.
+func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
+	return l.Incarnation(stream, math.MaxUint64)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/network"
 )
@@ -58,9 +59,11 @@ type Control struct {
 	AcceptClock bool `json:",omitempty"`
 	// Fork records what the leader found by comparing notes with a peer.
 	Fork *Fork `json:",omitempty"`
-	// Restore and Era begin a recovery from backup and move one on.
-	Restore *Restore `json:",omitempty"`
-	Era     *EraNews `json:",omitempty"`
+	// Restore begins a recovery, and Move is a step of a closing (R14).
+	Restore *Restore      `json:",omitempty"`
+	Move    *closing.Move `json:",omitempty"`
+	// Era is found only in logs of format 1.
+	Era *EraNews `json:",omitempty"`
 }
 
 // Fork is evidence of a fork (R5).
@@ -73,6 +76,9 @@ type Fork struct {
 	// own stream. It counts only if it is more than the log has, since the
 	// proposer may have been out of date.
 	PeerHolds *entry.Watermark `json:",omitempty"`
+	// From format 2, it counts only under this Lineage, and ends once the Suspects have been restored.
+	Lineage  uint64          `json:",omitempty"`
+	Suspects []entry.Outpost `json:",omitempty"`
 }
 
 func refuse(format string, args ...any) error {
@@ -98,8 +104,9 @@ func (s *state) control(c *Control, count entry.Number) error {
 		}
 		s.Lead = *c.Lead
 	case c.Fork != nil:
-		if held := c.Fork.PeerHolds; held == nil || held.Count > count || held.Time > s.Watermark {
-			s.fork(c.Fork.Why)
+		held, current := c.Fork.PeerHolds, c.Fork.Lineage == s.Lineage.ID() && !s.Closing.Recovering
+		if current && (held == nil || held.Count > count || held.Time > s.Watermark) {
+			s.fork(c.Fork.Why, c.Fork.Suspects...)
 			s.Halted = s.Halted || c.Fork.Own
 		}
 	case !c.AcceptClock:

@@ -13,7 +13,7 @@ func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
 		return err
 	}
 	l.step.Store(nil)
-	if err := l.rewind(keep); err != nil {
+	if err := l.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
 		return err
 	}
 	l.state.Fork, l.state.Marks = "", append([]marks(nil), l.state.Marks...)

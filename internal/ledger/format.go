@@ -49,6 +49,7 @@ func (l *Ledger) raiseFormat(to Format) error {
 	defer l.mu.Unlock()
 	if l.state.Format < Format2 {
 		l.adoptKeyless()
+		l.restartEra()
 	}
 	l.setFormat(to)
 	l.log.Info("the outpost's format has risen", "format", to)

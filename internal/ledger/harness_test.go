@@ -158,7 +158,7 @@ func (o *outpost) control(c ledger.Control) (answer error) {
 // step commits s, and then empty steps until all that it brought has had its effect.
 func (o *outpost) step(s ledger.Step) {
 	o.t.Helper()
-	s.Limit = 700
+	s.Limit, s.Lineage = 700, o.Summary().Lineage.ID()
 	o.commit(s.Command(o.format, o.clock), nil)
 	for quiet := 0; quiet < 2; quiet++ {
 		o.commit((&ledger.Step{Limit: s.Limit, FileLead: s.FileLead}).Command(o.format, o.clock), nil)

@@ -235,19 +235,24 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 }
 
 func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
-	if c.Restore != nil {
-		return nil, l.restore(index, c.Restore)
+	switch {
+	case c.Restore != nil:
+		return nil, l.betweenSteps(index, func() error { return l.restore(c.Restore) })
+	case c.Move != nil:
+		return nil, l.betweenSteps(index, func() error { return l.move(c.Move) })
 	}
 	return l.control(c), nil
 }
 
-// control gives the answer to any command but a Restore.
+// control gives the answer to any command but a Restore or a Move.
 func (l *Ledger) control(c *Control) (answer error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case c.Era != nil:
-		l.followEra(c.Era)
+		if l.state.Format == Format1 {
+			l.followEra(c.Era)
+		}
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovering(): // peers are expected to hold more
 	default:
 		answer = l.state.control(c, l.view.Count(l.home))

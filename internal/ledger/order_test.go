@@ -177,7 +177,7 @@ func TestRestoreAtOnceForgetsWhatLiesBehindAGap(t *testing.T) {
 	step := m.entries(behindTheGap)
 	step.Limit = 700
 	e.commit(step.Command(e.format, e.clock), nil) // the backup ends with this step under way
-	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Era: 1}}))
+	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 1}}))
 	for _, then := range []func(){func() {}, e.crash, func() { e.tick(time.Second) }} {
 		then()
 		want(t, "ranges behind a gap", len(e.Summary().View.Ahead(mars)), 0)

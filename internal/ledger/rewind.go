@@ -10,17 +10,26 @@ import (
 	"meridian.example/meridian/internal/store"
 )
 
-// rewind keeps at most keep[s] entries of each stream s, but always the opening
-// balances. Unless keep[s] is closing.Uncut, it also discards what lies behind
-// gaps. It then moves the final history back until it has no dropped entry, and
-// lacks no held entry that sorts before its end. Watermarks, promises and
-// publishing a Summary are left to the caller.
+// rewindTo says how far to go back.
+type rewindTo struct {
+	// Keep is the most entries to keep of each stream, though the opening balances always
+	// stay. Unless it is closing.Uncut, what lies behind the stream's gaps goes too.
+	Keep []entry.Number
+	// Latest is the highest stamp that may stay final.
+	Latest entry.Stamp
+	// FinalStays is for an outpost that is serving. Keep must then cover all that is final.
+	FinalStays bool
+}
+
+// rewind drops the ends of streams. It then moves the final history back until
+// it has no dropped entry, and lacks no held entry that sorts before its end.
+// Watermarks, promises and publishing a Summary are left to the caller.
 //
 // It runs between steps, without the lock, and costs little if it changes nothing.
 // While entries may arrive that sort before the end of the history, it must
 // run before every step that finalizes, or they would be merged out of order.
-func (l *Ledger) rewind(keep []entry.Number) error {
-	r, err := l.planRewind(keep)
+func (l *Ledger) rewind(to rewindTo) error {
+	r, err := l.planRewind(to)
 	if err != nil {
 		return err
 	}
@@ -29,7 +38,7 @@ func (l *Ledger) rewind(keep []entry.Number) error {
 	l.archive, l.tip = r.archive, r.tip
 	l.accounts.unsettle(r.unsettled)
 	for s := range entry.Outpost(l.outposts) {
-		if keep[s] == closing.Uncut {
+		if to.Keep[s] == closing.Uncut {
 			continue
 		}
 		if err := l.store.DiscardParked(s, l.accounts.unpend); err != nil {
@@ -75,17 +84,20 @@ type suffix struct {
 	frozen    map[entry.Account]bool
 }
 
-func (l *Ledger) planRewind(keep []entry.Number) (r rewinding, err error) {
+func (l *Ledger) planRewind(to rewindTo) (r rewinding, err error) {
 	r = rewinding{suffixes: make([]suffix, l.outposts), archive: l.archive, tip: l.tip}
 	kept := make([]entry.Number, l.outposts)
 	for s := range entry.Outpost(l.outposts) {
-		if r.suffixes[s], err = l.suffixAfter(s, keep[s]); err != nil {
+		if r.suffixes[s], err = l.suffixAfter(s, to.Keep[s]); err != nil {
 			return r, err
 		}
 		kept[s] = r.suffixes[s].kept
 		r.work += int(l.view.Count(s) - kept[s])
 	}
-	position, err := l.current().soundPosition(kept)
+	if to.FinalStays {
+		return r, nil
+	}
+	position, err := l.current().soundPosition(kept, to.Latest)
 	if err != nil || position == l.tip.Position {
 		return r, err
 	}
@@ -148,10 +160,13 @@ func frozenAfter(view *store.View, id entry.Account, n entry.Number) (bool, erro
 	return false, nil
 }
 
-// soundPosition is how much of the final history stays right if each stream ends at kept.
-func (m moment) soundPosition(kept []entry.Number) (entry.Position, error) {
+// soundPosition is how much of the final history stays right if each stream ends at kept, and no stamp above latest is final.
+func (m moment) soundPosition(kept []entry.Number, latest entry.Stamp) (entry.Position, error) {
 	// The history is right up to the first entry that it has and must not, or lacks and must have.
 	var wrong []Row
+	if m.tip.Stamp > latest {
+		wrong = append(wrong, Row{Entry: entry.Entry{Stamp: latest + 1}})
+	}
 	for s := range entry.Outpost(len(kept)) {
 		if kept[s] == m.tip.Counts[s] {
 			continue

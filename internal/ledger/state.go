@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/closing"
@@ -32,14 +33,15 @@ type state struct {
 
 	// Marks holds the watermarks heard of each stream.
 	Marks []marks
-	// Fork, once set, stops finalization for good (R5).
+	// Fork stops finalization (R5), until the outposts at fault have been restored.
 	Fork string
 	// Halted means that the outpost must not extend its own stream.
 	Halted bool
 
 	// Lineage is the closings that this outpost knows to be decided (R14).
 	Lineage closing.Lineage `json:",omitempty"`
-	// Eras holds each stream's latest restoration, or is nil if none is known.
+	recovery
+	// Eras holds each stream's latest restoration by format 1, or is nil if none is known.
 	Eras []Era `json:",omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.
 	KeysUpTo     entry.Number  `json:",omitempty"`
@@ -62,8 +64,36 @@ func (s *state) nextStamp() entry.Stamp {
 	return max(entry.Stamp(s.Reading.Add(s.Lead)), s.Watermark+1)
 }
 
-func (s *state) fork(why string) {
+// fork stops finality. Restoring all the suspects lifts that.
+func (s *state) fork(why string, suspects ...entry.Outpost) {
 	if s.Fork == "" {
 		s.Fork = why
 	}
+	for _, o := range suspects {
+		if s.Format >= Format2 {
+			s.Suspects |= 1 << o
+		}
+	}
+}
+
+// usable gives each stream's usable watermark.
+func (s *state) usable(home entry.Outpost) []entry.Stamp {
+	usable := make([]entry.Stamp, len(s.Marks))
+	for i, m := range s.Marks {
+		usable[i] = m.Usable
+	}
+	usable[home] = s.Watermark
+	return usable
+}
+
+// frontier is the lowest usable watermark, and whose it is. Every outpost
+// counts, however long it has been silent (R3). A closing holds it still (R14).
+func (s *state) frontier(home entry.Outpost) (entry.Stamp, entry.Outpost) {
+	usable := s.usable(home)
+	lowest := slices.Min(usable)
+	by := entry.Outpost(slices.Index(usable, lowest))
+	if s.Closing.Frozen() {
+		return s.Pinned, by
+	}
+	return lowest, by
 }

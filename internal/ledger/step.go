@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"meridian.example/meridian/internal/block"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/history"
 	"meridian.example/meridian/internal/loop"
@@ -25,17 +26,26 @@ type step struct {
 type intake struct {
 	store.Intake
 	// flows sums the entries that were seen. openings are those of other outposts that are now held.
-	flows    []history.Flow
-	seen     int
-	openings []*entry.Entry
-	marks    []marks
-	fork     string
-	err      error
+	flows     []history.Flow
+	seen      int
+	openings  []*entry.Entry
+	marks     []marks
+	conflicts []conflict
+	err       error
+}
+
+// conflict is a piece or a watermark that contradicts a stream as it is held, by the entry of that number.
+type conflict struct {
+	stream entry.Outpost
+	number entry.Number
+	why    string
 }
 
 type finality struct {
 	history.Step
-	err error
+	// reached is a stamp up to which all is final.
+	reached entry.Stamp
+	err     error
 }
 
 // Ready reports whether a Step could be applied without waiting.
@@ -106,10 +116,13 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	known, tip := l.state.Marks, l.tip
 	s.intake = loop.Start(l.config.Loops.Intake, func() intake { return l.takeIn(next, known) }, done)
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
-		if summary.Fork != "" {
+		if summary.Fork != "" || summary.Answer.Frozen() {
 			return finality{Step: history.Step{Tip: tip}}
 		}
 		f.Step, f.err = l.finalizer.Advance(summary.View, summary.Frontier, next.Limit+next.Limit/2)
+		if f.reached = summary.Frontier; f.More || f.Fault != "" {
+			f.reached = f.Tip.Stamp - 1
+		}
 		return f
 	}, done)
 	l.step.Store(s)
@@ -128,6 +141,13 @@ func (l *Ledger) install() error {
 	if final.err != nil {
 		return final.err
 	}
+	if err := l.takeEffect(&in, &final); err != nil || !l.state.Closing.Recovering {
+		return err
+	}
+	return l.checkArrivals(in.conflicts)
+}
+
+func (l *Ledger) takeEffect(in *intake, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.accounts.pendAll(in.flows)
@@ -146,8 +166,35 @@ func (l *Ledger) install() error {
 	l.view, l.state.Marks = l.store.View(), in.marks
 	l.noteUnreadable(in.Unreadable)
 	l.settle(final.Step)
-	l.state.fork(in.fork)
+	if final.reached >= l.state.Shown {
+		l.state.Shown = 0
+	}
+	// Format 1 named only the last, and its replicas must agree with this one.
+	for _, c := range slices.Backward(in.conflicts) {
+		if l.state.unchecked(c.stream) == 0 {
+			l.state.fork(c.why, c.stream)
+		}
+		if l.state.Format >= Format2 { // the wrong piece may be a parked one, which would stop the stream for good
+			if err := l.store.DiscardParked(c.stream, l.accounts.unpend); err != nil {
+				return err
+			}
+			l.view = l.store.View()
+		}
+	}
 	return nil
+}
+
+// screen removes from a step what this outpost must not take in.
+func (l *Ledger) screen(next *Step) {
+	if next.Lineage != l.state.Lineage.ID() { // a closing has been committed since the leader gathered it
+		next.Pieces, next.Marks = nil, nil
+	}
+	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
+		return int(p.Stream) >= l.outposts || p.Stream == l.home && !l.recovering()
+	})
+	if l.state.Format == Format1 {
+		l.state.screenSealed(next)
+	}
 }
 
 func (l *Ledger) settle(final history.Step) {
@@ -174,8 +221,11 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 		in.seen += len(run.Entries)
 	}
 	in.flows = l.arrivals.Take()
+	report := func(s entry.Outpost, n entry.Number, format string, args ...any) {
+		in.conflicts = append(in.conflicts, conflict{s, n, l.config.Names[s] + fmt.Sprintf(format, args...)})
+	}
 	for _, f := range in.Forks {
-		in.fork = fmt.Sprintf("%s's stream forks at entry %d: %s", l.config.Names[f.Stream], f.Number, f.Why)
+		report(f.Stream, f.Number, "'s stream forks at entry %d: %s", f.Number, f.Why)
 	}
 	for _, run := range in.Held {
 		for i := range run.Entries {
@@ -184,7 +234,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 			}
 		}
 		if run.Entries[0].Stamp <= known[run.Stream].Usable {
-			in.fork = fmt.Sprintf("%s stamped entry %d below a watermark that it had advertised", l.config.Names[run.Stream], run.First)
+			report(run.Stream, run.First, " stamped entry %d below a watermark that it had advertised", run.First)
 		}
 	}
 	in.marks = slices.Clone(known)
@@ -202,7 +252,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 			return in
 		}
 		if broken {
-			in.fork = fmt.Sprintf("%s advertised a watermark that its own entries contradict", l.config.Names[s])
+			report(s, in.marks[s].Waiting[0].Count+1, " advertised a watermark that its own entries contradict")
 		}
 	}
 	return in

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/store"
 )
 
-// Summary is the committed state as of a Step or a Restore. It is never changed,
+// Summary is the committed state as of a Step, a Restore or a Move. It is never changed,
 // and it is all that the links may tell other outposts.
 type Summary struct {
 	// Index is that command's index in the log.
@@ -33,15 +33,21 @@ type Summary struct {
 	Unreadable string
 	LinkCursor []byte
 	Lineage    closing.Lineage
+	Answer     closing.Answer
+	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
+	Recovering, CatchingUp bool
+	Rank                   uint64
+	// Unchecked is by stream, or nil: no survivor has yet borne out what the backup has of it.
+	Unchecked []bool
 	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
 	Eras         []Era
 	Restorations []Restoration
 }
 
-// Era is a stream's latest restoration.
-func (s *Summary) Era(stream entry.Outpost) Era { return eraOf(s.Eras, stream) }
+// Serves reports whether reads and payments may be answered.
+func (s *Summary) Serves() bool { return !s.Recovering && !s.CatchingUp && !s.Halted }
 
-// Summary gives the state as of the last Step or Restore. It takes no lock.
+// Summary gives the state as of the last of those commands. It takes no lock.
 func (l *Ledger) Summary() *Summary { return l.summary.Load() }
 
 // Unpublished reports whether there are entries that the Summary doesn't show yet.
@@ -52,24 +58,19 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s := &Summary{
 		Index: index, Format: st.Format, Reading: st.Reading, View: l.view, Final: l.tip.Point,
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
-		Usable:    make([]entry.Stamp, l.outposts),
+		Usable:    st.usable(l.home),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, Halted: st.Halted, LinkCursor: st.LinkCursor,
 		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
+		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(),
 	}
 	s.Unreadable = l.describeUnreadable()
 	if st.Promise.Time > entry.Stamp(st.Reading) {
 		s.Promise = st.Promise
 	}
-	for i, m := range st.Marks {
-		s.Usable[i] = m.Usable
+	for _, count := range st.Unchecked {
+		s.Unchecked = append(s.Unchecked, count > 0)
 	}
-	s.Usable[l.home] = st.Watermark
-	// Every outpost counts, however long it has been silent (R3).
-	for i, usable := range s.Usable {
-		if i == 0 || usable < s.Frontier {
-			s.Frontier, s.HeldBackBy = usable, entry.Outpost(i)
-		}
-	}
+	s.Frontier, s.HeldBackBy = st.frontier(l.home)
 	l.unpublished.Store(false)
 	l.summary.Store(s)
 	return s

@@ -55,7 +55,7 @@ func (l *Ledger) turnAway(b *orders) error {
 	switch {
 	case l.state.revoked(b.token):
 		return ErrRevoked
-	case l.recovering(), l.state.Halted && l.state.Format >= Format2:
+	case l.recovering(), l.unfit() && l.state.Format >= Format2:
 		return ErrHalted
 	case l.state.Keyless.Next != 0:
 		return ErrGuarding

@@ -134,11 +134,11 @@ func (s *sender) plan(now time.Duration) *order {
 	if !unheard {
 		s.lap = lap{}
 	}
-	o := &order{streams: s.streams, eras: s.eras, outposts: len(s.in)}
+	o := &order{streams: s.streams, labels: s.labels, outposts: len(s.in)}
 	var again, lapping []want
 	for i := range s.aged {
 		stream := entry.Outpost(i)
-		if !s.wanted(stream) {
+		if !s.wanted(stream) || s.withheld != nil && s.withheld[stream] {
 			continue
 		}
 		lacking := s.due(stream).Minus(s.farHolds(stream))

@@ -13,7 +13,7 @@ import (
 // order asks the build loop for one backlog group.
 type order struct {
 	streams  Streams
-	eras     []byte // the records of the fences that go with streams
+	labels   []byte // the records that name their incarnations
 	outposts int
 	passes   [3][]want // each is used up before the next
 	shards   int
@@ -54,7 +54,7 @@ type built struct {
 
 func (o *order) build() built {
 	b := built{entries: make([]spans.Set, o.outposts)}
-	room := o.dataShards()*frame.MaxShard - len(o.eras)
+	room := o.dataShards()*frame.MaxShard - len(o.labels)
 	parcel := make([]byte, 0, min(room, o.likelyBytes()))
 	for _, wants := range o.passes {
 		for len(wants) > 0 && !b.full {
@@ -78,7 +78,7 @@ func (o *order) build() built {
 		}
 	}
 	if len(parcel) > 0 {
-		parcel = append(parcel, o.eras...)
+		parcel = append(parcel, o.labels...)
 		b.group = newGroup(frame.Backlog, parcel, o.parity(shardsFor(len(parcel))))
 	}
 	return b

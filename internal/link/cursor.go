@@ -60,7 +60,7 @@ func (l *Links) publishCursor() {
 func (s *sender) cursor() linkCursor {
 	c := linkCursor{to: s.link.To}
 	if far := s.far(); far != nil {
-		c.far = &report{from: far.from, era: far.era, seq: far.seq, made: far.made, recovering: far.recovering}
+		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering}
 		for _, held := range far.held {
 			c.far.held = append(c.far.held, held[:min(len(held), maxCursorRanges)])
 		}

@@ -32,7 +32,7 @@ type inbox struct {
 	pieces  []heardPiece // in the order heard
 	marks   []offer[Mark]
 	notes   []offer[Note]
-	fences  []Fence         // as last followed
+	names   Names           // as last followed
 	sampled []time.Duration // by stream: when next to look for a fork
 }
 
@@ -61,11 +61,11 @@ func newInbox(outposts, limit int) *inbox {
 func (p *heardPiece) weight() int { return len(p.Data) + pieceOverhead }
 
 // addPiece returns how many pieces it had to drop that were never taken.
-func (b *inbox) addPiece(p heardPiece, leading bool) (dropped int) {
+func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	const lookBack = 64 // copies from a flood arrive close together
-	if listed(b.pieces[max(len(b.pieces)-lookBack, 0):], p.Piece) {
+	if !b.names.admits(by, p.Stream) || listed(b.pieces[max(len(b.pieces)-lookBack, 0):], p.Piece) {
 		return 0
 	}
 	b.pieces = append(b.pieces, p)
@@ -113,10 +113,10 @@ func (b *inbox) leastNeeded() (least int) {
 	return least
 }
 
-func (b *inbox) addMark(m Mark) {
+func (b *inbox) addMark(m Mark, by labels) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.marks[m.slot()].value; old == nil || !old.newerThan(m) {
+	if old := b.marks[m.slot()].value; b.names.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
 		b.marks[m.slot()] = offer[Mark]{value: &m}
 	}
 }
@@ -159,7 +159,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Marks, in.Notes = takeAll(b.marks), takeAll(b.notes)
+	in.Marks, in.Notes, in.Lineage = takeAll(b.marks), takeAll(b.notes), b.names.Lineage.ID()
 	return in, more && len(in.Pieces) > 0
 }
 

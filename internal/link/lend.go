@@ -38,7 +38,7 @@ func (b *inbox) overdue(now, patience time.Duration) (parcel []byte) {
 	if parcel == nil {
 		return nil
 	}
-	return appendEras(parcel, b.fences)
+	return b.names.appendLabels(parcel, len(b.notes))
 }
 
 // Borrow takes a parcel that a fellow replica gave to Config.Lend. It keeps data, and never changes it.
@@ -57,7 +57,7 @@ func (l *Links) Borrow(data []byte) {
 			l.refuse(err)
 			return
 		}
-		missed := parcel{eras: p.eras}
+		missed := parcel{labels: p.labels}
 		for _, piece := range p.pieces {
 			if !l.held[piece.Stream].Covers(piece.Range()) && !l.inbox.has(piece) {
 				missed.pieces = append(missed.pieces, piece)

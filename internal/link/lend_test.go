@@ -4,13 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
+	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/network"
 )
 
 func TestAPieceIsLentEverLessOften(t *testing.T) {
 	b := newInbox(1, 1<<20)
-	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, false)
+	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, labels{}, false)
 	loans := 0
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		if b.overdue(now, time.Minute) == nil {
@@ -25,25 +27,39 @@ func TestAPieceIsLentEverLessOften(t *testing.T) {
 	}
 }
 
-func TestALoanPassesOnlyTheFencesThatItsLenderKnew(t *testing.T) {
-	restored := []Fence{earth2: NewFence(1, 1)}
+func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
+	closed := func(opens ...entry.Incarnation) (n Names) {
+		for _, life := range opens {
+			n.Lineage = append(n.Lineage, closing.Closing{ID: uint64(life), Cuts: []closing.Cut{{Stream: earth2, Opens: life}}})
+		}
+		return n
+	}
+	staged := func(s Stage) Names { return Names{Stages: []Stage{earth2: s}} }
 	for name, test := range map[string]struct {
-		known []Fence
-		taken bool
+		lender, leader Names
+		taken          bool
 	}{
-		"before the restore": {nil, false},
-		"before its seal":    {[]Fence{earth2: NewFence(1, 0)}, false},
-		"after it":           {restored, true},
-		"during a later one": {[]Fence{earth2: NewFence(2, 0)}, true},
+		"before the closing":          {Names{}, closed(7), false},
+		"during it":                   {Names{Closing: true}, closed(7), false},
+		"after it":                    {closed(7), closed(7), true},
+		"after a later one":           {closed(7, 9), closed(7), false},
+		"before a later one":          {closed(7), closed(7, 9), false},
+		"unlabelled, to the restored": {Names{}, Names{Recovering: true}, false},
+		"labelled, to the restored":   {Names{Closing: true}, Names{Recovering: true}, true},
+
+		"before a restore by format 1": {Names{}, staged(Stage{3, 3}), false},
+		"before its seal":              {staged(Stage{2, 0}), staged(Stage{3, 3}), false},
+		"after its seal":               {staged(Stage{3, 3}), staged(Stage{3, 3}), true},
+		"during the next":              {staged(Stage{4, 0}), staged(Stage{3, 3}), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
 			w.rate = 0
 			o, lender := w.outposts[earth1], newInbox(2, 1<<20)
-			o.holdings.Fences = restored
+			o.holdings.Names = test.leader
 			w.run(time.Minute)
-			lender.followFences(&Holdings{Fences: test.known})
-			lender.addPiece(heardPiece{Piece: fakePiece(earth2, 1, 10)}, false)
+			lender.followNames(&Holdings{Names: test.lender})
+			lender.pieces = []heardPiece{{Piece: fakePiece(earth2, 1, 10)}}
 			o.leader.Borrow(lender.overdue(time.Hour, time.Minute))
 			w.run(time.Minute)
 			if taken := o.streams().Count(earth2) == 10; taken != test.taken {

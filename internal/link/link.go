@@ -48,13 +48,15 @@ type Holdings struct {
 	Streams Streams
 	// Marks has the outpost's own watermark, and its promise if one is out.
 	// Marks of other streams are relayed too, so they outlive a restart.
-	Marks      []Mark
-	Era        uint64  // rises when the outpost is restored from backup
-	Seq        uint64  // rises within an era
-	Recovering bool    // the outpost wants its own stream back
-	Fences     []Fence // by stream, or nil if none was ever restored
-	Note       []byte  // opaque, a few hundred bytes, flooded with reports
-	Cursor     []byte  // the last committed result of Links.Cursor
+	Marks []Mark
+	Names Names
+	// Withheld is by stream, or nil. It marks those of which nothing held may be sent yet.
+	Withheld   []bool
+	Rank       uint64 // rises when the outpost is restored from backup
+	Seq        uint64 // rises within a rank
+	Recovering bool   // the outpost wants its own stream back
+	Note       []byte // opaque, a few hundred bytes, flooded with reports
+	Cursor     []byte // the last committed result of Links.Cursor
 }
 
 // Streams is a view of every stream, safe for concurrent use.
@@ -84,11 +86,12 @@ type Mark struct {
 
 // Note is another outpost's Holdings.Note.
 type Note struct {
-	From     entry.Outpost
-	Era, Seq uint64
-	Data     []byte
-	// Holds is what From holds of this outpost's stream, behind a gap too. Only Take sets it.
-	Holds []entry.Range
+	From       entry.Outpost
+	Rank, Seq  uint64
+	Recovering bool
+	Data       []byte
+	// Holds is what From holds of each stream, behind a gap too.
+	Holds []spans.Set
 }
 
 // Inbound is what has been heard and should be committed.
@@ -96,6 +99,8 @@ type Inbound struct {
 	Pieces []block.Piece
 	Marks  []Mark
 	Notes  []Note
+	// Lineage is the ID of the lineage by which the pieces and marks were admitted.
+	Lineage uint64
 }
 
 // Config is what Start needs.
@@ -141,12 +146,13 @@ type Links struct {
 	news        *news
 	routes      *routes
 	live        liveSource
-	streams     Streams     // as of the last survey
-	eras        []byte      // the records of its fences
+	streams     Streams // as of the last survey
+	labels      []byte  // the records that name its incarnations
+	withheld    []bool
 	held        []spans.Set // in streams, by stream, with what is behind a gap
 	openings    []spans.Set // by stream: what every outpost has from genesis
 	aged, aging []spans.Set // what was held two rounds and one round ago
-	fences      []Fence     // as last followed
+	names       Names       // as last followed
 	leading     bool
 	nextReport  time.Duration
 	nextRound   time.Duration
@@ -217,7 +223,7 @@ func (l *Links) Lead(leading bool) {
 // not yet been given, and about maxBytes of pieces, live ones first. When pieces
 // pile up it gives more, up to 4 MiB, unless maxBytes is zero.
 func (l *Links) Take(maxBytes int) Inbound {
-	l.inbox.followFences(l.Ledger.Holdings())
+	l.inbox.followNames(l.Ledger.Holdings())
 	in, more := l.inbox.take(maxBytes, l.now())
 	if more {
 		l.control.Post(l.wake)
@@ -236,7 +242,7 @@ func (l *Links) now() time.Duration { return l.Network.Mission(l.Runtime.Now()) 
 // survey notes what is held, clears it from the inbox, and makes a report. It
 // is not done at every commit, since a catch-up parks tens of thousands of pieces.
 func (l *Links) survey(h *Holdings, now time.Duration) {
-	l.eras = appendEras(nil, h.Fences)
+	l.labels, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Withheld
 	l.streams, l.held = h.Streams, make([]spans.Set, len(l.in))
 	for s := range l.held {
 		stream := entry.Outpost(s)
@@ -274,7 +280,7 @@ func (l *Links) tick() {
 		l.findOpenings(h.Streams)
 	}
 	l.committed.observe(h.Cursor, now)
-	l.followFences(h)
+	l.followNames(h)
 	takingOver := l.leading && !l.live.started
 	if takingOver {
 		l.resume(h, now)

@@ -239,7 +239,7 @@ func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 	for range 100 {
 		for heard := 0; heard < linkBytesPerCommit; next += 4096 {
 			p := fakePiece(0, next, next+4095)
-			if heard += len(p.Data); b.addPiece(heardPiece{Piece: p, lane: frame.Backlog}, true) > 0 {
+			if heard += len(p.Data); b.addPiece(heardPiece{Piece: p, lane: frame.Backlog}, labels{}, true) > 0 {
 				t.Fatal("dropped a piece")
 			}
 		}
@@ -250,8 +250,8 @@ func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 func TestLivePiecesAreTakenBeforeTheBacklog(t *testing.T) {
 	b := newInbox(2, 1<<20)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
-	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, true)
-	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, true)
+	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels{}, true)
+	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels{}, true)
 	if in, _ := b.take(1<<20, 0); len(in.Pieces) != 2 || in.Pieces[0].First != live.First {
 		t.Fatalf("took %d pieces, and not the live one first", len(in.Pieces))
 	}
@@ -278,10 +278,10 @@ func TestARestoredOutpostGetsItsOwnStreamBack(t *testing.T) {
 	o := w.outposts[luna]
 	had := w.outposts[earth1].streams().Count(luna)
 	o.killLeader(0)
-	o.holdings = Holdings{Streams: make(fakeStreams, 3), Era: 1, Recovering: true}
+	o.holdings = Holdings{Streams: make(fakeStreams, 3), Rank: 1, Recovering: true}
 	w.until(5*time.Minute, func() bool { return o.streams().Count(luna) >= had && o.streams().Count(earth1) > 0 })
-	if _, ok := o.marks[2*int(luna)]; !ok {
-		t.Error("its own watermark did not come back")
+	if _, ok := o.marks[2*int(luna)]; ok {
+		t.Error("it was offered a watermark of its lost incarnation, which only a closing may set")
 	}
 }
 

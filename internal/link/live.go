@@ -127,7 +127,7 @@ func (s *sender) flushLive(now time.Duration) {
 	if len(parcel) == 0 {
 		return
 	}
-	parcel = appendEras(parcel, s.fences)
+	parcel = s.names.appendLabels(parcel, len(s.in))
 	k := shardsFor(len(parcel))
 	parity := s.liveParity(k, f != nil, period/2)
 	g := newGroup(frame.Live, parcel, parity)

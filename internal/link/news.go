@@ -98,10 +98,10 @@ func (n *news) lengthAt(s entry.Outpost, t time.Duration) (length entry.Number, 
 // report describes this outpost.
 func (l *Links) report(h *Holdings, now time.Duration) *report {
 	r := &report{
-		from: l.Home, era: h.Era, seq: h.Seq, made: now, lag: l.inbox.lag(now),
+		from: l.Home, rank: h.Rank, seq: h.Seq, made: now, lag: l.inbox.lag(now),
 		recovering: h.Recovering, note: h.Note,
 	}
-	if old := l.news.reports[l.Home]; old != nil && old.era == r.era && old.seq == r.seq {
+	if old := l.news.reports[l.Home]; old != nil && old.rank == r.rank && old.seq == r.seq {
 		r.turn = old.turn + 1
 	}
 	for _, held := range l.held {

@@ -18,22 +18,23 @@ const (
 	tagPiece
 	tagMark
 	tagReport
-	tagEra
+	tagStage
+	tagIncarnation
 )
 
 type parcel struct {
 	pieces  []block.Piece
 	marks   []Mark
 	reports []*report
-	eras    []uint64 // by stream: the stage of the sender's fence. It is nil if all are 0
+	labels
 }
 
 // report is what an outpost holds and hears. It never changes once made.
 type report struct {
 	from entry.Outpost
-	// era, seq and turn order an outpost's reports. turn counts those that
+	// rank, seq and turn order an outpost's reports. turn counts those that
 	// were made from the same committed state.
-	era, seq, turn uint64
+	rank, seq, turn uint64
 	// made is on this process's clock. It travels as an age, to which each hop
 	// adds its light time, so no clocks need agree.
 	made       time.Duration
@@ -53,7 +54,11 @@ type hearing struct {
 }
 
 func (r *report) newerThan(old *report) bool {
-	return old == nil || slices.Compare([]uint64{r.era, r.seq, r.turn}, []uint64{old.era, old.seq, old.turn}) > 0
+	return old == nil || slices.Compare([]uint64{r.rank, r.seq, r.turn}, []uint64{old.rank, old.seq, old.turn}) > 0
+}
+
+func (r *report) asNote() Note {
+	return Note{From: r.from, Rank: r.rank, Seq: r.seq, Recovering: r.recovering, Data: r.note, Holds: r.held}
 }
 
 func (r *report) hearing(from entry.Outpost) (hearing, bool) {
@@ -108,7 +113,7 @@ func readMark(r *wire.Reader, outposts int) Mark {
 const million = 1e6
 
 func (r *report) append(dst []byte, now time.Duration) []byte {
-	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, r.from), r.era), r.seq), r.turn)
+	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, r.from), r.rank), r.seq), r.turn)
 	dst = wire.Bool(appendAge(appendAge(dst, now-r.made), r.lag), r.recovering)
 	dst = wire.Uint(appendSets(dst, r.held), len(r.hears))
 	for _, h := range r.hears {
@@ -120,7 +125,7 @@ func (r *report) append(dst []byte, now time.Duration) []byte {
 
 // readReport takes the time at which the bytes were written.
 func readReport(r *wire.Reader, outposts int, written time.Duration) *report {
-	p := &report{from: readOutpost(r, outposts), era: r.Uint(), seq: r.Uint(), turn: r.Uint()}
+	p := &report{from: readOutpost(r, outposts), rank: r.Uint(), seq: r.Uint(), turn: r.Uint()}
 	p.made, p.lag, p.recovering = written-readAge(r), readAge(r), r.Bool()
 	p.held = readSets(r, outposts)
 	for range r.Below(uint64(outposts)) {
@@ -180,12 +185,10 @@ func readParcel(data []byte, outposts int, written time.Duration) (parcel, error
 			p.marks = append(p.marks, readMark(r, outposts))
 		case tagReport:
 			p.reports = append(p.reports, readReport(r, outposts, written))
-		case tagEra:
-			if p.eras == nil {
-				p.eras = make([]uint64, outposts)
-			}
-			stream := readOutpost(r, outposts)
-			p.eras[stream] = r.Uint()
+		case tagStage:
+			readLabel(r, &p.stages, outposts)
+		case tagIncarnation:
+			readLabel(r, &p.incarnations, outposts)
 		default:
 			r.Fail()
 		}

@@ -229,30 +229,34 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 func (l *Links) accept(p parcel, lane frame.Lane) {
 	h, now := l.Ledger.Holdings(), l.now()
 	recovering := h != nil && h.Recovering
-	l.followFences(h)
+	l.followNames(h)
 	for _, piece := range p.pieces {
-		if !h.admits(&p, piece.Stream, piece.Last()) {
+		if !l.names.admits(p.labels, piece.Stream) {
 			continue
 		}
 		if piece.Stream != l.Home || recovering {
-			l.acceptPiece(h, heardPiece{Piece: piece, lane: lane, heard: now})
+			l.acceptPiece(h, heardPiece{Piece: piece, lane: lane, heard: now}, p.labels)
 		}
 		if l.leading && lane == frame.Live && piece.Stream != l.Home {
 			l.flood(piece)
 		}
 	}
 	for _, m := range p.marks {
-		if h.fence(m.Stream).Closed || !h.admits(&p, m.Stream, m.Watermark.Count) {
+		if !l.names.admits(p.labels, m.Stream) {
 			continue
 		}
-		// An outpost's own mark comes back to it only to help it recover.
-		if m.Stream == l.Home && recovering || m.Stream != l.Home && l.news.hearMark(m) {
-			l.inbox.addMark(m)
+		if m.Stream != l.Home && l.news.hearMark(m) {
+			l.inbox.addMark(m, p.labels)
 		}
 	}
 	for _, r := range p.reports {
-		if r.from != l.Home && l.news.hearReport(r, now) {
-			l.inbox.addNote(Note{From: r.from, Era: r.era, Seq: r.seq, Data: r.note, Holds: r.held[l.Home]})
+		old := l.news.reports[r.from]
+		if r.from == l.Home || !l.news.hearReport(r, now) {
+			continue
+		}
+		l.inbox.addNote(r.asNote())
+		if old != nil && old.rank != r.rank {
+			l.forgetFlightsTo(r.from)
 		}
 	}
 	l.wake()
@@ -261,7 +265,7 @@ func (l *Links) accept(p parcel, lane frame.Lane) {
 // acceptPiece keeps a piece that Holdings lack. Of those that they have, it
 // checks a sample, and keeps one whose chain differs so that the store can call
 // the fork. A fork that grows is caught anyway, by its first new piece.
-func (l *Links) acceptPiece(h *Holdings, p heardPiece) {
+func (l *Links) acceptPiece(h *Holdings, p heardPiece, by labels) {
 	if h != nil && p.Last() <= h.Streams.Count(p.Stream) {
 		if !l.leading || !l.inbox.sampleDue(p.Stream, p.heard, l.timing.round) {
 			return
@@ -271,7 +275,7 @@ func (l *Links) acceptPiece(h *Holdings, p heardPiece) {
 		}
 		p.suspect = true
 	}
-	if dropped := l.inbox.addPiece(p, l.leading); dropped > 0 {
+	if dropped := l.inbox.addPiece(p, by, l.leading); dropped > 0 {
 		l.refused.overflow.Add(uint64(dropped))
 		l.warn("dropping heard entries, which are not committed as fast as they come", "leading", l.leading)
 	}

@@ -86,7 +86,7 @@ func (l *Links) publishStatus(now time.Duration) {
 		if r == nil || r.from == l.Home {
 			continue
 		}
-		o := OutpostStatus{Note: Note{From: r.from, Era: r.era, Seq: r.seq, Data: r.note}, Age: now - r.made}
+		o := OutpostStatus{Note: r.asNote(), Age: now - r.made}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}

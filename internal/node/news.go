@@ -26,6 +26,7 @@ type news struct {
 	// On the apply loop.
 	note   []byte
 	noteAt time.Duration
+	noteOf *ledger.Summary
 
 	// On the chores loop, by outpost.
 	claims []claim
@@ -33,10 +34,11 @@ type news struct {
 
 // claim is a peer's word on its final history, waiting until ours is as long.
 type claim struct {
-	era      uint64
-	position entry.Position
-	hash     entry.Hash
-	nextAt   time.Duration
+	// rank and lineage are those under which it was made.
+	rank, lineage uint64
+	position      entry.Position
+	hash          entry.Hash
+	nextAt        time.Duration
 }
 
 func newNews(r *Replica) *news {
@@ -51,29 +53,34 @@ func (n *news) summary() *ledger.Summary { return n.latest.Load() }
 // publish shows the links a new committed state.
 func (n *news) publish(s *ledger.Summary) {
 	n.latest.Store(s)
-	c, fences := &n.r.config, n.r.recovery.observe(s)
-	if now := c.Runtime.Now(); n.r.leading.Load() && (n.note == nil || now-n.noteAt >= c.Network.Wall(noteEvery)) {
-		n.note, n.noteAt = n.write(s), now
-	} else if !n.r.leading.Load() {
+	c := &n.r.config
+	if now := c.Runtime.Now(); !n.r.leading.Load() {
 		n.note = nil
+	} else if n.note == nil || now-n.noteAt >= c.Network.Wall(noteEvery) || len(s.Lineage) != len(n.noteOf.Lineage) {
+		n.note, n.noteAt, n.noteOf = n.write(s), now, s
 	}
-	era := s.Era(c.Home)
 	n.holdings.Store(&link.Holdings{
 		Streams: s.View, Marks: n.marks(s), Seq: s.Index, Note: n.note, Cursor: s.LinkCursor,
-		Era: era.ID, Recovering: era.Recovering(), Fences: fences,
+		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering,
 	})
+	if s.Answer.Frozen() {
+		n.r.closer.consider()
+	}
 }
 
 // marks includes other streams' usable watermarks, with no clock. The links keep
 // those only in memory, and a dark outpost can't repeat its promise.
 func (n *news) marks(s *ledger.Summary) []link.Mark {
+	if s.Recovering { // a backup's watermarks may be of entries that are lost
+		return nil
+	}
 	home := n.r.config.Home
 	marks := []link.Mark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading}}
 	if s.Promise.Time != 0 {
 		marks = append(marks, link.Mark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
 	}
 	for stream := range entry.Outpost(len(s.Usable)) {
-		if stream != home && !s.Era(stream).Recovering() {
+		if stream != home {
 			marks = append(marks, link.Mark{Stream: stream, Watermark: entry.Watermark{Count: s.View.Count(stream), Time: s.Usable[stream]}})
 		}
 	}
@@ -82,7 +89,7 @@ func (n *news) marks(s *ledger.Summary) []link.Mark {
 
 // write gives the outpost's note, or nil if its streams can't be read.
 func (n *news) write(s *ledger.Summary) []byte {
-	own := note{OutpostStatus: n.r.ownStatus(s), eras: n.r.recovery.describe(s)}
+	own := note{OutpostStatus: n.r.ownStatus(s), answer: n.r.closer.answer(s)}
 	for stream, count := range own.Held {
 		chain, err := chainOf(s.View, entry.Outpost(stream), count)
 		if n.r.Check(err) != nil {
@@ -93,50 +100,54 @@ func (n *news) write(s *ledger.Summary) []byte {
 	return own.encode()
 }
 
-// audit compares peers' notes with this outpost's own history (R5), and acts on what they say of restorations (R10).
+// audit compares peers' notes with this outpost's own history (R5), and passes on their answers (R14).
 func (n *news) audit(notes []link.Note) {
-	recovering := n.summary().Era(n.r.config.Home).Recovering()
-	if len(notes) == 0 && !recovering {
+	if len(notes) == 0 {
 		return
 	}
 	n.r.chores.Post(func() {
-		if recovering {
-			defer n.r.recovery.advance(n.summary())
-		}
 		for _, heard := range notes {
 			peer, err := decodeNote(heard.Data, len(n.claims))
 			l := n.r.ledger.Load()
 			if err != nil || l == nil || heard.From == n.r.config.Home {
 				continue
 			}
-			n.r.recovery.hear(l.Summary(), heard, &peer)
-			if fork := n.compare(l, heard.From, &peer); fork != nil && isNews(fork, l.Summary()) {
+			n.r.closer.hear(heard, &peer)
+			if fork := n.compare(l, heard, &peer); fork != nil && isNews(fork, l.Summary()) {
 				n.r.ControlAsync(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next note brings it up again
 			}
 		}
 	})
 }
 
-func isNews(fork *ledger.Fork, s *ledger.Summary) bool { return s.Fork == "" || fork.Own && !s.Halted }
+func isNews(fork *ledger.Fork, s *ledger.Summary) bool {
+	return s.Fork == "" || fork.Own && !s.Halted
+}
 
-func (n *news) compare(l *ledger.Ledger, from entry.Outpost, peer *note) *ledger.Fork {
-	c, own := &n.r.config, l.Summary()
-	name := c.Network.Name(from)
-	// Only committed state leaves an outpost, so no peer can know more of it than its leader.
-	if held := (entry.Watermark{Count: peer.Held[c.Home], Time: peer.Watermarks[c.Home]}); held.Count > own.Watermark.Count || held.Time > own.Watermark.Time {
-		if own.Era(c.Home).Recovering() {
-			return nil
-		}
-		return &ledger.Fork{Own: true, PeerHolds: &held, Why: name + " holds more of this outpost's stream than it does itself, so its disks are from the past"}
-	}
-	pending, now := &n.claims[from], c.Runtime.Now()
-	// Before it was restored, a peer may have made entries final that are lost now.
-	era := peer.eras[from].ID
-	if era < max(pending.era, own.Era(from).ID) {
+func (n *news) compare(l *ledger.Ledger, heard link.Note, peer *note) *ledger.Fork {
+	own := l.Summary()
+	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
+	if own.Recovering || heard.Recovering || peer.answer.Lineage != own.Lineage.ID() {
 		return nil
 	}
-	if era > pending.era {
-		*pending = claim{era: era}
+	fork := n.difference(l, own, heard, peer)
+	if fork != nil && own.Format >= ledger.Format2 {
+		fork.Lineage, fork.Suspects = own.Lineage.ID(), []entry.Outpost{heard.From}
+	}
+	return fork
+}
+
+func (n *news) difference(l *ledger.Ledger, own *ledger.Summary, heard link.Note, peer *note) *ledger.Fork {
+	c := &n.r.config
+	name := c.Network.Name(heard.From)
+	// Only committed state leaves an outpost, so no peer can know more of it than its leader.
+	if held := (entry.Watermark{Count: peer.Held[c.Home], Time: peer.Watermarks[c.Home]}); held.Count > own.Watermark.Count || held.Time > own.Watermark.Time {
+		return &ledger.Fork{Own: true, PeerHolds: &held, Why: name + " holds more of this outpost's stream than it does itself, so its disks are from the past"}
+	}
+	pending, now := &n.claims[heard.From], c.Runtime.Now()
+	// Before it was restored, a peer may have made entries final that are lost now.
+	if heard.Rank != pending.rank || own.Lineage.ID() != pending.lineage {
+		*pending = claim{rank: heard.Rank, lineage: own.Lineage.ID()}
 	}
 	if pending.position == 0 || peer.FinalPosition <= own.Final.Position {
 		pending.position, pending.hash = peer.FinalPosition, peer.FinalHash

@@ -185,6 +185,11 @@ func (n *Node) Read(ctx context.Context) (*ledger.Ledger, error) {
 	return await(ctx, n, ErrUnavailable, n.ReadAsync)
 }
 
+// Inspect is InspectAsync, blocking.
+func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	return await(ctx, n, ErrUnavailable, n.InspectAsync)
+}
+
 // Control is ControlAsync, blocking.
 func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })

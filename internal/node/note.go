@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/disk"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
@@ -13,7 +14,8 @@ import (
 
 // A note is an outpost's status as it crosses links, where bytes are dear.
 const (
-	noteVersion = 1
+	// A note ends in an answer only if it has one to give, so that format 1 can read the others.
+	noteVersion, closingNoteVersion = 1, 2
 	// notePlans is how many of the nearest plans a note carries.
 	notePlans = 3
 )
@@ -25,7 +27,7 @@ var roles = []string{roleUnreachable, "leader", "follower", "candidate", "learne
 type note struct {
 	OutpostStatus
 	chains []chainPrefix
-	eras   []eraNote // by stream
+	answer closing.Answer
 }
 
 type chainPrefix [6]byte
@@ -64,21 +66,20 @@ func (o *note) encode() []byte {
 		}
 	}
 	buf = append(buf, o.ReadsFormat)
-	for stream, e := range o.eras {
-		if e.ID != 0 {
-			buf = wire.Bool(wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, stream), e.ID), e.Phase), e.Limit), e.drained)
-			buf = wire.Int(wire.Uint(buf, e.Heard.Count), e.Heard.Time)
-		}
+	if o.answer.Involved() {
+		buf[0] = closingNoteVersion
+		buf = o.answer.Append(buf)
 	}
 	return buf
 }
 
 func decodeNote(data []byte, outposts int) (note, error) {
 	r := wire.Reader{Rest: data}
-	if err := disk.CheckVersion("an outpost's note", r.Byte(), noteVersion); err != nil {
+	version := r.Byte()
+	if err := disk.CheckVersion("an outpost's note", version, closingNoteVersion); err != nil && version != noteVersion {
 		return note{}, err
 	}
-	o := note{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), make([]eraNote, outposts)}
+	o := note{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))
@@ -103,10 +104,8 @@ func decodeNote(data []byte, outposts int) (note, error) {
 		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
 	}
 	o.ReadsFormat = r.Byte()
-	for len(r.Rest) > 0 && r.Err() == nil {
-		e := &o.eras[r.Below(uint64(outposts))]
-		e.ID, e.Phase, e.Limit, e.drained = r.Uint(), ledger.Phase(r.Below(uint64(ledger.Reopened)+1)), entry.Number(r.Uint()), r.Bool()
-		e.Heard = entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}
+	if version == closingNoteVersion { // what follows in version 1 is about that format's restores
+		o.answer = closing.ReadAnswer(&r, outposts)
 	}
 	return o, r.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/network"
@@ -18,7 +19,32 @@ var sampleNote = note{OutpostStatus{
 	Held: []entry.Number{4, 7}, Watermarks: []entry.Stamp{entry.Stamp(noon), entry.Stamp(noon) - 5},
 	Lead: time.Minute, Plans: []ledger.Plan{ledger.NewPlan(noon, time.Hour, time.Minute, time.Second)},
 	Alarms: []Alarm{{Kind: AlarmDisk}}, DiskDays: -1, CertsExpire: noon.UTC(), ReadsFormat: 1,
-}, []chainPrefix{{1}, {2}}, []eraNote{{}, {ledger.Era{ID: 5, Phase: ledger.Sealed, Limit: 7, Heard: entry.Watermark{Count: 9, Time: 3}}, true}}}
+}, []chainPrefix{{1}, {2}}, closing.Answer{
+	State: closing.State{
+		Life: 5, Recovering: true, Promised: closing.Call{Ballot: sampleBallot, Lives: []entry.Incarnation{0, 5}},
+		AtPromise: entry.Watermark{Count: 4, Time: 8}, Accepted: &closing.Proposal{Ballot: sampleBallot, Closing: sampleClosing},
+	},
+	Closings: 2, Lineage: 11, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
+	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
+}}
+
+var (
+	sampleBallot  = closing.Ballot{Round: 2, Life: 5, Closer: 1}
+	sampleClosing = closing.Closing{
+		ID: 11, Shown: 8, Cuts: []closing.Cut{{Stream: 1, Count: 7, Opens: 5, Floor: 8, Issued: 9}},
+		Needs: []closing.Prefix{{Count: 4, Chain: [16]byte{1}}, {Count: 7, Chain: [16]byte{2}}},
+	}
+)
+
+func TestANoteWithNoAnswerIsOfVersion1(t *testing.T) {
+	plain := sampleNote
+	plain.answer = closing.Answer{}
+	data := plain.encode()
+	got, err := decodeNote(data, 2)
+	if err != nil || data[0] != 1 || !reflect.DeepEqual(got, plain) {
+		t.Fatalf("version %d gave %+v, %v", data[0], got, err)
+	}
+}
 
 func TestNoteRoundTrip(t *testing.T) {
 	got, err := decodeNote(sampleNote.encode(), 2)

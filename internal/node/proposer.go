@@ -93,7 +93,7 @@ func (r *Replica) admit(urgent bool) error {
 	switch {
 	case r.space.ofOutpost() != group.SpaceEnough && !urgent:
 		return ErrDiskFull
-	case r.news.summary().Halted, r.news.summary().Era(r.config.Home).Recovering():
+	case !r.news.summary().Serves():
 		return ErrHalted
 	}
 	return nil

@@ -90,7 +90,7 @@ type Replica struct {
 	fellows      *fellows
 	space        *diskSpace
 	news         *news
-	recovery     *recovery
+	closer       *closer
 	changed      atomic.Pointer[chan struct{}]
 }
 
@@ -102,7 +102,7 @@ func Start(c Config) (*Replica, error) {
 	replicas := len(c.Network.Outposts[c.Home].Replicas)
 	r.time, r.fellows, r.space = newTimekeeper(r, replicas), newFellows(r, replicas), newDiskSpace(&c, replicas)
 	r.proposer, r.stepper, r.news = newProposer(r), newStepper(r), newNews(r)
-	r.recovery = newRecovery(r)
+	r.closer = newCloser(r)
 	r.links = link.Start(link.Config{
 		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.news,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
@@ -152,6 +152,17 @@ func (r *Replica) Wall() entry.Time { return r.time.wall() }
 // ReadAsync gives the ledger once it holds all that the outpost had
 // acknowledged when the call was made (R8).
 func (r *Replica) ReadAsync(done func(*ledger.Ledger, error)) {
+	r.InspectAsync(func(l *ledger.Ledger, err error) {
+		if err == nil && !l.Serves() {
+			err = ErrHalted
+		}
+		done(l, err)
+	})
+}
+
+// InspectAsync is ReadAsync for upkeep, which goes on while the outpost is
+// recovering or halted. Its money and its history may then be from the past.
+func (r *Replica) InspectAsync(done func(*ledger.Ledger, error)) {
 	r.Group().Read(func(err error) {
 		l := r.ledger.Load()
 		if err == nil && l == nil {

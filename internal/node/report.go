@@ -69,8 +69,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		for stream := range s.Usable {
 			o.Held = append(o.Held, s.View.Count(entry.Outpost(stream)))
 		}
-		if o.Restorations = s.Restorations; s.Era(r.config.Home).Recovering() {
-			alarm(AlarmRecovering, "%s", r.recovery.alarm(s))
+		o.Restorations = s.Restorations
+		if a, ok := r.closer.alarm(s); ok {
+			o.Alarms = append(o.Alarms, a)
 		}
 		if s.Fork != "" {
 			alarm(AlarmFork, "finality has stopped: %s", s.Fork)

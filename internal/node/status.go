@@ -94,10 +94,11 @@ const (
 	AlarmNoMajority   AlarmKind = "no_majority"
 	AlarmCertificates AlarmKind = "certificates"
 	AlarmRecovering   AlarmKind = "recovering"
+	AlarmClosing      AlarmKind = "awaiting_restore"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

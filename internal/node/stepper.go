@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/meridian/internal/group"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/loop"
 )
 
@@ -125,12 +124,8 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		room = 0
 	}
 	s.news.Store(false)
-	var in link.Inbound
-	// What the links heard before they knew of a restore has passed no fence.
-	if h := s.r.news.Holdings(); !l.Recovering() || h != nil && h.Recovering {
-		in = s.r.links.Take(room)
-	}
-	step := &ledger.Step{Limit: c.Options.StepLimit, FileLead: c.Network.Outposts[c.Home].Lead}
+	in := s.r.links.Take(room)
+	step := &ledger.Step{Limit: c.Options.StepLimit, FileLead: c.Network.Outposts[c.Home].Lead, Lineage: in.Lineage}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}

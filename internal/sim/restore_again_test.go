@@ -36,7 +36,7 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 			w.sim.Run(time.Second)
 			sleeper.pause(true)
 			sleeper.isolate(true)
-			w.restore(far, backup, ledger.Restore{Era: 1})
+			w.restore(far, backup, ledger.Restore{Rank: 1})
 			w.await(2*time.Minute, "its end", func() bool { return w.leader(far) != nil && !w.leader(far).alarmed(node.AlarmRecovering) })
 			w.blackout(far, way == "to peers that never saw the first end")
 			w.count[far] = w.recovered(far).Recovered + 1
@@ -53,8 +53,11 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 			backup = w.backUp(far)
 			w.destroy(far)
 			w.blackout(far, false)
-			w.restore(far, backup, ledger.Restore{Era: 2})
-			w.await(5*time.Second, "near to gather", func() bool { return w.ledgerOf(w.leader(near)).Summary().Era(far).ID == 2 })
+			w.restore(far, backup, ledger.Restore{Rank: 2})
+			w.await(5*time.Second, "near to promise", func() bool {
+				s := w.ledgerOf(w.leader(near)).Summary()
+				return len(s.Lineage) == 1 && s.Answer.HasPromised()
+			})
 			sleeper.isolate(false)
 			sleeper.pause(false)
 			if way == "in late datagrams" {
@@ -79,7 +82,7 @@ func TestRestoreThroughARelayThatForgotTheLastOne(t *testing.T) {
 	w.opened = nil
 	relay, backup := w.backUp(near), w.backUp(far)
 	w.destroy(far)
-	w.restore(far, backup, ledger.Restore{Era: 1})
+	w.restore(far, backup, ledger.Restore{Rank: 1})
 	w.recovered(far)
 	w.sim.Run(5 * time.Second)
 	backup = w.backUp(far)
@@ -88,8 +91,8 @@ func TestRestoreThroughARelayThatForgotTheLastOne(t *testing.T) {
 
 	w.destroy(far)
 	w.destroy(near)
-	w.restore(far, backup, ledger.Restore{Era: 2})
-	w.restore(near, relay, ledger.Restore{Era: 2})
+	w.restore(far, backup, ledger.Restore{Rank: 2})
+	w.restore(near, relay, ledger.Restore{Rank: 2})
 	w.require(w.recovered(far).Recovered == w.count[far], "entries that the third outpost holds did not come back")
 	w.recovered(near)
 	w.requireOneLedger()
@@ -102,7 +105,7 @@ func TestLostEntriesStayOutOfAPeerThatForgotTheRestore(t *testing.T) {
 	old := w.loseFar(slices.Concat(w.outposts[near], w.outposts[third]))
 	w.sim.Run(3 * time.Second)
 	peer := w.backUp(near)
-	w.restore(far, backup, ledger.Restore{Era: 1})
+	w.restore(far, backup, ledger.Restore{Rank: 1})
 	kept := w.recovered(far).Recovered
 	_, err := w.offer(far, w.bulk(far, 1))
 	w.must(err)
@@ -112,7 +115,7 @@ func TestLostEntriesStayOutOfAPeerThatForgotTheRestore(t *testing.T) {
 	w.destroy(near)
 	w.blackout(near, true)
 	w.sim.Run(2 * time.Second)
-	w.restore(near, peer, ledger.Restore{Era: 2})
+	w.restore(near, peer, ledger.Restore{Rank: 2})
 	for _, datagram := range old {
 		w.inject(near, 0, datagram)
 	}

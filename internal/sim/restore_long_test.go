@@ -50,7 +50,7 @@ func TestRestoreAtRandom(t *testing.T) {
 			}
 			w.destroy(far)
 			w.stir(w.rand.IntN(10))
-			w.restore(far, backup, ledger.Restore{Era: 1})
+			w.restore(far, backup, ledger.Restore{Rank: 1})
 			for range 8 {
 				m := w.outposts[w.anyOutpost()][w.rand.IntN(3)]
 				[]func(){m.kill, m.cutPower, func() { m.pause(true) }, func() { m.isolate(true) }}[w.rand.IntN(4)]()

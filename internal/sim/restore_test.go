@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/closing"
 	"meridian.example/meridian/internal/disk"
 	"meridian.example/meridian/internal/emulator"
 	"meridian.example/meridian/internal/entry"
@@ -53,16 +54,26 @@ func (w *world) tapLink(from, to entry.Outpost) (stop func() [][]byte) {
 	}
 }
 
-// restore starts a destroyed outpost again.
+// restore starts a destroyed outpost again, from its peers alone if there is no backup.
 func (w *world) restore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore) {
+	w.beginRestore(home, backup, r)
+	w.await(10*time.Second, "the recovery to begin", func() bool {
+		leader := w.leader(home)
+		return leader != nil && leader.alarmed(node.AlarmRecovering) && !leader.alarmed(node.AlarmNoMajority)
+	})
+}
+
+func (w *world) beginRestore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore) {
+	r.Life = closing.NewLife(w.rand.Uint64())
 	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
 	w.must(err)
-	first := w.outposts[home][0]
-	first.disk = backup
-	first.disk = first.copyDisk()
-	w.must(group.Restore(first.disk, dataDir, group.Restoration{From: backupDir, Replicas: 3, Lineage: 1 + w.rand.Uint64()>>1, Entry: command}))
+	first, from := w.outposts[home][0], ""
+	if backup != nil {
+		first.disk, from = backup, backupDir
+		first.disk = first.copyDisk()
+	}
+	w.must(group.Restore(first.disk, dataDir, group.Restoration{From: from, Replicas: 3, Lineage: 1 + w.rand.Uint64()>>1, Entry: command}))
 	w.revive(home)
-	w.await(10*time.Second, "the recovery to begin", func() bool { return w.leader(home) != nil && w.leader(home).alarmed(node.AlarmRecovering) })
 }
 
 // recovered waits for the end of a recovery, in which no replica may see a fork.
@@ -92,9 +103,14 @@ func (w *world) offer(home entry.Outpost, b *ledger.Batch) (receipt ledger.Recei
 	return receipt, err
 }
 
-func (w *world) ledgerOf(m *machine) (l *ledger.Ledger) {
+func (w *world) ledgerOf(m *machine) *ledger.Ledger { return w.readBy(m, (*node.Replica).ReadAsync) }
+
+// inspect gives the ledger of a replica that may be turning reads away.
+func (w *world) inspect(m *machine) *ledger.Ledger { return w.readBy(m, (*node.Replica).InspectAsync) }
+
+func (w *world) readBy(m *machine, call func(*node.Replica, func(*ledger.Ledger, error))) (l *ledger.Ledger) {
 	w.await(5*time.Second, "a read", func() bool {
-		m.replica.ReadAsync(func(read *ledger.Ledger, err error) {
+		call(m.replica, func(read *ledger.Ledger, err error) {
 			if err == nil {
 				l = read
 			}
@@ -147,7 +163,7 @@ func TestRestoreBringsTheStreamBack(t *testing.T) {
 			w.converge()
 
 			w.destroy(far)
-			w.restore(far, backup, ledger.Restore{Era: 1})
+			w.restore(far, backup, ledger.Restore{Rank: 1})
 			w.watch()
 			_, err := w.offer(far, w.bulk(far, 1))
 			w.require(errors.Is(err, node.ErrHalted), "a recovering outpost answered: %v", err)
@@ -197,7 +213,7 @@ func TestRestoreWithAGapThatNobodyCanFill(t *testing.T) {
 	w.require(w.heldAt(near, far) == arrived && b.PendingIn != entry.Total{}, "the test made no gap")
 
 	const leaked ledger.TokenID = 42
-	w.restore(far, backup, ledger.Restore{Era: 1, Revoke: []ledger.TokenID{leaked}})
+	w.restore(far, backup, ledger.Restore{Rank: 1, Revoke: []ledger.TokenID{leaked}})
 	got := w.recovered(far)
 	w.require(got.Backup == kept && got.Recovered == arrived && got.Issued == beyond, "it reports %+v; %d arrived of %d", got, arrived, beyond)
 	w.require(w.leader(far).own().Watermarks[far] >= entry.Stamp(plan.Until), "it has forgotten its promise")
@@ -234,7 +250,7 @@ func TestRestoreWaitsForADarkPeer(t *testing.T) {
 	w.destroy(far)
 	w.blackout(third, true)
 	w.links[network.LinkID{From: far, To: near}].Weather.Dark = false
-	w.restore(far, backup, ledger.Restore{Era: 1})
+	w.restore(far, backup, ledger.Restore{Rank: 1})
 	w.sim.Run(20 * time.Second)
 	w.require(w.leader(far).alarmed(node.AlarmRecovering), "it went on without the only peer that has its last entry")
 
@@ -251,13 +267,13 @@ func TestRestoreTwiceWithAClockThatWentBack(t *testing.T) {
 	w := calmWorld(t)
 	w.watch()
 	backup, kept := w.backUp(far), w.count[far]
-	for _, era := range []uint64{1000, 5} {
+	for _, rank := range []uint64{1 << 40, 5} {
 		w.payEverywhere()
 		w.converge()
 		w.destroy(far)
-		w.restore(far, backup, ledger.Restore{Era: era})
+		w.restore(far, backup, ledger.Restore{Rank: rank})
 		got := w.recovered(far)
-		w.require(got.Era >= 1000 && got.Backup == kept && got.Recovered == w.count[far], "it reports %+v", got)
+		w.require(w.ledgerOf(w.leader(far)).Summary().Rank >= 1<<40 && got.Backup == kept && got.Recovered == w.count[far], "it reports %+v", got)
 	}
 	w.payEverywhere()
 	w.finish()
@@ -271,8 +287,8 @@ func TestRestoreTwoOutpostsAtOnce(t *testing.T) {
 	w.converge()
 	w.destroy(far)
 	w.destroy(third)
-	w.restore(far, backups[far], ledger.Restore{Era: 1})
-	w.restore(third, backups[third], ledger.Restore{Era: 1})
+	w.restore(far, backups[far], ledger.Restore{Rank: 1})
+	w.restore(third, backups[third], ledger.Restore{Rank: 1})
 	w.recovered(far)
 	w.recovered(third)
 	w.payEverywhere()
@@ -293,9 +309,9 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 			w.wait(w.pay(w.richAccount(far), payee, 777))
 			w.sim.Run(80 * ms)
 			w.destroy(far)
-			w.restore(far, backup, ledger.Restore{Era: 1})
+			w.restore(far, backup, ledger.Restore{Rank: 1})
 			w.await(time.Minute, "the entry behind the gap", func() bool {
-				b, err := w.ledgerOf(w.leader(second)).Balance(payee)
+				b, err := w.inspect(w.leader(second)).Balance(payee)
 				return err == nil && b.PendingIn != entry.Total{}
 			})
 			backup = w.backUp(second)
@@ -303,9 +319,9 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 
 			_, err := w.offer(far, w.bulk(far, 100))
 			w.must(err)
-			w.sim.Run(200 * ms) // they are on their way, and arrive along with the first news of the era
+			w.sim.Run(200 * ms) // they are on their way, and arrive along with the first news of the closing
 			w.destroy(second)
-			w.restore(second, backup, ledger.Restore{Era: 2})
+			w.restore(second, backup, ledger.Restore{Rank: 2})
 			w.recovered(second)
 			w.count[far] = w.heldAt(far, far)
 			w.requireOneLedger()
@@ -314,7 +330,7 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 }
 
 // Only its payer's and its payee's outposts need hold a credit for it to be spent.
-func TestTwoRestoresCanStrandAPayment(t *testing.T) {
+func TestTwoRestoresKeepNoPaymentWhoseCreditIsLost(t *testing.T) {
 	w := calmWorld(t)
 	backups := map[entry.Outpost]*vfs.MemFS{near: w.backUp(near), far: w.backUp(far)}
 	toThird := func(from entry.Outpost) *emulator.Weather {
@@ -337,11 +353,13 @@ func TestTwoRestoresCanStrandAPayment(t *testing.T) {
 	w.sim.Run(time.Second)
 	w.require(w.heldAt(third, far) == debit && w.heldAt(third, near) == credits, "the test did not part the payment from its credit")
 
-	w.restore(near, backups[near], ledger.Restore{Era: 1})
-	w.restore(far, backups[far], ledger.Restore{Era: 1})
+	w.restore(near, backups[near], ledger.Restore{Rank: 1})
+	w.restore(far, backups[far], ledger.Restore{Rank: 1})
 	w.heal()
+	w.count[near], w.count[far] = w.recovered(near).Recovered, w.recovered(far).Recovered
+	w.require(w.count[near] == credits && w.count[far] == debit-1, "near kept %d entries and far %d", w.count[near], w.count[far])
+	w.requireOneLedger()
 	for _, m := range w.machines() {
-		w.await(2*time.Minute, m.String()+" to raise the alarm", func() bool { return m.alarmed(node.AlarmFork) })
 		b, err := w.ledgerOf(m).Balance(payee)
 		w.require(err == nil && b.Final == poor, "%v shows %+v, %v", m, b, err)
 	}

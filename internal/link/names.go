@@ -1,0 +1,139 @@
+package link
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/block"
+	"meridian.example/meridian/internal/closing"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/wire"
+)
+
+// Names says which incarnation of each stream an outpost takes in and sends (R14).
+// Every parcel is labelled with its sender's, so what a lost incarnation sent is
+// refused by its name, however late it comes and whoever relays it.
+type Names struct {
+	Lineage closing.Lineage
+	// Closing means that the outpost has promised a ballot, so every other is known to read labels.
+	Closing bool
+	// Recovering means that it can't tell what format version 1 fenced out, so it takes labelled parcels only.
+	Recovering bool
+	// Stages is by stream, or nil. It never changes once an outpost has left format version 1.
+	Stages []Stage
+}
+
+// Stage keeps out what was lost in a restore by format version 1. It is a
+// number that rose as an outpost followed that restore. An unlabelled parcel
+// carries its sender's Own, which must be at least the receiver's Least.
+type Stage struct{ Own, Least uint64 }
+
+// labels is what a parcel says of each stream. A list is nil if the parcel has no such record.
+type labels struct {
+	incarnations []entry.Incarnation
+	stages       []uint64
+}
+
+func readLabel[T ~uint64](r *wire.Reader, list *[]T, outposts int) {
+	if *list == nil {
+		*list = make([]T, outposts)
+	}
+	stream := readOutpost(r, outposts)
+	(*list)[stream] = T(r.Uint())
+}
+
+// appendLabels ends a parcel with the names under which its contents were gathered.
+func (n *Names) appendLabels(dst []byte, outposts int) []byte {
+	if len(n.Lineage) == 0 && !n.Closing {
+		for stream, stage := range n.Stages {
+			if stage.Own != 0 {
+				dst = wire.Uint(wire.Uint(append(dst, tagStage), stream), stage.Own)
+			}
+		}
+		return dst
+	}
+	for stream := range entry.Outpost(outposts) {
+		// Before the first closing, one record of a first incarnation shows that the parcel is labelled.
+		if current := n.Lineage.Current(stream); current != 0 || stream == 0 && len(n.Lineage) == 0 {
+			dst = wire.Uint(wire.Uint(append(dst, tagIncarnation), stream), current)
+		}
+	}
+	return dst
+}
+
+// admits reports whether a parcel may bring word of a stream.
+func (n *Names) admits(l labels, s entry.Outpost) bool {
+	switch {
+	case l.incarnations != nil:
+		return l.incarnations[s] == n.Lineage.Current(s)
+	case len(n.Lineage) > 0 || n.Recovering:
+		return false
+	case n.Stages == nil || n.Stages[s].Least == 0:
+		return true
+	}
+	return l.stages != nil && l.stages[s] >= n.Stages[s].Least
+}
+
+// follow takes up the names in h, and lists the streams of which all that was heard before must be forgotten.
+func (n *Names) follow(h *Holdings, outposts int) (renamed []entry.Outpost) {
+	if h == nil {
+		return nil
+	}
+	restored := h.Names.Recovering && !n.Recovering || !slices.Equal(h.Names.Stages, n.Stages)
+	if restored || h.Names.Lineage.ID() != n.Lineage.ID() {
+		for s := range entry.Outpost(outposts) {
+			if restored || h.Names.Lineage.Current(s) != n.Lineage.Current(s) {
+				renamed = append(renamed, s)
+			}
+		}
+	}
+	*n = h.Names
+	return renamed
+}
+
+func (b *inbox) followNames(h *Holdings) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.names.follow(h, len(b.notes)) {
+		clear(b.marks[2*s:][:2])
+		b.pieces = slices.DeleteFunc(b.pieces, func(p heardPiece) bool {
+			if p.Stream == s {
+				b.bytes -= p.weight()
+			}
+			return p.Stream == s
+		})
+	}
+}
+
+func (l *Links) followNames(h *Holdings) {
+	l.inbox.followNames(h)
+	for _, s := range l.names.follow(h, len(l.in)) {
+		clear(l.news.marks[2*s:][:2])
+		if l.live.started {
+			l.live.flooded[s] = nil
+		}
+		// The report that tells of the closing must leave ahead of the new incarnation's entries.
+		l.nextReport = 0
+		for _, out := range l.out {
+			out.nextFlood = 0
+			out.queue = slices.DeleteFunc(out.queue, func(p block.Piece) bool {
+				if p.Stream == s {
+					out.queuedBytes -= len(p.Data)
+				}
+				return p.Stream == s
+			})
+			for _, f := range out.flights {
+				f.entries[s] = nil
+			}
+		}
+	}
+}
+
+// forgetFlightsTo is for an outpost that has been restored. What was on its way
+// there went to its predecessor, and should not wait a round trip to be missed.
+func (l *Links) forgetFlightsTo(o entry.Outpost) {
+	for _, out := range l.out {
+		if out.link.To == o {
+			out.flights = nil
+		}
+	}
+}

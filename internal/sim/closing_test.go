@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/loop"
+	"meridian.example/meridian/internal/node"
+)
+
+// rebuild destroys an outpost, restores it and waits until it serves again.
+func (w *world) rebuild(home entry.Outpost, backup *vfs.MemFS) ledger.Restoration {
+	w.t.Helper()
+	w.destroy(home)
+	w.blackout(home, false)
+	w.restore(home, backup, ledger.Restore{})
+	got := w.recovered(home)
+	w.count[home] = got.Recovered
+	return got
+}
+
+// payUnchecked has a batch accepted past the checker, and gives the answer to its first row.
+func (w *world) payUnchecked(home entry.Outpost, b *ledger.Batch) ledger.Answer {
+	w.t.Helper()
+	receipt, err := w.offer(home, b)
+	w.must(err)
+	for _, a := range receipt.Answers {
+		w.count[home] = max(w.count[home], a.Number)
+	}
+	return receipt.Answers[0]
+}
+
+func (w *world) single(home entry.Outpost, amount entry.Amount) *ledger.Batch {
+	return &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(home), w.richAccount(near), amount)}}
+}
+
+func TestANewerBackupAfterAnOlderOne(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	older, kept := w.backUp(far), w.count[far]
+	w.blackout(far, true)
+	dark := w.single(far, 31)
+	w.payUnchecked(far, dark)
+	w.payUnchecked(far, w.bulk(far, 49))
+	newer := w.backUp(far)
+
+	w.require(w.rebuild(far, older).Recovered == kept, "entries came back that never left")
+	once := w.single(far, 32)
+	w.payUnchecked(far, once)
+	w.converge()
+	got := w.rebuild(far, newer)
+	w.require(got.Recovered == kept+1 && got.Backup == kept, "it reports %+v, and had kept %d", got, kept)
+
+	// The newer backup has a key for the number that another payment has now.
+	again := w.payUnchecked(far, dark)
+	w.require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+2, "a lost payment was answered with %+v", again)
+	receipt, err := w.offer(far, once)
+	w.require(err == nil && receipt.Answers[0].Reason == ledger.PossibleDuplicate, "a payment without its key was answered with %+v, %v", receipt, err)
+	w.requireOneLedger()
+}
+
+func TestADarkOutpostKeepsAllThatIsInItsBackup(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	w.blackout(far, true)
+	w.wait(w.submit(w.bulk(far, 9000)))
+	w.wait(w.submit(w.bulk(near, 9000)))
+	issued := w.count[far]
+	got := w.rebuild(far, w.backUp(far))
+	w.require(got.Backup == issued && got.Recovered == issued, "it reports %+v, and had issued %d", got, issued)
+	w.payEverywhere()
+	w.finish()
+}
+
+func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	w.wait(w.submit(w.bulk(far, 9000)))
+	w.wait(w.submit(w.bulk(near, 9000)))
+	w.converge()
+	account := w.richAccount(far)
+	before, err := w.ledgerOf(w.leader(far)).Balance(account)
+	w.must(err)
+	w.destroy(far)
+	w.restore(far, nil, ledger.Restore{})
+	refused, served := 0, 0
+	w.await(time.Minute, "reads to be served", func() bool {
+		for _, m := range w.outposts[far] {
+			m.replica.ReadAsync(func(l *ledger.Ledger, err error) {
+				if errors.Is(err, node.ErrHalted) {
+					refused++
+				} else if err == nil {
+					served++
+					after, err := l.Balance(account)
+					w.require(err == nil && after == before, "%v shows %+v, %v; before, it was %+v", m, after, err, before)
+				}
+			})
+		}
+		return served > 10
+	})
+	w.require(refused > 0, "no read was turned away")
+	w.wait(w.pay(account, w.richAccount(near), 4321)) // unlike any payment whose key was lost
+	w.finish()
+}
+
+func TestARestoreThatIsItselfLost(t *testing.T) {
+	for name, reached := range map[string]func(*ledger.Summary) bool{
+		"once promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
+		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
+		"once decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.watch()
+			backup := w.backUp(far)
+			w.payEverywhere()
+			w.converge()
+			issued := w.count[far]
+			w.destroy(far)
+			w.restore(far, backup, ledger.Restore{Rank: 1 << 40})
+			l := w.inspect(w.leader(near))
+			w.await(time.Minute, "near to follow", func() bool { return reached(l.Summary()) })
+			w.require(w.rebuild(far, backup).Recovered == issued, "entries were lost")
+			w.payEverywhere()
+			w.finish()
+		})
+	}
+}
+
+func TestEveryOutpostIsLostTwice(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	backUpAll := func() (backups []*vfs.MemFS) {
+		for home := range entry.Outpost(len(w.outposts)) {
+			backups = append(backups, w.backUp(home))
+		}
+		return backups
+	}
+	rebuildAll := func(backups []*vfs.MemFS) {
+		for home := range entry.Outpost(len(backups)) {
+			w.destroy(home)
+		}
+		w.sim.Run(3 * time.Second)
+		for home := range entry.Outpost(len(backups)) {
+			w.restore(home, backups[home], ledger.Restore{})
+		}
+		for home := range entry.Outpost(len(backups)) {
+			w.count[home] = w.recovered(home).Recovered
+		}
+		for home := range entry.Outpost(len(backups)) {
+			w.payUnchecked(home, w.bulk(home, 20))
+		}
+		w.requireOneLedger()
+	}
+	first := backUpAll()
+	rebuildAll(first)
+	second := backUpAll()
+	rebuildAll(first)
+	// The backups now know of two different first closings.
+	mixed := backUpAll()
+	mixed[far] = second[far]
+	rebuildAll(mixed)
+}
+
+func TestTheOnlyOutpostIsRestored(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, loop.NewSim(1), smallNetwork(1, 3, nil))
+	w.heal()
+	w.payUnchecked(near, w.bulk(near, 20))
+	backup, kept := w.backUp(near), w.count[near]
+	w.payUnchecked(near, w.bulk(near, 20))
+	w.destroy(near)
+	w.beginRestore(near, backup, ledger.Restore{})
+	w.await(10*time.Second, "a closing", func() bool { return w.leader(near) != nil && len(w.leader(near).own().Restorations) == 1 })
+	w.count[near] = w.recovered(near).Recovered
+	w.require(w.payUnchecked(near, w.bulk(near, 1)).Number == kept+1, "it didn't carry on from its backup")
+	w.requireOneLedger()
+}
+
+// An outpost whose machines all go back to old disk images reissues numbers. Rebuilding it ends the alarm everywhere.
+func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
+	for _, from := range []string{"its peers", "its forked disk"} {
+		t.Run(from, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			var images []*vfs.MemFS
+			for _, m := range w.outposts[far] {
+				images = append(images, m.copyDisk())
+			}
+			w.payUnchecked(far, w.bulk(far, 300))
+			w.converge()
+			issued, before := w.count[far], w.leader(near).own()
+			w.blackout(far, true)
+			w.sim.Run(3 * time.Second)
+			for slot, m := range w.outposts[far] {
+				m.cutPower()
+				m.disk = images[slot]
+				m.start()
+			}
+			w.await(10*time.Second, "it to lead", func() bool { return w.leader(far) != nil && w.leader(far).replica.Now() != 0 })
+			w.sim.Run(time.Second)
+			w.payUnchecked(far, w.bulk(far, 400))
+			w.blackout(far, false)
+			for _, home := range []entry.Outpost{far, near} {
+				w.await(20*time.Second, "the alarm", func() bool { return w.leader(home) != nil && w.leader(home).alarmed(node.AlarmFork) })
+			}
+
+			var backup *vfs.MemFS
+			if from == "its forked disk" {
+				backup = w.backUp(far)
+			}
+			w.destroy(far)
+			w.restore(far, backup, ledger.Restore{})
+			for _, m := range w.machines() {
+				w.await(2*time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.own().Alarms) == 0 })
+			}
+			w.count[far] = w.recovered(far).Recovered
+			w.require(w.count[far] == issued, "%d entries were kept of the %d that its peers had", w.count[far], issued)
+			w.payUnchecked(far, w.bulk(far, 10))
+			w.requireOneLedger()
+			hash, _, err := w.ledgerOf(w.leader(far)).HashAt(before.FinalPosition)
+			w.require(err == nil && hash == before.FinalHash, "the history was rewritten: %v", err)
+		})
+	}
+}
+
+// The old machines were only cut off, and come back after their outpost has been restored on others.
+func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
+	w := calmWorld(t)
+	var old []*vfs.MemFS
+	for _, m := range w.outposts[far] {
+		old = append(old, m.copyDisk())
+	}
+	w.rebuild(far, nil)
+	w.payUnchecked(far, w.single(far, 5))
+	w.converge()
+	for slot, m := range w.outposts[far] {
+		m.cutPower()
+		m.disk = old[slot]
+		m.start()
+	}
+	w.await(time.Minute, "it to halt", func() bool { return w.leader(far) != nil && w.leader(far).alarmed(node.AlarmFork) })
+	_, err := w.offer(far, w.single(far, 6))
+	w.require(errors.Is(err, node.ErrHalted), "it answered: %v", err)
+	w.require(!w.leader(near).alarmed(node.AlarmFork) && w.heldAt(near, far) == w.count[far], "it misled its peer")
+}
