@@ -5,6 +5,7 @@ package console_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func TestPayAndLookUp(t *testing.T) {
 	p.submit("#pay", "amount", "12.5", "payee_name", "Somebody Else")
 	p.await("#paid", "Refused.")
 	p.submit("#pay", "from", "earth-2:1", "payee_name", "")
-	p.await("#paid", "Not paid.")
+	p.await("#paid", "Not sent. This outpost pays only from its own accounts.")
 
 	p.submit("#pay", "from", "earth-1:1", "amount", "90071992547409.93", "memo", markup) // 2^53 + 1
 	p.await("#paid", "Accepted. 90,071,992,547,409.93 from earth-1:1")
@@ -52,7 +53,7 @@ func TestPayAndLookUp(t *testing.T) {
 	p.await("#found h3", markup)
 	p.await("#found", "Available90,071,992,547,409.92")
 	p.await("#found table", "−90,071,992,547,409.93")
-	if got := p.eval(`document.querySelectorAll("#found :is(img, b)").length`); got != "0" {
+	if got := p.eval(`document.querySelectorAll("#found bdi *").length`); got != "0" {
 		t.Errorf("users' text made %s elements", got)
 	}
 
@@ -61,7 +62,7 @@ func TestPayAndLookUp(t *testing.T) {
 		return p.eval(`document.documentElement.scrollWidth <= innerWidth`) == "true"
 	})
 	p.submit("#look-up", "what", "earth-1-999")
-	p.await("#found", "not_found")
+	p.await("#found", "knows of no such payment")
 }
 
 // misfits names what a person could not read or reach without scrolling sideways.
@@ -72,8 +73,8 @@ const misfits = `(() => {
 	const overlap = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom - 4 && b.top < a.bottom - 4;
 	const captions = all("#map .outpost text.halo");
 	return [
-		...all("input, select, button, .card, #found td, #map text").filter((e) => box(e).left < 0 || box(e).right > innerWidth).map((e) => "off screen: " + e.textContent),
-		...all("#found .amount").filter((e) => lines(e) > 1).map((e) => "broken in two: " + e.textContent),
+		...all("input, select, button, .card, .statement td, .note, .amount, #map text").filter((e) => box(e).left < 0 || box(e).right > innerWidth).map((e) => "off screen: " + e.textContent),
+		...all(".amount").filter((e) => lines(e) > 1).map((e) => "broken in two: " + e.textContent),
 		...captions.filter((a) => captions.some((b) => a.parentNode !== b.parentNode && overlap(box(a), box(b)))).map((e) => "covered: " + e.textContent),
 	].join("; ");
 })()`
@@ -86,16 +87,21 @@ func TestUsableOnAPhone(t *testing.T) {
 	p.submit("#look-up", "what", "earth-1:1")
 	p.await("#found table", "−90,071,992,547,409.93")
 	p.await("#found .amount", "90,071,992,547,409.92")
+	p.fitsPhones()
+}
+
+func (p *page) fitsPhones() {
+	p.t.Helper()
 	for _, width := range []int64{320, 390, 768} {
 		p.do(chromedp.EmulateViewport(width, 640))
 		// The map is drawn again at its new width with the next news.
 		var bad string
-		labtest.Await(t, fmt.Sprintf("the page to fit %d pixels", width), func() bool {
+		labtest.Await(p.t, fmt.Sprintf("the page to fit %d pixels", width), func() bool {
 			if now := p.eval("%s", misfits); now != bad {
 				bad = now
-				t.Logf("at %d pixels: %q", width, bad)
+				p.t.Logf("at %d pixels: %q", width, bad)
 			}
-			return bad == "" && p.eval(`Math.abs(document.querySelector("#map svg").clientWidth - document.getElementById("map").clientWidth) < 2`) == "true"
+			return bad == "" && p.eval(`[...document.querySelectorAll("#map svg")].every((e) => Math.abs(e.clientWidth - e.parentNode.clientWidth) < 2)`) == "true"
 		})
 	}
 }
@@ -113,33 +119,56 @@ func TestAPlotShowsItsLongestLabelWhole(t *testing.T) {
 	}
 }
 
-func TestAnUnsettledPaymentKeepsItsKey(t *testing.T) {
+func TestFiguresAreLiveOrMarkedAsOld(t *testing.T) {
 	l, p := start(t, lab.Options{Outposts: 1, Replicas: 1})
-	// The outpost gets the payment, and its answer is lost.
-	p.eval(`(real => window.fetch = async (url, options) => {
-		const response = await real(url, options);
-		if (url.endsWith("/Pay")) throw new TypeError("lost");
-		return response;
-	})(fetch.bind(window))`)
-	p.submit("#pay", "from", "earth-1:2", "to", "earth-1:3", "amount", "1")
-	p.await("#paid", "Not known whether it was paid.")
-	p.do(chromedp.Reload())
-	p.await("#paid", "The page was reloaded")
-	p.await("#map", "you are here") // the first news moves the button down the page
-	p.click("#retry")
-	p.await("#paid", "it is paid only once")
+	p.submit("#look-up", "what", "earth-1:2")
+	p.await("#found", "Available1,000.00")
+	pay(t, l, &api.Payment{From: "earth-1:3", To: "earth-1:2", AmountMinor: 250, Memo: "from elsewhere"})
+	p.await("#found", "Available1,002.50")
+	p.await("#found table", "from elsewhere")
 
-	c := rig.Must(l.Client(network.Earth1))(t)
-	defer c.Close()
-	balance := rig.Must(c.GetBalance(t.Context(), &api.GetBalanceRequest{Account: "earth-1:2"}))(t)
-	if got, want := balance.GetAvailableMinor(), int64(labtest.Balance-100); got != want {
-		t.Errorf("the payer has %d, want %d", got, want)
-	}
+	p.intercept(`if (name === "GetBalance") await new Promise((resume) => window.resume = resume);`)
+	p.await("#found .old", "This may be out of date.")
+	p.intercept("")
+	p.eval("resume()")
+	p.until(`!document.querySelector(".old")`)
 
 	labtest.Fault(t, l, "kill", "earth-1", "")
-	p.await("#contact", "Out of contact.")
+	p.await(".stale #contact", "Out of contact.")
 	labtest.Fault(t, l, "restart", "earth-1", "")
-	p.await("#console:not(.stale)", "Network")
+	p.await("body:not(.stale) #console", "Network")
+}
+
+func TestAnOutpostWithNoMajorityBlamesItself(t *testing.T) {
+	l, p := start(t, lab.Options{Outposts: 2})
+	p.submit("#look-up", "what", "earth-1:2")
+	p.await("#found", "Available1,000.00")
+	p.await("#figures", "held back by earth-2")
+	labtest.Fault(t, l, "kill", "earth-1/2", "")
+	labtest.Fault(t, l, "kill", "earth-1/3", "")
+	p.await("#figures", "held back by earth-1, which has no majority")
+	p.await("#found .old", "Too few of the outpost's servers are working")
+}
+
+func TestPressingKillTwiceKillsOneReplica(t *testing.T) {
+	l, p := start(t, lab.Options{Outposts: 1})
+	running := func(want int) {
+		t.Helper()
+		if got := len(slices.DeleteFunc(l.Replicas(), func(r lab.Replica) bool { return r.PID() == 0 })); got != want {
+			t.Fatalf("%d replicas are running, want %d", got, want)
+		}
+	}
+	p.fault("kill", "earth-1")
+	p.eval(`document.querySelector("#faults [value=kill]").dispatchEvent(new MouseEvent("click", {detail: 2, bubbles: true}))`)
+	if got := p.eval(`document.getElementById("fault-result").textContent`); !strings.HasPrefix(got, "Done.") {
+		t.Errorf("after the second click of a double click the page says %q", got)
+	}
+	p.click("#faults [value=kill]")
+	p.await("#fault-result", "Not killed.")
+	running(2)
+	p.click("#kill-another")
+	p.await("#fault-result", "Done.")
+	running(1)
 }
 
 func TestThePageOutlivesTheReplicaThatServedIt(t *testing.T) {
@@ -155,14 +184,34 @@ func TestThePageOutlivesTheReplicaThatServedIt(t *testing.T) {
 }
 
 func TestABlackoutShows(t *testing.T) {
-	_, p := start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 600})
-	p.await("#map [data-name=mars]", "old")
+	l, p := start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 300})
+	const toMars = "#links tbody tr:last-child"
+	p.await(toMars, "marsup")
+	p.await("#attention", "Nothing.")
 	p.fault("blackout", "mars")
+	p.await(toMars, "marsdark")
+	// For its first light time the sender knows nothing of a cut. This keeps it so, however slow the test.
+	p.intercept(`if (name === "GetStatus") {
+		const status = await (await send()).json();
+		for (const link of status.links) Object.assign(link, {dark: false, backlog_entries: "0"});
+		return Response.json(status);
+	}`)
+	pay(t, l, &api.Payment{From: "earth-1:2", To: "mars:2", AmountMinor: 1})
+	p.await(toMars, "marsdark1")
+	p.intercept("")
 	p.await("#attention", "mars is dark.")
 	p.await("#figures", "held back by mars, which is dark")
 	p.await("#map .line.dark", "earth-1 → mars")
+
+	there := newPage(t)
+	there.open(l.Replica(network.Mars, 0).API, rig.Must(l.Admin.Token(network.Mars))(t))
+	there.await("#attention", "mars is cut off.")
+	there.await("#figures", "mars is cut off from the others")
+
 	p.fault("restore", "mars")
+	p.await(toMars, "marscatching up1")
 	p.await("#attention", "Nothing.")
+	p.await(toMars, "marsup0")
 }
 
 func TestAnOutpostThatWasNeverHeardShowsAsDark(t *testing.T) {
@@ -187,7 +236,7 @@ func TestTokens(t *testing.T) {
 
 	claims := token.Claims{Role: token.Auditor, Expires: time.Now().Add(-time.Hour)}
 	p.submit("#sign-in", "token", rig.Must(l.Admin.IssueToken(claims))(t))
-	p.await("#sign-in", "token_expired")
+	p.await("#sign-in", "The token has expired.")
 	claims.Expires = time.Now().Add(time.Hour)
 	p.submit("#sign-in", "token", rig.Must(l.Admin.IssueToken(claims))(t))
 	p.await("#map", "you are here")

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/server"
@@ -14,6 +15,8 @@ type chart struct {
 	// Light is each outpost's light time to this one.
 	Light map[string]float64 `json:"light_s"`
 	Links []chartLink        `json:"links"`
+	// Decimals is the currency's.
+	Decimals int `json:"decimals"`
 }
 
 type chartLink struct {
@@ -24,7 +27,7 @@ type chartLink struct {
 
 func chartOf(replica *folder.Replica) chart {
 	n := replica.Network
-	c := chart{Origins: server.Origins(replica), Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}}
+	c := chart{Origins: server.Origins(replica), Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
 	for i, o := range n.Outposts {
 		c.Light[o.Name] = n.LightTime(entry.Outpost(i), replica.Home).Seconds()
 	}

@@ -60,6 +60,40 @@ func (p *page) open(address, token string) {
 	p.do(chromedp.Navigate("http://" + address + console.Path + "#token=" + token))
 }
 
+// visit goes to an address with no token in it.
+func (p *page) visit(address string) {
+	p.t.Helper()
+	p.do(chromedp.Navigate("http://" + address + console.Path))
+}
+
+// intercept puts a script between the page and the outpost, until the next reload. It is the body
+// of an async function, which has the call's name and body, and send to make the real request.
+func (p *page) intercept(script string) {
+	p.t.Helper()
+	p.eval(`(real => window.fetch = async (url, options) => {
+		const name = url.split("/").at(-1), body = options.body, send = () => real(url, options);
+		%s
+		return send();
+	})(window.realFetch ??= fetch.bind(window))`, script)
+}
+
+// until waits for a script to give true.
+func (p *page) until(script string) {
+	p.t.Helper()
+	labtest.Await(p.t, script, func() bool { return p.eval("Boolean(%s)", script) == "true" })
+}
+
+// lacks fails the test if the page or its storage holds some text.
+func (p *page) lacks(texts ...string) {
+	p.t.Helper()
+	all := p.eval(`document.body.textContent + [...document.querySelectorAll("input")].map((e) => e.value) + JSON.stringify(sessionStorage)`)
+	for _, text := range texts {
+		if strings.Contains(all, text) {
+			p.t.Errorf("the page holds %q", text)
+		}
+	}
+}
+
 // eval gives the value of a script as text.
 func (p *page) eval(format string, args ...any) string {
 	p.t.Helper()
@@ -69,7 +103,7 @@ func (p *page) eval(format string, args ...any) string {
 // await waits until an element is shown and holds some text. It outlasts a reload.
 func (p *page) await(selector, want string) {
 	p.t.Helper()
-	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.textContent).join()`, selector)
+	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => " " + e.textContent).join()`, selector)
 	var got string
 	defer func() {
 		if p.t.Failed() {
@@ -78,18 +112,20 @@ func (p *page) await(selector, want string) {
 	}()
 	labtest.Await(p.t, fmt.Sprintf("%q in %s", want, selector), func() bool {
 		got, _ = chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
-		return strings.Contains(got, want)
+		return got != "" && strings.Contains(got, want)
 	})
 }
 
 func (p *page) click(selector string) {
 	p.t.Helper()
+	p.await(selector, "")
 	p.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
 // submit fills in a form's fields, given as names and values in turn, and presses its button.
 func (p *page) submit(form string, fields ...string) {
 	p.t.Helper()
+	p.await(form, "")
 	for i := 0; i < len(fields); i += 2 {
 		p.eval(`document.querySelector(%q).elements[%q].value = %q`, form, fields[i], fields[i+1])
 	}

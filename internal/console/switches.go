@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
@@ -46,18 +47,23 @@ func (s *switches) list(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusBadGateway, err.Error())
 		return
 	}
-	out := faults{Dark: []string{}, Down: []string{}}
+	out := faults{Dark: []string{}, Down: downAmong(s.lab.Replicas())}
 	for _, l := range links {
 		if l.Dark {
 			out.Dark = append(out.Dark, l.Link)
 		}
 	}
-	for _, replica := range s.lab.Replicas() {
+	reply(w, http.StatusOK, out)
+}
+
+func downAmong(replicas []lab.Replica) []string {
+	down := []string{}
+	for _, replica := range replicas {
 		if replica.PID() == 0 {
-			out.Down = append(out.Down, replica.Name)
+			down = append(down, replica.Name)
 		}
 	}
-	reply(w, http.StatusOK, out)
+	return down
 }
 
 var (
@@ -66,7 +72,11 @@ var (
 )
 
 func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
-	var request struct{ Action, Outpost string }
+	var request struct {
+		Action, Outpost string
+		// Down lists the replicas that the operator knows to be down, and would kill another besides.
+		Down []string
+	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultBytes)).Decode(&request); err != nil {
 		fail(w, http.StatusBadRequest, err.Error())
 		return
@@ -84,6 +94,11 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 		leader, err := s.lab.Leader(ctx, home)
 		if err != nil {
 			fail(w, http.StatusConflict, err.Error())
+			return
+		}
+		// A button that is pressed twice, here or on two pages, must not cost the outpost its majority.
+		if down := downAmong(s.lab.ReplicasAt(home)); len(down) > 0 && !slices.Equal(down, request.Down) {
+			reply(w, http.StatusOK, map[string][]string{"down": down})
 			return
 		}
 		// It would die before answering, and might leave nobody to restart it. The page asks another replica.

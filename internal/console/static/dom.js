@@ -2,6 +2,8 @@
 
 export const byId = (id) => document.getElementById(id);
 
+export const template = (id) => document.importNode(byId(id).content, true);
+
 const flatten = (children) => children.flat(Infinity).filter(Boolean);
 
 function fill(element, attributes, children) {
@@ -21,7 +23,8 @@ export const svg = (name, attributes = {}, ...children) =>
 export const show = (parent, ...children) => parent.replaceChildren(...flatten(children));
 
 // refresh is show for what is redrawn every second. It touches only what differs, so that
-// a selection lasts and a screen reader isn't told the same thing again. It ignores listeners.
+// a selection lasts and a screen reader isn't told the same thing again. A kept element keeps its
+// old listeners, so one whose listener depends on its row must name that row in an attribute.
 export function refresh(parent, ...children) {
   const wanted = flatten(children).map((child) => (typeof child === "string" ? new Text(child) : child));
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
@@ -42,10 +45,11 @@ export const note = (tone, headline, ...rest) =>
 export const foreign = (text) => html("bdi", {}, text);
 
 // A column is {title, cell(row), kind}, and its kind is "number", "prose" or unset.
-export const tableRows = (columns, rows) =>
-  rows.map((row) => html("tr", {}, columns.map((c) => html("td", { class: c.kind ?? "" }, c.cell(row)))));
-
 export const table = (columns, rows) =>
   html("table", {},
     html("thead", {}, html("tr", {}, columns.map((c) => html("th", { scope: "col", class: c.kind ?? "" }, c.title)))),
-    html("tbody", {}, tableRows(columns, rows)));
+    html("tbody", {}, rows.map((row) => html("tr", {}, columns.map((c) => html("td", { class: c.kind ?? "" }, c.cell(row)))))));
+
+// facts lists the pairs of a title and a value that have a value.
+export const facts = (pairs) => html("dl", { class: "facts" },
+  pairs.filter(([, value]) => value).map(([title, value]) => html("div", {}, html("dt", {}, title), html("dd", {}, value))));

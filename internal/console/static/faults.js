@@ -1,6 +1,8 @@
 // The buttons of an emulated network.
 
 import { byId, html, note, show } from "./dom.js";
+import { explain } from "./problems.js";
+import { list } from "./words.js";
 
 const REPORTS = {
   blackout: (outpost) => `The links of ${outpost} are cut. What was already on its way still arrives.`,
@@ -13,11 +15,15 @@ export class Faults {
   #session;
   #possible;
   #panel = byId("faults");
+  #choice = byId("fault-outpost");
+  #result = byId("fault-result");
 
   constructor(session) {
     this.#session = session;
     this.#possible = session.claims.role === "operator";
-    for (const button of this.#panel.querySelectorAll("button")) button.addEventListener("click", () => this.#press(button.value));
+    for (const button of this.#panel.querySelectorAll("button")) {
+      button.addEventListener("click", () => this.#press({ action: button.value, outpost: this.#choice.value }));
+    }
   }
 
   // read gives the faults in force, or undefined. The buttons appear with the first answer.
@@ -25,7 +31,7 @@ export class Faults {
     if (!this.#possible || !location.emulated) return undefined;
     try {
       const faults = await this.#session.faults();
-      if (this.#panel.hidden) show(byId("fault-outpost"), location.outposts.map((o) => html("option", {}, o.name)));
+      if (this.#panel.hidden) show(this.#choice, location.outposts.map((o) => html("option", {}, o.name)));
       this.#panel.hidden = false;
       return faults;
     } catch (failure) {
@@ -34,14 +40,20 @@ export class Faults {
     }
   }
 
-  async #press(action) {
+  async #press(request) {
     if (this.#panel.ariaBusy === "true") return;
-    const outpost = byId("fault-outpost").value;
     this.#panel.ariaBusy = "true";
-    show(byId("fault-result"), note("", "Working…"));
-    show(byId("fault-result"), await this.#session.fault(action, outpost).then(
-      ({ hit }) => note("", "Done.", REPORTS[action](outpost, hit)),
-      (failure) => note("bad", "It may not have been done.", failure.message)));
+    show(this.#result, note("", "Working…"));
+    show(this.#result, await this.#session.fault(request).then(
+      ({ hit, down }) => (down ? this.#askFirst(request, down) : note("", "Done.", REPORTS[request.action](request.outpost, hit))),
+      (failure) => note("bad", "It may not have been done.", explain(failure))));
     this.#panel.ariaBusy = "false";
+  }
+
+  #askFirst(request, down) {
+    return [
+      note("warn", "Not killed.", `${list(down)} ${down.length > 1 ? "are" : "is"} down already, and ${request.outpost} stops without a majority.`),
+      html("button", { id: "kill-another", class: "danger", click: () => this.#press({ ...request, down }) }, "Kill another"),
+    ];
   }
 }

@@ -1,81 +1,84 @@
-// Signs in, and then keeps the page up to date.
+// Signs in, chooses the page for the token's role, and keeps its news of the network up to date.
 
 import { byId, note, refresh, show } from "./dom.js";
 import { Faults } from "./faults.js";
-import { Lookup } from "./lookup.js";
-import { record, showOverview } from "./overview.js";
-import { PayForm } from "./pay.js";
+import { HOLDER_POLL_MS, holderPage } from "./holder.js";
+import { record } from "./overview.js";
 import { pictureOf } from "./picture.js";
+import { POLL_MS, poll, warnIfOld } from "./poll.js";
+import { explain } from "./problems.js";
 import { Session } from "./session.js";
+import { staffPage } from "./staff.js";
+import { currentToken, dropToken, forgetAll, keepToken, takeTokenFromLink } from "./tab.js";
+import { moment, useDecimals } from "./words.js";
 
-const POLL_MS = 1000;
-const TOKEN = "token";
-
-// A link carries its token in the fragment, which a browser sends to no server.
-// It is taken out of the address bar at once, and lasts as long as the tab.
-function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
-  if (!token) return false;
-  sessionStorage.setItem(TOKEN, token);
-  history.replaceState(null, "", location.pathname);
-  return true;
-}
+let session;
 
 function askForToken(problem) {
-  byId("console").hidden = byId("sign-out").hidden = true;
+  dropToken();
+  for (const id of ["who", "clock", "contact", "page"]) show(byId(id));
+  document.title = "Meridian";
+  byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
-  for (const id of ["who", "clock", "found"]) show(byId(id));
-  show(byId("sign-in-problem"), problem && note("bad", "Not signed in.", problem));
+  show(byId("sign-in-problem"), problem && note("bad", "Not signed in.", explain(problem)));
 }
 
-// watch returns only when the token is no longer good, with the reason.
-async function watch(session) {
-  const faults = new Faults(session);
-  let picture, heardAt;
-  addEventListener("resize", () => picture && showOverview(picture));
-  for (;;) {
-    let problem;
-    try {
-      const status = await session.status();
-      picture = pictureOf(status, session.chart, await faults.read(status));
-      heardAt = new Date();
-      record(picture);
-      showOverview(picture);
-    } catch (failure) {
-      if (failure.status === 401) {
-        picture = undefined;
-        return failure.message;
-      }
-      const since = heardAt ? ` What is below is from ${heardAt.toLocaleTimeString()} by your clock.` : "";
-      problem = note("bad", "Out of contact.", `${failure.message}${since} Still trying.`);
-    }
-    refresh(byId("contact"), problem);
-    byId("console").classList.toggle("stale", Boolean(problem));
-    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
-  }
+function showHeader({ location, clock, replica }, holder) {
+  refresh(byId("home"), location.outpost);
+  refresh(byId("clock"), `Mission time ${moment(clock).slice(0, holder ? -3 : undefined)} UTC`, location.speed !== 1 && ` at ${location.speed}×`,
+    !holder && ` · from ${location.outpost}/${replica.number}`);
 }
 
-async function run(token) {
-  const session = await Session.open(token);
-  const { role, sub } = session.claims;
-  show(byId("who"), `Signed in as ${role}${sub ? ` of ${sub}` : ""}`);
-  byId("console").hidden = byId("sign-out").hidden = false;
-  new PayForm(session, new Lookup(session));
-  return watch(session);
+function run(token) {
+  session = new Session(token);
+  const holder = session.claims.role === "holder";
+  session.ended.addEventListener("abort", () => askForToken(session.failure));
+  byId("sign-out").hidden = false;
+  if (!holder) show(byId("who"), `Signed in as ${session.claims.role}`);
+
+  let showPicture, faults, picture;
+  const read = async () => {
+    const status = await session.status();
+    if (session.ended.aborted) return;
+    useDecimals(session.chart.decimals);
+    showPicture ??= (holder ? holderPage : staffPage)(session);
+    faults ??= new Faults(session);
+    picture = pictureOf(status, session.chart, await faults.read(status));
+    if (session.ended.aborted) return;
+    showHeader(status, holder);
+    record(picture);
+    showPicture(picture);
+  };
+  poll(read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), session.ended, holder ? HOLDER_POLL_MS : POLL_MS);
+  addEventListener("resize", () => picture && showPicture(picture), { signal: session.ended });
 }
+
+// The second click of a double click lands on whatever the first has put under the pointer.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.closest("button")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
 
 // A change of token reloads the page, so that nothing read with one is shown to the next.
 addEventListener("hashchange", () => takeTokenFromLink() && location.reload());
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN, event.target.elements.token.value.trim());
+  keepToken(event.target.elements.token.value.trim());
   location.reload();
 });
+// The page is ended in place, since the replica that served it may be gone.
 byId("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN);
-  location.reload();
+  forgetAll();
+  session.end();
 });
+// A browser may keep a page alive for its Back button, with the token in its memory.
+addEventListener("pageshow", (event) => event.persisted && session?.end());
 
-takeTokenFromLink();
-const token = sessionStorage.getItem(TOKEN);
-askForToken(token && await run(token).catch((failure) => failure.message));
+try {
+  const token = currentToken();
+  if (token) run(token);
+  else askForToken();
+} catch (failure) {
+  askForToken(failure);
+}

@@ -4,13 +4,13 @@ import { byId, html, note, refresh, table, tag } from "./dom.js";
 import { drawMap } from "./map.js";
 import { roleTone } from "./picture.js";
 import { Plot, roundCount, roundSeconds } from "./plot.js";
-import { bytes, compact, count, instant, moment, percent, span } from "./words.js";
+import { bytes, compact, count, instant, percent, span } from "./words.js";
 
 const backlog = new Plot("Backlog of each link over time. The table of links has the present values.", compact, roundCount);
 const finality = new Plot("Finality's delay over time. The legend has the present value.", span, roundSeconds);
 
 export function record({ now, outgoing, lag, home }) {
-  backlog.add(now, new Map(outgoing.map((l) => [l.to, Number(l.sender.backlog_entries)])));
+  backlog.add(now, new Map(outgoing.map((l) => [l.to, l.backlog])));
   finality.add(now, new Map(lag === undefined ? [] : [[home.name, lag]]));
 }
 
@@ -19,20 +19,22 @@ const figure = (title, value, detail, tone = "") =>
 
 function catchUpFigure({ outgoing, links }) {
   const title = "Time to catch up";
-  if (!outgoing.length) return figure(title, "–", links.length ? "only the leader knows, and it is not answering" : "there are no links");
-  const [worst] = outgoing.filter((l) => l.state === "dark" || l.state === "behind").sort((a, b) => b.catchUp - a.catchUp);
-  if (!worst) return figure(title, "Keeping up", "no link from here is behind");
-  if (!worst.catchUp) return figure(title, "No backlog", `none is known yet on the dark link to ${worst.to}`, "warn");
+  if (!outgoing.length) return figure(title, "–", links.length ? "only a leader knows, and none is answering" : "there are no links");
+  const timeFor = (l) => (l.backlog ? Math.max(l.catchUp, l.delay_s) : 0);
+  const [worst] = outgoing.filter((l) => l.state === "dark" || l.state === "behind").sort((a, b) => timeFor(b) - timeFor(a));
+  const inbound = links.find((l) => l.state === "behind" && l.to === outgoing[0].from);
+  if (inbound && !worst?.backlog) return figure(title, "Catching up", `on entries from ${inbound.from}`, "warn");
+  if (!worst) return figure(title, "Keeping up", "no link from here is known to be behind");
+  if (!worst.backlog) return figure(title, "No backlog", `${worst.to} has confirmed all entries so far`, "warn");
   const when = worst.state === "dark" ? ", once it is back" : "";
-  return figure(title, span(worst.catchUp), `for the link to ${worst.to}${when}`, "warn");
+  return figure(title, `${worst.catchUp < worst.delay_s ? "≥ " : ""}${span(timeFor(worst))}`, `for the link to ${worst.to}${when}`, "warn");
 }
 
 function figures(picture) {
-  const { home, holder, lag } = picture;
+  const { home, blame, lag } = picture;
   return [
     figure("Final position", count(home.final_position), `hash ${home.final_hash.slice(0, 16)}`),
-    figure("Finality is behind by", lag === undefined ? "–" : span(lag),
-      holder && `held back by ${holder.name}${holder.silent ? ", which is dark" : ""}`, holder?.silent ? "bad" : ""),
+    figure("Finality is behind by", lag === undefined ? "–" : span(lag), blame.text, blame.tone),
     figure("Pending entries", count(home.pending), "saved here, and not yet final"),
     catchUpFigure(picture),
   ];
@@ -64,8 +66,8 @@ const LINK_TAGS = { up: ["good", "up"], behind: ["warn", "catching up"], dark: [
 const LINK_COLUMNS = [
   { title: "To", cell: (l) => html("b", {}, l.to) },
   { title: "State", cell: (l) => tag(...LINK_TAGS[l.state]) },
-  { title: "Backlog", kind: "number", cell: (l) => count(l.sender.backlog_entries) },
-  { title: "Size", kind: "number", cell: (l) => bytes(l.sender.backlog_bytes) },
+  { title: "Backlog", kind: "number", cell: (l) => count(l.backlog) },
+  { title: "Size", kind: "number", cell: (l) => (l.backlog > l.sender.backlog_entries ? "–" : bytes(l.sender.backlog_bytes)) },
   { title: "Use", kind: "number", cell: (l) => percent(l.sender.use) },
   { title: "Loss", kind: "number", cell: (l) => percent(l.sender.loss) },
   { title: "To catch up", kind: "number", cell: (l) => (l.catchUp >= 1 ? span(l.catchUp) : "–") },
@@ -86,11 +88,7 @@ function drawInto(id, draw) {
 }
 
 export function showOverview(picture) {
-  const { status, home, troubles, outgoing, lag, holder } = picture;
-  const { speed } = status.location;
-  document.title = `${troubles.length ? `(${troubles.length}) ` : ""}${home.name} · Meridian`;
-  refresh(byId("home"), home.name);
-  refresh(byId("clock"), `Mission time ${moment(status.clock)} UTC${speed === 1 ? "" : ` at ${speed}×`} · from ${home.name}/${status.replica.number}`);
+  const { status, home, troubles, outgoing, lag, blame } = picture;
   refresh(byId("figures"), figures(picture));
   refresh(byId("attention"), troubles.length
     ? troubles.map((t) => html("li", {}, note(t.tone, t.headline, t.text)))
@@ -98,11 +96,11 @@ export function showOverview(picture) {
   drawInto("map", (width) => drawMap(picture, width));
   drawInto("backlog-plot", (width) => backlog.draw(width, (to) => {
     const link = outgoing.find((l) => l.to === to);
-    return link ? `${to}: ${compact(Number(link.sender.backlog_entries))}` : to;
+    return link ? `${to}: ${compact(link.backlog)}` : to;
   }));
   drawInto("finality-plot", (width) => finality.draw(width, () =>
-    (lag === undefined ? home.name : `${span(lag)} at ${home.name}, which is waiting for ${holder?.name}`)));
+    (lag === undefined ? home.name : `${span(lag)}: ${blame.text}`)));
   refresh(byId("outposts"), table(OUTPOST_COLUMNS, picture.outposts));
-  refresh(byId("links"), table(LINK_COLUMNS, outgoing));
+  refresh(byId("links"), outgoing.length ? table(LINK_COLUMNS, outgoing) : html("small", {}, "No figures. Only a leader has them."));
   refresh(byId("replicas"), table(REPLICA_COLUMNS, status.replicas));
 }

@@ -1,107 +1,180 @@
-// The payment form. A payment gets its key once. Until it is settled, the form is locked and
-// the payment is kept in the tab's storage, so that no retry or reload can pay it under another key.
+// The payment form. It shows the stage that the last payment has reached, which the tab stores
+// at every change, so that a reload shows the same. attempt.js decides what is sent.
 
-import { byId, html, note, show } from "./dom.js";
-import { amount, parseAmount, plainAmount } from "./words.js";
+import { review, send } from "./attempt.js";
+import { byId, foreign, html, note, refresh, template } from "./dom.js";
+import { outlook } from "./entry.js";
+import { poll } from "./poll.js";
+import { explain } from "./problems.js";
+import { lastPayment } from "./tab.js";
+import { amount, date, homeOf, instant, parseAccount, parseAmount, plainAmount, span } from "./words.js";
 
-const newKey = () => `console-${crypto.getRandomValues(new BigUint64Array(2)).reduce((text, n) => text + n.toString(16).padStart(16, "0"), "")}`;
+const SHOWN_MATCHES = 3;
+// In these stages the form holds the payment, and can't be changed.
+const LOCKED = ["checking", "sending", "doubt", "duplicate"];
 
-const summary = (p) => `${amount(p.amount_minor)} from ${p.from} to ${p.to}`;
+// What a reload turns the stages into that were waiting for an answer.
+const INTERRUPTED = {
+  checking: { stage: "unsent", why: "The page was reloaded first." },
+  sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
+};
 
 export class PayForm {
   #session;
-  #lookup;
-  #form = byId("pay");
-  #result = byId("paid");
-  // A port may later serve another network, where the same payment would be a new one.
-  #slot;
+  #onPaid;
+  #store;
+  #form;
+  #result;
+  // A verdict of attempt.js, or one of the stages that are this form's own.
+  #state = {};
+  // What has been learnt of that state since. It goes out of date, so it isn't stored.
+  #news;
+  #lookAgain;
 
-  constructor(session, lookup) {
+  constructor(session, onPaid) {
     this.#session = session;
-    this.#lookup = lookup;
-    const { role, ro, sub, iss, aud } = session.claims;
-    this.#slot = `unsettled ${iss} ${aud}`;
+    this.#onPaid = onPaid;
+    this.#store = lastPayment(session.claims);
+    byId("pay-place").append(template("pay-card"));
+    this.#form = byId("pay");
+    this.#result = byId("paid");
+    const { role, ro, sub } = session.claims, { from } = this.#form.elements;
     if (role === "auditor" || ro) {
       this.#form.hidden = true;
-      show(this.#result, note("", "This token only reads."));
+      refresh(this.#result, note("", "This token only reads.", "It can't make payments."));
       return;
     }
-    const { from } = this.#form.elements;
-    Object.assign(from, { defaultValue: sub ?? "", readOnly: Boolean(sub), placeholder: `${aud}:1` });
+    Object.assign(from, { defaultValue: sub ?? "", placeholder: `such as ${session.home}:1` });
+    from.parentElement.hidden = Boolean(sub);
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.#submit();
     });
-    const payment = JSON.parse(sessionStorage.getItem(this.#slot));
-    if (payment) {
-      for (const name of ["from", "to", "memo", "payee_name"]) this.#form.elements[name].value = payment[name];
-      this.#form.elements.amount.value = plainAmount(payment.amount_minor);
-      this.#hold(payment);
-      this.#unsettled(payment, true, "The page was reloaded before an answer came.");
+    if (this.#store.saved) this.#restore(this.#store.saved);
+    this.#lookAgain = poll(() => this.#follow(), () => {}, session.ended);
+  }
+
+  #restore(state) {
+    if (state.payment) {
+      const { amount_minor, ...fields } = state.payment;
+      for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor) })) this.#form.elements[name].value = value;
     }
+    this.#enter({ ...state, ...INTERRUPTED[state.stage] });
   }
 
   #submit() {
-    const field = (name) => this.#form.elements[name].value.trim();
+    const field = (name) => this.#form.elements[name].value.trim(), { outposts, home } = this.#session;
     try {
-      this.#send({
-        key: newKey(), from: field("from"), to: field("to"), amount_minor: parseAmount(field("amount")),
-        memo: field("memo"), payee_name: field("payee_name"),
-      }, false);
+      const payment = {
+        from: parseAccount(field("from"), outposts), to: parseAccount(field("to"), outposts),
+        amount_minor: parseAmount(field("amount")), memo: field("memo"), payee_name: field("payee_name"),
+      };
+      if (homeOf(payment.from) !== home) throw new Error(`This outpost pays only from its own accounts. Sign in at ${homeOf(payment.from)} to pay from ${payment.from}.`);
+      this.#send({ payment, others: [] });
     } catch (error) {
-      show(this.#result, note("bad", "Not sent.", error.message));
+      this.#enter({ stage: "unsent", why: error.message });
     }
+    this.#reveal();
   }
 
-  #hold(payment) {
-    sessionStorage.setItem(this.#slot, JSON.stringify(payment));
-    this.#form.querySelector("fieldset").disabled = true;
+  async #send(attempt) {
+    this.#enter({ ...attempt, stage: attempt.key ? "sending" : "checking" });
+    this.#enter(await send(this.#session, attempt, (sent) => this.#enter({ ...sent, stage: "sending" })));
+    this.#reveal();
+    this.#lookAgain();
   }
 
-  #release(...result) {
-    sessionStorage.removeItem(this.#slot);
-    this.#form.querySelector("fieldset").disabled = false;
-    show(this.#result, result);
+  #reveal() {
+    this.#result.focus({ preventScroll: true });
+    this.#result.scrollIntoView({ block: "nearest" });
   }
 
-  // inDoubt says that an earlier attempt may have been saved.
-  async #send(payment, inDoubt) {
-    this.#hold(payment);
-    show(this.#result, note("", "Sending", `${summary(payment)} with the key `, html("code", {}, payment.key)));
-    this.#result.focus();
-    let answer;
+  #enter(state) {
+    this.#store.save(state);
+    this.#state = state;
+    this.#news = undefined;
+    this.#form.querySelector("fieldset").disabled = LOCKED.includes(state.stage);
+    if (state.stage === "paid" || state.stage === "dropped") this.#form.reset();
+    if (state.stage === "paid") this.#onPaid();
+    this.#draw();
+  }
+
+  // #follow asks what became of a payment in doubt, and how far an accepted one has come.
+  async #follow() {
+    const state = this.#state;
+    let verdict, news;
     try {
-      answer = await this.#session.call("Pay", payment, (failure) => { inDoubt ||= failure.doubtful; });
+      if (state.stage === "doubt") {
+        verdict = await review(this.#session, state);
+        news = "The outpost is answering, and has not saved it so far.";
+      } else if (state.stage === "paid") {
+        news = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.home);
+      }
     } catch (failure) {
-      // An error such as an expired token says nothing of the attempts before it.
-      if (inDoubt || failure.transient) this.#unsettled(payment, inDoubt, failure.message);
-      else this.#release(note("bad", "Not paid.", failure.message));
-      return;
+      if (failure.reason === "lost") verdict = { payment: state.payment, stage: "lost", why: explain(failure) };
+      if (state.stage === "doubt") news = explain(failure);
     }
-    if (answer.outcome !== "accepted") {
-      this.#release(note("bad", "Refused.", `No money moved: ${answer.message || answer.reason}`));
-      return;
-    }
-    this.#form.reset();
-    this.#release(note("good", "Accepted.", `${summary(payment)} is saved as `, this.#lookup.link(answer.id), ".",
-      answer.replayed && " An earlier attempt had got through, and it is paid only once."));
+    if (state !== this.#state) return;
+    if (verdict) this.#enter(verdict);
+    this.#news = verdict ? undefined : news;
+    this.#draw();
   }
 
-  #unsettled(payment, inDoubt, why) {
-    const key = html("code", {}, payment.key);
-    const setAside = () => {
-      this.#form.reset();
-      this.#release(inDoubt
-        ? note("warn", "Set aside, and still not known.", `Before paying ${summary(payment)} afresh, look up ${payment.from} with the key `, key, ".")
-        : note("", "Not paid."));
-    };
-    show(this.#result,
-      inDoubt
-        ? note("warn", "Not known whether it was paid.", `The payment of ${summary(payment)} may or may not be saved. `, why)
-        : note("warn", "Not paid yet.", `The outpost can't take the payment of ${summary(payment)} now. `, why),
-      note("", "Sending it again can't pay twice,", "since it keeps its key, ", key, "."),
-      html("div", { class: "row" },
-        html("button", { id: "retry", class: "primary", click: () => this.#send(payment, inDoubt) }, "Send again"),
-        html("button", { click: setAside }, "Set it aside")));
+  #draw() {
+    refresh(this.#result, this.#describe(this.#state));
   }
+
+  #describe({ stage, payment, key, why, id, replayed, matches }) {
+    const what = payment && `${amount(payment.amount_minor)} from ${payment.from} to ${payment.to}`;
+    switch (stage) {
+      case "checking":
+      case "sending":
+        return note("", "Sending", `${what}…`);
+      case "paid":
+        return note("good", "Accepted.", `${what} is saved as `, html("button", { class: "link", "data-look-up": id }, id), ".",
+          replayed && " It had got through already, and it is paid only once.", " ", this.#news);
+      case "refused":
+        return note("bad", "Refused.", `${why} No money moved.`);
+      case "unsent":
+        return note("bad", "Not sent.", why);
+      case "lost":
+        return note("bad", "Not paid after all.", `The payment of ${what} had been accepted. ${why}`);
+      case "doubt":
+        return [
+          note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#news ?? why),
+          html("p", {}, "This page keeps checking. If you send it again, here or at another of the outpost's addresses, it is still paid only once."),
+          html("small", {}, "Its key is ", html("code", {}, key), "."),
+          html("div", { class: "row" },
+            html("button", { id: "retry", class: "primary", click: this.#sendAnyway }, "Send again"),
+            html("button", { id: "drop", click: this.#drop }, "Set it aside")),
+        ];
+      case "duplicate":
+        return [
+          note("warn", "You may have paid this already.", `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(payment.amount_minor)} to ${payment.to}.`),
+          html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
+            html("b", {}, `${date(e.accepted_at)} UTC`), `, ${span(Math.max(60, this.#session.now - instant(e.accepted_at)))} ago. `,
+            e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id)))),
+          html("div", { class: "row" },
+            html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
+            html("button", { id: "pay-anyway", click: this.#sendAnyway }, "This is a new payment: pay it")),
+        ];
+      case "dropped":
+        return key
+          ? note("warn", "Set aside, and still not known.", `If the payment of ${what} goes through after all, the statement will show it.`)
+          : note("", "Not paid again.");
+      default:
+        return undefined;
+    }
+  }
+
+  // These two read the state when they run, since refresh keeps a button from one state to the next.
+  #sendAnyway = () => {
+    const { payment, key, others, matches = [] } = this.#state;
+    this.#send({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
+  };
+
+  #drop = () => {
+    const { payment, key } = this.#state;
+    this.#enter({ stage: "dropped", payment, key });
+  };
 }

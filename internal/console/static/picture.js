@@ -1,6 +1,6 @@
 // Turns a replica's status into the picture that the map, plots and tables share. No DOM here.
 
-import { instant, list, moment, seconds, span } from "./words.js";
+import { instant, list, moment, seconds, sentence, span } from "./words.js";
 
 // News is overdue after its light time and five minutes, as in the API's estimates. A fast
 // mission clock gets three wall seconds, since it doesn't make a failover any quicker.
@@ -18,18 +18,24 @@ const ALARMS = {
   recovering: "It is recovering its stream from the other outposts.",
 };
 
+// Why an outpost with one of these alarms holds its own finality back.
+const STOPPED = { no_majority: "which has no majority", recovering: "which is recovering", fork: "which has seen a fork" };
+
 export const roleTone = (role) => ({ leader: "good", follower: "good", unreachable: "bad", down: "bad" })[role] ?? "warn";
+
+const planInForce = (news, now) => news.plans.find((p) => instant(p.start) <= now && now < instant(p.until));
 
 function outpostOf(news, status, chart, faults) {
   const site = status.location.outposts.find((s) => s.name === news.name);
   const light = chart.light_s[news.name], age = seconds(news.age), now = instant(status.clock);
-  const here = news.name === status.location.outpost;
+  const home = status.outposts.find((o) => o.name === status.location.outpost), here = news === home;
   // The watermark of an outpost that was never heard still stands at genesis.
-  const stream = status.outposts.find((o) => o.name === status.location.outpost).streams.find((s) => s.name === news.name);
+  const stream = home.streams.find((s) => s.name === news.name);
   const quiet = news.heard ? age : now - instant(stream?.watermark);
   const silent = !here && quiet > light + margin(status.location.speed);
   const roles = site.replicas.map((_, i) => (faults?.down.includes(`${news.name}/${i + 1}`) ? "down" : news.roles[i] ?? "unknown"));
-  const plan = news.plans.find((p) => instant(p.start) <= now && now < instant(p.until));
+  // This outpost's own conjunction explains everyone's silence.
+  const plan = planInForce(news, now) ?? planInForce(home, now);
   const unwell = roles.some((role) => role !== "unknown" && roleTone(role) !== "good");
 
   let tone = unwell ? "warn" : "good", state = here ? "you are here" : `news ${span(age)} old`;
@@ -46,25 +52,30 @@ function linkOf(link, status, named, faults) {
   const from = named.get(link.from), to = named.get(link.to);
   const cut = Boolean(faults?.dark.includes(`${link.from}>${link.to}`));
   const catchUp = seconds(sender?.catch_up);
+  const lagging = to.streams.some((s) => s.name === link.from && s.behind);
   let state = "up";
   // Outposts relay news, so if a silent one could reach any that we hear, we would hear it too.
   if (cut || (from.silent && to.heard && !to.silent)) state = "dark";
   // A fresh link counts as dark until the first round trip, which is no news.
   else if (sender?.dark) state = to.heard || to.silent ? "dark" : "unknown";
-  else if (catchUp - link.delay_s > BEHIND) state = "behind";
+  else if (catchUp - link.delay_s > BEHIND || (lagging && !from.silent && !to.silent)) state = "behind";
   else if (!sender && [from, to].some((o) => o.silent || !o.heard)) state = "unknown";
-  return { ...link, sender, cut, catchUp, state };
+  // For a light time after a cut the sender takes its entries to be on their way, and we know better.
+  const backlog = Math.max(Number(sender?.backlog_entries ?? 0), state === "dark" ? Number(sender?.unconfirmed_entries ?? 0) : 0);
+  return { ...link, sender, cut, catchUp, state, backlog };
 }
 
 // These sentences hold no running figures, since a screen reader reads out each change.
-function troublesOf(outposts, links, home, faults) {
+function troublesOf(outposts, links, home, cutOff, faults) {
   const troubles = [];
   const add = (tone, headline, text = "") => troubles.push({ tone, headline, text });
+  if (cutOff && home.plan) add("warn", `${home.name} is in a planned conjunction`, `until ${moment(home.plan.end)} UTC.`);
+  else if (cutOff) add("bad", `${home.name} is cut off.`, "News of every other outpost is overdue.");
   for (const o of outposts) {
-    for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail || ALARMS[a.kind]);
-    if (o.silent && o.plan) {
+    for (const a of o.alarms) add("bad", `Alarm at ${o.name}: ${a.kind.replace("_", " ")}.`, a.detail ? sentence(a.detail) : ALARMS[a.kind]);
+    if (o.silent && !cutOff && o.plan) {
       add("warn", `${o.name} is in a planned conjunction`, `until ${moment(o.plan.end)} UTC.`);
-    } else if (o.silent) {
+    } else if (o.silent && !cutOff) {
       const effect = home.held_back_by === o.name ? " Payments are still saved, but can't become final." : "";
       add("bad", `${o.name} is dark.`, (o.heard ? `Its last news left it at ${moment(o.clock)} UTC.` : "No news of it has ever come.") + effect);
     }
@@ -83,17 +94,32 @@ function troublesOf(outposts, links, home, faults) {
   return troubles.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
 }
 
+// blame says what holds finality back here, and whether that is trouble.
+function blame(holder, home, cutOff) {
+  if (!holder) return {};
+  const stopped = holder.here && home.alarms.map((a) => STOPPED[a.kind]).find(Boolean);
+  const by = (why, tone) => ({ text: `held back by ${holder.name}${why ? `, ${why}` : ""}`, tone });
+  if (stopped) return by(stopped, "bad");
+  if (cutOff) return { text: `${home.name} is cut off from the others`, tone: home.plan ? "warn" : "bad" };
+  if (holder.silent) return holder.plan ? by("which is in conjunction", "warn") : by("which is dark", "bad");
+  return home.streams.some((s) => s.name === holder.name && s.behind) ? by("whose backlog is still arriving", "warn") : by();
+}
+
 // faults is the emulator's own word, or undefined.
 export function pictureOf(status, chart, faults) {
   const outposts = status.outposts.map((news) => outpostOf(news, status, chart, faults));
   const named = new Map(outposts.map((o) => [o.name, o]));
   const links = chart.links.map((link) => linkOf(link, status, named, faults));
   const home = named.get(status.location.outpost), now = instant(status.clock);
+  // With only one other outpost there is no telling which of the two is at fault.
+  const cutOff = (outposts.length > 2 || Boolean(home.plan && outposts.length > 1)) && outposts.every((o) => o.here || o.silent);
+  const holder = named.get(home.held_back_by);
   return {
-    status, outposts, links, home, now,
+    status, outposts, links, home, now, cutOff,
     outgoing: links.filter((l) => l.sender),
-    holder: named.get(home.held_back_by),
+    holder: cutOff ? home : holder,
+    blame: blame(holder, home, cutOff),
     lag: home.frontier ? Math.max(0, now - instant(home.frontier)) : undefined,
-    troubles: troublesOf(outposts, links, home, faults),
+    troubles: troublesOf(outposts, links, home, cutOff, faults),
   };
 }

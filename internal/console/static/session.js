@@ -1,16 +1,22 @@
 // A token, and the way to whichever of the outpost's replicas answers.
 
+import { instant, seconds } from "./words.js";
+
 const CALL_MS = 6000;
 // A paused replica delays each round of status by this much.
 const STATUS_MS = 1500;
 const FAULT_MS = 60000;
-const UNAVAILABLE = 503, MISDIRECTED = 421;
+const UNAUTHENTICATED = 401, MISDIRECTED = 421, UNAVAILABLE = 503;
 
-// A Failure's status is the HTTP status, or 0 if there was no answer.
+// A Failure's status is the HTTP status, or 0 if there was no answer. Its problem is the API's Problem.
 export class Failure extends Error {
-  constructor(status, message) {
-    super(message);
+  constructor(status, message, problem = {}) {
+    super(message.replace(`${problem.reason}: `, ""));
     this.status = status;
+    this.reason = problem.reason;
+    this.duplicateOf = problem.duplicate_of;
+    this.keyMayBeLost = problem.key_may_be_lost;
+    this.retryAfter = seconds(problem.retry_after);
   }
 
   // transient says that another replica, or a later try, may do better.
@@ -30,7 +36,7 @@ function claimsOf(token) {
     const [, payload] = /^[\w-]+\.([\w-]+)\.[\w-]+$/.exec(token);
     return JSON.parse(atob(payload.replaceAll("-", "+").replaceAll("_", "/")));
   } catch {
-    throw new Failure(401, "That is not a token, or it is cut short.");
+    throw new Failure(UNAUTHENTICATED, "That is not a token, or it is cut short.");
   }
 }
 
@@ -44,73 +50,105 @@ export class Session {
   #origins;
   // Those that answered the last round of status, best first.
   #live = [];
+  #end = new AbortController();
+  // ended is aborted on signing out, or once the token is no longer good, which failure then explains.
+  ended = this.#end.signal;
+  failure;
 
-  static async open(token) {
-    const session = new Session();
-    session.#token = token;
-    session.claims = claimsOf(token);
-    session.chart = await session.#send(location.origin, "/signed-in/chart");
-    // The page's own replica is reached as the page was, which may be through a tunnel.
-    session.#origins = session.chart.origins.with(session.chart.slot, location.origin);
-    return session;
+  constructor(token) {
+    this.#token = token;
+    this.claims = claimsOf(token);
+  }
+
+  // end stops all calls, so that a payment which is still being checked is not sent.
+  end(failure) {
+    this.#token = undefined;
+    this.failure ??= failure;
+    this.#end.abort();
+  }
+
+  // These three are as of the last status, which the page waits for before it shows anything.
+  get home() {
+    return this.lastStatus.location.outpost;
+  }
+
+  get outposts() {
+    return this.lastStatus.location.outposts.map((o) => o.name);
+  }
+
+  get now() {
+    return instant(this.lastStatus.clock);
   }
 
   async #send(origin, path, body, limit = CALL_MS) {
-    let response, text;
+    let response, answer;
     try {
       response = await fetch(origin + path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body: body && JSON.stringify(body),
-        signal: AbortSignal.timeout(limit),
+        signal: AbortSignal.any([AbortSignal.timeout(limit), this.ended]),
       });
-      text = await response.text();
-      if (response.ok) return JSON.parse(text);
+      if (response.headers.get("Content-Type")?.startsWith("application/json")) answer = await response.json();
     } catch {
-      throw new Failure(0, "No replica answered.");
+      throw new Failure(0, "The outpost does not answer.");
     }
-    const isJSON = response.headers.get("Content-Type")?.startsWith("application/json");
-    throw new Failure(response.status, isJSON ? JSON.parse(text).message : response.statusText);
+    if (response.ok && answer) return answer;
+    const message = answer?.message ?? `Something between here and the outpost answered with the status ${response.status}.`;
+    // A proxy's page of errors, even a 503, doesn't prove that the replica behind it did nothing.
+    const fromProxy = !answer && (response.ok || response.status >= 500);
+    throw new Failure(fromProxy ? 0 : response.status, message, answer?.details?.[0].debug);
+  }
+
+  #fail(failures) {
+    // A replica that says why is more use than one that is silent.
+    const failure = failures.findLast((f) => !f.transient) ?? failures.find((f) => f.status !== 0) ?? failures[0];
+    if (failure.status === UNAUTHENTICATED) this.end(failure);
+    throw failure;
   }
 
   // #first asks one replica after another, for as long as goOn(failure) says so.
   async #first(path, body, limit, goOn) {
-    let last;
+    const failures = [];
     for (const origin of this.#live.length ? this.#live : this.#origins) {
       try {
         return await this.#send(origin, path, body, limit);
       } catch (failure) {
-        if (!goOn(failure)) throw failure;
-        last = failure;
+        failures.push(failure);
+        if (!goOn(failure)) break;
       }
     }
-    throw last;
+    return this.#fail(failures);
   }
 
   // call may send a request several times, and tells onFailure of each attempt that fails.
   call(name, request, onFailure = () => {}) {
     return this.#first(procedure(name), request, CALL_MS, (failure) => {
       onFailure(failure);
-      return failure.transient;
+      return failure.transient && failure.reason !== "rate_limited";
     });
   }
 
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
+    this.chart ??= await this.#send(location.origin, "/signed-in/chart").catch((failure) => this.#fail([failure]));
+    // The page's own replica is reached as the page was, which may be through a tunnel.
+    this.#origins = this.chart.origins.with(this.chart.slot, location.origin);
     const results = await Promise.allSettled(this.#origins.map(async (origin) =>
       ({ origin, status: await this.#send(origin, procedure("GetStatus"), {}, STATUS_MS) })));
     const answers = results.flatMap((r) => r.value ?? []).sort((a, b) => authority(b.status) - authority(a.status));
     this.#live = answers.map((a) => a.origin);
-    if (answers.length) return answers[0].status;
-    throw (results.find((r) => !r.reason.transient) ?? results[0]).reason;
+    if (!answers.length) this.#fail(results.map((r) => r.reason));
+    this.lastStatus = answers[0].status;
+    return this.lastStatus;
   }
 
   faults() {
-    return this.#first("/operator/faults", undefined, STATUS_MS, () => false);
+    return this.#first("/operator/faults", undefined, STATUS_MS, (failure) => failure.status === 0);
   }
 
-  // fault is never repeated after silence, which could kill a second leader.
-  fault(action, outpost) {
-    return this.#first("/operator/faults", { action, outpost }, FAULT_MS, (failure) => failure.status === MISDIRECTED);
+  // A fault is safe to repeat, since a kill is refused while a replica is down that the request doesn't name.
+  fault(request) {
+    return this.#first("/operator/faults", request, FAULT_MS, (failure) => [0, MISDIRECTED].includes(failure.status));
   }
 }

@@ -2,17 +2,39 @@
 
 const MAX_MINOR = 2n ** 63n - 1n;
 
-// parseAmount turns "12.50" into "1250". It refuses commas, whose meaning depends on the country.
+let decimals;
+
+// useDecimals must be told the currency's decimals before any amount is read or written.
+export function useDecimals(n) {
+  decimals = n;
+}
+
+// parseAmount turns "12.50" into "1250". Some phones offer only a comma, so it reads "12,50" too,
+// and "1,250.00" as the page prints it. It refuses "1,250", whose meaning depends on the country.
 export function parseAmount(text) {
-  const match = /^(\d+)(?:\.(\d{1,2}))?$/.exec(text);
-  if (!match) throw new Error("Write the amount as digits with at most two decimals after a point, such as 1250.00.");
-  const minor = BigInt(match[1] + (match[2] ?? "").padEnd(2, "0"));
+  const match = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? /^(\d+),(\d{1,2})$/.exec(text) ?? /^([1-9]\d{0,2}(?:,\d{3})+)\.(\d+)$/.exec(text);
+  if (!match || match[2]?.length > decimals) throw new Error(`Write the amount as digits with at most ${decimals} decimals, such as ${plainAmount("125000")}.`);
+  const minor = BigInt(match[1].replaceAll(",", "") + (match[2] ?? "").padEnd(decimals, "0"));
+  if (minor === 0n) throw new Error("The amount must be more than 0.");
   if (minor > MAX_MINOR) throw new Error("That amount is more than the ledger can hold.");
   return String(minor);
 }
 
+// parseAccount gives an account's one true spelling, so that " Mars:042" is mars:42.
+export function parseAccount(text, outposts) {
+  const match = /^([a-z][a-z0-9-]*)\s*:\s*0*([1-9]\d{0,7})$/.exec(text.trim().toLowerCase());
+  if (!match) throw new Error(`Write an account as its outpost, a colon and its number, such as ${outposts[0]}:42.`);
+  if (!outposts.includes(match[1])) throw new Error(`There is no outpost called ${match[1]}. There ${outposts.length > 1 ? "are" : "is only"} ${list(outposts)}.`);
+  return `${match[1]}:${match[2]}`;
+}
+
+export const homeOf = (account) => account.split(":")[0];
+
 // plainAmount is what parseAmount reads.
-export const plainAmount = (minor) => minor.padStart(3, "0").replace(/\d\d$/, ".$&");
+export function plainAmount(minor) {
+  const digits = minor.padStart(decimals + 1, "0");
+  return `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
+}
 
 export function amount(minor) {
   if (minor.startsWith("-")) return `−${amount(minor.slice(1))}`;
@@ -46,5 +68,12 @@ export function span(s) {
 }
 
 export const moment = (time) => time.slice(0, 19).replace("T", " ");
+
+const DATE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short", timeZone: "UTC" });
+
+// date is a time to the minute, as people write it, in UTC.
+export const date = (time) => DATE.format(new Date(time));
+
+export const sentence = (text) => `${text.charAt(0).toUpperCase()}${text.slice(1)}${/[.?]$/.test(text) ? "" : "."}`;
 
 export const list = (names) => new Intl.ListFormat("en-GB").format(names);

@@ -1,0 +1,112 @@
+//go:build long
+
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/server/rig"
+)
+
+func TestAHolderSeesMoneyArrive(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 150})
+	h := signIn(t, l, "earth-1:1")
+	h.await("#balance", "Holder 1 earth-1:11,000.00available to spend now")
+	pay(t, l, &api.Payment{From: "earth-1:2", To: h.account, AmountMinor: 1_00})
+	pay(t, l, &api.Payment{From: "luna:2", To: h.account, AmountMinor: 310_50, Memo: "wages"})
+	h.await("#balance", "1,001.00available to spend now, with 310.50 more on its way")
+	h.await("#incoming", "310.50 from luna:2: wagesYou should be able to spend it in about")
+	h.await("#statement", "From luna:2 can't be spent yet")
+	h.await("#balance", "1,311.50")
+	h.await("#incoming", "None is known here.")
+
+	labtest.Fault(t, l, "blackout", "mars", "")
+	h.await("#delays", "mars is out of contact.")
+	for range 7 {
+		pay(t, l, &api.Payment{From: "luna:2", To: h.account, AmountMinor: 1_00})
+	}
+	h.await("#incoming", "It is not known when you can spend it, since mars is out of contact.")
+	h.await("#incoming", "2.00 more")
+}
+
+func TestAHoldersPageFitsAPhone(t *testing.T) {
+	openings := labtest.Openings(2, 5)
+	openings[0].Name, openings[0].Balance = markup, 1<<54+1
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1, Openings: folder.Listed(openings)}), "earth-1:1")
+	h.do(chromedp.EmulateViewport(320, 568))
+	h.await("#balance", markup)
+	if h.eval(`document.querySelector(".available").getBoundingClientRect().bottom < innerHeight / 2`) != "true" {
+		t.Error("the balance is not in the top half of the first screen")
+	}
+	for _, says := range []string{"Accepted.", asked} {
+		h.submit("#pay", "to", "earth-2:2", "amount", "90,071,992,547,409.93", "memo", strings.Repeat("w", 140))
+		h.await("#paid", says)
+	}
+	h.click("#statement .link")
+	h.await("#statement .details", "Amount90,071,992,547,409.93")
+	h.fitsPhones()
+}
+
+func TestAStatementGoesBackAndStaysLive(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	for i := range 70 {
+		pay(t, l, &api.Payment{From: "earth-1:2", To: "earth-1:1", AmountMinor: 1, Memo: fmt.Sprint("sale ", i)})
+	}
+	h := signIn(t, l, "earth-1:1")
+	rows := func(n int) { h.until(fmt.Sprintf(`document.querySelectorAll("#statement tbody tr").length === %d`, n)) }
+	rows(50)
+	h.click("#statement .older")
+	rows(71)
+	pay(t, l, &api.Payment{From: "earth-1:1", To: "earth-1:2", AmountMinor: 1})
+	rows(72)
+
+	month := func(back int) {
+		h.eval(`(s => (s.selectedIndex = %d, s.dispatchEvent(new Event("change"))))(document.querySelector("#statement select"))`, back+1)
+	}
+	month(2)
+	h.await("#statement", "There are no entries here.")
+	h.lacks("More may still come")
+	month(0)
+	h.await("#statement", "More may still come for this month.")
+}
+
+func TestProblemsAreInPlainWords(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	h := signIn(t, l, "earth-1:1")
+	for _, c := range []struct{ to, amount, memo, says string }{
+		{"42", "1", "", "Not sent. Write an account as its outpost, a colon and its number"},
+		{"pluto:1", "1", "", "Not sent. There is no outpost called pluto."},
+		{"earth-1:2", "1,250", "", "Not sent. Write the amount as digits"},
+		{"earth-1:2", "0", "", "Not sent. The amount must be more than 0."},
+		{"earth-1:2", "1.005", "", "Not sent. Write the amount as digits"},
+		{"earth-1:2", "1", strings.Repeat("é", 141), "Not sent. A memo or a name can have up to 140 characters."},
+		{"earth-1:999", "1", "", "Refused. No such account is known here"},
+		{"earth-1:2", "1000.01", "", "Refused. The account has too little available."},
+	} {
+		h.submit("#pay", "to", c.to, "amount", c.amount, "memo", c.memo)
+		h.await("#paid", c.says)
+	}
+
+	c := rig.Must(l.Client(network.Earth1))(t)
+	defer c.Close()
+	rig.Must(c.Freeze(t.Context(), &api.FreezeRequest{Key: "freeze", Account: h.account}))(t)
+	h.await("#balance", "This account is frozen.")
+	h.payTen("")
+	h.await("#paid", "Refused. The account is frozen.")
+
+	issued := holderToken(t, l, &api.IssueTokenRequest{Account: h.account, ReadOnly: true})
+	h.open(l.Replica(0, 0).API, issued.Secret)
+	h.await("#paid", "This token only reads.")
+	rig.Must(c.RevokeToken(t.Context(), &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
+	h.await("#sign-in", "The token has been withdrawn.")
+	h.lacks("Holder 1")
+}

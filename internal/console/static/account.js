@@ -1,0 +1,116 @@
+// Reads an account again and again, and shows its statement.
+
+import { foreign, html, note, refresh, show } from "./dom.js";
+import { change, details, progress, title } from "./entry.js";
+import { explain } from "./problems.js";
+import { date } from "./words.js";
+
+const PAGE = 50;
+// The most that one call asks for, when many pages are on show.
+const LARGEST_PAGE = 1000;
+// A statement costs more than a balance, so it is read only when the balance has changed, and this
+// often besides, since entries can cancel each other out.
+const REREAD_MS = 10000;
+const MONTHS = 36;
+
+const MONTH = new Intl.DateTimeFormat("en-GB", { month: "long", year: "numeric", timeZone: "UTC" });
+
+// monthsTo lists the month of a time and those before it, each with its bounds.
+function monthsTo(time) {
+  const now = new Date(time * 1000), first = (back) => new Date(Date.UTC(now.getUTCFullYear(), now.getUTCMonth() - back));
+  return Array.from({ length: MONTHS }, (_, back) =>
+    ({ name: MONTH.format(first(back)), period: { since: { accepted_at: first(back) }, until: { accepted_at: first(back - 1) } } }));
+}
+
+export class Account {
+  #session;
+  #name;
+  #named;
+  #changed;
+  #body = html("div", { class: "statement" });
+  // What the reader has asked to see. A month goes by acceptance time, as its dates do.
+  // It is replaced whole, so that a late answer can be told apart.
+  #view = { rows: PAGE };
+  #read = {};
+  // The id of the entry whose details are open.
+  #open;
+
+  // named(account) shows another account. changed() asks for update to be called soon.
+  constructor(session, name, place, named, changed) {
+    this.#session = session;
+    this.#name = name;
+    this.#named = named;
+    this.#changed = changed;
+    const months = monthsTo(session.now);
+    const choose = ({ target }) => this.#ask({ rows: PAGE, period: months[target.selectedIndex - 1]?.period });
+    show(place,
+      html("div", { class: "heading" }, html("h2", {}, "Statement"),
+        html("select", { "aria-label": "Period", change: choose }, ["Latest", ...months.map((m) => m.name)].map((text) => html("option", {}, text)))),
+      this.#body);
+  }
+
+  #ask(view) {
+    if (view.period !== this.#view.period) show(this.#body, html("p", { class: "soft" }, "Loading…"));
+    this.#view = view;
+    this.#changed();
+  }
+
+  // toggle opens or closes an entry's details.
+  toggle(id) {
+    this.#open = this.#open === id ? undefined : id;
+    this.#changed();
+  }
+
+  // update redraws the statement. It gives the balance, and the newest entries whatever period is on show.
+  async update() {
+    const balance = await this.#session.call("GetBalance", { account: this.#name });
+    const view = this.#view, figures = JSON.stringify({ ...balance, final_position: undefined });
+    if (view !== this.#read.view || figures !== this.#read.figures || Date.now() - this.#read.at > REREAD_MS) {
+      const shown = await this.#entries(view), newest = view.period ? await this.#entries({ rows: PAGE }) : shown;
+      this.#read = { view, figures, shown, newest, at: Date.now() };
+    }
+    const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
+      (found) => details(found, this.#session.home, this.#named), (failure) => note("bad", "No details.", explain(failure)));
+    if (view === this.#view) refresh(this.#body, this.#draw(this.#read.shown, id, opened));
+    return { balance, entries: this.#read.newest.entries };
+  }
+
+  async #entries({ rows, period }) {
+    const entries = [];
+    let last, coverage;
+    do {
+      const limit = Math.min(rows - entries.length, LARGEST_PAGE);
+      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: last?.next_page, ...period });
+      entries.push(...last.entries);
+      coverage ??= last.coverage;
+    } while (last.next_page && entries.length < rows);
+    return { entries, more: Boolean(last.next_page), coverage };
+  }
+
+  #draw({ entries, more, coverage }, open, opened) {
+    const caveat = coverage && !coverage.complete && note("", "More may still come for this month.",
+      coverage.complete_before && `Word has arrived from everywhere up to ${date(coverage.complete_before)} UTC.`);
+    if (!entries.length) return [caveat, html("p", { class: "soft" }, "There are no entries here.")];
+    const heads = [["Date (UTC)", ""], ["Description", ""], ["Amount", "number"]];
+    const older = () => this.#ask({ ...this.#view, rows: this.#read.view.rows + PAGE });
+    return [
+      caveat,
+      html("table", {},
+        html("thead", {}, html("tr", {}, heads.map(([text, kind]) => html("th", { scope: "col", class: kind }, text)))),
+        html("tbody", {}, entries.map((e) => [
+          this.#row(e, e.id === open),
+          e.id === open && html("tr", { class: "details" }, html("td", { colspan: heads.length, class: "prose" }, opened)),
+        ]))),
+      more && html("button", { class: "older", click: older }, "Older entries"),
+    ];
+  }
+
+  #row(entry, open) {
+    const toggle = html("button", { class: "link", "data-id": entry.id, "aria-expanded": open, click: () => this.toggle(entry.id) }, entry.id);
+    return html("tr", {},
+      html("td", { class: "when" }, html("span", {}, date(entry.accepted_at)), " ", toggle),
+      html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#named)), " ", progress(entry, this.#name, this.#session.lastStatus),
+        entry.kind !== "open" && entry.memo && html("div", {}, foreign(entry.memo))),
+      html("td", { class: "number" }, change(entry, this.#name)));
+  }
+}

@@ -1,0 +1,67 @@
+// Describes one entry: what it was, how far it has come, and when its money can be spent.
+
+import { facts, foreign, html, tag } from "./dom.js";
+import { amount, count, date, homeOf, instant, list, moment, span } from "./words.js";
+
+const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen" };
+
+export const money = (minor) => html("span", { class: "amount" }, amount(minor));
+
+// link is an account or an id, which the staff's page can look up.
+export const link = (what) => what && html("button", { class: "link", "data-look-up": what }, what);
+
+// title says what an entry was, to the holder of account. named(other) shows another account.
+export function title(entry, account, named) {
+  if (entry.kind !== "payment") return KINDS[entry.kind] ?? entry.kind;
+  if (entry.from === entry.to) return `${amount(entry.amount_minor)} to this same account`;
+  return entry.from === account ? ["To ", named(entry.to)] : ["From ", named(entry.from)];
+}
+
+// change is what an entry did to an account's balance.
+export function change(entry, account) {
+  if (entry.amount_minor === "0" || entry.from === entry.to) return "–";
+  const credit = entry.to === account || entry.kind === "open";
+  return html("span", { class: `amount ${credit ? "credit" : ""}` }, (credit ? "+" : "−") + amount(entry.amount_minor));
+}
+
+// progress tags a payment whose payee is not known to be able to spend it. What is final
+// here is final at the payee's home only once that has said so, in the news that status holds.
+export function progress(entry, account, status) {
+  if (entry.kind !== "payment" || entry.state === "spendable") return undefined;
+  if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
+  const there = status.outposts.find((o) => o.name === homeOf(entry.to));
+  return there.name !== status.location.outpost && !(instant(there.frontier) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
+}
+
+// whenSpendable words one of the estimates in an answer of GetPayment.
+export function whenSpendable({ silent, clock }, time, who) {
+  if (silent.length) return `It is not known when ${who.toLowerCase()} can spend it, since ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
+  const left = instant(time) - instant(clock);
+  const when = !time ? "by now" : left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`;
+  return `${who} should be able to spend it ${when}.`;
+}
+
+// outlook says when a payment's payee can spend it, as far as this outpost can tell.
+export function outlook(found, home) {
+  const { entry, state } = found;
+  if (entry.kind !== "payment") return "";
+  if (homeOf(entry.to) !== home) return whenSpendable(found, found.expected_final_at_payee, "The payee");
+  return state === "incoming" ? whenSpendable(found, found.expected_final_at, "The payee") : "The payee can spend it.";
+}
+
+// details shows an answer of GetPayment.
+export function details(found, home, named) {
+  const { entry, state } = found;
+  return [
+    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", outlook(found, home)),
+    facts([
+      ["From", named(entry.from)],
+      ["To", named(entry.to)],
+      ["Amount", money(entry.amount_minor)],
+      ["Accepted", `${moment(entry.accepted_at)} UTC`],
+      ["Position", entry.position !== "0" && count(entry.position)],
+      ["Should be final here", found.expected_final_at && `${found.silent.length ? "not before " : ""}${moment(found.expected_final_at)} UTC`],
+      ["Memo", entry.memo && foreign(entry.memo)],
+    ]),
+  ];
+}

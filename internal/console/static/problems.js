@@ -1,0 +1,32 @@
+// Puts the API's reasons in words for people who have never read its manual.
+
+import { sentence, span } from "./words.js";
+
+const REASONS = {
+  insufficient_funds: "The account has too little available. Incoming money counts only once it can be spent.",
+  unknown_payee: "No such account is known here, so check its number. A new account at another outpost takes a while to be known.",
+  unknown_account: "There is no such account to pay from.",
+  payee_name_mismatch: "That account belongs to someone with another name. Check the number and the name.",
+  frozen: "The account is frozen. An operator can unfreeze it.",
+  invalid_memo: "A memo or a name can have up to 140 characters.",
+  no_majority: "Too few of the outpost's servers are working, so it can't take payments or show accounts for now.",
+  overloaded: "The outpost is very busy.",
+  disk_full: "The outpost has run out of storage, and takes no payments until an operator makes room.",
+  halted: "The outpost is being repaired, so it can't take payments or show accounts for now.",
+  recovering: "The outpost is being repaired, so it can't take payments or show accounts for now.",
+  unknown: "The outpost was interrupted before it could answer.",
+  internal: "The outpost had a fault, which its operators can look up.",
+  lost: "It was lost when its outpost was restored after a disaster, so no money moved.",
+  bad_token: "That token is not for this outpost, or part of it is missing.",
+  token_expired: "The token has expired. Ask an operator for a new one.",
+  token_revoked: "The token has been withdrawn. Ask an operator for a new one.",
+};
+
+// explain takes a Failure, a refusal or any Error. Other reasons already have plain messages.
+export function explain({ reason, message, retryAfter, keyMayBeLost }) {
+  if (reason === "rate_limited") {
+    return `This token has been used too much in a short time. It has room again ${retryAfter >= 1 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
+  }
+  if (keyMayBeLost) return "That key has no answer on record. The outpost lost some keys in a restore, so look for the payment in the account's statement.";
+  return REASONS[reason] ?? sentence(message || reason.replaceAll("_", " "));
+}

@@ -1,0 +1,47 @@
+// What the browser's tab remembers across a reload: the token, and its owner's last payment.
+//
+// Each replica's address has its own storage, so nothing here is relied on to prevent a second payment.
+
+const TOKEN = "token", PAYMENT = "payment";
+
+let signedOut = false;
+
+// A link carries its token in the fragment, which a browser sends to no server.
+// takeTokenFromLink moves it out of the address bar, and says whether there was one.
+export function takeTokenFromLink() {
+  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
+  if (!token) return false;
+  keepToken(token);
+  history.replaceState(null, "", location.pathname);
+  return true;
+}
+
+export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
+
+export const dropToken = () => sessionStorage.removeItem(TOKEN);
+
+// A token outlasts a reload, and no other way of leaving. Signing out at one replica's address can't
+// reach another's storage, so the Back button would otherwise sign the next person in as the last.
+export function currentToken() {
+  const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload" || document.wasDiscarded;
+  if (!takeTokenFromLink() && !reloaded) dropToken();
+  return sessionStorage.getItem(TOKEN);
+}
+
+export function forgetAll() {
+  signedOut = true;
+  sessionStorage.clear();
+}
+
+// lastPayment is the store of one person's last payment, and erases anyone else's. A holder is the
+// same person with a new token. Staff tokens name nobody, so each counts as a person of its own.
+export function lastPayment({ iss, aud, role, sub, ro, jti }) {
+  const owner = JSON.stringify([iss, aud, role, ro, sub ?? jti]);
+  const saved = JSON.parse(sessionStorage.getItem(PAYMENT));
+  if (saved?.owner !== owner) sessionStorage.removeItem(PAYMENT);
+  return {
+    saved: saved?.owner === owner ? saved.state : undefined,
+    // A payment that signing out has cut short still reports how it ended.
+    save: (state) => signedOut || sessionStorage.setItem(PAYMENT, JSON.stringify({ owner, state })),
+  };
+}
