@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/group/raftlog"
@@ -23,18 +25,50 @@ func (r *replica) onMachine(task func() error, skipped func()) {
 	})
 }
 
-// dispatch hands committed entries to the machine.
-func (r *replica) dispatch(m *pb.Message) error {
-	for _, e := range m.Entries {
+// replay applies what the log knows to be committed while the replica waits outside
+// Raft, so that an operator who must vouch for the disk sees how far it reaches.
+// Even on an old copy of a disk, what is committed is part of the history.
+func (r *replica) replay() {
+	if r.node != nil || r.dispatched.Index >= r.state.Commit {
+		return
+	}
+	entries, err := r.log.Entries(r.dispatched.Index+1, r.state.Commit+1, maxApplyingBytes)
+	if err == nil {
+		err = r.dispatch(entries, r.replay)
+	}
+	if err != nil {
+		r.g.fail(err)
+	}
+}
+
+// justRestored reports whether no replica has joined since the folder was restored from
+// a backup. Its log counts as committed, but is no part of the history if the old group lives.
+func (r *replica) justRestored() bool {
+	for next := r.dispatched.Index + 1; !r.members().durable(); {
+		entries, err := r.log.Entries(next, r.state.Commit+1, maxApplyingBytes)
+		if err != nil || len(entries) == 0 {
+			return true // Raft meets the error again
+		}
+		if slices.ContainsFunc(entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
+			break
+		}
+		next += uint64(len(entries))
+	}
+	return false
+}
+
+// dispatch hands committed entries to the machine, and calls applied on the Raft loop afterwards.
+func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
+	for _, e := range committed {
 		if e.GetType() == pb.EntryConfChange {
 			if err := r.applyMembers(e); err != nil {
 				return err
 			}
 		}
 	}
-	entries := make([]Committed, 0, len(m.Entries))
+	entries := make([]Committed, 0, len(committed))
 	var own []proposal
-	for _, e := range m.Entries {
+	for _, e := range committed {
 		r.dispatched = raftlog.Point{Term: e.GetTerm(), Index: e.GetIndex()}
 		p, proposed := r.claim(r.dispatched)
 		if proposed {
@@ -55,7 +89,7 @@ func (r *replica) dispatch(m *pb.Message) error {
 			}
 		}
 		g.applied.Store(index)
-		r.post(func() { r.step(m.Responses[0]) })
+		r.post(applied)
 		return nil
 	}, func() {
 		for _, p := range own {

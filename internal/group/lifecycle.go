@@ -61,6 +61,9 @@ func (g *Group) begin(r *replica, snap *Snapshot) {
 	}, nil)
 	g.weighTrust()
 	g.greetAll()
+	if r.node == nil && !r.justRestored() {
+		r.replay()
+	}
 }
 
 // retire stops the replica, if there is one. Once every loop has let go of the

@@ -155,7 +155,7 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 	// Voters go first, since Raft must never be left with none.
 	for _, learners := range []bool{false, true} {
 		for slot, m := range next {
-			if m.learner != learners || m == was[slot] {
+			if m.learner != learners || m == was[slot] || r.node == nil { // Raft starts from the latest members
 				continue
 			}
 			r.node.ApplyConfChange(m.change())

@@ -84,7 +84,7 @@ func (r *replica) resume() {
 
 func (r *replica) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: r.identity.id, Storage: storage{r}, Applied: r.snapshot.Index, Logger: raftLogger(r.g.log),
+		ID: r.identity.id, Storage: storage{r}, Applied: r.dispatched.Index, Logger: raftLogger(r.g.log),
 		HeartbeatTick: 1, ElectionTick: quorumTicks,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
@@ -162,7 +162,7 @@ func (r *replica) onReady(ready raft.Ready) {
 		case m.GetTo() == raft.LocalAppendThread:
 			r.queued.add(m)
 		case m.GetTo() == raft.LocalApplyThread:
-			if err := r.dispatch(m); err != nil {
+			if err := r.dispatch(m.Entries, func() { r.step(m.Responses[0]) }); err != nil {
 				r.g.fail(err)
 				return
 			}

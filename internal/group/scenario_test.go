@@ -157,6 +157,8 @@ func TestVouch(t *testing.T) {
 	c.sim.Run(5 * time.Second)
 	c.require(c.leader() == nil, "elected without hearing slot 2")
 	c.require(strings.Contains(c.nodes[0].group.Status().Why, "hear from replica 3;"), "it doesn't name slot 2 as operators do")
+	waiting := c.nodes[0].group.Status()
+	c.require(waiting.Applied > 0 && waiting.Applied == waiting.Commit, "it hasn't applied its log while it waits")
 	for _, n := range c.nodes[:2] {
 		vouched := &proposal{}
 		n.group.Vouch(func(err error) { c.settle(vouched, err) })
