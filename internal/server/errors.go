@@ -27,7 +27,6 @@ var reasons = []struct {
 	{ledger.ErrGuarding, api.ReasonHalted},
 	{node.ErrUnavailable, api.ReasonNoMajority},
 	{context.Canceled, api.ReasonUnknown},
-	{context.DeadlineExceeded, api.ReasonUnknown},
 	{ledger.ErrRevoked, api.ReasonTokenRevoked},
 	{ledger.ErrBadBatch, api.ReasonMalformed},
 	{ledger.ErrBadCursor, api.ReasonMalformed},
@@ -62,6 +61,11 @@ func (s *service) problemOf(procedure string, err error) *rpc.Problem {
 		default:
 			return rpc.Problemf(api.ReasonUnknown, "%v", wire)
 		}
+	}
+	// A wait that the caller's deadline cut short has the error of one that lost its leader.
+	// Only a read that has no majority to wait for can be sure of the cause.
+	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, node.ErrUnavailable) || s.node.Status().HasMajority) {
+		return rpc.Problemf(api.ReasonUnknown, "the call's deadline passed before its answer was ready; allow it more time")
 	}
 	for _, r := range reasons {
 		if errors.Is(err, r.err) {

@@ -1,0 +1,55 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/node"
+	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/token"
+)
+
+// slowNode has a majority, and outlasts every deadline. Its errors are then the real node's.
+type slowNode struct{ server.Node }
+
+func (slowNode) Status() node.Status { return node.Status{HasMajority: true} }
+
+func (slowNode) Submit(ctx context.Context, _ *ledger.Batch) (ledger.Receipt, error) {
+	<-ctx.Done()
+	return ledger.Receipt{}, errors.Join(node.ErrUnknown, ctx.Err())
+}
+
+func (slowNode) Read(ctx context.Context) (*ledger.Ledger, error) {
+	<-ctx.Done()
+	return nil, errors.Join(node.ErrUnavailable, ctx.Err())
+}
+
+func TestAnExpiredDeadlineIsNotBlamedOnTheLeader(t *testing.T) {
+	t.Parallel()
+	script := &rig.Script{}
+	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) server.Node { return slowNode{script.Node(t, r)} }})
+	for method, body := range map[string]string{
+		"Pay":        `{"key":"k","from":"earth-1:1","to":"earth-1:2","amount_minor":1}`,
+		"GetBalance": `{"account":"earth-1:1"}`,
+	} {
+		for slot := range 2 { // the leader, and a follower
+			url := "http://" + n.Address(0, slot) + "/meridian.v1.Ledger/" + method
+			request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, url, strings.NewReader(body)))(t)
+			request.Header = http.Header{
+				"Authorization": {"Bearer " + n.Mint(token.Claims{Role: token.Operator})}, "Content-Type": {"application/json"}, "Connect-Timeout-Ms": {"50"},
+			}
+			response := rig.Must(http.DefaultClient.Do(request))(t)
+			text := string(rig.Must(io.ReadAll(response.Body))(t))
+			if response.Body.Close(); !strings.Contains(text, "unknown: ") || !strings.Contains(text, "deadline") || strings.Contains(text, "leader") {
+				t.Errorf("%s at slot %d: %s", method, slot, text)
+			}
+		}
+	}
+}
