@@ -130,3 +130,23 @@ func TestOperatorAcceptsTheFirstClock(t *testing.T) {
 	w.require(off.Abs() < time.Minute, "its payment is off by %v", off)
 	w.finish()
 }
+
+// An outpost that is restored from its peers starts from the genesis again, however old the network is.
+func TestRestoreFromPeersWithWrongClocks(t *testing.T) {
+	for name, wall := range map[string]time.Duration{"right": quarter, "a decade ahead": decade, "before the genesis": -decade} {
+		t.Run(name, func(t *testing.T) {
+			w := startWithClocks(t, quarter, quarter, quarter)
+			w.payEverywhere()
+			w.converge()
+			w.destroy(far)
+			for _, m := range w.outposts[far] {
+				m.clockOffset = wall
+			}
+			w.restore(far, nil, ledger.Restore{})
+			ended := w.recovered(far).Ended.Sub(w.missionTime()) - quarter
+			w.require(ended.Abs() < 5*lightTime, "it began to accept payments with its clock off by %v", ended)
+			w.requireTime(quarter)
+			w.finish()
+		})
+	}
+}
