@@ -1,74 +1,79 @@
-# Restoring an outpost from backup
+# Restoring an outpost
 
 ## The problem
 
-A restored outpost is behind what it has sent. The simulator shows what follows if it simply carries
-on: it gives a number out twice, and its peers stop finalizing for good. R10 says to
-fetch the stream back first. The hard part is knowing that no peer has more, and never will.
+A restored outpost is behind what it has sent. If it simply carries on, it gives a number out twice,
+and its peers stop finalizing for good. Peers don't hold just a prefix either: the live lane delivers
+out of order, so they hold pieces behind gaps that may never be filled, and relay them to each other.
 
-Peers don't hold just a prefix. The live lane delivers out of order, so they hold pieces behind gaps,
-count those as pending, and relay them to each other. With the home dead, some gaps can never be
-filled, and the numbers behind them will be used again.
+## What 858b617 did, and why it had to go
 
-## Options
+It gave lost numbers out again, and kept the lost entries away by fencing their *senders*: gather,
+wait for the links to drain, seal, wait again. It was patched four times.
 
-Only the last was built. The others were dropped on paper.
-
-| Option | Why not |
+| Wrong guess | What broke it |
 |---|---|
-| Fill the gaps with void entries, and keep what lies behind | Each piece carries the chained hash of all before it, so they would not verify. They may also spend money that a lost entry brought |
-| Jump to fresh numbers | Counts, blocks and watermarks all take a stream to have no holes |
-| One phase: peers report their counts, and the home takes the highest | A report can be overtaken. A dark peer comes back with the piece that closes another's gap, after that other has reported |
-| One phase, in which peers discard parked pieces at once | Safe, but it throws away acknowledged payments that two peers could have pieced together |
-| Two phases: gather, then seal at a limit | Chosen. Once sealed, no peer's count can pass the greater of the limit and what it reported |
+| Waiting a drain time is enough | A paused leader woke after the stream had reopened. 1 of 28 random runs forked |
+| A fence can end with its era | A follower that slept through one restore lent its lost entries during the next |
+| Admit senders that cleared the last era | A relay that was itself restored had cleared nothing, so the restore waited for ever |
+| A peer's own fence protects it | A peer restored from an older backup had none, and finalized 50 lost entries |
+| The rest needs a frozen leader or a replay | Restoring an older backup and then a newer one forked, with no other fault |
 
-The price is a second round trip and drain. On the reference network at 60x, with 15 processes on a
-host at a load average of about 90, Mars was wiped after 30 s of peak load and restored from a backup
-117,554 entries short. It accepted payments 158 wall seconds after its start (2 h 38 min of mission
-time), one was final 24 s later, and `verify` passed. Two drains and two round trips come to 2 h 35 min.
+Each patch described who might still hold bad data. The last row has no sender at all: the bad data
+is in the backup. So the data itself needs a name that goes stale.
 
-## Wrong guess: waiting is enough
+## The design
 
-The first version (787b827) relied on time alone to keep old pieces out: sealed peers dropped them for
-a drain time, and emptied their inboxes on sealing and on reopening. All the named scenarios passed.
-Of 28 random ones, one forked. It had a paused leader at the restored outpost, which woke after the
-stream had reopened, still holding lost pieces behind a gap. No wait covers a sender that wakes late,
-or a datagram that is played again.
+An entry is (stream, incarnation, number). An incarnation is a random number drawn at the restore.
+Where the old one ends is decided by Paxos, with every outpost as the quorum. `internal/closing` is
+the protocol, and [closing-model.md](closing-model.md) says what Spin made of it.
 
-So every parcel now names the era in which its sender sealed each restored stream, and a receiver
-ignores older ones. That costs 8 bytes a parcel for each stream that was ever restored, and nothing
-otherwise. `TestRestoreWithAGapThatNobodyCanFill` replays the lost datagrams, and fails without the
-check. With it, 60 random scenarios of 60 pass, the one that forked among them.
+These choices were weighed on paper, and only the last of each group was built.
 
-## Wrong guess: an era's fence ends with the era
+| Question | Option | Verdict |
+|---|---|---|
+| One ballot for what? | Each stream | Two outposts that are lost together need cuts that fit each other, so their ballots would have to be tied together anyway |
+| | **The whole network** | One closer holds every stream, plays the merge forward, and cuts each lost stream before its first overdraft. One pass is exact, since a credit sorts before its spending |
+| What does a freeze stop? | Intake of the lost stream | A survivor could not relay to the closer what it may not take in. And a joint cut can lie below what a survivor holds, so it needs truncation in any case |
+| | **Finality** | A cut need only cover what is final, and that now stands still. Survivors take in anything, and drop the excess when they learn the cut. The price: under a promise they could have kept finalizing, and now wait for two round trips |
+| How to drop entries? | Rebuild from the genesis | Simple, but an hour and twice the disk for a year of history |
+| | **Undo them** | Costs what is dropped |
+| What labels a parcel? | The id of the sender's last closing | Every stream's live traffic is refused until the receiver has heard of it |
+| | **Each restored stream's incarnation** | Only the reopened stream waits. About 10 bytes a parcel for each |
+| May an older label bring entries below the cut? | Yes, they are valid by name | But a forked outpost's are not, and they would raise the alarm again after its rebuild |
+| | **No** | The sender learns of the closing soon, and sends them again |
+| Messages? | Requests and replies | They would need their own retransmission |
+| | **Each outpost's committed state, in the note that is flooded anyway** | Loss, delay and replay all become "an old state", which the model covers in one rule |
 
-A second restore must let in all that is about, so its gathering phase had no fence, and that lifted the first
-restore's too. A model that was checking [lending](catch-up.md#a-group-that-only-the-leader-lost) saw it in the source: a
-follower that slept through one restore could lend its lost entries during the next. The simulator then
-stopped on a fork, and did so with late datagrams as well, which had been possible all along.
+Names can't tell two branches of one incarnation apart. Those come from disks that were put back by
+hand, from the uncommitted tail of a last disk, and from backups older than a restore by format 1.
+For them a recovering outpost compares chains with the survivors, and sends nothing from its backup
+until one bears it out. A chain says that two streams differ, but not where. A ladder of chains in
+every answer would find the place at once, at about 180 bytes a stream in every note. Going back 16
+times as far after each contradiction costs nothing in the usual case, and a round trip a try in the rare one.
 
-| While gathering, admit a sender that | Result |
-|---|---|
-| Has cleared the last era that the receiver saw end (4ef9e31) | A second review broke it both ways. Peers that never heard of the end still forked. And a relay that was itself restored from an old backup had cleared nothing, so the restore waited for ever |
-| Knows of the new era | Not built. It drops what the dead outpost still has in flight, which may be the only copy |
-| **Has cleared the receiver's last cleared era, or knows of a later one** | Chosen. Whatever slept through a seal fails both tests, and every live outpost comes to pass the second |
+## Wrong guesses
 
-So a parcel names a stage, twice the era plus one once cleared, and the check is still one comparison.
+The first draft was sent to the model before any of it ran. These did not survive.
 
-A third review found the mirror case. A peer that is restored from an older backup has no fence at all, and in the simulator it
-finalized 50 lost entries from replayed datagrams. A recovering outpost now shuts each stream out until it has followed a note from
-that stream's home that shows the new era. Shutting all of them for the whole gathering would deadlock two restores that relay for each other.
+| Guess | Counterexample | Now |
+|---|---|---|
+| A recovering outpost can follow any ballot | The promises may be older than its loss, and miss a credit that it had since spent | A ballot names the lives that it opens |
+| Adopt the highest accepted value, as Paxos does | It can need entries that died with the closer, so nobody can ever accept it | With everyone in the quorum, one outpost that remembers and hasn't accepted proves that it wasn't decided |
+| Any outpost that isn't recovering remembers | An old copy that still runs says that it never accepted | Not if the value cuts its stream |
+| The floor need only cover watermarks that were heard | The lost outpost showed entries as final on one that nobody heard, and new entries sorted among them | The floor also covers the lowest survivor's watermark |
+| There is only one lineage | After every outpost has been lost twice, backups know of different ones | A recovering outpost gives its own up |
 
-One case is left, and is in the promises' limits: the stream's own home restored from a backup older than its last restore. Admitting only
-senders that know the new era would close it, but peers begin to send a moment before they know, so it would add a round trip to every restore.
+Ordering reports by (closings known, life) looked neat, and would have hidden a restored outpost's
+report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
+Peers echo it, and an outpost that hears a higher one raises its own. It affects only who is heard.
 
 ## Smaller decisions
 
 | Question | Answer |
 |---|---|
-| How does an old backup pick an era above all earlier ones? | It takes the wall clock. Peers' notes say which era they know, and if one is higher the outpost starts again above it, by a random margin |
-| Which clock times the drain? | Each replica's monotonic one. The outpost's clock can leap forward, which would cut the wait short |
-| The old outpost's final hash may cover lost entries | Peers drop its claims when its era changes, or they would see a fork later |
+| How long is a life's name? | 48 bits. It is in ids, and a hundred restores collide once in 10^10 |
+| When does it serve again? | Once its final history reaches the lowest survivor's watermark at the promise. No frontier that it ever had can be higher |
+| What is left of eras? | Their replay, since a log or backup of format 1 may hold one, and a constant number that old receivers expect in each parcel |
 | Links relay along the quickest paths *from* a stream's home | While the home recovers, every link offers all that its far end lacks |
-| Revoke every token from before the restore? | No: that locks out every holder. The operator names them with `--revoke`, in the same command that begins the era |
-| Use a lone survivor's uncommitted log tail? | No. The other two may have committed something else there, and sent it |
+| Revoke every token from before the restore? | No: that locks out every holder. The operator names them with `--revoke` |
