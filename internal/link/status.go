@@ -26,6 +26,7 @@ type OutboundStatus struct {
 	// Its bytes are an estimate.
 	BacklogEntries uint64
 	BacklogBytes   uint64
+	BytesPerEntry  float64
 	CatchUp        time.Duration // for the backlog to arrive, while the link is lit
 	Use            float64       // the fraction of the rate in use lately
 	Loss           float64       // as the far end measures it
@@ -115,7 +116,8 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 			d.BacklogEntries += uint64(lacking.Size())
 		}
 	}
-	d.BacklogBytes = uint64(float64(d.BacklogEntries) * u.bytesPerEntry())
+	d.BytesPerEntry = u.bytesPerEntry()
+	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	if d.BacklogEntries > 0 {
 		k := shardsFor(int(d.BacklogBytes))
 		d.CatchUp = s.link.Delay + s.airtime(k+s.loss().Parity(k, backlogRisk, 2*k))

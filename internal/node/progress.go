@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
 	"meridian.example/meridian/internal/entry"
@@ -56,8 +55,7 @@ func describeLink(net *network.Network, news []OutpostStatus, l link.OutboundSta
 	}
 	out.UnconfirmedEntries = max(lacking, l.BacklogEntries)
 	if far.Behind[l.ID.From] {
-		bytesEach := cmp.Or(float64(l.BacklogBytes)/float64(max(l.BacklogEntries, 1)), backlogBits/8)
-		out.BacklogEntries, out.BacklogBytes = out.UnconfirmedEntries, uint64(bytesEach*float64(out.UnconfirmedEntries))
+		out.BacklogEntries, out.BacklogBytes = out.UnconfirmedEntries, uint64(l.BytesPerEntry*float64(out.UnconfirmedEntries))
 		out.CatchUp = max(l.CatchUp, net.LightTime(l.ID.From, l.ID.To))
 	}
 	return out

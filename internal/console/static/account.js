@@ -1,7 +1,7 @@
 // Reads an account again and again, and shows its statement.
 
 import { foreign, html, note, refresh, show } from "./dom.js";
-import { change, details, progress, title } from "./entry.js";
+import { change, details, title } from "./entry.js";
 import { explain } from "./problems.js";
 import { date } from "./words.js";
 
@@ -12,6 +12,8 @@ const LARGEST_PAGE = 1000;
 // often besides, since entries can cancel each other out.
 const REREAD_MS = 10000;
 const MONTHS = 36;
+// Any bound by acceptance time puts a statement in that order. Stamps can be weeks ahead of it.
+const ALL_TIME = { since: { accepted_at: new Date(0) } };
 
 const MONTH = new Intl.DateTimeFormat("en-GB", { month: "long", year: "numeric", timeZone: "UTC" });
 
@@ -25,7 +27,7 @@ function monthsTo(time) {
 export class Account {
   #session;
   #name;
-  #named;
+  #style;
   #changed;
   #body = html("div", { class: "statement" });
   // What the reader has asked to see. A month goes by acceptance time, as its dates do.
@@ -35,11 +37,12 @@ export class Account {
   // The id of the entry whose details are open.
   #open;
 
-  // named(account) shows another account. changed() asks for update to be called soon.
-  constructor(session, name, place, named, changed) {
+  // style.named(account) shows another account, and style.mark(entry) an entry's state.
+  // changed() asks for update to be called soon.
+  constructor(session, name, place, style, changed) {
     this.#session = session;
     this.#name = name;
-    this.#named = named;
+    this.#style = style;
     this.#changed = changed;
     const months = monthsTo(session.now);
     const choose = ({ target }) => this.#ask({ rows: PAGE, period: months[target.selectedIndex - 1]?.period });
@@ -70,7 +73,7 @@ export class Account {
       this.#read = { view, figures, shown, newest, at: Date.now() };
     }
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
-      (found) => details(found, this.#session.home, this.#named), (failure) => note("bad", "No details.", explain(failure)));
+      (found) => details(found, this.#session.home, this.#style.named), (failure) => note("bad", "No details.", explain(failure)));
     if (view === this.#view) refresh(this.#body, this.#draw(this.#read.shown, id, opened));
     return { balance, entries: this.#read.newest.entries };
   }
@@ -80,9 +83,9 @@ export class Account {
     let last, coverage;
     do {
       const limit = Math.min(rows - entries.length, LARGEST_PAGE);
-      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: last?.next_page, ...period });
+      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: last?.next_page, ...(period ?? ALL_TIME) });
       entries.push(...last.entries);
-      coverage ??= last.coverage;
+      coverage ??= period && last.coverage;
     } while (last.next_page && entries.length < rows);
     return { entries, more: Boolean(last.next_page), coverage };
   }
@@ -109,7 +112,7 @@ export class Account {
     const toggle = html("button", { class: "link", "data-id": entry.id, "aria-expanded": open, click: () => this.toggle(entry.id) }, entry.id);
     return html("tr", {},
       html("td", { class: "when" }, html("span", {}, date(entry.accepted_at)), " ", toggle),
-      html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#named)), " ", progress(entry, this.#name, this.#session.lastStatus),
+      html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#style.named)), " ", this.#style.mark(entry),
         entry.kind !== "open" && entry.memo && html("div", {}, foreign(entry.memo))),
       html("td", { class: "number" }, change(entry, this.#name)));
   }

@@ -2,7 +2,7 @@
 
 import { Account } from "./account.js";
 import { byId, foreign, html, note, refresh, show, template } from "./dom.js";
-import { money, whenSpendable } from "./entry.js";
+import { money, progress, whenSpendable } from "./entry.js";
 import { showOverview } from "./overview.js";
 import { PayForm } from "./pay.js";
 import { poll, warnIfOld } from "./poll.js";
@@ -59,7 +59,8 @@ export function holderPage(session) {
   byId("console").append(template("dashboard"));
   document.title = `${name} · Meridian`;
 
-  const account = new Account(session, name, byId("statement"), (other) => other, () => readNow());
+  const style = { named: (other) => other, mark: (entry) => progress(entry, name, session.lastStatus) };
+  const account = new Account(session, name, byId("statement"), style, () => readNow());
   const read = async () => {
     const { balance, entries } = await account.update();
     const incoming = entries.filter((e) => e.state === "incoming").slice(-SHOWN_INCOMING).reverse();

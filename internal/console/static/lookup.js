@@ -7,6 +7,8 @@ import { poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
 import { count, parseAccount } from "./words.js";
 
+const stateTag = ({ state }) => tag(state === "final" ? "good" : "warn", state);
+
 export class Lookup {
   #session;
   #form = byId("look-up");
@@ -47,7 +49,7 @@ export class Lookup {
 
   #account(name, place) {
     const head = html("div"), statement = html("div");
-    const account = new Account(this.#session, name, statement, link, () => this.readNow());
+    const account = new Account(this.#session, name, statement, { named: link, mark: stateTag }, () => this.readNow());
     return async () => {
       const { balance } = await account.update();
       if (!head.isConnected) show(place, head, statement);
@@ -65,9 +67,9 @@ export class Lookup {
 
   #payment(request, place) {
     return async () => {
-      const found = await this.#session.call("GetPayment", request), { entry, state } = found;
+      const found = await this.#session.call("GetPayment", request), { entry } = found;
       refresh(place, found.outcome === "refused" ? note("bad", "Refused.", `${explain(found)} No money moved.`) : [
-        html("h3", {}, `${entry.kind} ${entry.id} `, tag(state === "final" ? "good" : "warn", state)),
+        html("h3", {}, `${entry.kind} ${entry.id} `, stateTag(found)),
         details(found, this.#session.home, link),
       ]);
     };

@@ -8,12 +8,14 @@ const STATUS_MS = 1500;
 const FAULT_MS = 60000;
 const UNAUTHENTICATED = 401, MISDIRECTED = 421, UNAVAILABLE = 503;
 
-// A Failure's status is the HTTP status, or 0 if there was no answer. Its problem is the API's Problem.
+// A Failure's status is the HTTP status, or 0 if there was no answer. The API starts a message
+// with its reason, and gives the rest in a Problem.
 export class Failure extends Error {
   constructor(status, message, problem = {}) {
-    super(message.replace(`${problem.reason}: `, ""));
+    const [, reason, words] = /^(?:([a-z_]+): )?(.*)$/s.exec(message);
+    super(words);
     this.status = status;
-    this.reason = problem.reason;
+    this.reason = reason;
     this.duplicateOf = problem.duplicate_of;
     this.keyMayBeLost = problem.key_may_be_lost;
     this.retryAfter = seconds(problem.retry_after);
@@ -125,7 +127,8 @@ export class Session {
   call(name, request, onFailure = () => {}) {
     return this.#first(procedure(name), request, CALL_MS, (failure) => {
       onFailure(failure);
-      return failure.transient && failure.reason !== "rate_limited";
+      // During an upgrade, a replica on the last release calls a new field malformed.
+      return failure.reason === "malformed" || (failure.transient && failure.reason !== "rate_limited");
     });
   }
 

@@ -1,0 +1,68 @@
+//go:build long
+
+package console_test
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/server/rig"
+)
+
+func TestAHolderAfterARestore(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
+	kept, doubtful, lost := signIn(t, l, "earth-1:1"), signIn(t, l, "earth-1:2"), signIn(t, l, "earth-1:3")
+	kept.payTen("rent")
+	kept.await("#paid", "Accepted.")
+	doubtful.intercept(loseAnswer)
+	doubtful.payTen("rent")
+	doubtful.await("#paid", inDoubt)
+	peer := rig.Must(l.Client(network.Earth2))(t)
+	defer peer.Close()
+	labtest.Await(t, "both payments to reach earth-2", func() bool {
+		return rig.Must(peer.GetBalance(t.Context(), &api.GetBalanceRequest{Account: "earth-1:99"}))(t).FinalMinor == int64(labtest.Balance)+20_00
+	})
+	labtest.Fault(t, l, "blackout", "earth-1", "")
+	lost.payTen("rent")
+	lost.await("#paid", "Accepted.")
+
+	labtest.Fault(t, l, "kill", "earth-1", "")
+	labtest.Fault(t, l, "wipe", "earth-1", "")
+	restore := exec.CommandContext(t.Context(), labtest.Binary(t), "backup", "restore", "--from-peers", "--replica", "earth-1/1", "--yes", "--dir", l.Dir())
+	if out, err := restore.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	labtest.Fault(t, l, "restart", "earth-1", "")
+	kept.await("#account-problem", "The outpost is being repaired")
+	kept.payTen("rent")
+	kept.await("#paid", "Not sent. The outpost is being repaired")
+	labtest.Fault(t, l, "restore", "earth-1", "")
+
+	lost.await("#paid", "Not paid after all.")
+	lost.await("#balance", "1,000.00")
+
+	// Its key is gone, and the payment is not.
+	doubtful.intercept("")
+	doubtful.await("#paid", asked)
+	doubtful.paid(1)
+
+	// As when the match is too far back for the page to see, so that only the outpost knows of it.
+	kept.intercept(`if (name === "GetStatement" && body.includes('"limit":500')) return Response.json({entries: []});`)
+	kept.payTen("rent")
+	kept.await("#paid .matches", "rent")
+	kept.paid(1)
+	kept.click("#pay-anyway")
+	kept.await("#paid", "Accepted.")
+	kept.paid(2)
+	if id := kept.eval(`document.querySelector("#paid .link").textContent`); !regexp.MustCompile(`^earth-1-\d+\.[0-9a-f]+$`).MatchString(id) {
+		t.Errorf("the new payment's id is %q", id)
+	}
+	kept.click("#paid .link")
+	kept.await("#statement .details", "Amount10.00")
+	kept.fitsPhones()
+}
