@@ -1,0 +1,285 @@
+//go:build long
+
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// upgrade is a network that the first release made and started. Whatever is
+// restarted runs the program that is installed at that moment.
+type upgrade struct {
+	*operator
+	old, new string
+	// entries counts all that should be in the history.
+	entries int
+}
+
+func newUpgrade(t *testing.T) *upgrade {
+	u := &upgrade{operator: newOperator(t), old: labtest.FirstRelease(t), new: labtest.Binary(t), entries: 3}
+	u.write("network.toml", strings.Replace(threeOutposts, "name = \"earth\"\nreplicas = 1", `name = "earth"`, 1))
+	u.write("accounts.csv", runbookAccounts)
+	u.install(u.old)
+	u.runInstalled(upSmall + " --detach")
+	t.Cleanup(func() {
+		if t.Failed() {
+			out, _ := u.command("status").CombinedOutput()
+			t.Logf("%s", out)
+			for _, r := range u.lab().Replicas() {
+				log := u.log(r.Name)
+				t.Logf("the end of the log of %s:\n%s", r.Name, log[max(0, len(log)-1500):])
+			}
+		}
+	})
+	return u
+}
+
+func (u *upgrade) install(program string) {
+	data, err := os.ReadFile(program)
+	u.check(err)
+	// A child that forks while this process has the file open for writing would keep it from running.
+	cp := exec.Command("sh", "-c", "cat >next && chmod +x next && mv next meridian")
+	cp.Dir, cp.Stdin = u.dir, strings.NewReader(string(data))
+	u.check(cp.Run())
+}
+
+func (u *upgrade) runInstalled(line string) []byte {
+	u.t.Helper()
+	var stderr strings.Builder
+	cmd := exec.Command(filepath.Join(u.dir, "meridian"), strings.Fields(line)...)
+	cmd.Dir, cmd.Stderr = u.dir, &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		u.t.Fatalf("the installed meridian %s: %v\n%s%s", line, err, out, &stderr)
+	}
+	return out
+}
+
+// restartOn moves one of Mars's replicas to a program.
+func (u *upgrade) restartOn(program, replica string) {
+	u.install(program)
+	u.run("fault stop "+replica, 0, "")
+	u.run("fault restart "+replica, 0, "")
+	u.awaitVoters()
+}
+
+// upgradeAll follows the changelog's steps, and waits for each outpost to move to format 2.
+func (u *upgrade) upgradeAll(outposts ...string) {
+	u.install(u.new)
+	for _, name := range outposts {
+		u.run("replica restart "+name, 0, "Restarted")
+		labtest.Await(u.t, name+" to move to format 2", func() bool { return u.inFormat2(name + "/1") })
+	}
+}
+
+func (u *upgrade) log(replica string) string {
+	text, err := os.ReadFile(filepath.Join(u.folder(replica), "log"))
+	u.check(err)
+	return string(text)
+}
+
+func (u *upgrade) folder(replica string) string {
+	return filepath.Join(u.dir, ".meridian", strings.Replace(replica, "/", "-", 1))
+}
+
+func (u *upgrade) inFormat2(replica string) bool {
+	return strings.Contains(u.log(replica), "format has risen")
+}
+
+// pay makes a new payment, and gives its id.
+func (u *upgrade) pay(line string) string {
+	u.t.Helper()
+	var answer struct{ ID string }
+	u.check(json.Unmarshal(u.run("pay --json "+line, 0, `"replayed":false`), &answer))
+	u.entries++
+	return answer.ID
+}
+
+// payUntilSnapshot pays in bulk from Mars until the replica has saved a snapshot.
+func (u *upgrade) payUntilSnapshot(replica string) {
+	c, err := u.lab().Client(mars)
+	u.check(err)
+	defer c.Close()
+	snapshot := filepath.Join(".meridian", filepath.Base(u.folder(replica)), "data", "snapshot")
+	for before := u.digest(snapshot); u.digest(snapshot) == before; {
+		batch := &api.PayBatchRequest{}
+		for range 5000 {
+			u.entries++
+			batch.Payments = append(batch.Payments, &api.Payment{Key: fmt.Sprint("bulk-", u.entries), From: "mars:1", To: "ceres:1", AmountMinor: 1})
+		}
+		answers, err := c.PayBatch(u.t.Context(), batch)
+		u.check(err)
+		if i := slices.IndexFunc(answers.Answers, func(a *api.Answer) bool { return a.Outcome != api.OutcomeAccepted }); i >= 0 {
+			u.t.Fatalf("a bulk payment: %v", answers.Answers[i])
+		}
+	}
+}
+
+// hashAt asks an outpost for the history's hash at a position.
+func (u *upgrade) hashAt(outpost int, position uint64) string {
+	c, err := u.lab().Client(u.lab().Replicas()[3*outpost].Home)
+	u.check(err)
+	defer c.Close()
+	answer, err := c.GetHash(u.t.Context(), &api.GetHashRequest{Position: &position})
+	u.check(err)
+	return answer.Hash
+}
+
+// requireAgreement fails if any replica came to another state than its fellows.
+func (u *upgrade) requireAgreement() {
+	for _, r := range u.lab().Replicas() {
+		if strings.Contains(u.log(r.Name), "replicas disagree") {
+			u.t.Errorf("%s had to rebuild", r.Name)
+		}
+	}
+}
+
+func (u *upgrade) restoreMars(run func(line string)) {
+	u.loseDisks("mars/1", "mars/2", "mars/3")
+	run("backup restore monday --replica mars/1 --yes")
+	run("fault restart mars")
+}
+
+func (u *upgrade) restoreMarsAsInstalled() { u.restoreMars(func(line string) { u.runInstalled(line) }) }
+
+// payOnceRecovered waits until Mars takes a new payment.
+func (u *upgrade) payOnceRecovered(key string) {
+	labtest.Await(u.t, "Mars to recover", func() bool {
+		return u.command("pay mars:1 earth:1 7.77 --timeout 2s --key "+key).Run() == nil
+	})
+	u.entries++
+}
+
+func TestUpgradeFromTheFirstRelease(t *testing.T) {
+	u := newUpgrade(t)
+	const (
+		named   = "mars:1 earth:1 10.00 --key named --payee-name DEPOT"
+		refused = "pay mars:1 earth:1 10.00 --key misnamed --payee-name Depo --json"
+	)
+	id := u.pay(named)
+	u.run(refused, 1, "payee_name_mismatch")
+	u.runInstalled("token issue --account mars:1 --out kept.token")
+	u.runInstalled("token issue --account mars:1 --out leaked.token")
+	u.runInstalled("token revoke leaked.token")
+	u.payUntilSnapshot("mars/1")
+	u.awaitHealth(u.entries)
+	position := uint64(u.entries)
+	hash := u.hashAt(mars, position)
+	u.runInstalled("backup create monday --replica mars/leader")
+	stop := u.keepPaying()
+
+	// Until the last replica is upgraded, the old program reads all that the new one writes.
+	u.restartOn(u.new, "mars/1")
+	u.restartOn(u.new, "mars/2")
+	u.restartOn(u.old, "mars/3") // so a new one leads
+	u.pay("mars:1 earth:1 1.00 --key mixed --payee-name depot")
+	u.run("token issue --account mars:1 --out mixed.token", 0, "")
+	u.run("lead set mars 1s", 0, "")
+	u.payUntilSnapshot("mars/1")
+	u.restartOn(u.old, "mars/1")
+	if u.inFormat2("mars/2") {
+		t.Fatal("Mars moved to format 2 beside an old replica")
+	}
+
+	// Mars goes first, in the dark. Earth follows, and old Ceres hears Mars only through it.
+	u.run("fault blackout mars", 0, "")
+	u.upgradeAll("mars", "earth")
+	u.pay("earth:1 mars:1 2.00 --key dark --payee-name greenhouse")
+	u.run("fault restore mars", 0, "")
+	u.pay("ceres:1 mars:1 3.00 --key old --wait final")
+	u.upgradeAll("ceres")
+	u.entries += stop()
+	u.awaitHealth(u.entries)
+
+	for outpost := range 3 {
+		if got := u.hashAt(outpost, position); got != hash {
+			t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, position, hash)
+		}
+	}
+	intact := func() {
+		t.Helper()
+		u.run("pay --json "+named, 0, `"replayed":true`)
+		u.run("pay --json "+named, 0, `"`+id+`"`)
+		u.run(refused, 1, `"replayed":true`)
+		u.run("balance mars:1 --token-file kept.token", 0, "Greenhouse")
+		u.run("balance mars:1 --token-file leaked.token", 1, "revoked")
+	}
+	intact()
+	u.run("balance mars:1 --token-file mixed.token", 0, "Greenhouse")
+
+	// The old program refuses the data now, and harms none of it.
+	u.run("fault stop mars/3", 0, "")
+	out, err := exec.CommandContext(t.Context(), u.old, "node", "--dir", u.folder("mars/3")).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "has version 2") {
+		t.Errorf("the old program on new data: %v\n%s", err, out)
+	}
+	u.run("fault restart mars/3", 0, "")
+	u.awaitHealth(u.entries)
+	for _, r := range u.lab().Replicas() {
+		if strings.Contains(u.log(r.Name), "rejoining the group") {
+			t.Errorf("%s gave up its data", r.Name)
+		}
+	}
+
+	u.restoreMarsAsInstalled()
+	u.payOnceRecovered("restored")
+	u.awaitHealth(u.entries)
+	intact()
+	u.requireAgreement()
+}
+
+func TestUpgradeAfterAVersion1Restore(t *testing.T) {
+	u := newUpgrade(t)
+	u.pay("mars:1 earth:1 10.00 --key before")
+	u.runInstalled("backup create monday --replica mars/leader")
+	u.pay("mars:1 earth:1 20.00 --key after")
+	u.awaitHealth(u.entries)
+	u.restoreMarsAsInstalled()
+	u.payOnceRecovered("restored")
+	u.awaitHealth(u.entries)
+
+	u.restartOn(u.new, "mars/2")
+	for _, name := range []string{"earth", "mars", "ceres"} {
+		u.upgradeAll(name)
+		u.pay("mars:1 ceres:1 5.00 --wait final --key out-" + name)
+		u.awaitHealth(u.entries)
+		u.pay("ceres:1 mars:1 1.00 --key back-" + name)
+		u.awaitHealth(u.entries)
+	}
+	u.run("pay mars:1 earth:1 10.00 --key before --json", 0, `"replayed":true`)
+	u.requireAgreement()
+}
+
+func TestUpgradeDuringAVersion1Restore(t *testing.T) {
+	for _, c := range []struct{ name, reached string }{{"gathering", "step 1 of 2"}, {"sealed", "step 2 of 2"}} {
+		t.Run(c.name, func(t *testing.T) {
+			u := newUpgrade(t)
+			u.pay("mars:1 earth:1 10.00 --key before")
+			u.runInstalled("backup create monday --replica mars/leader")
+			u.pay("mars:1 earth:1 20.00 --key after")
+			u.awaitHealth(u.entries)
+			u.restoreMarsAsInstalled()
+			labtest.Await(t, "the restore to reach "+c.reached, func() bool { return strings.Contains(string(u.runInstalled("status")), c.reached) })
+			u.run("fault blackout mars", 0, "")
+			u.awaitVoters()
+
+			u.upgradeAll("ceres", "mars", "earth")
+			u.run("pay mars:1 earth:1 7.77 --timeout 1s --key restored", 3, "")
+			u.run("fault restore mars", 0, "")
+			u.payOnceRecovered("restored")
+			u.awaitHealth(u.entries)
+			u.run("pay mars:1 earth:1 10.00 --key before --json", 0, `"replayed":true`)
+			u.requireAgreement()
+		})
+	}
+}
