@@ -53,10 +53,6 @@ type replica struct {
 	nextChange    int
 	earlierCommit uint64
 	forLearners   []*pb.Message
-	// notices holds, by slot, an append that has no entries and only tells of a commit.
-	notices [maxReplicas]*pb.Message
-	// told is the term of the last commit that each slot was told of.
-	told [maxReplicas]uint64
 
 	// dispatched is the last entry handed to the apply loop.
 	dispatched raftlog.Point
@@ -173,7 +169,7 @@ func (r *replica) onReady(ready raft.Ready) {
 		case m.GetType() == pb.MsgApp && r.members()[slotOf(m.GetTo())].learner:
 			r.forLearners = append(r.forLearners, m)
 		default:
-			r.sendOrHold(m)
+			r.send(m)
 		}
 	}
 	r.feedLearners()
@@ -183,32 +179,6 @@ func (r *replica) onReady(ready raft.Ready) {
 	r.releaseReads()
 	if r.soft != was {
 		r.onRoleChange()
-	}
-}
-
-// sendOrHold holds back the news of a commit, which would double the messages
-// of a busy group. The next append carries it anyway. Failing that it goes with
-// the next tick, or at once if the follower has a read that needs it. A term's
-// first commit is never held, as it settles the last leader's proposals.
-func (r *replica) sendOrHold(m *pb.Message) {
-	slot := slotOf(m.GetTo())
-	switch {
-	case m.GetType() == pb.MsgApp && len(m.Entries) == 0 && m.GetIndex() == r.lastIndex && r.told[slot] == m.GetTerm():
-		r.notices[slot] = m
-		return
-	case m.GetType() == pb.MsgApp:
-		r.notices[slot] = nil
-		r.told[slot], _ = r.log.Term(m.GetCommit())
-	case m.GetType() == pb.MsgReadIndexResp:
-		r.sendNotice(slot)
-	}
-	r.send(m)
-}
-
-func (r *replica) sendNotice(slot int) {
-	if m := r.notices[slot]; m != nil {
-		r.notices[slot] = nil
-		r.send(m)
 	}
 }
 
@@ -274,9 +244,6 @@ func (r *replica) admits(m *pb.Message) bool {
 }
 
 func (r *replica) onTick() {
-	for slot := range r.identity.replicas {
-		r.sendNotice(slot)
-	}
 	if r.leading() {
 		r.node.Tick()
 		r.flush()

@@ -56,7 +56,7 @@ func (l *Ledger) JudgeNames(p *Proposal) {
 
 func (p *Proposal) appendVerdicts(dst []byte) []byte {
 	for _, row := range p.named {
-		dst = binary.LittleEndian.AppendUint64(append(dst, byte(row.kind)), row.holder)
+		dst = binary.LittleEndian.AppendUint64(append(dst, byte(max(row.kind, payeeNotFound))), row.holder)
 	}
 	return dst
 }
@@ -65,11 +65,11 @@ func (b *orders) readVerdicts(r *wire.Reader) {
 	for i := range b.rows {
 		if o := &b.rows[i]; o.PayeeName != "" {
 			kind, holder := verdictKind(r.Byte()), r.Fixed(8)
-			if kind > namesDiffer || holder == nil {
+			if kind < payeeNotFound || kind > namesDiffer || holder == nil {
 				r.Fail()
 				return
 			}
-			o.verdict, b.judged = verdict{kind, binary.LittleEndian.Uint64(holder)}, kind != noVerdict
+			o.verdict, b.judged = verdict{kind, binary.LittleEndian.Uint64(holder)}, true
 		}
 	}
 }

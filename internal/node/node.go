@@ -190,6 +190,14 @@ func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 	return await(ctx, n, ErrUnavailable, n.InspectAsync)
 }
 
+// Confirm is ConfirmAsync, blocking.
+func (n *Node) Confirm(ctx context.Context, l *ledger.Ledger) error {
+	_, err := await(ctx, n, ErrUnavailable, func(done func(struct{}, error)) {
+		n.ConfirmAsync(l, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
 // Control is ControlAsync, blocking.
 func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })

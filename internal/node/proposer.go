@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,8 +78,15 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 		proposal.Receipt.FinalPosition = r.news.summary().Final.Position
 		done(proposal.Receipt, nil)
 	default:
-		r.proposer.add(proposal, done)
+		r.propose(proposal, done)
 	}
+}
+
+func (r *Replica) propose(proposal *ledger.Proposal, done func(ledger.Receipt, error)) {
+	if l := r.ledger.Load(); l != nil {
+		l.JudgeNames(proposal)
+	}
+	r.proposer.add(proposal, done)
 }
 
 func (r *Replica) admit(urgent bool) error {
@@ -90,10 +98,10 @@ func (r *Replica) admit(urgent bool) error {
 	case r.Overloaded() && !urgent:
 		return ErrOverloaded
 	}
-	switch {
+	switch l := r.ledger.Load(); {
 	case r.space.ofOutpost() != group.SpaceEnough && !urgent:
 		return ErrDiskFull
-	case !r.news.summary().Serves():
+	case l != nil && !l.Summary().Serves():
 		return ErrHalted
 	}
 	return nil
@@ -103,15 +111,19 @@ func (p *proposer) add(proposal *ledger.Proposal, done func(ledger.Receipt, erro
 	rows := int64(len(proposal.Receipt.Answers))
 	p.rows.Add(rows)
 	alone := p.batches.Add(1) == 1
-	proposal.Done = func() {
+	answer := func(err error) {
 		p.rows.Add(-rows)
 		p.batches.Add(-1)
-		if proposal.Err != nil {
-			done(ledger.Receipt{}, proposal.Err)
-		} else {
+		switch {
+		case err == nil:
 			done(proposal.Receipt, nil)
+		case errors.Is(err, ledger.ErrStaleVerdict):
+			p.r.chores.Post(func() { p.r.propose(proposal, done) })
+		default:
+			done(ledger.Receipt{}, err)
 		}
 	}
+	proposal.Err, proposal.Done = nil, func() { p.r.confirmOutcome(proposal.Err, answer) }
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
 	p.crowded = p.crowded || !alone

@@ -91,6 +91,7 @@ type Replica struct {
 	space        *diskSpace
 	news         *news
 	closer       *closer
+	digests      *digests
 	changed      atomic.Pointer[chan struct{}]
 }
 
@@ -99,10 +100,10 @@ func Start(c Config) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, 1<<30)
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	r := &Replica{config: c, log: c.Log, lead: c.Runtime.NewLoop("lead"), chores: c.Runtime.NewLoop("chores")}
-	replicas := len(c.Network.Outposts[c.Home].Replicas)
+	replicas := r.replicas()
 	r.time, r.fellows, r.space = newTimekeeper(r, replicas), newFellows(r, replicas), newDiskSpace(&c, replicas)
 	r.proposer, r.stepper, r.news = newProposer(r), newStepper(r), newNews(r)
-	r.closer = newCloser(r)
+	r.closer, r.digests = newCloser(r), &digests{r: r}
 	r.links = link.Start(link.Config{
 		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.news,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
@@ -114,8 +115,9 @@ func Start(c Config) (*Replica, error) {
 	g, err := group.Start(group.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: replicas,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Space: r.space.ofReplica,
-		Machine: &machine{r: r, loops: ledger.NewLoops(c.Runtime)},
-		Log:     c.Log, OnGossip: r.fellows.hear, OnAside: r.links.Borrow, OnFatal: c.OnFatal, Options: c.Options.Group,
+		Machine: &machine{r: r, apply: apply, loops: ledger.NewLoops(c.Runtime)},
+		Log:     c.Log, OnGossip: r.fellows.hear, OnAside: r.links.Borrow, OnDigest: r.digests.hear,
+		OnFatal: c.OnFatal, Options: c.Options.Group,
 	})
 	if err != nil {
 		r.links.Stop()
@@ -125,6 +127,7 @@ func Start(c Config) (*Replica, error) {
 	apply.open()
 	r.chores.Post(r.fellows.tell)
 	loop.Every(r.chores, gossipEvery, r.fellows.tell)
+	loop.Every(r.lead, compareEvery, r.digests.compare)
 	loop.Every(r.chores, scrubEvery, func() {
 		if l := r.ledger.Load(); l != nil {
 			l.Scrub()
@@ -133,6 +136,8 @@ func Start(c Config) (*Replica, error) {
 	})
 	return r, nil
 }
+
+func (r *Replica) replicas() int { return len(r.config.Network.Outposts[r.config.Home].Replicas) }
 
 // Group gives the Raft group, for delivering its messages and for upkeep.
 func (r *Replica) Group() *group.Group { return r.group.Load() }
@@ -150,7 +155,7 @@ func (r *Replica) Now() entry.Time { return r.time.now() }
 func (r *Replica) Wall() entry.Time { return r.time.wall() }
 
 // ReadAsync gives the ledger once it holds all that the outpost had
-// acknowledged when the call was made (R8).
+// acknowledged when the call was made (R8). What is read from it needs ConfirmAsync.
 func (r *Replica) ReadAsync(done func(*ledger.Ledger, error)) {
 	r.InspectAsync(func(l *ledger.Ledger, err error) {
 		if err == nil && !l.Serves() {
@@ -172,8 +177,23 @@ func (r *Replica) InspectAsync(done func(*ledger.Ledger, error)) {
 	})
 }
 
-// ControlAsync commits an operator's command.
+// ControlAsync commits an operator's command. The replica's state is confirmed
+// first, since the command may be a conclusion drawn from it, such as a fork.
 func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
+	if _, err := r.mayPropose(); err != nil {
+		done(err)
+		return
+	}
+	r.ConfirmAsync(r.ledger.Load(), func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			r.proposeControl(c, done)
+		}
+	})
+}
+
+func (r *Replica) proposeControl(c ledger.Control, done func(error)) {
 	now, err := r.mayPropose()
 	if err != nil {
 		done(err)
@@ -181,10 +201,13 @@ func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
 	}
 	command, err := c.Command(r.format(), now)
 	if err != nil {
-		done(fmt.Errorf("%w: %w", ledger.ErrControl, err))
+		if !errors.Is(err, ledger.ErrControl) {
+			err = fmt.Errorf("%w: %w", ledger.ErrControl, err)
+		}
+		done(err)
 		return
 	}
-	r.Group().Propose(command, done, done)
+	r.Group().Propose(command, func(answer error) { r.confirmOutcome(answer, done) }, done)
 }
 
 // AcceptClockAsync is an operator's word that the replicas' wall clocks are
@@ -219,6 +242,9 @@ func (r *Replica) mayPropose() (entry.Time, error) {
 			return 0, ErrNotLeader
 		}
 		return 0, ErrNoMajority
+	}
+	if err := r.digests.stalled(); err != nil {
+		return 0, err
 	}
 	if now := r.time.reading(); now != 0 {
 		return now, nil

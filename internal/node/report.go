@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -76,6 +77,12 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if s.Fork != "" {
 			alarm(AlarmFork, "finality has stopped: %s", s.Fork)
 		}
+		if s.Unreadable != "" {
+			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
+		}
+	}
+	if errors.Is(r.digests.stalled(), errDisputed) {
+		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}
 	if off, astray := r.time.astray(); r.time.unconfirmed() {
 		alarm(AlarmClock, "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`")

@@ -95,10 +95,12 @@ const (
 	AlarmCertificates AlarmKind = "certificates"
 	AlarmRecovering   AlarmKind = "recovering"
 	AlarmClosing      AlarmKind = "awaiting_restore"
+	AlarmDiverged     AlarmKind = "diverged"
+	AlarmUpgrade      AlarmKind = "upgrade_needed"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

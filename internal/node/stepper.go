@@ -80,6 +80,9 @@ func (s *stepper) step() {
 	if !s.leading || s.inFlight || l == nil || !l.Ready() {
 		return
 	}
+	if last := l.Summary(); last != s.r.news.summary() || !s.r.digests.mayStep(last) {
+		return
+	}
 	now := s.r.config.Runtime.Now()
 	if due := s.last + s.pause(l); due > now {
 		s.wakeAt(due, now)

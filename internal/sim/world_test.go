@@ -57,6 +57,8 @@ type world struct {
 	severed []network.LinkID
 	// tap, if set, sees each datagram as it is sent.
 	tap func(network.LinkID, []byte)
+	// tamper, if set, may replace a message between replicas.
+	tamper func(to *machine, msg []byte) []byte
 	// peerLoss is the share of messages between replicas that are dropped.
 	peerLoss float64
 	// peerEcho is the share that come again, up to seconds later.
@@ -334,6 +336,9 @@ func (p port) Send(to int, _ group.Lane, msg []byte) {
 	w := p.from.w
 	if p.from.process != p.process {
 		return
+	}
+	if w.tamper != nil {
+		msg = w.tamper(w.outposts[p.from.home][to], msg)
 	}
 	send := func() { p.from.tell(w.outposts[p.from.home][to], func(g *group.Group) { g.Deliver(p.from.slot, msg) }) }
 	if w.rand.Float64() >= w.peerLoss {
