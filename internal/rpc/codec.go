@@ -45,6 +45,9 @@ func putBuffer(buf *[]byte) {
 
 // readAll is io.ReadAll with one allocation.
 func readAll(src io.Reader) ([]byte, error) {
+	if whole, ok := src.(*bytes.Buffer); ok { // as Connect passes a request
+		return bytes.Clone(whole.Next(whole.Len())), nil
+	}
 	buf := getBuffer()
 	defer putBuffer(buf)
 	scratch := bytes.NewBuffer((*buf)[:0])

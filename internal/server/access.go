@@ -33,6 +33,16 @@ const (
 	classUrgent
 )
 
+// reads reports whether the calls of a class change nothing.
+func (c class) reads() bool { return c == classRead || c == classStream }
+
+func (c class) pool() pool {
+	if c == classPayment {
+		return poolWrites
+	}
+	return poolReads
+}
+
 func anyone(*token.Claims) bool { return true }
 
 var (
@@ -90,22 +100,6 @@ func accessOf(pattern string) access {
 	}
 	return operatorRead
 }
-
-// caller is who is making a call.
-type caller struct {
-	*token.Claims
-	secret    string
-	forwarded bool
-	response  http.Header
-	page      charge // for the page that is being sent
-}
-
-type callerKey struct{}
-
-// callerOf gives the caller that the gate let through.
-func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
-
-func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
 
 // authenticate checks a request's token, and says who bears it.
 func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {

@@ -24,8 +24,10 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		return nil, err
 	}
 	var page ledger.Page
-	err := s.await(ctx, in.Wait.AsDuration(), func() (done bool, err error) {
+	watch := balanceWatch{account: account}
+	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Ledger) (_ ledger.Page, err error) {
+			watch.reset(l)
 			if cursor == nil {
 				if cursor, err = l.FeedCursor(bound(in.Since)); err != nil {
 					return ledger.Page{}, err
@@ -40,6 +42,27 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		return nil, s.aboutAccount(in.Account, err)
 	}
 	return &api.AccountFeedPage{Entries: s.entries(ctx, page.Rows, nil), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+}
+
+// balanceWatch tells, for far less than a look at the feed, that an account probably has news.
+// It misses only entries that leave every total as it was.
+type balanceWatch struct {
+	account entry.Account
+	ledger  *ledger.Ledger
+	last    ledger.Balance
+}
+
+func (w *balanceWatch) reset(l *ledger.Ledger) {
+	w.ledger = l
+	w.last = w.balance()
+}
+
+func (w *balanceWatch) moved() bool { return w.balance() != w.last }
+
+func (w *balanceWatch) balance() ledger.Balance {
+	b, _ := w.ledger.Balance(w.account) // the look itself reports an unknown account
+	b.FinalPosition = 0
+	return b
 }
 
 // FollowAccount sends a first page at once, so that the caller has a cursor. After
@@ -77,7 +100,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 		return nil, err
 	}
 	var page ledger.HistoryPage
-	err := s.await(ctx, in.Wait.AsDuration(), func() (done bool, err error) {
+	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Ledger) (ledger.HistoryPage, error) {
 			reader, err := l.History(within)
 			switch {

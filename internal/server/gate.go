@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
+	"math"
 	"net/http"
+	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"meridian.example/meridian/api"
@@ -15,48 +18,8 @@ import (
 	"meridian.example/meridian/internal/rpc"
 )
 
-// Calls in progress are charged their body's size plus callCost, which stands for
-// their connection and stack. A decoded batch takes about six times its body.
-const (
-	callCost       = 4 << 10
-	writeBudget    = 24 << 20 // about 30 full batches, or 6,000 single payments
-	readBudget     = 32 << 20 // about 8,000 reads and feeds
-	pageBudget     = 96 << 20 // pages that have been read and not yet sent
-	maxScans       = 8
-	maxConnections = 10_000
-)
-
-// budget bounds the memory of calls in progress. The last call admitted may overdraw it.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// charge is one call's share of a budget. A body of unknown length, as gRPC
-// sends, is charged as it is read.
-type charge struct {
-	io.ReadCloser
-	budget *budget
-	bytes  int64
-}
-
-func (c *charge) add(n int64) (before int64) {
-	c.bytes += n
-	return c.budget.used.Add(n) - n
-}
-
-func (c *charge) Read(p []byte) (int, error) {
-	n, err := c.ReadCloser.Read(p)
-	c.add(int64(n))
-	return n, err
-}
-
-func (c *charge) release() { c.add(-c.bytes) }
-
 // curlDefault is what curl sends unless told otherwise. Connect would answer it with no explanation.
 const curlDefault = "application/x-www-form-urlencoded"
-
-var errOverloaded = rpc.Problemf(api.ReasonOverloaded, "this replica has too much to do; try again shortly, with the same key")
 
 // gatedMux puts the gate before every handler that Connect mounts.
 type gatedMux struct {
@@ -66,84 +29,147 @@ type gatedMux struct {
 
 func (g gatedMux) Handle(pattern string, h http.Handler) {
 	a := accessOf(pattern)
-	if _, known := accessByProcedure[pattern]; known && (a.class == classRead || a.class == classStream) && pattern != apiconnect.LedgerGetStatusProcedure {
+	if _, known := accessByProcedure[pattern]; known && a.class.reads() && pattern != apiconnect.LedgerGetStatusProcedure {
 		h = g.s.relayIfPaused(h)
 	}
 	g.mux.Handle(pattern, g.s.gate(pattern, a, h))
 }
 
-// gate makes every check of one procedure's calls that needs no body.
+// gate makes every check of one procedure's calls that needs no body, and holds each call to its token's share.
 type gate struct {
 	access
 	s       *service
 	pattern string
-	budget  *budget
 	timer   func() prometheus.Observer
 	next    http.Handler
 }
 
 func (s *service) gate(pattern string, a access, next http.Handler) *gate {
-	g := &gate{access: a, s: s, pattern: pattern, budget: &s.reads, timer: s.metrics.timer(pattern), next: next}
-	if a.class == classPayment {
-		g.budget = &s.writes
-	}
-	return g
+	return &gate{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next}
 }
 
-// admit fills in who, and adds to cost, which the caller releases in any case.
-func (g *gate) admit(r *http.Request, who *caller, cost *charge) *rpc.Problem {
-	switch problem := g.s.authenticate(r.Header, who); {
-	case problem != nil:
-		return problem
+func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	start, ctx := time.Now(), r.Context()
+	who := &caller{response: w.Header(), writer: w, class: g.class, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	if g.class.reads() {
+		ctx, who.cancel = context.WithCancel(ctx)
+		defer who.cancel()
+	}
+	problem := g.s.authenticate(r.Header, who)
+	who.enter()
+	defer who.leave()
+	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0}, &download{w, who}
+	if problem == nil {
+		problem = g.admit(ctx, r, who)
+	}
+	if problem != nil {
+		g.s.metrics.failed(g.pattern, problem.Reason)
+		who.note(problem)
+		who.beforeRejection(r, wire)
+		_ = g.s.errors.Write(response, r, problem.Wire()) // a caller that has gone needs no answer
+		return
+	}
+	if g.class == classStream {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // at worst the stream ends early, and is resumed
+	}
+	metered := r.WithContext(context.WithValue(ctx, callerKey{}, who))
+	meterBody(metered, wire, g.pattern)
+	g.next.ServeHTTP(response, metered)
+	g.timer().Observe(time.Since(start).Seconds())
+	if who.rejected {
+		who.beforeRejection(r, wire) // net/http is still holding the short answer
+	}
+}
+
+func (g *gate) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
+	switch {
 	case !g.allows(who.Claims):
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
 	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):
 		return rpc.TooLarge(g.pattern)
-	case g.class == classPayment && g.s.node.Overloaded(),
-		cost.add(callCost+max(r.ContentLength, 0)) >= g.class.limit(g.budget):
+	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
+		return malformed(`add the header "Content-Type: application/json"`)
+	case g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}
-	return nil
+	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
+		return problem
+	}
+	return who.awaitTurn(ctx, callCost)
 }
 
-func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	start := time.Now()
-	who, cost := &caller{response: w.Header(), page: charge{budget: &g.s.pages}}, &charge{ReadCloser: r.Body, budget: g.budget}
-	defer who.page.release()
-	defer cost.release()
-	switch problem := g.admit(r, who, cost); {
-	case problem != nil:
-		cost.release()
-		g.s.turnAway(w, r, g.pattern, problem)
-		return
-	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
-		g.s.turnAway(w, r, g.pattern, malformed(`add the header "Content-Type: application/json"`))
-		return
-	case g.class == classStream:
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // at worst the stream ends early, and is resumed
+// noteFailures tells the gate of the problems that a call meets after it.
+func noteFailures(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		err := next(ctx, spec, stream)
+		if err == nil {
+			return nil
+		}
+		who := callerOf(ctx)
+		if why := who.ended.Load(); why != nil && who.class.reads() { // a write says for itself whether it may have taken effect
+			err = why
+		}
+		if problem, ok := errors.AsType[*rpc.Problem](err); ok {
+			who.note(problem)
+		}
+		return err
 	}
-	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
-	if r.ContentLength < 0 {
-		r.Body = cost
-	}
-	g.next.ServeHTTP(w, r)
-	g.timer().Observe(time.Since(start).Seconds())
 }
 
-// limit leaves urgent calls room that others cannot take.
-func (c class) limit(b *budget) int64 {
-	if c == classUrgent {
-		return b.limit + b.limit/4
+// note counts a call that is turned away for its size or for lack of room, and gives plain HTTP the time to retry.
+func (c *caller) note(problem *rpc.Problem) {
+	switch problem.Reason {
+	case api.ReasonRateLimited:
+		c.response.Set("Retry-After", strconv.Itoa(max(int(math.Ceil(problem.RetryAfter.Seconds())), 1)))
+		fallthrough
+	case api.ReasonOverloaded, api.ReasonTooLarge:
+		c.rejected = true
+		c.shares.mu.Lock()
+		defer c.shares.mu.Unlock()
+		c.share.trouble.turnedAway++
 	}
-	return b.limit
 }
 
-func (s *service) turnAway(w http.ResponseWriter, r *http.Request, pattern string, problem *rpc.Problem) {
-	s.metrics.failed(pattern, problem.Reason)
-	// Over HTTP/1 an unread body resets the connection, and the caller would see
-	// "unknown" in place of this answer. Discarding it costs far less than decoding.
-	if r.ProtoMajor == 1 && r.ContentLength <= api.MaxBatchBytes && r.Header.Get("Expect") == "" {
-		_, _ = io.CopyN(io.Discard, r.Body, api.MaxBatchBytes) // a caller that has gone needs no answer
+// beforeRejection readies a call that is being turned away for its answer.
+//
+// It holds back a paced caller that is turned away too often, since a client that
+// retries at once would otherwise take whole cores. And it discards the rest of an
+// HTTP/1 request, which would reset the connection and leave the caller with no answer.
+func (c *caller) beforeRejection(r *http.Request, wire *upload) {
+	c.releaseMemory()
+	// A caller that asked whether to continue, and has not been told to, has sent no body.
+	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
+	if r.ProtoMajor > 1 {
+		r.Body.Close() // frees what has been buffered
 	}
-	_ = s.errors.Write(w, r, problem.Wire())
+	if c.share.limits.paced {
+		size := int64(0)
+		if unread {
+			size = r.ContentLength - wire.bytes
+			if r.ContentLength < 0 {
+				size = api.MaxBatchBytes
+			}
+		}
+		wait, crowded := c.shares.holdRejection(c.share, size)
+		if c.pause(r.Context(), min(wait, maxHold)); wait > 0 && !crowded {
+			c.shares.releaseRejection(c.share)
+		}
+		if crowded || wait > maxHold && size > api.MaxRequestBytes {
+			c.hangUp(r)
+			return
+		}
+	}
+	if unread {
+		if _, err := io.Copy(io.Discard, wire); err != nil {
+			c.hangUp(r)
+		}
+	}
+}
+
+// hangUp closes the connection after the answer, and reads no more of the request.
+func (c *caller) hangUp(r *http.Request) {
+	c.response.Set("Connection", "close")
+	if r.ProtoMajor == 1 {
+		_ = http.NewResponseController(c.writer).SetReadDeadline(longAgo) // fails only if it has closed already
+	}
 }

@@ -114,7 +114,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", days)
 	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertsExpire).Seconds())
-	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.held.Load()))
+	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.shares.heldCalls()))
 	for _, kind := range node.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a node.Alarm) bool { return a.Kind == kind })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))

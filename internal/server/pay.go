@@ -18,7 +18,11 @@ func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, e
 	if problem != nil {
 		return nil, problem
 	}
-	return s.submitOne(ctx, apiconnect.LedgerPayProcedure, payment, request)
+	answer, err := s.submitOne(ctx, apiconnect.LedgerPayProcedure, payment, request)
+	if err == nil {
+		callerOf(ctx).waiveRecorded(answer)
+	}
+	return answer, err
 }
 
 func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
@@ -29,6 +33,9 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		return nil, malformed(`only an atomic batch has a key of its own; set "atomic", or give each payment a key`)
 	}
 	who := callerOf(ctx)
+	if err := who.takeRows(len(in.Payments)); err != nil {
+		return nil, err
+	}
 	batch := &ledger.Batch{Token: who.tokenID(), Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
 	for i, payment := range in.Payments {
@@ -44,8 +51,8 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	if forbidden == len(in.Payments) {
 		return nil, flaws[0]
 	}
-	return write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
-		receipt, err := s.node.Submit(ctx, batch)
+	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
+		receipt, err := s.submit(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -55,6 +62,8 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		}
 		return &api.PayBatchResponse{Answers: answers, FinalPosition: uint64(receipt.FinalPosition)}, nil
 	})
+	who.waiveRecorded(response.GetAnswers()...)
+	return response, err
 }
 
 var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own account")
@@ -80,7 +89,7 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
 	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
 		who := callerOf(ctx)
-		receipt, err := s.node.Submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
+		receipt, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
 		if err != nil {
 			if request.Kind != entry.Payment {
 				s.audit(who, procedure, in, "error", err)

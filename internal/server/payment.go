@@ -28,7 +28,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 	var found ledger.Found
 	visible := false
-	err = s.await(ctx, wait, func() (done bool, err error) {
+	err = s.await(ctx, wait, nil, func() (done bool, err error) {
 		found, err = read(ctx, s, find)
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
 			return false, nil

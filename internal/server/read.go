@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/entry"
@@ -16,11 +17,17 @@ const statementPage = 50
 
 // read runs f on a ledger that has all that the outpost has acknowledged (R8).
 func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (result T, err error) {
+	who := callerOf(ctx)
+	if who.reads > 0 { // the gate charged for the first
+		if problem := who.awaitTurn(ctx, callCost); problem != nil {
+			return result, problem
+		}
+	}
+	who.reads++
 	l, err := s.node.Read(ctx)
 	if err != nil {
 		return result, err
 	}
-	who := callerOf(ctx)
 	if _, problem := s.verify(who.secret); problem != nil {
 		return result, problem
 	}
@@ -28,39 +35,62 @@ func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 	if l.Revoked(who.tokenID()) {
 		return result, errRevoked
 	}
+	defer func(start time.Time) { who.readTime += time.Since(start) }(time.Now())
 	if result, err = f(l); err != nil && !errors.As(err, new(*rpc.Problem)) {
 		err = s.node.Check(err)
 	}
 	return result, err
 }
 
-// scan is read for work that may be long. Only a few run at once, which bounds
-// their memory and leaves cores for payments.
+// scan is read for work that may be long. Only a few run at once, and fewer for one token.
 func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (T, error) {
-	callerOf(ctx).page.release() // a stream has sent its last page
+	who := callerOf(ctx)
+	who.releasePage() // a stream has sent its last page
 	return read(ctx, s, func(l *ledger.Ledger) (none T, _ error) {
-		select {
-		case s.scans <- struct{}{}:
-			defer func() { <-s.scans }()
-			if s.pages.used.Load() >= s.pages.limit {
-				return none, errOverloaded
-			}
-			return f(l)
-		case <-ctx.Done():
+		queued := time.Now()
+		if !acquire(ctx, who.share.scans) {
 			return none, ctx.Err()
 		}
+		defer func() { <-who.share.scans }()
+		if problem := who.awaitTurn(ctx, 0); problem != nil {
+			return none, problem
+		}
+		if !acquire(ctx, s.scans) {
+			return none, ctx.Err()
+		}
+		defer func() { <-s.scans }()
+		if problem := who.roomForPage(); problem != nil {
+			return none, problem
+		}
+		start := time.Now()
+		defer func() {
+			who.readTime -= start.Sub(queued)
+			who.cost += scanCostFactor * time.Since(start).Seconds()
+			who.spend()
+		}()
+		return f(l)
 	})
 }
 
-// entries converts a page, and charges it to the call until it has been sent,
-// which a slow reader can make long.
+func acquire(ctx context.Context, slots chan<- struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// entries converts a page, and charges it to the call.
 func (s *service) entries(ctx context.Context, rows []ledger.Row, packed []byte) []*api.Entry {
 	const rowCost, copies = 1 << 10, 3
-	size := len(packed)
+	size, who := len(packed), callerOf(ctx)
 	for i := range rows {
 		size += len(rows[i].Memo)
 	}
-	callerOf(ctx).page.add(int64(rowCost*len(rows) + copies*size))
+	who.takePage(int64(rowCost*len(rows) + copies*size))
+	who.cost += float64(len(rows)) * pageRowCost
+	who.spend()
 	return each(rows, s.entry)
 }
 

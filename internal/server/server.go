@@ -1,8 +1,8 @@
 // Package server serves one replica's API: Connect, gRPC and gRPC-Web on one
 // port, with health, metrics, profiles and the console beside them.
 //
-// A call passes the gate, which checks its token, role and size and sheds
-// overload before the body is read. Reads are then answered here, and writes
+// A call passes the gate, which checks its token, role and size, sheds overload
+// before the body is read, and holds the call to its token's share. Reads are then answered here, and writes
 // here or by the leader. For a planned stop, the caller has the node hand the
 // lead over, then ends Serve, and closes the node once Serve has returned.
 package server
@@ -21,7 +21,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
-	"golang.org/x/net/netutil"
 
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/entry"
@@ -84,6 +83,9 @@ const (
 	stopTimeout   = 2 * time.Second
 	maxHeader     = 16 << 10
 	gzipFrom      = 16 << 10
+	// HTTP/2 buffers these before any handler reads them, so they are not in a token's share. Both are 1 MiB by default.
+	http2Frame  = 16 << 10
+	http2Window = 128 << 10
 )
 
 // service implements the API.
@@ -98,10 +100,9 @@ type service struct {
 	metrics *metrics
 	errors  *connecthttp.ErrorWriter
 
-	writes, reads, pages budget
-	scans                chan struct{} // a slot for each read that may go to disk at length
-	held                 atomic.Int64  // calls that are waiting for news
-	stopping             <-chan struct{}
+	shares   shares
+	scans    chan struct{} // a slot for each read that may go to disk at length
+	stopping <-chan struct{}
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.
@@ -118,7 +119,6 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
 	server := &http.Server{
 		Handler:           allowFellows(r, s.routes(config.Console)),
 		Protocols:         new(http.Protocols),
@@ -127,8 +127,11 @@ func Serve(ctx context.Context, config Config) error {
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: http2Frame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall},
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
+	s.shares.watchConnections(server)
+	go s.sweep(ctx)
 	server.Protocols.SetHTTP1(true)
 	failed := make(chan error, 1)
 	if network.IsLoopback(r.Self().API) {
@@ -161,9 +164,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
-		writes:   budget{limit: writeBudget},
-		reads:    budget{limit: readBudget},
-		pages:    budget{limit: pageBudget},
+		shares:   shares{byToken: map[token.ID]*share{}},
 		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
 	}
@@ -179,7 +180,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain)
+	calls := connect.NewServer(s.explain, noteFailures)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()

@@ -54,12 +54,13 @@ func NewAuthority(net *network.Network, home entry.Outpost, key []byte) (*Author
 // payload is a token's JSON. The issuer is the network, and the audience the outpost.
 type payload struct {
 	jwt.RegisteredClaims
-	Version  int  `json:"v"`
-	Role     Role `json:"role"`
-	ReadOnly bool `json:"ro,omitempty"`
+	Version  int   `json:"v"`
+	Role     Role  `json:"role"`
+	ReadOnly bool  `json:"ro,omitempty"`
+	Share    Share `json:"share,omitzero"`
 }
 
-// Issue signs a token with c's Role, Account, ReadOnly and Expires, and returns
+// Issue signs a token with c's Role, Account, ReadOnly, Share and Expires, and returns
 // its text and its full claims. Its ID is random unless c has one.
 func (a *Authority) Issue(c Claims) (string, Claims, error) {
 	if c.ID == 0 {
@@ -80,6 +81,7 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 		Version:  version,
 		Role:     c.Role,
 		ReadOnly: c.ReadOnly,
+		Share:    c.Share,
 	}).SignedString(a.key)
 	return text, c, err
 }
@@ -141,7 +143,7 @@ func (a *Authority) parse(text string) (*Claims, error) {
 	case p.ExpiresAt == nil:
 		return nil, errors.New("it has no expiry")
 	}
-	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Expires: p.ExpiresAt.Time}
+	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Share: p.Share, Expires: p.ExpiresAt.Time}
 	if c.ID, err = ParseID(p.ID); err != nil {
 		return nil, err
 	}

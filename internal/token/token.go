@@ -59,9 +59,33 @@ type Claims struct {
 	Account  entry.Account // a holder's
 	ReadOnly bool          // a holder who may not pay
 	Expires  time.Time     // a whole second
+	Share    Share         // zero unless an operator set one
+}
+
+// Share limits how many answers a token may have recorded: Burst at once, and then PerSecond.
+type Share struct {
+	Burst     uint64 `json:"burst"`
+	PerSecond uint64 `json:"per_second"`
+}
+
+// MaxShare is the most that either part of a share can be.
+const MaxShare = 1_000_000_000
+
+// HolderShare is a holder's unless an operator sets another. It takes a large payroll at once.
+var HolderShare = Share{Burst: 100_000, PerSecond: 100}
+
+// Answers is the share that applies to the token, or zero if it has no limit.
+func (c *Claims) Answers() Share {
+	if c.Role == Holder && c.Share == (Share{}) {
+		return HolderShare
+	}
+	return c.Share
 }
 
 func (c *Claims) check() error {
+	if s := c.Share; s != (Share{}) && (min(s.Burst, s.PerSecond) == 0 || max(s.Burst, s.PerSecond) > MaxShare) {
+		return fmt.Errorf("a share's burst and its payments a second are each from 1 to %d", MaxShare)
+	}
 	switch c.Role {
 	case Holder:
 		if c.Account.None() || c.Account.Home() != c.Home {

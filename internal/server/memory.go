@@ -1,0 +1,61 @@
+package server
+
+import (
+	"sync/atomic"
+)
+
+// What calls in progress are charged, in bytes of the replica's memory. journal/shares.md has the measurements.
+const (
+	callBytes = 24 << 10 // the connection's buffers and stacks
+	// bodyCopies is the size of a request as read, decoded, proposed and logged, over that of its body.
+	bodyCopies = 6
+	// rowBytes is the least that a row of a batch takes, with its answer.
+	rowBytes = 384
+)
+
+// pool is a kind of memory that calls take. Each has its own limits, so that
+// none of the three kinds of work can crowd out another.
+type pool uint8
+
+const (
+	poolWrites pool = iota
+	poolReads
+	poolPages // read from the ledger and not yet sent
+	pools
+)
+
+// poolLimits are for all tokens together. Each is above what any one token can take.
+var poolLimits = [pools]int64{poolWrites: 256 << 20, poolReads: 192 << 20, poolPages: 96 << 20}
+
+// lightUse is a use of a pool so small that the token is let into the pool's reserve.
+const lightUse = 16 * callBytes
+
+// withReserve adds the room that only urgent calls and light users may take.
+func withReserve(limit int64) int64 { return limit + limit/4 }
+
+// usage is the bytes in use in each pool.
+type usage [pools]atomic.Int64
+
+// charge is one call's part of a usage.
+type charge struct {
+	used  *atomic.Int64
+	bytes int64
+}
+
+// raise brings the charge up to bytes, and reports whether the other calls are below limit.
+// So a call that is let in may overdraw the limit by its own size, and the largest legal call always fits.
+func (c *charge) raise(bytes, limit int64) bool {
+	if bytes <= c.bytes {
+		return true
+	}
+	others := c.used.Add(bytes-c.bytes) - bytes
+	c.bytes = bytes
+	return others < limit
+}
+
+func (c *charge) release() {
+	if c.bytes != 0 {
+		c.used.Add(-c.bytes)
+		c.bytes = 0
+	}
+}
