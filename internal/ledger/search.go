@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 	"unicode"
 	"unicode/utf8"
@@ -27,7 +28,7 @@ const (
 
 // PaymentDigest is the same for payments that a person would take for the same, whoever pays them.
 func PaymentDigest(to entry.Account, amount entry.Amount, memo string) uint32 {
-	var space [entry.MaxMemoBytes]byte
+	var space [64]byte
 	plain := space[:0]
 	for _, r := range norm.NFC.String(memo) {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) && r != '0' {
@@ -63,16 +64,10 @@ func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) 
 	if err != nil {
 		return page, err
 	}
-	wanted := make([]uint64, 1<<(32-memoBits)/64)
-	for _, digest := range q.Digests {
-		wanted[digest>>memoBits/64] |= 1 << (digest >> memoBits % 64)
-	}
+	f := newFinder(q)
 	span := entry.Range{First: done + 1, Last: min(end, done+searchSpan)}
 	done = max(done, span.Last)
-	for m, err := range q.candidates(at.view, span, func(e *entry.Entry) bool {
-		money := moneyDigest(e.To, e.Amount)
-		return wanted[money/64]>>(money%64)&1 != 0 && q.matches(e)
-	}) {
+	for m, err := range f.find(at.view, span) {
 		if err != nil {
 			return page, err
 		}
@@ -103,43 +98,79 @@ func (q *Search) remaining(at moment, cursor []byte) (done, end entry.Number, er
 	return min(numbers[0], end), end, nil
 }
 
-func (q *Search) matches(e *entry.Entry) bool {
-	if e.Kind != entry.Payment || e.AcceptedAt < q.Since || !q.Sees(e.From) && !q.Sees(e.To) {
+// bitFilter is a set that has false members, about one number in 16. It is no
+// larger than that needs, since a search spends most of its time on cache misses.
+type bitFilter []uint64
+
+func newBitFilter(members int) bitFilter {
+	return make(bitFilter, min(1<<bits.Len(uint(members/4+256)), 1<<(32-memoBits)/64))
+}
+
+func (f bitFilter) add(n uint32)      { f[int(n/64)&(len(f)-1)] |= 1 << (n % 64) }
+func (f bitFilter) has(n uint32) bool { return f[int(n/64)&(len(f)-1)]>>(n%64)&1 != 0 }
+
+// finder tests entries against a search, cheapest test first.
+type finder struct {
+	Search
+	money, whole bitFilter
+}
+
+func newFinder(q Search) *finder {
+	f := &finder{q, newBitFilter(len(q.Digests)), newBitFilter(len(q.Digests))}
+	for _, digest := range q.Digests {
+		f.money.add(digest >> memoBits)
+		f.whole.add(digest)
+	}
+	return f
+}
+
+func (f *finder) matches(e *entry.Entry) bool {
+	if e.Kind != entry.Payment || e.AcceptedAt < f.Since || !f.Sees(e.From) && !f.Sees(e.To) {
 		return false
 	}
-	_, found := slices.BinarySearch(q.Digests, PaymentDigest(e.To, e.Amount, e.Memo))
+	digest := PaymentDigest(e.To, e.Amount, e.Memo)
+	if !f.whole.has(digest) {
+		return false
+	}
+	_, found := slices.BinarySearch(f.Digests, digest)
 	return found
 }
 
-// candidates gives the entries of a span that keep accepts. It leaves the cache of blocks to finality.
-func (q *Search) candidates(view *store.View, span entry.Range, keep func(*entry.Entry) bool) iter.Seq2[store.Mention, error] {
+// find gives the matches in a span. It leaves the cache of blocks to finality.
+func (f *finder) find(view *store.View, span entry.Range) iter.Seq2[store.Mention, error] {
 	return func(yield func(store.Mention, error) bool) {
-		if !q.Only.None() {
-			for m, err := range view.Mentions(q.Stream, q.Only, span, false) {
-				if (err != nil || keep(&m.Entry)) && !yield(m, err) {
+		if !f.Only.None() {
+			for m, err := range view.Mentions(f.Stream, f.Only, span, false) {
+				if (err != nil || f.matches(&m.Entry)) && !yield(m, err) {
 					return
 				}
 			}
 			return
 		}
-		space := make([]entry.Entry, 0, block.Size)
+		space, money := make([]entry.Entry, 0, block.Size), make([]uint32, block.Size)
 		for n := span.First; n <= span.Last; {
 			var entries []entry.Entry
 			var err error
 			if (n-1)%block.Size == 0 && n+block.Size-1 <= span.Last {
-				entries, err = view.Borrow(q.Stream, block.Of(n), space)
+				entries, err = view.Borrow(f.Stream, block.Of(n), space)
 			} else {
-				entries, err = view.Read(q.Stream, n)
+				entries, err = view.Read(f.Stream, n)
 			}
 			if err != nil {
 				yield(store.Mention{}, err)
 				return
 			}
-			for i := 0; i < len(entries) && n <= span.Last; i, n = i+1, n+1 {
-				if keep(&entries[i]) && !yield(store.Mention{Number: n, Entry: entries[i]}, nil) {
+			// Hashing comes first, so that the filter's cache misses can overlap.
+			entries = entries[:min(entry.Number(len(entries)), span.Last-n+1)]
+			for i := range entries {
+				money[i] = moneyDigest(entries[i].To, entries[i].Amount)
+			}
+			for i := range entries {
+				if f.money.has(money[i]) && f.matches(&entries[i]) && !yield(store.Mention{Number: n + entry.Number(i), Entry: entries[i]}, nil) {
 					return
 				}
 			}
+			n += entry.Number(len(entries))
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // lookers is how many calls of LookUpKeys are on their way to one outpost at once.
-const lookers = 4
+const lookers = 8
 
 var errShort = errors.New("the outpost did not answer every row")
 
