@@ -1,0 +1,294 @@
+/* The closing protocol: one Paxos instance for each closing, whose quorum is every outpost. */
+
+inline forgetAnswers(b) {
+	answers[b].from = 0;
+	answers[b].survivors = 0;
+	answers[b].held = 0;
+	answers[b].needs = 0;
+	answers[b].final = 0;
+	answers[b].shown = 0;
+	answers[b].accepted = 0;
+	for (i : 0 .. N - 1) {
+		answers[b].lives[i] = 0;
+		answers[b].values[i] = 0
+	}
+}
+
+/* leave takes a process off its ballot. A closer gives its own up. */
+inline leave(p) {
+	if
+	:: at[p].promised && PROMISED(p).closer == p ->
+		PROMISED(p).closer = NEVER;
+		forgetAnswers(at[p].promised)
+	:: else
+	fi;
+	at[p].promised = 0
+}
+
+/* stop ends a process, whether it halts or loses its disks. */
+inline stop(p) {
+	leave(p);
+	finished[HOME(p)] = finished[HOME(p)] | ((at[p].up && !at[p].recovering) * BIT(at[p].life));
+	at[p].up = false;
+	at[p].recovering = false;
+	at[p].replaced = false;
+	at[p].life = 0;
+	at[p].lineage = 0;
+	at[p].held = 0;
+	at[p].final = 0;
+	at[p].target = 0;
+	at[p].watermark = 0;
+	at[p].accepted = 0;
+	at[p].retiring = 0
+}
+
+inline halt(p) {
+	printf("%c halts\n", 'A' + HOME(p));
+	check(NO_FALSE_HALT, at[p].replaced || HAS(struck, HOME(p)) && (COPIES || retirements));
+	stop(p)
+}
+
+/* restore begins a new life. The backup's entries that weren't final come in as replays do. */
+inline restore(p, from, history) {
+	stop(p);
+	lives[HOME(p)] = lives[HOME(p)] + (RULE(NEW_LIFE) || lives[HOME(p)] == 1);
+	at[p].up = true;
+	at[p].recovering = true;
+	at[p].life = lives[HOME(p)];
+	printf("%c is restored as life %d, with lineage %d and the final set %d\n", 'A' + HOME(p), at[p].life, from, history);
+	at[p].lineage = from;
+	at[p].held = history;
+	at[p].final = history
+}
+
+/* promise freezes a process and sends its answer. */
+inline promise(p, b) {
+	if
+	:: !at[p].promised && !at[p].recovering && !at[p].replaced ->
+		for (i : 0 .. entries - 1) {
+			owed = owed | (WITHIN(entry[i].earlier | BIT(i), at[p].held) * BIT(i))
+		}
+		owed = (SIZE(struck) == 1 -> owed & STREAMS(struck) & ~unowed : 0)
+	:: else
+	fi;
+	leave(p);
+	at[p].promised = b;
+	printf("%c promises ballot %d of rank %d, which retires the set %d\n", 'A' + HOME(p), b, ballot[b].rank, ballot[b].retires);
+	if
+	:: ballot[b].closer != NEVER && !ballot[b].value && HAS(QUORUM(b) & ~answers[b].from, HOME(p)) ->
+		answers[b].from = answers[b].from | BIT(HOME(p));
+		answers[b].held = answers[b].held | at[p].held;
+		answers[b].values[HOME(p)] = ballot[at[p].accepted].value;
+		if
+		:: ballot[at[p].accepted].rank > ballot[answers[b].accepted].rank -> answers[b].accepted = at[p].accepted
+		:: else
+		fi;
+		if
+		:: at[p].recovering -> answers[b].lives[HOME(p)] = at[p].life
+		:: else ->
+			answers[b].shown = (!answers[b].survivors || at[p].watermark < answers[b].shown -> at[p].watermark : answers[b].shown);
+			answers[b].survivors = answers[b].survivors | BIT(HOME(p));
+			answers[b].final = answers[b].final | at[p].final;
+			answers[b].needs = answers[b].needs | (at[p].held & ofStream[HOME(p)])
+		fi
+	:: else
+	fi
+}
+
+/*
+ * bid opens a ballot one round above the ballot `over`, with its names. Of two
+ * ballots of one round, `wins` stands for the random part. An `informed` closer
+ * has heard of the other lives that are waiting, and names them too.
+ */
+#define ROUND(b) (ballot[b].rank / 16)
+#define TIES(over, b) (b <= ballots && ballot[b].slot == at[_pid].lineage && ROUND(b) == ROUND(over) + 1)
+#define WAITING(s, p) (at[s].recovering && at[s].lineage == at[p].lineage)
+#define UNKNOWN(s, over) (s != HOME(_pid) && WAITING(s, _pid) && !ballot[over].names[s])
+inline bid(p, over, wins, informed) {
+	ballots++;
+	n = ballots;
+	ballot[n].slot = at[p].lineage;
+	ballot[n].rank = 16 * (ROUND(over) + 1) + (wins -> 8 + n : 8 - n);
+	ballot[n].closer = p;
+	ballot[n].retires = at[p].retiring;
+	for (i : 0 .. N - 1) {
+		ballot[n].names[i] = (informed && UNKNOWN(i, over) -> at[i].life : ballot[over].names[i]);
+		ballot[n].names[i] = ballot[n].names[i] * !HAS(at[p].retiring, i)
+	}
+	ballot[n].names[HOME(p)] = at[p].recovering * at[p].life;
+	promise(p, n)
+}
+
+#define NAMED(s, b) ((ballot[b].names[s] != 0) << s)
+#define SEES(p, b) (at[p].up && b <= ballots && ballot[b].slot == at[p].lineage)
+#define HIGHER(p, b) (SEES(p, b) && ballot[b].rank > PROMISED(p).rank)
+#define UNNAMED(p, b) (at[p].recovering && ballot[b].names[HOME(p)] != at[p].life && (RULE(NAME_LIVES) || ballot[b].names[HOME(p)]))
+#define MUST_HALT(p, b) (SEES(p, b) && !at[p].recovering && ballot[b].names[HOME(p)])
+#define MUST_OPEN(p) (at[p].up && (at[p].recovering && !at[p].promised || at[p].retiring & ~PROMISED(p).retires))
+#define MUST_OUTBID(p, b) (HIGHER(p, b) && UNNAMED(p, b))
+#define CAN_PROMISE(p, b) (HIGHER(p, b) && !UNNAMED(p, b) && !MUST_HALT(p, b))
+
+/* follow promises another's ballot. A successor gives up if its outpost is back, or is retiring the successor. */
+inline follow(p, b) {
+	at[p].retiring = ((OUTPOSTS(|, NAMED, b) & at[p].retiring) || HAS(ballot[b].retires, HOME(p)) -> 0 : at[p].retiring);
+	promise(p, b)
+}
+
+#define HEARD(p) answers[at[p].promised]
+
+/*
+ * The highest accepted closing is adopted unless a witness proves that it was never decided. A
+ * witness is a life that the closing leaves running or opens. It was in the quorum of every
+ * ballot for the closing, and yet has not accepted it.
+ */
+#define LATEST(p) ballot[HEARD(p).accepted]
+#define SURVIVES(p, s) (HAS(HEARD(p).survivors, s) && !(RULE(WITNESS_NOT_CUT) && HAS(closing[LATEST(p).value].cuts, s)))
+#define REMEMBERS(p, s) (SURVIVES(p, s) || HEARD(p).lives[s] == closing[LATEST(p).value].lives[s] || !RULE(WITNESS_REMEMBERS))
+#define REFUTES(s, p) (HAS(HEARD(p).from & ~LATEST(p).excused, s) && REMEMBERS(p, s) && HEARD(p).values[s] != LATEST(p).value)
+#define ADOPTS(p) (RULE(ADOPT) && HEARD(p).accepted && !OUTPOSTS(||, REFUTES, p))
+
+#define CUTS(p) ((ALL & ~HEARD(p).survivors) & ~(!RULE(RECUT_RETIRED) * LINEAGE(p).retired))
+#define NEEDS(p) (HEARD(p).needs | RULE(NEEDS_COVER_FINAL) * HEARD(p).final)
+#define OFFERED(p, e) (RULE(GATHER) && HAS(HEARD(p).held & STREAMS(CUTS(p)) & ~at[p].held, e) && WITHIN(entry[e].earlier, at[p].held))
+#define ENOUGH(p) (!PROMISED(p).retires || !RULE(MAJORITY) || 2 * SIZE(HEARD(p).survivors) > N - SIZE(LINEAGE(p).retired))
+#define ANSWERED(p) (at[p].promised && PROMISED(p).closer == p && !PROMISED(p).value && HEARD(p).from == QUORUM(at[p].promised))
+#define OPENING(p, c) (at[p].recovering && closing[c].lives[HOME(p)] == at[p].life && HAS(closing[c].cuts, HOME(p)))
+#define WAITS_FOR_NEEDS(p, b) (RULE(HOLD_NEEDS) && OPENING(p, ballot[b].value) && !HAS(ballot[b].excused, HOME(p)))
+#define HOLDS_ENOUGH(p, b) WITHIN(closing[ballot[b].value].needs & (WAITS_FOR_NEEDS(p, b) -> 255 : STREAMS(closing[ballot[b].value].cuts)), at[p].held)
+#define GATHERED(p) (WITHIN(NEEDS(p), at[p].held) && !ANY_ENTRY(OFFERED, p))
+#define CAN_PROPOSE(p) (ANSWERED(p) && ENOUGH(p) && (ADOPTS(p) -> HOLDS_ENOUGH(p, HEARD(p).accepted) : GATHERED(p)))
+
+/* rehearse leaves in `set` all that can be kept. An entry can only depend on older ones, so one pass does it. */
+inline rehearse(p) {
+	set = (NEEDS(p) & ~STREAMS(CUTS(p))) | (LINEAGE(p).valid & STREAMS(LINEAGE(p).retired & ~CUTS(p)));
+	for (i : 0 .. entries - 1) {
+		if
+		:: HAS(at[p].held & STREAMS(CUTS(p)), i) && WITHIN(entry[i].earlier | RULE(REHEARSE) * entry[i].spends, set) -> set = set | BIT(i)
+		:: else
+		fi
+	}
+}
+
+inline invent(p) {
+	rehearse(p);
+	closings++;
+	n = closings;
+	closing[n].parent = at[p].lineage;
+	closing[n].prefixes = LINEAGE(p).prefixes | BIT(n);
+	closing[n].cuts = CUTS(p);
+	closing[n].retired = LINEAGE(p).retired | PROMISED(p).retires;
+	closing[n].needs = set;
+	closing[n].valid = LINEAGE(p).valid & (set | ~STREAMS(CUTS(p)));
+
+	/* No lost outpost's frontier was above `stamp`, or else nothing that is kept lies between. */
+	stamp = HEARD(p).shown;
+	for (i : 0 .. entries - 1) {
+		stamp = (RULE(SHOWN_WITHOUT_SURVIVORS) && !HEARD(p).survivors && HAS(set, i) && entry[i].stamp > stamp -> entry[i].stamp : stamp)
+	}
+	for (i : 0 .. entries - 1) {
+		closing[n].target = closing[n].target | ((RULE(CATCH_UP) && HAS(set, i) && entry[i].stamp <= stamp) * BIT(i))
+	}
+	for (j : 0 .. N - 1) {
+		if
+		:: HAS(CUTS(p), j) ->
+			closing[n].lives[j] = HEARD(p).lives[j];
+			closing[n].floor[j] = stamp;
+			for (i : 0 .. entries - 1) {
+				if
+				:: HAS((set & ofStream[j]) | RULE(FLOOR_ABOVE_FINAL) * HEARD(p).final, i) && entry[i].stamp > closing[n].floor[j] -> closing[n].floor[j] = entry[i].stamp
+				:: else
+				fi
+			}
+		:: else ->
+			closing[n].lives[j] = LINEAGE(p).lives[j];
+			closing[n].floor[j] = LINEAGE(p).floor[j]
+		fi
+	}
+}
+
+/* A closing is decided once the quorum has accepted one ballot for it. Anyone may learn it from then on. */
+inline accept(p) {
+	printf("%c accepts closing %d, which cuts the set %d and needs the set %d\n", 'A' + HOME(p), PROMISED(p).value, closing[PROMISED(p).value].cuts, closing[PROMISED(p).value].needs);
+	at[p].accepted = at[p].promised;
+	PROMISED(p).accepts = PROMISED(p).accepts | BIT(HOME(p));
+	if
+	:: PROMISED(p).accepts == QUORUM(at[p].promised) && !HAS(decided, PROMISED(p).value) ->
+		for (i : 1 .. closings) {
+			check(ONE_LINEAGE, !HAS(decided, i) || closing[i].parent != at[p].lineage || WITHIN(closing[i].quorum, lost) || WITHIN(PROMISED(p).accepts, lost))
+		}
+		decided = decided | BIT(PROMISED(p).value);
+		closing[PROMISED(p).value].quorum = PROMISED(p).accepts
+	:: else
+	fi
+}
+
+/* The closer proposes by accepting. */
+inline propose(p) {
+	if
+	:: ADOPTS(p) ->
+		PROMISED(p).value = LATEST(p).value;
+		PROMISED(p).excused = LATEST(p).excused
+	:: else ->
+		invent(p);
+		PROMISED(p).value = closings
+	fi;
+	PROMISED(p).excused = PROMISED(p).excused | RULE(EXCUSE_RETIRED) * PROMISED(p).retires;
+	PROMISED(p).closer = NEVER;
+	forgetAnswers(at[p].promised);
+	accept(p)
+}
+
+#define CAN_ACCEPT(p) (PROMISED(p).value && at[p].accepted != at[p].promised && HAS(QUORUM(at[p].promised), HOME(p)) && HOLDS_ENOUGH(p, at[p].promised))
+
+#define CAN_LEARN(p, c) (at[p].up && HAS(decided, c) && closing[c].parent == at[p].lineage)
+
+/* Only a life that a retirement has left out of a quorum can fail this. */
+#define READY(p, c) (!RULE(OPEN_ONLY_IF_READY) || !RULE(HOLD_NEEDS) || ballot[at[p].accepted].value == c && WITHIN(closing[c].needs, at[p].held))
+
+/* rewind takes a recovering outpost's final history back to before the first entry that is dropped or above a floor. */
+inline rewind(p, c) {
+	set = 0;
+	for (i : 0 .. entries - 1) {
+		set = set | ((!HAS(closing[c].valid, i)) * BIT(i));
+		for (j : 0 .. N - 1) {
+			set = set | ((RULE(REWIND_TO_FLOOR) && HAS(closing[c].cuts & ~closing[c].retired, j) && entry[i].stamp > closing[c].floor[j]) * BIT(i))
+		}
+	}
+	set = set & at[p].final;
+	for (i : 0 .. entries - 1) {
+		at[p].final = at[p].final & ~((((entry[i].before | BIT(i)) & set) != 0) * BIT(i))
+	}
+}
+
+inline learn(p, c) {
+	printf("%c learns closing %d\n", 'A' + HOME(p), c);
+	check(KEEPS_HELD, SIZE(struck) > 1 || WITHIN(owed & LINEAGE(p).valid, closing[c].valid));
+	if
+	:: HAS(closing[c].retired, HOME(p)) || RULE(HALT_WHEN_CUT) && !at[p].recovering && HAS(closing[c].cuts, HOME(p)) -> halt(p)
+	:: else ->
+		if
+		:: at[p].recovering -> rewind(p, c)
+		:: else -> check(ONE_HISTORY, WITHIN(at[p].final, closing[c].valid))
+		fi;
+		if
+		:: OPENING(p, c) && READY(p, c) ->
+			at[p].recovering = false;
+			at[p].watermark = closing[c].floor[HOME(p)];
+			at[p].target = closing[c].target
+		:: OPENING(p, c) && !READY(p, c) ->
+			assert(retirements || weakened);
+			lives[HOME(p)]++;
+			at[p].life = lives[HOME(p)]
+		:: else
+		fi;
+		leave(p);
+		at[p].accepted = 0;
+		at[p].lineage = c;
+		at[p].held = at[p].held & closing[c].valid;
+		at[p].retiring = at[p].retiring & ~closing[c].retired
+	fi
+}
+
+/* Lineages diverge only after a whole quorum has lost a decision. Closings' numbers stand for their random IDs. */
+#define OUTRANKS(q, p) (at[q].up && DIVERGED(at[p].lineage, at[q].lineage) && (!at[q].recovering || at[q].lineage > at[p].lineage))
+#define MUST_GIVE_WAY(p) (RULE(GIVE_WAY) && at[p].recovering && ANY_PROCESS(OUTRANKS, p))

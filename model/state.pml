@@ -1,0 +1,211 @@
+/*
+ * The state of the closing model: its bounds, what each outpost remembers, and
+ * the tables of everything that has ever been sent.
+ *
+ * Sets of entries, outposts and closings are bit masks. The tables only grow,
+ * and an outpost may act on any row at any time or never, which is how the
+ * model loses, delays, reorders and replays messages, even those of dead lives.
+ */
+
+#ifndef N
+#define N 3 /* outposts, at most 5 processes in all */
+#endif
+#ifndef COPIES
+#define COPIES 0 /* 1: outpost A may be restored while it still runs */
+#endif
+
+/*
+ * The scenario comes from the environment, so that one build serves many.
+ * PAYS="C AB" allows a payment at C and then one at A or B. LOSES and RETIRES
+ * list likewise who may lose its disks and who may be retired. The three lists
+ * interleave freely, or as ORDER begins: "ppl" is two payments and then a loss. An event
+ * with a capital letter waits until no closing is under way.
+ */
+hidden byte payers[4], losable[12], retirable[4], order[12], checked, weakened;
+c_code {
+	static void readSets(const char *name, uchar *sets) {
+		for (const char *c = getenv(name); c && *c; c++) {
+			if (*c == ' ') sets++;
+			else *sets |= 1 << (*c - 'A');
+		}
+	}
+	static int readNumber(const char *name, int otherwise) {
+		return getenv(name) ? atoi(getenv(name)) : otherwise;
+	}
+}
+inline readScenario() {
+	c_code {
+		readSets("PAYS", payers);
+		readSets("LOSES", losable);
+		readSets("RETIRES", retirable);
+		strncpy((char *)order, getenv("ORDER") ? getenv("ORDER") : "", sizeof order);
+		checked = readNumber("CHECKED", 255);
+		weakened = readNumber("WEAKENED", 0);
+	}
+}
+
+#define NEXT order[entries + losses + retirements]
+#define BUSY(p, x) (at[p].recovering || at[p].promised || at[p].retiring)
+#define TURN(kind) (NEXT == 0 || NEXT == kind || NEXT == kind - 'a' + 'A' && !ANY_PROCESS(BUSY, 0))
+
+#define ROWS 7 /* ballots that can matter at once, and closings ever proposed */
+#define BIT(i) (1 << (i))
+#define HAS(set, i) (((set) >> (i)) & 1)
+#define WITHIN(part, whole) (((part) & ~(whole)) == 0)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define ALL (BIT(N) - 1)
+#define NEVER 255
+
+/* A process is one running copy of an outpost. Process N is outpost 0's second copy. */
+#define PROCESSES (N + COPIES)
+#define HOME(p) ((p) % N)
+
+typedef Process {
+	bool up;
+	bool recovering;
+	byte life;      /* 1, 2, ... for each outpost. The real ones are random, so the rules only compare them for equality */
+	byte lineage;   /* its last closing, or 0 */
+	byte held;
+	byte final;
+	byte target;    /* it serves once these entries are final */
+	byte watermark;
+	byte promised;  /* a ballot, or 0. While there is one, the outpost is frozen */
+	byte accepted;  /* a ballot, or 0 */
+	byte retiring;  /* the outpost that it has been told to retire, as a set */
+	bool replaced   /* for the properties only: it was restored or retired while it ran */
+}
+Process at[PROCESSES];
+
+typedef Entry {
+	byte stream;
+	byte life;
+	byte lineage; /* its home's, when it was stamped */
+	byte stamp;
+	byte earlier; /* the entries before it in its stream */
+	byte before;  /* the entries that sort before it in the final order */
+	byte spends   /* the credit that it spends, as a set */
+}
+Entry entry[3];
+byte entries;
+byte ofStream[N];
+
+typedef Ballot {
+	byte slot;     /* the lineage that it would extend */
+	byte rank;     /* the round, then the random part */
+	byte closer;   /* a process, or NEVER once that has proposed, died or moved on */
+	byte names[N]; /* the life of each recovering outpost that it closes */
+	byte retires;
+	byte value;    /* the closing that it proposes, or 0 */
+	byte excused;  /* the outposts that were outside the quorum of any ballot that proposed it */
+	byte accepts
+}
+Ballot ballot[8];
+byte ballots;
+
+/* Answers is what the promises have told one ballot's closer. */
+typedef Answers {
+	byte from;
+	byte survivors;
+	byte lives[N];
+	byte values[N]; /* the closing that each had accepted */
+	byte held;
+	byte needs;
+	byte final;   /* the survivors' final entries */
+	byte shown;   /* the survivors' lowest watermark */
+	byte accepted /* the highest ballot that any had accepted */
+}
+Answers answers[8];
+
+/* Closing is a proposed value, and the lineage that ends with it. Row 0 is the empty lineage. */
+typedef Closing {
+	byte parent;
+	byte prefixes; /* the lineages that this one extends, and itself */
+	byte cuts;     /* streams */
+	byte retired;  /* streams, by this closing or an earlier one */
+	byte quorum;   /* the outposts that decided it */
+	byte needs;
+	byte target;
+	byte valid;    /* the entries whose names this lineage has a place for */
+	byte lives[N]; /* the open incarnation of each stream */
+	byte floor[N];
+	byte backup[N] /* the longest final history that each outpost has had with this lineage */
+}
+Closing closing[8];
+byte closings;
+byte decided = 1;
+
+byte lives[N];    /* the latest life of each outpost */
+byte finished[N]; /* its dead lives that had been opened, and so may have sent any watermark */
+byte losses, retirements;
+bool restarted;
+byte sealed; /* see sweep */
+
+/* For the properties only. */
+byte lost;     /* the outposts that have been restored */
+byte struck;   /* the outposts that have been restored or retired */
+byte shown[N]; /* the entries that each outpost has shown as final */
+byte owed;     /* the entries that a survivor held unbroken when it froze */
+byte unowed;   /* the entries of replaced processes */
+
+/* Scratch, which never outlasts a step. */
+hidden byte i, j, n, set, stamp, other;
+
+#define LINEAGE(p) closing[at[p].lineage]
+#define PROMISED(p) ballot[at[p].promised]
+#define STREAM_IF(s, set) (HAS(set, s) * ofStream[s])
+#define STREAMS(set) OUTPOSTS(|, STREAM_IF, set)
+#define QUORUM(b) (ALL & ~closing[ballot[b].slot].retired & ~ballot[b].retires)
+#define DIVERGED(x, y) (!HAS(closing[x].prefixes, y) && !HAS(closing[y].prefixes, x))
+#define SERVING(p) (at[p].up && !at[p].recovering && WITHIN(at[p].target & LINEAGE(p).valid, at[p].final))
+
+/* Promela has no quantifiers, so these write the cases out. */
+#define ANY_ENTRY(F, p) (F(p, 0) || F(p, 1) || F(p, 2))
+#define ANY_ROW(F, p) (F(p, 1) || F(p, 2) || F(p, 3) || F(p, 4) || F(p, 5) || F(p, 6) || F(p, 7))
+#define UP_TO_2(op, F, x) F(0, x) op F(1, x)
+#define UP_TO_3(op, F, x) UP_TO_2(op, F, x) op F(2, x)
+#define UP_TO_4(op, F, x) UP_TO_3(op, F, x) op F(3, x)
+#define UP_TO_5(op, F, x) UP_TO_4(op, F, x) op F(4, x)
+#define UP_TO(count) UP_TO_##count
+#define UP_TO_VALUE(count) UP_TO(count)
+#define OUTPOSTS(op, F, x) (UP_TO_VALUE(N)(op, F, x))
+#if COPIES
+#define ANY_PROCESS(F, x) (OUTPOSTS(||, F, x) || F(N, x))
+#else
+#define ANY_PROCESS(F, x) OUTPOSTS(||, F, x)
+#endif
+
+/* The properties. A run checks those in CHECKED. */
+#define UNIQUE_NAMES 1     /* no name, and no number at one outpost, stands for two entries */
+#define ONE_HISTORY 2      /* final histories are prefixes of one sequence, and a survivor's never shrinks */
+#define ONE_LINEAGE 4      /* so are the lineages of those not recovering, and a slot is decided again only if its whole quorum was lost */
+#define NO_LOST_CREDIT 8   /* no kept entry spends a lost credit */
+#define KEEPS_HELD 16      /* when one outpost is lost, what a survivor held unbroken at its freeze is kept */
+#define NO_STALE_READ 32   /* an outpost serves all that it ever showed and that was kept, and nothing new sorts before that */
+#define NO_FALSE_HALT 64   /* only a replaced process halts */
+#define CAN_FINISH 128     /* the running outposts can always finish closing without a lucky replay */
+#define check(property, holds) assert(!(checked & property) || (holds))
+
+/* WEAKENED names one rule to leave out, to show that the properties notice. */
+#define RULE(r) (weakened != r)
+#define FREEZE 1
+#define LABEL_PIECES 2
+#define LABEL_WATERMARKS 3
+#define NEW_LIFE 4
+#define NAME_LIVES 5
+#define ADOPT 6
+#define WITNESS_REMEMBERS 7
+#define WITNESS_NOT_CUT 8
+#define GATHER 9
+#define REHEARSE 10
+#define FLOOR_ABOVE_FINAL 11
+#define NEEDS_COVER_FINAL 12
+#define REWIND_TO_FLOOR 13
+#define CATCH_UP 14
+#define SHOWN_WITHOUT_SURVIVORS 15
+#define GIVE_WAY 16
+#define HALT_WHEN_CUT 17
+#define MAJORITY 18
+#define EXCUSE_RETIRED 19
+#define RECUT_RETIRED 20
+#define OPEN_ONLY_IF_READY 21
+#define HOLD_NEEDS 22
