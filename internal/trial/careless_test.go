@@ -19,7 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
@@ -156,7 +155,7 @@ func (c *careless) repeatBatch(n int, batch func() []byte) {
 }
 
 // BenchmarkCarelessToken times another holder's payments and statements, first alone and
-// then beside one token with a bad habit, and gives the leader's peak memory.
+// then beside one token with a bad habit, and gives the replicas' peak memory.
 func BenchmarkCarelessToken(b *testing.B) {
 	for _, role := range []token.Role{token.Holder, token.Gateway} {
 		for _, habit := range slices.Sorted(maps.Keys(habits)) {
@@ -167,55 +166,34 @@ func BenchmarkCarelessToken(b *testing.B) {
 
 func benchmarkHabit(b *testing.B, role token.Role, habit string) {
 	const aloneFor, besideFor = 5 * time.Second, 15 * time.Second
-	must := func(err error) {
-		if b.Helper(); err != nil {
-			b.Fatal(err)
-		}
-	}
 	l := labtest.Start(b, lab.Options{Outposts: 1})
 	mint := func(role token.Role, number uint32) string {
 		claims := token.Claims{Role: role, Expires: time.Now().Add(time.Hour)}
 		if role == token.Holder {
 			claims.Account = entry.NewAccount(0, number)
 		}
-		secret, err := l.Admin.IssueToken(claims)
-		must(err)
-		return secret
+		return orFail(l.Admin.IssueToken(claims))(b)
 	}
-	operator, err := l.Client(0)
-	must(err)
+	operator := orFail(l.Client(0))(b)
 	for range 5 { // so that statements and feeds have full pages
-		_, err = operator.PayBatch(b.Context(), payments(api.MaxBatch, 1, strings.Repeat("m", 140)))
-		must(err)
+		orFail(operator.PayBatch(b.Context(), payments(api.MaxBatch, 1, strings.Repeat("m", 140))))(b)
 	}
-	leader, err := l.Leader(b.Context(), 0)
-	must(err)
-	address := l.Network.Outposts[0].Replicas[leader.Slot].API
-	status, err := l.Status(b.Context(), leader)
-	must(err)
-	other, err := client.New(client.Config{Addresses: []string{address}, Token: mint(token.Holder, 3), NoBatching: true})
-	must(err)
+	address := l.Network.Outposts[0].Replicas[orFail(l.Leader(b.Context(), 0))(b).Slot].API
+	other := orFail(client.New(client.Config{Addresses: []string{address}, Token: mint(token.Holder, 3), NoBatching: true}))(b)
 	defer other.Close()
 
 	payAlone, readAlone, _ := timeCalls(b.Context(), other, aloneFor)
-	program, err := os.Executable()
-	must(err)
-	process := exec.CommandContext(b.Context(), program)
+	process := exec.CommandContext(b.Context(), orFail(os.Executable())(b))
 	process.Env = append(os.Environ(), fmt.Sprint(carelessVar, "=", habit, " ", address, " ", mint(role, 1)))
-	_, err = process.StdinPipe()
-	must(err)
-	must(process.Start())
+	orFail(process.StdinPipe())(b)
+	orFail(0, process.Start())(b)
 	pay, read, failed := timeCalls(b.Context(), other, besideFor)
-	must(process.Process.Kill())
+	orFail(0, process.Process.Kill())(b)
 	_ = process.Wait() // reports the kill
 
-	proc, err := procfs.NewProc(int(status.Replica.Pid))
-	must(err)
-	memory, err := proc.NewStatus()
-	must(err)
 	for unit, value := range map[string]float64{
 		"ns/op": 0, "pay-p99-ms-alone": payAlone, "pay-p99-ms": pay, "statement-p99-ms-alone": readAlone, "statement-p99-ms": read,
-		"failed": float64(failed), "peak-MiB": float64(memory.VmHWM >> 20),
+		"failed": float64(failed), "peak-MiB": peakMiB(b, l, 0),
 	} {
 		b.ReportMetric(value, unit)
 	}
