@@ -16,9 +16,11 @@ type clients struct {
 	checker  *check.Checker
 	attempts *check.Attempts
 	// clock orders calls and answers, even those at the same simulated instant.
-	clock     int64
-	keys      int
+	clock int64
+	keys  int
+	// unsettled counts the calls that have no answer yet, and waiting does so by outpost.
 	unsettled int
+	waiting   [entry.MaxOutposts]int
 	// accepted holds each outpost's latest receipt, and count its highest number.
 	accepted []check.Receipt
 	count    []entry.Number
@@ -133,14 +135,22 @@ func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
 	}
 }
 
-// submit sends a batch until it is settled. An attempt that it gives up on may still race the next.
+// submit sends a batch until it is settled.
 func (w *world) submit(b *ledger.Batch) *call {
 	c := w.newCall(b)
+	w.persist(homeOf(b), func() bool { return c.answers != nil }, func(m *machine, done func()) { w.send(m, c, done) })
+	return c
+}
+
+// persist makes attempts at an outpost until one is answered. An attempt that it gives up on may still race the next.
+func (w *world) persist(home entry.Outpost, answered func() bool, attempt func(m *machine, done func())) {
 	w.unsettled++
+	w.waiting[home]++
 	var try func()
 	try = func() {
-		if c.answers != nil {
+		if answered() {
 			w.unsettled--
+			w.waiting[home]--
 			return
 		}
 		moved := false
@@ -152,15 +162,14 @@ func (w *world) submit(b *ledger.Batch) *call {
 				}
 			})
 		}
-		m := w.anyReplica(homeOf(b))
-		w.send(m, c, func() { next(w.upTo(2 * retryAfter)) })
+		m := w.anyReplica(home)
+		attempt(m, func() { next(w.upTo(2 * retryAfter)) })
 		if m.process == nil {
 			next(retryAfter)
 		}
 		next(giveUpAfter)
 	}
 	try()
-	return c
 }
 
 func (w *world) payment(from, to entry.Account, amount entry.Amount) ledger.Request {

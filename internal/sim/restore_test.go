@@ -26,11 +26,17 @@ const backupDir = "/backup"
 func (w *world) backUp(home entry.Outpost) *vfs.MemFS {
 	w.sim.Run(200 * ms)
 	leader, _, _ := w.roles(home)
-	copied := leader.copyDisk()
-	w.must(copied.RemoveAll(backupDir)) // the one that it was restored from
-	_, err := group.Export(copied, dataDir, backupDir)
-	w.must(errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/")))
+	copied, _, err := leader.backUp(group.Export)
+	w.must(err)
 	return copied
+}
+
+// backUp gives a disk with what export saves of the machine's, and the index that that reaches.
+func (m *machine) backUp(export func(fs vfs.FS, dir, to string) (uint64, error)) (*vfs.MemFS, uint64, error) {
+	copied := m.copyDisk()
+	m.w.must(copied.RemoveAll(backupDir)) // the one that it was restored from
+	index, err := export(copied, dataDir, backupDir)
+	return copied, index, errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/"))
 }
 
 func (w *world) destroy(home entry.Outpost) {
@@ -64,16 +70,22 @@ func (w *world) restore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore)
 }
 
 func (w *world) beginRestore(home entry.Outpost, backup *vfs.MemFS, r ledger.Restore) {
+	w.outposts[home][0].restore(backup, r)
+	w.revive(home)
+}
+
+// restore makes a stopped and wiped machine the first of a new group.
+func (m *machine) restore(backup *vfs.MemFS, r ledger.Restore) {
+	w := m.w
 	r.Life = closing.NewLife(w.rand.Uint64())
 	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
 	w.must(err)
-	first, from := w.outposts[home][0], ""
+	restoration := group.Restoration{Slot: m.slot, Replicas: len(w.outposts[m.home]), Lineage: 1 + w.rand.Uint64()>>1, Entry: command}
 	if backup != nil {
-		first.disk, from = backup, backupDir
-		first.disk = first.copyDisk()
+		m.disk, restoration.From = backup, backupDir
+		m.disk = m.copyDisk()
 	}
-	w.must(group.Restore(first.disk, dataDir, group.Restoration{From: from, Replicas: 3, Lineage: 1 + w.rand.Uint64()>>1, Entry: command}))
-	w.revive(home)
+	w.must(group.Restore(m.disk, dataDir, restoration))
 }
 
 // recovered waits for the end of a recovery, in which no replica may see a fork.
