@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/disk"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/group"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// salvageLastDisk cuts the power of m's outpost, and gives a disk with a backup of m's.
+func (w *world) salvageLastDisk(m *machine) *vfs.MemFS {
+	for _, other := range w.outposts[m.home] {
+		other.cutPower()
+		other.isolate(false)
+	}
+	copied := m.copyDisk()
+	_, err := group.Salvage(copied, dataDir, backupDir)
+	w.must(errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/")))
+	return copied
+}
+
+func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	w.blackout(far, true)
+	_, last, other := w.roles(far)
+	other.isolate(true)
+	b := w.single(far, 31)
+	first := w.payUnchecked(far, b)
+	w.rebuild(far, w.salvageLastDisk(last))
+	again := w.payUnchecked(far, b)
+	w.require(again.Replayed && again.Number == first.Number, "it was answered with %+v, and then with %+v", first, again)
+	w.requireOneLedger()
+}
+
+// The last disk is that of a deposed leader. Its log ends with payments that were
+// never committed, under numbers and stamps that the other two went on to use.
+func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
+	for name, c := range map[string]struct{ tail, unheard, heard int }{
+		"the others only advance the watermark":    {tail: 5},
+		"the others commit fewer":                  {tail: 40, heard: 3},
+		"the others commit as many":                {tail: 5, heard: 5},
+		"the others commit more":                   {tail: 5, heard: 40},
+		"it closes the gap before what peers hold": {tail: 5, unheard: 5, heard: 5},
+		"it overlaps what peers hold behind a gap": {tail: 8, unheard: 5, heard: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			w.converge()
+			common := w.count[far]
+			deposed, _, _ := w.roles(far)
+			deposed.isolate(true)
+			tail := w.bulk(far, c.tail)
+			deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
+			w.sim.Run(3 * time.Second)
+			if c.unheard > 0 {
+				w.blackout(far, true)
+				w.payUnchecked(far, w.bulk(far, c.unheard))
+				w.sim.Run(40 * ms)
+				w.blackout(far, false)
+			}
+			if c.heard > 0 {
+				w.payUnchecked(far, w.bulk(far, c.heard))
+			}
+			w.sim.Run(80 * ms) // too short to repair a gap
+			backup := w.salvageLastDisk(deposed)
+			w.sim.Run(time.Second)
+			heard := w.ledgerOf(w.leader(near)).Summary().View
+			chain, err := heard.Chain(far, heard.Count(far))
+			w.must(err)
+			w.require((len(heard.Ahead(far)) > 0) == (c.unheard > 0), "near holds %v behind a gap", heard.Ahead(far))
+
+			got := w.rebuild(far, backup)
+			after, err := w.ledgerOf(w.leader(far)).Summary().View.Chain(far, heard.Count(far))
+			w.require(err == nil && after == chain, "what peers held has changed: %v", err)
+			w.require(c.unheard > 0 || got.Recovered == common+entry.Number(c.heard), "it reports %+v after %d", got, common)
+
+			// Whether a payment of the tail was kept or not, its key gives an entry that is its own.
+			receipt, err := w.offer(far, tail)
+			w.must(err)
+			for i, a := range receipt.Answers {
+				w.count[far] = max(w.count[far], a.Number)
+				found, err := w.ledgerOf(w.leader(far)).Payment(far, a.Number)
+				r := tail.Requests[i]
+				w.require(err == nil && found.Row.From == r.From && found.Row.To == r.To && found.Row.Amount == r.Amount, "%+v gives %+v, %v", a, found, err)
+				w.require(a.Replayed == (a.Number <= got.Recovered), "%+v follows a cut at %d", a, got.Recovered)
+			}
+			w.requireOneLedger()
+		})
+	}
+}
