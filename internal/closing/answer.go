@@ -20,6 +20,8 @@ type Answer struct {
 	Final      []entry.Number
 	FinalStamp entry.Stamp
 	Heard      []entry.Watermark
+	// Relied is by stream too: the watermark that it relies on, or else the first that an entry has broken.
+	Relied []entry.Watermark
 
 	// Teaches is the end of its lineage, as far back as some peer lacks it. It follows the lineage After.
 	Teaches Lineage
@@ -36,6 +38,7 @@ func (a *Answer) Append(dst []byte) []byte {
 		dst = wire.Int(appendWatermark(dst, a.AtPromise), a.FinalStamp)
 		for s := range a.Final {
 			dst = appendWatermark(wire.Uint(wire.Uint(dst, a.Promised.Lives[s]), a.Final[s]), a.Heard[s])
+			dst = appendWatermark(dst, a.Relied[s])
 		}
 		if dst = wire.Bool(dst, a.Accepted != nil); a.Accepted != nil {
 			dst = a.Accepted.append(a.Accepted.Ballot.append(dst))
@@ -61,6 +64,7 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 		for range outposts {
 			a.Promised.Lives = append(a.Promised.Lives, entry.Incarnation(r.Uint()))
 			a.Final, a.Heard = append(a.Final, readCount(r)), append(a.Heard, readWatermark(r))
+			a.Relied = append(a.Relied, readWatermark(r))
 		}
 		if r.Bool() {
 			a.Accepted = &Proposal{readBallot(r, outposts), readClosing(r, outposts)}

@@ -124,20 +124,34 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	return c, Wait{}, nil
 }
 
-// inOrder is how much of a lost stream fits every survivor's final history. It
-// falls short of what is held only if the stream's home had broken its watermark.
-func (l *Leader) inOrder(s entry.Outpost) (entry.Number, error) {
-	count := l.Streams.Count(s)
+// inOrder is how much of a lost stream fits every survivor's final history and
+// watermarks. It falls short of what is held if the stream's home had forked,
+// or if its last disk had entries that the other replicas never committed.
+func (l *Leader) inOrder(s entry.Outpost) (count entry.Number, err error) {
+	var final entry.Number
 	for _, p := range l.Peers {
-		if p.Recovering || p.Final[s] >= count {
+		if !p.Recovering {
+			final = max(final, p.Final[s])
+		}
+	}
+	count = l.Streams.Count(s)
+	for _, p := range l.Peers {
+		if p.Recovering {
 			continue
 		}
-		next, _, err := l.Streams.Get(s, p.Final[s]+1)
-		if err != nil {
-			return 0, err
-		}
-		if next.Stamp < p.FinalStamp {
-			count = p.Final[s]
+		// An entry that is final anywhere stays, whatever watermark it broke.
+		relied := entry.Watermark{Count: max(p.Relied[s].Count, final), Time: p.Relied[s].Time}
+		for _, w := range []entry.Watermark{{Count: p.Final[s], Time: p.FinalStamp - 1}, relied} {
+			if w.Count >= count {
+				continue
+			}
+			next, _, err := l.Streams.Get(s, w.Count+1)
+			if err != nil {
+				return 0, err
+			}
+			if next.Stamp <= w.Time {
+				count = w.Count
+			}
 		}
 	}
 	return count, nil

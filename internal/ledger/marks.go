@@ -18,6 +18,8 @@ type marks struct {
 	// Waiting holds higher watermarks that have overtaken their entries. Both
 	// counts and times rise along it.
 	Waiting []entry.Watermark
+	// Broken is the first usable watermark that a later entry contradicted, from format 2 on.
+	Broken entry.Watermark `json:",omitzero"`
 }
 
 // with adds a watermark to the waiting ones, unless it tells nothing new.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -325,6 +326,17 @@ func (l *Ledger) counts() (counts []entry.Number) {
 	return counts
 }
 
+// forkEnding reports whether a fork is laid only to outposts that the closing under way restores.
+func (s *state) forkEnding() bool {
+	left := s.Suspects
+	for o, life := range s.Closing.Promised.Lives {
+		if life != 0 {
+			left &^= 1 << o
+		}
+	}
+	return s.Suspects != 0 && left == 0 && !s.Halted
+}
+
 // answer is this outpost's part in a closing.
 func (l *Ledger) answer() closing.Answer {
 	s := &l.state
@@ -344,7 +356,8 @@ func (l *Ledger) answer() closing.Answer {
 		if stream == l.home {
 			heard.Time = s.Watermark
 		}
-		a.Heard = append(a.Heard, heard)
+		relied := cmp.Or(s.Marks[stream].Broken, entry.Watermark{Count: l.view.Count(stream), Time: s.Marks[stream].Usable})
+		a.Heard, a.Relied = append(a.Heard, heard), append(a.Relied, relied)
 	}
 	return a
 }

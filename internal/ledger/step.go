@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -227,6 +228,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 	for _, f := range in.Forks {
 		report(f.Stream, f.Number, "'s stream forks at entry %d: %s", f.Number, f.Why)
 	}
+	in.marks = slices.Clone(known)
 	for _, run := range in.Held {
 		for i := range run.Entries {
 			if e := &run.Entries[i]; e.Kind == entry.Open && run.Stream != l.home {
@@ -235,9 +237,11 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 		}
 		if run.Entries[0].Stamp <= known[run.Stream].Usable {
 			report(run.Stream, run.First, " stamped entry %d below a watermark that it had advertised", run.First)
+			if m := &in.marks[run.Stream]; l.Format() >= Format2 {
+				m.Broken = cmp.Or(m.Broken, entry.Watermark{Count: run.First - 1, Time: m.Usable})
+			}
 		}
 	}
-	in.marks = slices.Clone(known)
 	for _, m := range next.Marks {
 		in.marks[m.Stream] = in.marks[m.Stream].with(m.Watermark)
 	}

@@ -28,6 +28,8 @@ type Summary struct {
 	Lead       time.Duration
 	Plans      []Plan
 	Fork       string
+	// ForkEnding means that the outposts to blame for the Fork are being restored, which will end it.
+	ForkEnding bool
 	Halted     bool
 	// Unreadable describes data from another outpost that needs an upgrade here, if there is any.
 	Unreadable string
@@ -59,7 +61,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Index: index, Format: st.Format, Reading: st.Reading, View: l.view, Final: l.tip.Point,
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
 		Usable:    st.usable(l.home),
-		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, Halted: st.Halted, LinkCursor: st.LinkCursor,
+		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: st.LinkCursor,
 		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
 		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(),
 	}

@@ -25,6 +25,7 @@ var sampleNote = note{OutpostStatus{
 		AtPromise: entry.Watermark{Count: 4, Time: 8}, Accepted: &closing.Proposal{Ballot: sampleBallot, Closing: sampleClosing},
 	},
 	Closings: 2, Lineage: 11, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
+	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
 	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
 }}
 

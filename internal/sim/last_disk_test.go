@@ -42,12 +42,17 @@ func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
 // The last disk is that of a deposed leader. Its log ends with payments that were
 // never committed, under numbers and stamps that the other two went on to use.
 func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
-	for name, c := range map[string]struct{ tail, unheard, heard int }{
+	for name, c := range map[string]struct {
+		tail, unheard, heard, kept int
+		dark                       bool // from the start, so that no watermark contradicts the tail
+	}{
 		"the others only advance the watermark":    {tail: 5},
-		"the others commit fewer":                  {tail: 40, heard: 3},
-		"the others commit as many":                {tail: 5, heard: 5},
-		"the others commit more":                   {tail: 5, heard: 40},
+		"the others commit fewer":                  {tail: 40, heard: 3, kept: 3},
+		"the others commit as many":                {tail: 5, heard: 5, kept: 5},
+		"the others commit more":                   {tail: 5, heard: 40, kept: 40},
 		"it closes the gap before what peers hold": {tail: 5, unheard: 5, heard: 5},
+		"nothing that they commit is heard":        {tail: 5, unheard: 5, kept: 5, dark: true},
+		"only what lies behind the gap is heard":   {tail: 5, unheard: 5, heard: 5, kept: 5, dark: true},
 		"it overlaps what peers hold behind a gap": {tail: 8, unheard: 5, heard: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,6 +61,7 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			w.converge()
 			common := w.count[far]
 			deposed, _, _ := w.roles(far)
+			w.blackout(far, c.dark)
 			deposed.isolate(true)
 			tail := w.bulk(far, c.tail)
 			deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
@@ -64,7 +70,7 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 				w.blackout(far, true)
 				w.payUnchecked(far, w.bulk(far, c.unheard))
 				w.sim.Run(40 * ms)
-				w.blackout(far, false)
+				w.blackout(far, c.heard == 0)
 			}
 			if c.heard > 0 {
 				w.payUnchecked(far, w.bulk(far, c.heard))
@@ -75,12 +81,12 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			heard := w.ledgerOf(w.leader(near)).Summary().View
 			chain, err := heard.Chain(far, heard.Count(far))
 			w.must(err)
-			w.require((len(heard.Ahead(far)) > 0) == (c.unheard > 0), "near holds %v behind a gap", heard.Ahead(far))
+			w.require((len(heard.Ahead(far)) > 0) == (c.unheard > 0 && c.heard > 0), "near holds %v behind a gap", heard.Ahead(far))
 
 			got := w.rebuild(far, backup)
 			after, err := w.ledgerOf(w.leader(far)).Summary().View.Chain(far, heard.Count(far))
 			w.require(err == nil && after == chain, "what peers held has changed: %v", err)
-			w.require(c.unheard > 0 || got.Recovered == common+entry.Number(c.heard), "it reports %+v after %d", got, common)
+			w.require(got.Recovered == common+entry.Number(c.kept), "it reports %+v after %d", got, common)
 
 			// Whether a payment of the tail was kept or not, its key gives an entry that is its own.
 			receipt, err := w.offer(far, tail)
