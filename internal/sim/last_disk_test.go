@@ -65,7 +65,8 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			deposed.isolate(true)
 			tail := w.bulk(far, c.tail)
 			deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
-			w.sim.Run(3 * time.Second)
+			w.await(5*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != deposed })
+			w.sim.Run(100 * ms)
 			if c.unheard > 0 {
 				w.blackout(far, true)
 				w.payUnchecked(far, w.bulk(far, c.unheard))
