@@ -157,7 +157,7 @@ func TestRunbookThreeDeadDisks(t *testing.T) {
 	o.loseDisks("mars/2", "mars/3")
 	o.run("fault restore mars", 0, "")
 
-	o.run("backup restore monday --replica mars/1", 1, "a retry of one pays again")
+	o.run("backup restore monday --replica mars/1", 1, "come back without their keys")
 	o.run("backup restore monday --replica mars/1 --yes --revoke "+leaked.ID, 0, "Restored mars/1")
 	o.run("fault restart mars", 0, "")
 	o.awaitStatus("ALARM at mars: recovering")
