@@ -67,11 +67,16 @@ leader, in whose place the other two committed something else.
 | Run the tail again under new ids | No id is ever shared, but acknowledged ids would then name nothing, in the common case |
 | **Keep the tail, and drop what survivors contradict** | Chosen. The keys of dropped entries read as unused |
 
+The first guess was that chains would expose a wrong tail. They don't if the other two committed nothing that a
+peer holds unbroken. Three of the first six cases of `sim.TestTheLastDiskHasATailThatWasNeverCommitted` raised a fork at every
+survivor, since the tail extended their chain but was stamped below a watermark that the other two had advertised. So a
+survivor now reports the watermark that it relies on, and the cut falls before any entry that breaks it.
+
 A backup of an outpost that is serving still stops at the commit index, because the tail is then not the
 last copy of anything.
 
 Two things remain, and both need the last disk to have been cut off from the other two while they carried on.
-If no peer received what they committed, a payment that was never acknowledged keeps an id that they gave to
+If no peer received their entries or watermarks, a payment that was never acknowledged keeps an id that they gave to
 one which is now lost. And a refusal in the tail stays recorded, even if they accepted a retry of it. Leaving
 out the tail's refusals would change what its commands do, and the digests in its steps would then stop every
 replica.

@@ -164,10 +164,7 @@ func TestRestoreLetsNoRetryPayTwice(t *testing.T) {
 
 	o.restoreMars("monday")
 	o.mustGuard(requests, ids)
-	rerun, _ := o.command("pay --file wages.csv --run march --json").Output() // the exit status is that command's own affair
-	if !strings.Contains(string(rerun), `"new":0,`) {
-		t.Fatalf("the sheet's rerun says %.400s", rerun)
-	}
+	o.run("pay --file wages.csv --run march --json", 1, `"new":0,`)
 	requests[0].AllowDuplicate = true
 	o.pay(requests[:1])
 	o.awaitCalm(openings + 6101)
@@ -217,9 +214,8 @@ func TestRestoreShowsNoPastAndReusesNoID(t *testing.T) {
 	stop()
 	o.mustLack(lost, "unused --replica mars/1")
 	// No peer heard of the two, so the status must not read as "none".
-	if status := string(o.run("status --json", 0, `"restorations"`)); strings.Contains(status, `"lost":null`) {
-		t.Fatalf("the status says that nothing was lost: %s", status)
-	}
+	o.run("status --json", 0, `"lost":{"first":202,`)
+	o.run("status", 0, "after entry 201 is lost; how much is unknown")
 }
 
 func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {

@@ -74,7 +74,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if a, ok := r.closer.alarm(s); ok {
 			o.Alarms = append(o.Alarms, a)
 		}
-		if s.Fork != "" {
+		if s.Fork != "" && !s.ForkEnding {
 			alarm(AlarmFork, "finality has stopped: %s", s.Fork)
 		}
 		if s.Unreadable != "" {
