@@ -14,11 +14,12 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/audit"
 	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/network"
 )
 
 type verifyCommand struct {
-	Receipts   string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Any of from, to and amount_minor are compared too."`
-	Checkpoint string `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
+	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Any of from, to and amount_minor are compared too."`
+	Checkpoint string  `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
 }
 
 func (*verifyCommand) Help() string {
@@ -45,14 +46,9 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	if a.Network, err = env.Network(ctx); err != nil {
 		return err
 	}
-	if c.Receipts != "" {
-		file, err := os.Open(c.Receipts)
-		if err != nil {
+	if c.Receipts != nil {
+		if a.Receipts, err = readReceipts(*c.Receipts, a.Network); err != nil {
 			return err
-		}
-		defer file.Close()
-		if a.Receipts, err = audit.ReadReceipts(file, a.Network); err != nil {
-			return fmt.Errorf("%s: %w", c.Receipts, err)
 		}
 	}
 	reachable, err := env.usable(ctx)
@@ -86,6 +82,26 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	return &exitError{exitUnsettled, errors.New("no outpost could be checked")}
 }
 
+// readReceipts takes a file with none for a mistake, since every history would pass that check.
+func readReceipts(path string, n *network.Network) ([]audit.Receipt, error) {
+	if path == "" { // an unset shell variable
+		return nil, usagef("--receipts needs the name of a file")
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	receipts, err := audit.ReadReceipts(file, n)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case len(receipts) == 0:
+		return nil, fmt.Errorf("%s has no receipts: it lists no accepted payment, so nothing was verified. For a sheet, give the --results of a run that paid, not of a dry run", path)
+	}
+	return receipts, nil
+}
+
 func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 	rows := newTable(w)
 	for _, o := range result.Outposts {
@@ -96,7 +112,7 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 		}
 	}
 	rows.Flush()
-	if c.Receipts != "" {
+	if c.Receipts != nil {
 		fmt.Fprintf(w, "\nReceipts: %d are final, and %d are not final yet.\n", result.ReceiptsFinal, result.ReceiptsPending)
 	}
 	for i := range result.Restores {

@@ -67,7 +67,7 @@ func onlyDigits(text string) string {
 // account reads an account, whatever its letter case and the spaces around its colon.
 func account(n *network.Network, column, text string) (entry.Account, error) {
 	if text == "" {
-		return 0, fmt.Errorf("%q is empty; fill it in, or delete the row if it is a note", column)
+		return 0, fmt.Errorf("%q is empty; fill it in, delete the row if it is a note, or label it Total if it is one", column)
 	}
 	if name, number, found := strings.Cut(text, ":"); found && strings.ContainsFunc(text, blank) {
 		text = strings.TrimFunc(name, blank) + ":" + strings.TrimFunc(number, blank)

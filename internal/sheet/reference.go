@@ -52,7 +52,7 @@ var monthAndYear = regexp.MustCompile(`^` + months + `-\d\d$`)
 func checkReference(text string) error {
 	switch {
 	case Identity(text) == "":
-		return errors.New("the reference is empty; give every payment one of its own, or delete the row if it is a note")
+		return errors.New("the reference is empty; give every payment one of its own, delete the row if it is a note, or label it Total if it is one")
 	case len(text) == len("Jan-27") && monthAndYear.MatchString(text):
 		return fmt.Errorf("the reference %q looks like something that a spreadsheet has turned into a date. %s other than a month's name", text, asText)
 	case text[0] > '=' || words.Digits(text):

@@ -106,6 +106,7 @@ func TestProblemsNameTheirRow(t *testing.T) {
 		headings + "Total,,,4.00,\n" + good:                                                       "row 2: the total is 4.00, but the rows add up to 1.00",
 		headings + good + "b,,,1.00,\n":                                                           `row 3: "from" is empty`,
 		headings + good + "b,mars:1,Anna,1.00,Total for March\n":                                  "row 3: to:",
+		headings + good + "b,mars:1,,1.00,Total for March\n":                                      `row 3: "to" is empty`,
 		"reference,from,to,amount,payee,name\n":                                                   `not clear whether the payees' names are under ["payee" "name"]`,
 		"reference,from,to,amount,payee_nmae\n":                                                   `not clear whether the payees' names are under ["payee_nmae"]`,
 		"reference,from,to,amount,paye name\n":                                                    `not clear whether the payees' names are under ["paye_name"]`,

@@ -27,7 +27,10 @@ func (t *table) isTotal(record, cells []string) bool {
 			filled++
 		}
 	}
-	return filled == 1 || slices.ContainsFunc(record, totalLabel.MatchString) && (key == "" || totalLabel.MatchString(key) || !slices.ContainsFunc(record, accountShape.MatchString))
+	if slices.ContainsFunc(record, accountShape.MatchString) { // as one payer's subtotal has, but so has a payment with "total" in its memo
+		return totalLabel.MatchString(cells[0]) || totalLabel.MatchString(key)
+	}
+	return filled == 1 || slices.ContainsFunc(record, totalLabel.MatchString)
 }
 
 // totals checks the sums that a sheet claims against its rows.

@@ -156,3 +156,20 @@ func TestAccountsInAWorkbook(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func BenchmarkWorkbook(b *testing.B) {
+	const rows = 50_000
+	book := payroll(b)
+	for i := range rows {
+		row := []any{fmt.Sprint("INV-", i), "earth-1:1", fmt.Sprint("mars:", 1+i%9000), float64(i) + 0.5, "March salary"}
+		book.must(book.SetSheetRow(firstSheet, fmt.Sprint("A", i+7), &row))
+	}
+	style, err := book.NewStyle(&excelize.Style{NumFmt: 4})
+	book.must(cmp.Or(err, book.SetColStyle(firstSheet, "D", style)))
+	file := book.saved().Bytes()
+	for b.Loop() {
+		_, _, err := Payments(bytes.NewReader(file), "", network.Reference())
+		book.must(err)
+	}
+	b.ReportMetric(float64(b.N)*rows/b.Elapsed().Seconds(), "rows/s")
+}
