@@ -44,7 +44,13 @@ groups:
         expr: max by (outpost) (meridian_alarm{kind="recovering"}) == 1
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.outpost }} was restored from backup, and turns payments away until it has its stream back"
+          summary: "{{ $labels.outpost }} was restored, and turns payments and reads away until every outpost has answered"
+
+      - alert: MeridianAwaitingRestore
+        expr: max by (outpost) (meridian_alarm{kind="awaiting_restore"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} makes nothing final until another outpost's restore has ended"
 
       - alert: MeridianOutpostClock
         expr: max by (outpost) (meridian_alarm{kind="clock"}) == 1
