@@ -32,6 +32,8 @@ type accounts struct {
 	// sum is that of the hashes of all accounts but those that changed lists, by index.
 	sum     uint64
 	changed []int32
+	// namedUpTo only saves searching: every number of the home outpost up to it has a row.
+	namedUpTo uint32
 	// warmed keeps the compiler from dropping the loads in warm.
 	warmed entry.Stamp
 }

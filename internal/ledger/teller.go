@@ -167,7 +167,7 @@ func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
 func (l *Ledger) authorize(r *order) Reason {
 	if r.Kind == entry.Open {
 		switch {
-		case r.To.None() && l.state.HighestAccount == entry.MaxAccountNumber:
+		case r.To.None() && l.nextAccount().None():
 			return NoAccountNumbers
 		case l.accounts.known(r.To) != nil:
 			return AccountExists
@@ -219,7 +219,7 @@ func (l *Ledger) accept(r *Request) Answer {
 	})
 	e := &t.entries[len(t.entries)-1]
 	if e.Kind == entry.Open && e.To.None() {
-		e.To = entry.NewAccount(l.home, l.state.HighestAccount+1)
+		e.To = l.nextAccount()
 	}
 	l.accounts.pend(e)
 	l.book(e)
