@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sort"
 
 	"meridian.example/meridian/internal/entry"
@@ -35,6 +37,49 @@ func countAccepted(view *store.View, s entry.Outpost, t entry.Time) (entry.Numbe
 		}
 	}
 	return low, err
+}
+
+// balanceAccepted works from whichever has fewer entries between it and t: the
+// stored balances before t, or the running totals. In a blackout the first may be
+// weeks of entries back.
+func (l *Ledger) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
+	l.mu.RLock()
+	a, at := l.accounts.known(id), l.moment()
+	result := PastBalance{FinalPosition: at.tip.Position}
+	if a != nil {
+		result.Name, result.Final = l.accounts.names[a.name], a.final+entry.Amount(a.in.Lo-a.out.Lo)
+	}
+	if l.mu.RUnlock(); a == nil {
+		return result, ErrNotFound
+	}
+	p := l.past(at)
+	counts, countsErr := p.countsAt(Bound{Accepted: t}, 0)
+	start, startErr := p.pointAt(Bound{Stamp: entry.Stamp(t)}) // all stamped by then were accepted by then
+	if err := cmp.Or(countsErr, startErr); err != nil {
+		return result, err
+	}
+	stored, from, err := p.archive.BalanceBefore(start.Position, id)
+	if err != nil {
+		return result, err
+	}
+	var forward, back entry.Number
+	// The totals count entries behind gaps, which can be found only for an account at home.
+	totalsUsable, upTo := true, slices.Clone(counts)
+	for s := range entry.Outpost(l.outposts) {
+		forward, back = forward+counts[s]-from.Counts[s], back+at.view.Count(s)-counts[s]
+		totalsUsable = totalsUsable && (id.Home() == l.home || len(at.view.Ahead(s)) == 0)
+		if counts[s] == at.view.Count(s) {
+			upTo[s] = unbounded
+		}
+	}
+	if totalsUsable && back < forward {
+		later, err := at.change(id, counts, slices.Repeat([]entry.Number{unbounded}, l.outposts), func(e *entry.Entry) bool { return e.AcceptedAt > t })
+		result.Final -= later
+		return result, err
+	}
+	earlier, err := at.change(id, from.Counts, upTo, func(e *entry.Entry) bool { return e.AcceptedAt <= t })
+	result.Final = stored + earlier
+	return result, err
 }
 
 // ClockMark is an outpost's word that the first Count entries of its stream are

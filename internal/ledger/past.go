@@ -77,46 +77,45 @@ func (l *Ledger) HashAt(position entry.Position) (entry.Hash, entry.Position, er
 // entries at or below a stamp. For a time of acceptance it gives the balance
 // after all the entries held here that were accepted by then, final or not.
 func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
+	if b.Accepted != 0 {
+		return l.balanceAccepted(id, b.Accepted)
+	}
 	name, at, err := l.about(id)
 	result := PastBalance{Name: name, FinalPosition: at.tip.Position}
 	if err != nil {
 		return result, err
 	}
-	p := l.past(at)
-	var start history.Point // all up to it lies at or before b
-	var to []entry.Number
-	if b.Accepted == 0 {
-		start, err = p.finalPoint(b)
-		to, result.Position = start.Counts, start.Position
-	} else if start, err = p.pointAt(Bound{Stamp: entry.Stamp(b.Accepted)}); err == nil {
-		to, err = p.countsAt(b, unbounded)
-	}
+	to, err := l.past(at).finalPoint(b)
 	if err != nil {
 		return result, err
 	}
-	balance, from, err := at.archive.BalanceBefore(start.Position, id)
+	balance, from, err := at.archive.BalanceBefore(to.Position, id)
 	if err != nil {
 		return result, err
 	}
-	// Sums may wrap on the way, as streams are not taken in final order. The total fits.
-	for s := range entry.Outpost(l.outposts) {
-		for m, err := range at.view.Mentions(s, id, entry.Range{First: from.Counts[s] + 1, Last: to[s]}, false) {
+	change, err := at.change(id, from.Counts, to.Counts, func(*entry.Entry) bool { return true })
+	result.Final, result.Position = balance+change, to.Position
+	return result, err
+}
+
+// change sums what the chosen entries between two counts of each stream do to an account.
+// The sum may wrap on the way, as streams are not taken in final order. The total fits.
+func (m moment) change(id entry.Account, after, upTo []entry.Number, chosen func(*entry.Entry) bool) (sum entry.Amount, _ error) {
+	for s := range entry.Outpost(len(after)) {
+		for found, err := range m.view.Mentions(s, id, entry.Range{First: after[s] + 1, Last: upTo[s]}, false) {
 			if err != nil {
-				return result, err
+				return 0, err
 			}
-			if b.precedes(&m.Entry) {
-				break
+			e := &found.Entry
+			if e.From == id && chosen(e) {
+				sum -= e.Amount
 			}
-			if m.Entry.From == id {
-				balance -= m.Entry.Amount
-			}
-			if m.Entry.To == id {
-				balance += m.Entry.Amount
+			if e.To == id && chosen(e) {
+				sum += e.Amount
 			}
 		}
 	}
-	result.Final = balance
-	return result, nil
+	return sum, nil
 }
 
 // finalCounts gives how many final entries of each stream lie at or before b.
