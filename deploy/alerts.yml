@@ -1,5 +1,6 @@
 # Example Prometheus rules for one outpost or several. docs/runbook.md says what to do about each.
-# They take the scrape job to be named "meridian".
+# They take the scrape job to be named "meridian". With several outposts, give each
+# one's targets the label "outpost", as prometheus.yml does.
 groups:
   - name: meridian
     rules:
@@ -10,12 +11,19 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} has no majority, and turns payments away"
 
+      # A replica that is down serves no metric, so its outpost is known by its target's
+      # label. The second half covers targets with no such label, by what they served before.
       - alert: MeridianOutpostDown
-        expr: max(up{job="meridian"}) == 0
+        expr: |
+          max by (outpost) (up{job="meridian"}) == 0
+          or (
+            max by (outpost) (max_over_time(meridian_has_majority[7d]))
+            unless max by (outpost) (meridian_has_majority)
+          )
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "No replica answers"
+          summary: "No replica of {{ or $labels.outpost \"any outpost\" }} answers, so it has no majority"
 
       - alert: MeridianReplicaNotVoting
         expr: up{job="meridian"} == 0 or meridian_role{role=~"waiting|rejoining|learner"} == 1
@@ -78,6 +86,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A disk at {{ $labels.outpost }} fills in {{ $value | humanize }} days"
+
+      - alert: MeridianCertificateUnusable
+        expr: max by (outpost) (meridian_alarm{kind="certificates"}) == 1 unless min by (outpost) (meridian_certificate_expiry_seconds) < 30 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica at {{ $labels.outpost }} can't use its certificate file; `meridian status` says why"
 
       - alert: MeridianCertificateExpiring
         expr: meridian_certificate_expiry_seconds < 30 * 86400

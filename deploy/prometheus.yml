@@ -5,7 +5,9 @@ scrape_configs:
   - job_name: meridian
     scrape_interval: 10s
     scheme: https
+    honor_labels: true # the metrics have the label "outpost" too
     tls_config:
       ca_file: ca.crt # from any of the network's folders
     static_configs:
       - targets: ["m1.example.net:7400", "m2.example.net:7400", "m3.example.net:7400"]
+        labels: {outpost: mars}
