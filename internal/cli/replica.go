@@ -57,7 +57,8 @@ func (c *vouchCommand) namedConfig(ctx context.Context, env *Env) (config client
 	return config, err
 }
 
-const vouchWarning = `%s is at log entry %d, and says: %s.
+const vouchWarning = `%s says: %s.
+Check that this is when it last ran: %s.
 If its disk was put back from a copy or a snapshot of the machine, vouching for it
 can lose payments that were acknowledged since that copy was made.
 Is this the disk as the replica last left it?`
@@ -79,8 +80,8 @@ func (c *vouchCommand) Run(ctx context.Context, env *Env) error {
 	switch self.GetRole() {
 	case "rejoining":
 		return fmt.Errorf("%s has no intact data to vouch for: it is %s", result.Replica, self.GetWhy())
-	case "waiting":
-		if err := c.confirm(ctx, env, fmt.Sprintf(vouchWarning, result.Replica, self.GetCommit(), self.GetWhy())); err != nil {
+	case roleWaiting:
+		if err := c.confirm(ctx, env, fmt.Sprintf(vouchWarning, result.Replica, self.GetWhy(), describeDisk(self))); err != nil {
 			return err
 		}
 		if _, err := replica.Vouch(ctx, &api.VouchRequest{}); err != nil {

@@ -15,6 +15,7 @@ import (
 // The roles that status tells apart, besides those that replicas report.
 const (
 	roleLeader      = "leader"
+	roleWaiting = "waiting"
 	roleDeposed     = "deposed" // it says that it leads, but another leads in a later term
 	roleUnreachable = "unreachable"
 	rolePaused      = "paused"
@@ -106,6 +107,11 @@ type replicaReport struct {
 	RSSBytes     int64  `json:"rss_bytes"`
 	HistoryBytes int64  `json:"history_bytes"`
 	KeyBytes     int64  `json:"key_bytes"`
+	// FinalPosition and AppliedAt say how far the replica's own data reaches.
+	FinalPosition uint64    `json:"final_position"`
+	AppliedAt     time.Time `json:"applied_at,omitzero"`
+
+	reach string
 }
 
 // linkReport is a link as its sender sees it.
@@ -206,6 +212,10 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 			r := &o.Replicas[number-1]
 			r.Role, r.Why, r.PID, r.Version, r.Term, r.Applied = d.Role, d.Why, int(d.Pid), d.Version, d.Term, d.Applied
 			r.RSSBytes, r.HistoryBytes, r.KeyBytes = d.RssBytes, d.HistoryBytes, d.KeyBytes
+			r.FinalPosition, r.AppliedAt = d.FinalPosition, optionalTime(d.AppliedAt)
+			if d.Role == roleWaiting {
+				r.reach = describeDisk(d)
+			}
 			if r.Role == roleLeader && d.Term < best.GetReplica().GetTerm() {
 				r.Role = roleDeposed
 			}

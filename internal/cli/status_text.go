@@ -6,8 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/emulator"
 	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/words"
 )
 
 func (r *statusReport) write(w io.Writer) {
@@ -90,6 +92,9 @@ func (r *statusReport) notes() (notes []string) {
 			if p.Why != "" {
 				notes = append(notes, p.Name+": "+p.Why)
 			}
+			if p.reach != "" {
+				notes = append(notes, p.Name+": "+p.reach)
+			}
 		}
 	}
 	switch e := r.Emulator; {
@@ -100,6 +105,14 @@ func (r *statusReport) notes() (notes []string) {
 		notes = append(notes, "Emulated faults: "+strings.Join(e.faults, ", "))
 	}
 	return notes
+}
+
+// describeDisk says how far a waiting replica's disk reaches, which tells a current one from an old copy.
+func describeDisk(r *api.ReplicaStatus) string {
+	if r.Applied < r.Commit || r.AppliedAt == nil {
+		return fmt.Sprintf("its disk reaches log entry %d; it has applied only %d, so its final position may be too low", r.Commit, r.Applied)
+	}
+	return fmt.Sprintf("its disk reaches %s, final position %d and log entry %d", words.Time(r.AppliedAt.AsTime()), r.FinalPosition, r.Commit)
 }
 
 func (r restorationReport) describe(outpost string) string {

@@ -166,7 +166,7 @@ func (a *Admin) WriteEmulator(dir string) error {
 	if err := a.writeFolder(dir, secrets, []string{NetworkFile}); err != nil {
 		return err
 	}
-	return a.writeCertificate(dir, "emulator.meridian.invalid", a.Network.Emulator.Control)
+	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control)
 }
 
 func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {

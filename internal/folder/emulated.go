@@ -107,6 +107,6 @@ func LoadEmulator(dir string) (*Emulator, error) {
 	if e.Network, err = loadNetwork(dir, secrets.Network); err != nil {
 		return nil, err
 	}
-	e.TLS, err = loadTLS(dir, "", 0)
+	e.TLS, err = loadTLS(dir, emulatorName, "", 0)
 	return e, err
 }

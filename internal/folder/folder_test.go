@@ -133,8 +133,17 @@ func TestARenewedCertificateIsUsedAtOnce(t *testing.T) {
 	admin := create(t)
 	r := admin.load(network.Luna, 0)
 	old := r.TLS.certificate()
-	if err := os.WriteFile(r.TLS.path, []byte("half a file"), 0o600); err != nil || r.TLS.certificate() != old {
-		t.Fatalf("a bad file displaced the certificate: %v", err)
+	for what, text := range map[string][]byte{
+		"half a file":       []byte("half a file"),
+		"another replica's": must(os.ReadFile(admin.load(network.Luna, 1).TLS.path)),
+		"another network's": must(os.ReadFile(create(t).load(network.Luna, 0).TLS.path)),
+	} {
+		if err := os.WriteFile(r.TLS.path, text, 0o600); err != nil || r.TLS.certificate() != old {
+			t.Fatalf("%s displaced the certificate: %v", what, err)
+		}
+		if _, err := r.TLS.Check(); err == nil {
+			t.Errorf("%s was not reported", what)
+		}
 	}
 	if err := admin.RenewCertificate(r.Dir, r.Home, r.Slot); err != nil || r.TLS.certificate().Leaf.Equal(old.Leaf) {
 		t.Fatalf("the old certificate is still in use: %v", err)

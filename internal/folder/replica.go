@@ -57,7 +57,7 @@ func Load(dir string) (*Replica, error) {
 	if r.Openings, err = readOpenings(dir); err != nil {
 		return nil, err
 	}
-	if r.TLS, err = loadTLS(dir, r.Network.Name(r.Home), len(r.Peers())); err != nil {
+	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Network.Name(r.Home), len(r.Peers())); err != nil {
 		return nil, err
 	}
 	if r.Network.Emulator != nil {

@@ -19,6 +19,7 @@ const CertFile = "tls.pem"
 type TLS struct {
 	path     string
 	roots    *x509.CertPool
+	name     string // that the certificate must carry
 	outpost  string
 	replicas int
 
@@ -33,6 +34,9 @@ func peerName(outpost string, slot int) string {
 	return fmt.Sprintf("replica-%d.%s.meridian.invalid", slot+1, outpost)
 }
 
+// emulatorName is the name that the emulator's certificate carries besides its host.
+const emulatorName = "emulator.meridian.invalid"
+
 // LoadCA reads a file of trusted certificates.
 func LoadCA(path string) (*x509.CertPool, error) {
 	text, err := os.ReadFile(path)
@@ -46,12 +50,12 @@ func LoadCA(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func loadTLS(dir, outpost string, replicas int) (*TLS, error) {
+func loadTLS(dir, name, outpost string, replicas int) (*TLS, error) {
 	roots, err := LoadCA(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
-	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, outpost: outpost, replicas: replicas}
+	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, name: name, outpost: outpost, replicas: replicas}
 	return t, t.reload()
 }
 
@@ -61,6 +65,10 @@ func (t *TLS) reload() error {
 		return err
 	}
 	cert, err := tls.X509KeyPair(text, text)
+	// A renewal that peers would refuse must not displace a certificate that they accept.
+	if err == nil && t.cert != nil {
+		_, err = cert.Leaf.Verify(x509.VerifyOptions{Roots: t.roots, DNSName: t.name})
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", t.path, err)
 	}
@@ -71,12 +79,18 @@ func (t *TLS) reload() error {
 func (t *TLS) certificate() *tls.Certificate {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_ = t.reload() // a half-copied renewal must not take the replica down: the last good one stays
+	_ = t.reload() // a bad renewal must not take the replica down: the last good one stays, and Check reports it
 	return t.cert
 }
 
-// Expires is when the certificate now in use runs out.
-func (t *TLS) Expires() time.Time { return t.certificate().Leaf.NotAfter }
+// Check gives when the certificate now in use runs out. Its error says why the
+// one in the folder is not that certificate, and can't be used.
+func (t *TLS) Check() (expires time.Time, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	err = t.reload()
+	return t.cert.Leaf.NotAfter, err
+}
 
 // Server is for the API, whose clients show tokens and no certificate.
 func (t *TLS) Server() *tls.Config {

@@ -22,6 +22,8 @@ const roleUnreachable = "unreachable"
 // wall clocks, their free disk and their health.
 type fellows struct {
 	r *Replica
+	// certTrouble is the last that was logged. It belongs to the chores loop.
+	certTrouble string
 
 	mu      sync.Mutex
 	latest  []ReplicaStatus
@@ -43,6 +45,8 @@ func (f *fellows) self() ReplicaStatus {
 	s := ReplicaStatus{Slot: c.Slot, Role: string(g.Role), Why: g.Why, Term: g.Term, Commit: g.Commit, Applied: g.Applied, ReadsFormat: link.Format}
 	if l := f.r.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
+		summary := l.Summary()
+		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
 	c.Host.Describe(&s)
 	s.Wall = c.Host.Wall()
@@ -51,6 +55,10 @@ func (f *fellows) self() ReplicaStatus {
 
 func (f *fellows) tell() {
 	s := f.self()
+	if s.CertTrouble != f.certTrouble && s.CertTrouble != "" {
+		f.r.log.Error("the certificate file can't be used, so the last good certificate stays", "err", s.CertTrouble)
+	}
+	f.certTrouble = s.CertTrouble
 	f.note(s)
 	if data, err := json.Marshal(s); err == nil {
 		f.r.Group().Gossip(data)

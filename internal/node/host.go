@@ -57,8 +57,11 @@ func (h *host) Uptime() time.Duration {
 func (h *host) Boot() string { return h.boot }
 
 func (h *host) Describe(s *ReplicaStatus) {
-	s.Version, s.PID, s.CertsExpire = h.version, os.Getpid(), h.folder.TLS.Expires()
-	s.CertsExpiring = time.Until(s.CertsExpire) < certWarning
+	expires, err := h.folder.TLS.Check()
+	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < certWarning
+	if err != nil {
+		s.CertTrouble = err.Error()
+	}
 	if self, err := procfs.Self(); err == nil { // on Linux only
 		if memory, err := self.Statm(); err == nil {
 			s.RSSBytes = int64(memory.Resident) * int64(os.Getpagesize())

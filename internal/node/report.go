@@ -100,5 +100,10 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if slices.ContainsFunc(replicas, func(s ReplicaStatus) bool { return s.CertsExpiring }) {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
+	for _, replica := range replicas {
+		if replica.CertTrouble != "" {
+			alarm(AlarmCertificates, "replica %d keeps its last good certificate, and can't use the new one: %s", replica.Slot+1, replica.CertTrouble)
+		}
+	}
 	return o
 }

@@ -37,6 +37,11 @@ type ReplicaStatus struct {
 	CertsExpire            time.Time
 	CertsExpiring          bool
 	ReadsFormat            byte
+	// CertTrouble says why the certificate file can't be used, if it can't.
+	CertTrouble string `json:",omitempty"`
+	// FinalPosition and AppliedAt, the outpost's clock, are as of the last step that it applied.
+	FinalPosition entry.Position
+	AppliedAt     entry.Time
 	// Wall is the replica's own wall clock.
 	Wall entry.Time
 }

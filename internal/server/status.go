@@ -55,6 +55,7 @@ func (s *service) replicaStatus(r *node.ReplicaStatus) *api.ReplicaStatus {
 		Term: r.Term, Commit: r.Commit, Applied: r.Applied,
 		RssBytes: r.RSSBytes, HistoryBytes: r.HistoryBytes, KeyBytes: r.KeyBytes, DiskFreeBytes: r.DiskFreeBytes,
 		CertificatesExpireAt: wallStamp(r.CertsExpire), Clock: stamp(r.Wall),
+		FinalPosition: uint64(r.FinalPosition), AppliedAt: stamp(r.AppliedAt),
 	}
 }
 
