@@ -202,8 +202,7 @@ func TestRunbookLeakedToken(t *testing.T) {
 	operators, err := os.ReadFile(filepath.Join(o.dir, ".meridian", "admin", "mars.token"))
 	o.check(err)
 	o.write("leaked.token", string(operators))
-	o.run("certs renew", 0, "Renewed")
-	o.run("token revoke leaked.token", 0, "Revoked")
+	o.run("token revoke .meridian/admin/mars.token", 0, "now holds a new token")
 	o.run("token list --at mars --token-file leaked.token", 1, "revoked")
 	o.run("token list --at mars", 0, "revoked")
 }

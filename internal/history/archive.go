@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -218,14 +217,8 @@ func (a *Archive) AtStamp(streams Streams, tip Point, stamp entry.Stamp) (Point,
 	if stamp >= tip.Stamp {
 		return tip, nil
 	}
-	var failure error
-	below := sort.Search(int(tip.Position/a.options.PointEvery), func(i int) bool {
-		p, _, err := a.stored(entry.Position(i + 1))
-		failure = errors.Join(failure, err)
-		return err != nil || p.Stamp > stamp
-	})
-	from, _, err := a.stored(entry.Position(below))
-	if err = errors.Join(failure, err); err != nil {
+	from, err := a.lastBefore(tip, func(p Point) bool { return p.Stamp > stamp })
+	if err != nil {
 		return Point{}, err
 	}
 	return replay(streams, from, stamp, tip.Position)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/group"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 )
@@ -22,7 +23,11 @@ func (r *Replica) Status() Status {
 		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
 	}
 	s.Replicas[c.Slot] = s.Self
-	if l := r.ledger.Load(); l != nil { // a summary shows an operator's command only from the next step on
+	if l := r.ledger.Load(); l != nil {
+		if s.Self.Role == string(group.RoleWaiting) { // no majority can confirm its state, so its news is stale
+			s.Outposts[c.Home] = r.ownStatus(l.Summary())
+		}
+		// A summary shows an operator's command only from the next step on.
 		s.Outposts[c.Home].Lead, s.Outposts[c.Home].Plans = l.Lead(), l.Plans()
 	}
 	explainProgress(c.Network, s.Outposts)
