@@ -15,7 +15,7 @@ import (
 // The roles that status tells apart, besides those that replicas report.
 const (
 	roleLeader      = "leader"
-	roleWaiting = "waiting"
+	roleWaiting     = "waiting"
 	roleDeposed     = "deposed" // it says that it leads, but another leads in a later term
 	roleUnreachable = "unreachable"
 	rolePaused      = "paused"

@@ -130,7 +130,7 @@ func TestAQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
 	awaited := func(heard []ledger.ClockMark) string {
 		coverage, err := all[earth].Coverage(at, heard)
 		must(t, err)
-		return fmt.Sprint(coverage.Awaited)
+		return fmt.Sprintf("%d", coverage.Awaited)
 	}
 	want(t, "with watermarks alone", awaited(nil), "[1 2]")
 	want(t, "with their clocks", awaited(clockMarks(all)), "[]")

@@ -61,7 +61,7 @@ func decodeJSON(data []byte, msg proto.Message) error {
 			return nil
 		}
 	}
-	if err := checkIntegers(data, msg.ProtoReflect().Descriptor()); err != nil {
+	if err := checkAmounts(data); err != nil {
 		return err
 	}
 	return protojson.Unmarshal(data, msg)

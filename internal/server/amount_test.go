@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,14 +13,21 @@ import (
 	"meridian.example/meridian/internal/token"
 )
 
-// callJSON makes an operator's call as curl would, and gives the status and the body.
-func callJSON(t *testing.T, n *rig.Network, method, body string) (int, string) {
+// callJSON makes an operator's call at a replica as curl would, with any further
+// headers as names and values in turn. It gives the status and the body.
+func callJSON(t *testing.T, n *rig.Network, slot int, method, body string, headers ...string) (int, string) {
 	t.Helper()
-	url := "http://" + n.Address(0, 0) + "/meridian.v1.Ledger/" + method
+	url := "http://" + n.Address(0, slot) + "/meridian.v1.Ledger/" + method
 	request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, url, strings.NewReader(body)))(t)
 	request.Header.Set("Authorization", "Bearer "+n.Mint(token.Claims{Role: token.Operator}))
 	request.Header.Set("Content-Type", "application/json")
-	response := rig.Must(http.DefaultClient.Do(request))(t)
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode, string(rig.Must(io.ReadAll(response.Body))(t))
 }
@@ -43,22 +51,21 @@ func TestAnAmountInJSONIsPlainDigitsOrRefused(t *testing.T) {
 	for i, call := range calls {
 		key := fmt.Sprint("k", i)
 		for amount := range strings.SplitSeq(`"12.00"|12.00|12.0|"12.50"|"1.200"|"12,00"|"1,200"|"1 200"|"12 EUR"|"1.2e3"|12e2|"1200e-2"|"12\u002e00"|"12]"|"012"|""`, "|") {
-			status, body := callJSON(t, n, call[0], fmt.Sprintf(call[1], key, amount))
+			status, body := callJSON(t, n, 0, call[0], fmt.Sprintf(call[1], key, amount))
 			if status != http.StatusBadRequest || !strings.Contains(body, "malformed: ") || !strings.Contains(body, "whole number of minor units") {
 				t.Errorf("%s with %s: %d %s", call[1], amount, status, body)
 			}
 		}
 		// The refusals left the key as it was.
 		for _, amount := range []string{`"1200"`, `1200`} {
-			if status, body := callJSON(t, n, call[0], fmt.Sprintf(call[1], key, amount)); status != http.StatusOK || !strings.Contains(body, `"accepted"`) {
+			if status, body := callJSON(t, n, 0, call[0], fmt.Sprintf(call[1], key, amount)); status != http.StatusOK || !strings.Contains(body, `"accepted"`) {
 				t.Errorf("%s with %s: %d %s", call[1], amount, status, body)
 			}
 		}
 	}
 	equal(t, "the payer's money", available(t, c, "earth-1:1"), rig.Balance-6*1200-1)
 
-	status, body := callJSON(t, n, "GetBalance", `{"account":"earth-1:1","as_of":{"position":"1,000"}}`)
-	if status != http.StatusBadRequest || !strings.Contains(body, "as_of/position is") {
-		t.Errorf("a position with a comma: %d %s", status, body)
+	if status, body := callJSON(t, n, 0, "Pay", `{"key":"memo","memo":"amount_minor",`+payment+`"amount_minor":1}`); status != http.StatusOK {
+		t.Errorf("a memo was taken for a field's name: %d %s", status, body)
 	}
 }

@@ -3,8 +3,6 @@ package server_test
 import (
 	"context"
 	"errors"
-	"io"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -13,7 +11,6 @@ import (
 	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/rig"
-	"meridian.example/meridian/internal/token"
 )
 
 // slowNode has a majority, and outlasts every deadline. Its errors are then the real node's.
@@ -40,14 +37,8 @@ func TestAnExpiredDeadlineIsNotBlamedOnTheLeader(t *testing.T) {
 		"GetBalance": `{"account":"earth-1:1"}`,
 	} {
 		for slot := range 2 { // the leader, and a follower
-			url := "http://" + n.Address(0, slot) + "/meridian.v1.Ledger/" + method
-			request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, url, strings.NewReader(body)))(t)
-			request.Header = http.Header{
-				"Authorization": {"Bearer " + n.Mint(token.Claims{Role: token.Operator})}, "Content-Type": {"application/json"}, "Connect-Timeout-Ms": {"50"},
-			}
-			response := rig.Must(http.DefaultClient.Do(request))(t)
-			text := string(rig.Must(io.ReadAll(response.Body))(t))
-			if response.Body.Close(); !strings.Contains(text, "unknown: ") || !strings.Contains(text, "deadline") || strings.Contains(text, "leader") {
+			_, text := callJSON(t, n, slot, method, body, "Connect-Timeout-Ms", "50")
+			if !strings.Contains(text, "unknown: ") || !strings.Contains(text, "deadline") || strings.Contains(text, "leader") {
 				t.Errorf("%s at slot %d: %s", method, slot, text)
 			}
 		}
