@@ -2,9 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -13,6 +16,31 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/node"
 )
+
+// divergenceCheck reads a replica's log. A rebuild would mend, and so hide, a bug that makes replicas differ.
+type divergenceCheck struct {
+	slog.Handler
+	m *machine
+}
+
+func (divergenceCheck) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelError
+}
+
+func (c divergenceCheck) Handle(_ context.Context, r slog.Record) error {
+	if w := c.m.w; strings.HasPrefix(r.Message, "replicas disagree") {
+		w.sim.After(0, func() { w.require(w.planted, "%v came to another state than its fellows", c.m) })
+	}
+	return nil
+}
+
+// plantedWorld is a calm one in which replicas may diverge.
+func plantedWorld(t *testing.T) *world {
+	w := calmWorld(t)
+	w.planted = true
+	w.watch()
+	return w
+}
 
 // addInMemory changes an account's available balance behind the ledger's back.
 func addInMemory(l *ledger.Ledger, id entry.Account, amount entry.Amount) {
@@ -56,8 +84,7 @@ func (w *world) keepReading(odd *machine, was uint64, read func()) {
 func onLeaderAndFollower(t *testing.T, test func(w *world, leader, odd *machine)) {
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
-			w := calmWorld(t)
-			w.watch()
+			w := plantedWorld(t)
 			leader, odd, _ := w.roles(far)
 			if role == "leader" {
 				odd = leader
@@ -153,8 +180,7 @@ func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 	for _, thirdIs := range []string{"different too", "down"} {
 		t.Run("the third is "+thirdIs, func(t *testing.T) {
-			w := calmWorld(t)
-			w.watch()
+			w := plantedWorld(t)
 			leader, second, last := w.roles(far)
 			payer, ids := entry.NewAccount(far, accountsEach), []uint64{leader.raftID(), second.raftID(), last.raftID()}
 			if thirdIs == "down" {
@@ -192,7 +218,7 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 
 // If it were, a replica that then joined would copy it, and outvote the right one.
 func TestAStateThatDivergesIsNeverSavedAsASnapshot(t *testing.T) {
-	w := calmWorld(t)
+	w := plantedWorld(t)
 	leader, _, last := w.roles(far)
 	last.kill()
 	addInMemory(w.ledgerOf(leader), entry.NewAccount(far, accountsEach), 1)

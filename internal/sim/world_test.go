@@ -57,6 +57,8 @@ type world struct {
 	severed []network.LinkID
 	// tap, if set, sees each datagram as it is sent.
 	tap func(network.LinkID, []byte)
+	// planted says that the test has made a replica diverge. Otherwise one that does so fails the test.
+	planted bool
 	// tamper, if set, may replace a message between replicas.
 	tamper func(to *machine, msg []byte) []byte
 	// peerLoss is the share of messages between replicas that are dropped.
@@ -297,7 +299,7 @@ func (m *machine) start() {
 		})),
 		Network: w.net, Home: m.home, Slot: m.slot, Openings: w.openings, LinkKeys: linkKeys,
 		Transport: port{m, process}, Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
-		Log: m.logger(), OnFatal: halt, Options: w.options,
+		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.options,
 	})
 	m.lastID = m.raftID()
 	if m.replica = replica; err != nil {
