@@ -16,60 +16,78 @@ import (
 const statementPage = 50
 
 // read runs f on a ledger that has all that the outpost has acknowledged (R8).
-func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (result T, err error) {
+func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+	l, err := s.currentLedger(ctx)
+	if err != nil {
+		return none, err
+	}
+	return confirmed(ctx, s, l, f)
+}
+
+func (s *service) currentLedger(ctx context.Context) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
 	if who.reads > 0 { // the gate charged for the first
 		if problem := who.awaitTurn(ctx, callCost); problem != nil {
-			return result, problem
+			return nil, problem
 		}
 	}
 	who.reads++
 	l, err := s.node.Read(ctx)
 	if err != nil {
-		return result, err
+		return nil, err
 	}
 	if _, problem := s.verify(who.secret); problem != nil {
-		return result, problem
+		return nil, problem
 	}
 	// Only l is sure to know of every acknowledged revocation. The replica may have given it up since.
 	if l.Revoked(who.tokenID()) {
-		return result, errRevoked
+		return nil, errRevoked
 	}
-	defer func(start time.Time) { who.readTime += time.Since(start) }(time.Now())
-	if result, err = f(l); err != nil && !errors.As(err, new(*rpc.Problem)) {
+	return l, nil
+}
+
+// confirmed runs f, and gives its result once a majority is known to share the state that it saw (R13).
+func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+	start := time.Now()
+	result, err := f(l)
+	callerOf(ctx).readTime += time.Since(start)
+	if err != nil && !errors.As(err, new(*rpc.Problem)) {
 		err = s.node.Check(err)
+	}
+	if unconfirmed := s.node.Confirm(ctx, l); unconfirmed != nil {
+		return none, unconfirmed
 	}
 	return result, err
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
-func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (T, error) {
+// Each keeps its place until it is confirmed, since its page is not charged for before then.
+func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
-	return read(ctx, s, func(l *ledger.Ledger) (none T, _ error) {
-		queued := time.Now()
-		if !acquire(ctx, who.share.scans) {
-			return none, ctx.Err()
-		}
-		defer func() { <-who.share.scans }()
-		if problem := who.awaitTurn(ctx, 0); problem != nil {
-			return none, problem
-		}
-		if !acquire(ctx, s.scans) {
-			return none, ctx.Err()
-		}
-		defer func() { <-s.scans }()
-		if problem := who.roomForPage(); problem != nil {
-			return none, problem
-		}
-		start := time.Now()
-		defer func() {
-			who.readTime -= start.Sub(queued)
-			who.cost += scanCostFactor * time.Since(start).Seconds()
-			who.spend()
-		}()
-		return f(l)
-	})
+	l, err := s.currentLedger(ctx)
+	if err != nil {
+		return none, err
+	}
+	if !acquire(ctx, who.share.scans) {
+		return none, ctx.Err()
+	}
+	defer func() { <-who.share.scans }()
+	if problem := who.awaitTurn(ctx, 0); problem != nil {
+		return none, problem
+	}
+	if !acquire(ctx, s.scans) {
+		return none, ctx.Err()
+	}
+	defer func() { <-s.scans }()
+	if problem := who.roomForPage(); problem != nil {
+		return none, problem
+	}
+	defer func(before time.Duration) {
+		who.cost += scanCostFactor * (who.readTime - before).Seconds()
+		who.spend()
+	}(who.readTime)
+	return confirmed(ctx, s, l, f)
 }
 
 func acquire(ctx context.Context, slots chan<- struct{}) bool {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/ledgertest"
 	"meridian.example/meridian/internal/node"
 )
 
@@ -40,16 +40,6 @@ func plantedWorld(t *testing.T) *world {
 	w.planted = true
 	w.watch()
 	return w
-}
-
-// addInMemory changes an account's available balance behind the ledger's back.
-func addInMemory(l *ledger.Ledger, id entry.Account, amount entry.Amount) {
-	table := reflect.ValueOf(l).Elem().FieldByName("accounts").FieldByName("Table")
-	for i, ids := 0, table.FieldByName("accounts"); i < ids.Len(); i++ {
-		if entry.Account(ids.Index(i).Uint()) == id {
-			*(*entry.Amount)(unsafe.Pointer(table.FieldByName("values").Index(i).FieldByName("available").UnsafeAddr())) += amount
-		}
-	}
 }
 
 // serve reads from a replica as the API does, and passes on what a client would be told.
@@ -110,7 +100,7 @@ func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
 	onLeaderAndFollower(t, func(w *world, leader, odd *machine) {
 		payer, id, held := entry.NewAccount(far, 1), odd.raftID(), w.count[far]
 		l := w.ledgerOf(odd)
-		addInMemory(l, payer, 1000)
+		ledgertest.AddInMemory(l, payer, 1000)
 		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}})
 		w.send(leader, c, func() {})
 		for end := w.sim.Now() + time.Second; ; w.sim.Run(20 * time.Microsecond) {
@@ -135,7 +125,7 @@ func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
 func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
 	onLeaderAndFollower(t, func(w *world, _, odd *machine) {
 		account := entry.NewAccount(far, 1)
-		addInMemory(w.ledgerOf(odd), account, 1)
+		ledgertest.AddInMemory(w.ledgerOf(odd), account, 1)
 		w.keepReading(odd, odd.raftID(), func() {
 			serve(odd, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) }, func(b ledger.Balance, _ error) {
 				w.require(b.Available == poor, "a balance of %d was served", b.Available)
@@ -186,9 +176,9 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 			if thirdIs == "down" {
 				last.kill()
 			} else {
-				addInMemory(w.ledgerOf(last), payer, 2)
+				ledgertest.AddInMemory(w.ledgerOf(last), payer, 2)
 			}
-			addInMemory(w.ledgerOf(leader), payer, 1)
+			ledgertest.AddInMemory(w.ledgerOf(leader), payer, 1)
 			held, batch := w.count[far], &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), 1)}}
 			c := w.newCall(batch)
 			w.send(leader, c, func() {})
@@ -221,7 +211,7 @@ func TestAStateThatDivergesIsNeverSavedAsASnapshot(t *testing.T) {
 	w := plantedWorld(t)
 	leader, _, last := w.roles(far)
 	last.kill()
-	addInMemory(w.ledgerOf(leader), entry.NewAccount(far, accountsEach), 1)
+	ledgertest.AddInMemory(w.ledgerOf(leader), entry.NewAccount(far, accountsEach), 1)
 	saved := leader.sizes("/snapshot")
 	batch := w.bulk(far, 6000) // enough for a snapshot at the next step
 	w.send(leader, w.newCall(batch), func() {})
