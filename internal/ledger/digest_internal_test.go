@@ -152,3 +152,12 @@ func TestFormat2DigestsNeverChange(t *testing.T) {
 		t.Errorf("got %#x, want %#x; a new field of the state must be left out of its JSON while it is zero", got, want)
 	}
 }
+
+// These decide what a command does, so other values must wait for a new Format.
+func TestLimitsChangeOnlyWithTheFormat(t *testing.T) {
+	const day = 24 * time.Hour
+	got := []any{MaxBatch, MaxPlans, MaxTokens, maxWaitingMarks, MaxPromise, DuplicateWindow, network.MaxLead}
+	if want := []any{10_000, 16, 1_000_000, 32, 30 * day, 60 * day, day}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
