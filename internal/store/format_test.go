@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,7 @@ func TestAnUnreadableBlockIsDroppedInItsTurn(t *testing.T) {
 	for _, parked := range []int{0, 3} {
 		s := open(t, vfs.NewMem(), small, nil)
 		s.SetReadable(&Readable{BlockVersion: 1, LastKind: entry.Unfreeze})
-		pieces := append(right.blocks[:19:19], later.blocks[19], right.blocks[20])
+		pieces := slices.Concat(right.blocks[:19], later.blocks[19:20], right.blocks[20:21])
 		offer(t, s, pieces[len(pieces)-parked:]...)
 		in := offer(t, s, pieces[:len(pieces)-parked]...)
 		want := Unreadable{1, firstOf(19) + 7, "an entry of kind 9"}
