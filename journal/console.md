@@ -1,6 +1,54 @@
 # The console
 
-No alternatives were built or measured here. These are the reasons, and what the screenshots showed.
+Only the chosen designs were built. These are the reasons, and what browsers and screenshots showed.
+
+## Paying once, from any address
+
+The first release gave a payment a random key and kept it in the tab's storage. Each replica is its own
+origin, so another replica's page knew nothing of it. In Chromium, with no majority, then the serving
+replica killed and the others restarted, a holder paid 10.00 afresh, and the first page's "Send again"
+took the account from 1,500.00 to 1,480.00. The same storage was shown to whoever signed in next.
+
+| Option | Why not, or why |
+|---|---|
+| A cookie | It is shared between ports, so it would pass on one machine. It fails on separate hosts, and on a second device |
+| A hidden frame for each replica, to copy the record | Browsers partition a frame's storage by the top page's site, and the other replicas are down just when it matters |
+| Keep the doubt at the outpost | It has no majority at that moment |
+| Only search the statement before paying | A request that is still on its way can be saved after the search |
+| A key from the fields and the day | An honest second payment is silently swallowed, and a doubt across midnight pays twice |
+| A key from payee, amount and a count of the keys used, and the search too | Chosen. It needs no storage, and the ledger's own key check settles every race |
+
+The count comes from the outpost, so a payment needs a read first: two calls for a new payee and amount,
+and about 2 log₂ n for the n-th. With no majority that read fails, nothing is sent, and there is no
+doubt to begin with. The memo is not in the key, because someone who pays afresh retypes it. The price
+is a question when the same amount really goes to the same payee twice within six days.
+
+**Reloads.** The old page erased its record when the answer came, so a reload at that moment showed a
+blank form: 10 times in 10 when reloading straight after pressing Pay. The tab now keeps the outcome too.
+
+**Signing out.** Clearing storage reaches only the present origin, and a holder who had moved to a second
+replica was still signed in at the first. `Clear-Site-Data` can't help when that replica is down. So a token
+now ends when its tab leaves the address. Checking only that the load was a reload was wrong twice: entering
+the same address again signed the holder out, and a reload of the browser's error page signed the next person in.
+
+## Backlog and blame
+
+With 1,000 payments a mission minute at earth-1, the link to Mars showed "dark, backlog 0" for the first 22
+minutes of a blackout, and went from 98,000 to "up, 0" when it ended. The sender leaves out what is on its
+way. It can't know of a cut for a light time, and a dark link keeps its whole backlog on its way. The sender's
+arithmetic was right for sending, and the wrong thing to show. Status now adds what the far end has
+confirmed, and whether its own news says that it is behind. The same run shows 44,000 at the cut, and
+"catching up" for the 22 minutes until Mars confirms. The figure can grow in that time, since it counts new entries too.
+
+With no majority all of an outpost's watermarks stand still, and the lowest is the farthest outpost's, which
+was blamed. Status now names the outpost itself, so the command line is right as well.
+
+**Double clicks.** The first kill is over before the second click, so disabling the button while it is busy
+did nothing. The page drops a double click's second click, and the server refuses a kill while a replica is
+down that the request doesn't name. That also made it safe to repeat a fault after silence, which a test showed
+was needed: for a second after a kill, the page still sent its requests to the dead replica.
+
+## The page
 
 **One outpost's view.** A token is good at one outpost, and a real operator can't ask Mars how it
 is. So the page draws its own outpost's news with the age of each piece. Only the fault buttons use

@@ -36,6 +36,15 @@ func TestAHolderSeesMoneyArrive(t *testing.T) {
 	}
 	h.await("#incoming", "It is not known when you can spend it, since mars is out of contact.")
 	h.await("#incoming", "2.00 more")
+
+	// An alarm can stop finality while every outpost is in contact.
+	h.intercept(`if (name === "GetStatus" || name === "GetPayment") {
+		const answer = await (await send()).json();
+		answer.silent = [];
+		answer.outposts?.[0].alarms.push({kind: "awaiting_restore"});
+		return Response.json(answer);
+	}`)
+	h.await("#incoming", "It is not known when you can spend it, since earth-1 is waiting for repairs.")
 }
 
 func TestAHoldersPageFitsAPhone(t *testing.T) {
@@ -109,4 +118,20 @@ func TestProblemsAreInPlainWords(t *testing.T) {
 	rig.Must(c.RevokeToken(t.Context(), &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
 	h.await("#sign-in", "The token has been withdrawn.")
 	h.lacks("Holder 1")
+}
+
+func TestAHolderPastTheirShareIsToldHowLongToWait(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	issued := holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:1", Share: &api.Share{Burst: 1, PerSecond: 1}})
+	h := holder{newPage(t), l, "earth-1:1", issued.Secret}
+	h.at(0)
+	// Other payments spend the token's share, and the page gets the answer to the first that is turned away.
+	h.intercept(`while (name === "Pay") {
+		const other = {key: crypto.randomUUID(), from: "earth-1:1", to: "earth-1:1", amount_minor: "1"};
+		const answer = await real(url, {...options, body: JSON.stringify(other)});
+		if (!answer.ok) return answer;
+	}`)
+	h.payTen("")
+	h.await("#paid", "Not sent. This token has been used too much in a short time. It has room again in 1 s.")
+	h.paid(0)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/network"
@@ -280,6 +281,21 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 		signedOut(h)
 		h.visit(first)
 		signedOut(h)
+	})
+	t.Run("at an address that was down when they went back to it", func(t *testing.T) {
+		h := leaveInDoubt(t)
+		labtest.Fault(t, l, "kill", "earth-1/1", "")
+		h.at(1)
+		h.click("#sign-out")
+		_ = chromedp.Do(h.ctx, chromedp.Navigate("http://"+first+console.Path)) // the browser shows its own error page
+		labtest.Fault(t, l, "restart", "earth-1/1", "")
+		h.do(chromedp.Reload())
+		signedOut(h)
+	})
+	t.Run("but the holder does, on entering the address again", func(t *testing.T) {
+		h := leaveInDoubt(t)
+		h.visit(first)
+		h.await("#paid", "has not saved it so far")
 	})
 	t.Run("but the holder does, with a new token", func(t *testing.T) {
 		h := leaveInDoubt(t)

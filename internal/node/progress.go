@@ -30,7 +30,7 @@ func explainProgress(net *network.Network, news []OutpostStatus) {
 }
 
 func stopsFinality(a Alarm) bool {
-	return a.Kind == AlarmNoMajority || a.Kind == AlarmRecovering || a.Kind == AlarmFork
+	return slices.Contains([]AlarmKind{AlarmNoMajority, AlarmRecovering, AlarmFork, AlarmDiverged, AlarmUpgrade}, a.Kind)
 }
 
 // describeLink adds the far end's news to what a link's sender knows.

@@ -24,7 +24,7 @@ func farPair(age time.Duration) (*network.Network, []OutpostStatus) {
 }
 
 func TestAnOutpostThatCannotFinalizeBlamesItself(t *testing.T) {
-	for kind, want := range map[AlarmKind]entry.Outpost{AlarmNoMajority: 0, AlarmRecovering: 0, AlarmFork: 0, AlarmCertificates: 1} {
+	for kind, want := range map[AlarmKind]entry.Outpost{AlarmNoMajority: 0, AlarmRecovering: 0, AlarmFork: 0, AlarmDiverged: 0, AlarmUpgrade: 0, AlarmCertificates: 1} {
 		net, news := farPair(20 * time.Minute)
 		news[0].Alarms = []Alarm{{Kind: kind}}
 		if explainProgress(net, news); news[0].HeldBackBy != want {

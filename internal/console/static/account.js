@@ -73,7 +73,7 @@ export class Account {
       this.#read = { view, figures, shown, newest, at: Date.now() };
     }
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
-      (found) => details(found, this.#session.home, this.#style.named), (failure) => note("bad", "No details.", explain(failure)));
+      (found) => details(found, this.#session.lastStatus, this.#style.named), (failure) => note("bad", "No details.", explain(failure)));
     if (view === this.#view) refresh(this.#body, this.#draw(this.#read.shown, id, opened));
     return { balance, entries: this.#read.newest.entries };
   }

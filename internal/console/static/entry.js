@@ -33,27 +33,33 @@ export function progress(entry, account, status) {
   return there.name !== status.location.outpost && !(instant(there.frontier) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
 }
 
+// With one of these alarms an outpost makes nothing final until people have acted, which no estimate allows for.
+const REPAIRS = ["fork", "recovering", "awaiting_restore", "upgrade_needed"];
+
 // whenSpendable words one of the estimates in an answer of GetPayment.
-export function whenSpendable({ silent, clock }, time, who) {
-  if (silent.length) return `It is not known when ${who.toLowerCase()} can spend it, since ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
+export function whenSpendable({ entry, silent, clock }, time, who, status) {
+  const unknown = `It is not known when ${who.toLowerCase()} can spend it, since`;
+  if (silent.length) return `${unknown} ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
+  const there = status.outposts.find((o) => o.name === homeOf(entry.to));
+  if (time && there.alarms.some((a) => REPAIRS.includes(a.kind))) return `${unknown} ${there.name} is waiting for repairs.`;
   const left = instant(time) - instant(clock);
   const when = !time ? "by now" : left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`;
   return `${who} should be able to spend it ${when}.`;
 }
 
 // outlook says when a payment's payee can spend it, as far as this outpost can tell.
-export function outlook(found, home) {
+export function outlook(found, status) {
   const { entry, state } = found;
   if (entry.kind !== "payment") return "";
-  if (homeOf(entry.to) !== home) return whenSpendable(found, found.expected_final_at_payee, "The payee");
-  return state === "incoming" ? whenSpendable(found, found.expected_final_at, "The payee") : "The payee can spend it.";
+  if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_final_at_payee, "The payee", status);
+  return state === "incoming" ? whenSpendable(found, found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }
 
 // details shows an answer of GetPayment.
-export function details(found, home, named) {
+export function details(found, status, named) {
   const { entry, state } = found;
   return [
-    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", outlook(found, home)),
+    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", outlook(found, status)),
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],

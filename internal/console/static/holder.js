@@ -27,13 +27,13 @@ function balanceCard(balance) {
   ];
 }
 
-function incomingCard(balance, payments) {
+function incomingCard(balance, payments, status) {
   const rest = payments.reduce((sum, { entry }) => sum - BigInt(entry.amount_minor), awaited(balance));
   if (!payments.length && rest <= 0n) return html("p", { class: "soft" }, "None is known here. Money from another outpost shows once word of it has arrived.");
   return html("ul", {},
     payments.map((found) => html("li", {},
       html("b", {}, money(found.entry.amount_minor)), ` from ${found.entry.from}`, found.entry.memo && [": ", foreign(found.entry.memo)],
-      html("div", { class: "soft" }, found.state === "incoming" ? whenSpendable(found, found.expected_final_at, "You") : "You can spend it now."))),
+      html("div", { class: "soft" }, found.state === "incoming" ? whenSpendable(found, found.expected_final_at, "You", status) : "You can spend it now."))),
     rest > 0n && html("li", {}, html("b", {}, money(String(rest))), payments.length ? " more," : "", " in payments that the statement marks as not spendable yet."));
 }
 
@@ -42,13 +42,13 @@ function delays({ outposts, home, cutOff }) {
   const here = `That doesn't hold up payments within ${home.name}.`;
   if (cutOff) {
     const until = home.plan ? ` until ${date(home.plan.end)} UTC, as planned` : "";
-    return note("warn", `${home.name} is out of contact with the other outposts${until}.`, `${here} Money to or from anywhere else is safe, and has to wait.`);
+    return note("warn", `${home.name} is out of contact with the other outposts${until}.`, `${here} Money to or from anywhere else has to wait.`);
   }
   const dark = outposts.filter((o) => o.silent && !o.plan).map((o) => o.name);
   return [
-    dark.length && note("warn", `${list(dark)} ${dark.length > 1 ? "are" : "is"} out of contact.`, `${here} Money between any two outposts is safe, but may have to wait.`),
+    dark.length && note("warn", `${list(dark)} ${dark.length > 1 ? "are" : "is"} out of contact.`, `${here} Money between any two outposts may have to wait.`),
     outposts.filter((o) => o.silent && o.plan).map((o) =>
-      note("warn", `${o.name} is out of contact until ${date(o.plan.end)} UTC, as planned.`, "Money to or from there is safe, and has to wait.")),
+      note("warn", `${o.name} is out of contact until ${date(o.plan.end)} UTC, as planned.`, "Money to or from there has to wait.")),
   ];
 }
 
@@ -67,7 +67,7 @@ export function holderPage(session) {
     const payments = await Promise.all(incoming.map(({ id }) => session.call("GetPayment", { id })));
     if (session.ended.aborted) return;
     refresh(byId("balance"), balanceCard(balance));
-    refresh(byId("incoming"), incomingCard(balance, payments));
+    refresh(byId("incoming"), incomingCard(balance, payments, session.lastStatus));
   };
   const report = warnIfOld(byId("account-problem"), byId("holder"), "old", "These figures may be out of date.", "Your account can't be shown.");
   const readNow = poll(read, report, session.ended, HOLDER_POLL_MS);

@@ -70,7 +70,7 @@ export class Lookup {
       const found = await this.#session.call("GetPayment", request), { entry } = found;
       refresh(place, found.outcome === "refused" ? note("bad", "Refused.", `${explain(found)} No money moved.`) : [
         html("h3", {}, `${entry.kind} ${entry.id} `, stateTag(found)),
-        details(found, this.#session.home, link),
+        details(found, this.#session.lastStatus, link),
       ]);
     };
   }

@@ -13,8 +13,9 @@ const SHOWN_MATCHES = 3;
 // In these stages the form holds the payment, and can't be changed.
 const LOCKED = ["checking", "sending", "doubt", "duplicate"];
 
-// What a reload turns the stages into that were waiting for an answer.
-const INTERRUPTED = {
+// What a reload makes of the stages that don't last.
+const RELOADED = {
+  unsent: { why: "The form holds your last attempt, which moved no money." },
   checking: { stage: "unsent", why: "The page was reloaded first." },
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
@@ -50,16 +51,14 @@ export class PayForm {
       event.preventDefault();
       this.#submit();
     });
-    if (this.#store.saved) this.#restore(this.#store.saved);
+    if (this.#store.saved?.payment) this.#restore(this.#store.saved);
     this.#lookAgain = poll(() => this.#follow(), () => {}, session.ended);
   }
 
   #restore(state) {
-    if (state.payment) {
-      const { amount_minor, ...fields } = state.payment;
-      for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor) })) this.#form.elements[name].value = value;
-    }
-    this.#enter({ ...state, ...INTERRUPTED[state.stage] });
+    const { amount_minor, ...fields } = state.payment;
+    for (const [name, value] of Object.entries({ ...fields, amount: plainAmount(amount_minor) })) this.#form.elements[name].value = value;
+    this.#enter({ ...state, ...RELOADED[state.stage] });
   }
 
   #submit() {
@@ -108,7 +107,7 @@ export class PayForm {
         verdict = await review(this.#session, state);
         news = "The outpost is answering, and has not saved it so far.";
       } else if (state.stage === "paid") {
-        news = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.home);
+        news = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
     } catch (failure) {
       if (failure.reason === "lost") verdict = { payment: state.payment, stage: "lost", why: explain(failure) };

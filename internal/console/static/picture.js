@@ -16,10 +16,19 @@ const ALARMS = {
   no_majority: "It has no majority, and takes no payments.",
   certificates: "Its certificates expire soon.",
   recovering: "It is recovering its stream from the other outposts.",
+  awaiting_restore: "It is waiting for a restored outpost to finish recovering.",
+  diverged: "Its replicas disagree, so it takes no payments.",
+  upgrade_needed: "It has been sent data that only a newer release can read.",
 };
 
 // Why an outpost with one of these alarms holds its own finality back.
-const STOPPED = { no_majority: "which has no majority", recovering: "which is recovering", fork: "which has seen a fork" };
+const STOPPED = {
+  no_majority: "which has no majority",
+  recovering: "which is recovering",
+  fork: "which has seen a fork",
+  diverged: "whose replicas disagree",
+  upgrade_needed: "which needs an upgrade",
+};
 
 export const roleTone = (role) => ({ leader: "good", follower: "good", unreachable: "bad", down: "bad" })[role] ?? "warn";
 
@@ -100,6 +109,7 @@ function blame(holder, home, cutOff) {
   const stopped = holder.here && home.alarms.map((a) => STOPPED[a.kind]).find(Boolean);
   const by = (why, tone) => ({ text: `held back by ${holder.name}${why ? `, ${why}` : ""}`, tone });
   if (stopped) return by(stopped, "bad");
+  if (home.alarms.some((a) => a.kind === "awaiting_restore")) return { text: "waiting for another outpost's restore", tone: "bad" };
   if (cutOff) return { text: `${home.name} is cut off from the others`, tone: home.plan ? "warn" : "bad" };
   if (holder.silent) return holder.plan ? by("which is in conjunction", "warn") : by("which is dark", "bad");
   return home.streams.some((s) => s.name === holder.name && s.behind) ? by("whose backlog is still arriving", "warn") : by();

@@ -24,7 +24,7 @@ const REASONS = {
 // explain takes a Failure, a refusal or any Error. Other reasons already have plain messages.
 export function explain({ reason, message, retryAfter, keyMayBeLost }) {
   if (reason === "rate_limited") {
-    return `This token has been used too much in a short time. It has room again ${retryAfter >= 1 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
+    return `This token has been used too much in a short time. It has room again ${retryAfter > 0 ? `in ${span(Math.ceil(retryAfter))}` : "in a moment"}.`;
   }
   if (keyMayBeLost) return "That key has no answer on record. The outpost lost some keys in a restore, so look for the payment in the account's statement.";
   return REASONS[reason] ?? sentence(message || reason.replaceAll("_", " "));

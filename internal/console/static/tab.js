@@ -2,7 +2,9 @@
 //
 // Each replica's address has its own storage, so nothing here is relied on to prevent a second payment.
 
-const TOKEN = "token", PAYMENT = "payment";
+const TOKEN = "token", PAYMENT = "payment", LEFT = "left";
+// A reload that fails leaves the browser's error page, which the tab can leave and come back to unseen.
+const RELOAD_MS = 20000;
 
 let signedOut = false;
 
@@ -20,11 +22,17 @@ export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
 
 export const dropToken = () => sessionStorage.removeItem(TOKEN);
 
-// A token outlasts a reload, and no other way of leaving. Signing out at one replica's address can't
+// A token lasts only while the tab stays at this address. Signing out at one replica's address can't
 // reach another's storage, so the Back button would otherwise sign the next person in as the last.
 export function currentToken() {
-  const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload" || document.wasDiscarded;
-  if (!takeTokenFromLink() && !reloaded) dropToken();
+  // The event has an activation only if the next page is at the same address.
+  addEventListener("pageswap", ({ activation }) => activation || dropToken());
+  // Not every browser has that event, and a closed tab that is opened again has had none.
+  const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || window.navigation?.activation?.from || document.wasDiscarded;
+  const left = sessionStorage.getItem(LEFT);
+  if (!takeTokenFromLink() && (!stayed || (left && Date.now() - left > RELOAD_MS))) dropToken();
+  sessionStorage.removeItem(LEFT);
+  addEventListener("pagehide", () => sessionStorage.setItem(LEFT, Date.now()));
   return sessionStorage.getItem(TOKEN);
 }
 
