@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/token"
 )
 
 func TestAHolderSeesMoneyArrive(t *testing.T) {
@@ -122,8 +125,11 @@ func TestProblemsAreInPlainWords(t *testing.T) {
 
 func TestAHolderPastTheirShareIsToldHowLongToWait(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
-	issued := holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:1", Share: &api.Share{Burst: 1, PerSecond: 1}})
-	h := holder{newPage(t), l, "earth-1:1", issued.Secret}
+	claims := token.Claims{
+		Role: token.Holder, Account: entry.NewAccount(network.Earth1, 1), Expires: time.Now().Add(time.Hour),
+		Share: token.Share{Burst: 1, PerSecond: 1},
+	}
+	h := holder{newPage(t), l, "earth-1:1", rig.Must(l.Admin.IssueToken(claims))(t)}
 	h.at(0)
 	// Other payments spend the token's share, and the page gets the answer to the first that is turned away.
 	h.intercept(`while (name === "Pay") {
