@@ -65,6 +65,13 @@ func TestOutsideClients(t *testing.T) {
 			t.Error(out)
 		}
 	})
+	t.Run("grpcurl asks for health", func(t *testing.T) {
+		// Only reflection, which finds the schema, needs the token.
+		out := run(t, "grpcurl", "-plaintext", "-reflect-header", header, replicas[0].API, "grpc.health.v1.Health/Check")
+		if !strings.Contains(out, `"status": "SERVING"`) {
+			t.Error(out)
+		}
+	})
 	t.Run("example", func(t *testing.T) {
 		out := run(t, "go", "run", "../../examples/pay", "-api", replicas[1].API, "-token-file", l.Admin.TokenPath(0), "earth-1:1", "earth-2:2", "5")
 		if !strings.Contains(out, "final at position") {

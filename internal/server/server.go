@@ -49,6 +49,7 @@ type Node interface {
 	Now() entry.Time
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) node.Estimate
+	ClockMarks() []ledger.ClockMark
 	Status() node.Status
 }
 
@@ -194,6 +195,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.ready)
+	mux.Handle(s.healthHandler())
 	mux.Handle("GET /metrics", s.metrics.handler())
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.gate(pattern, operatorRead, h)) }
@@ -206,14 +208,4 @@ func (s *service) routes(console http.Handler) http.Handler {
 		mux.Handle("/", console)
 	}
 	return mux
-}
-
-// ready tells a load balancer whether this replica can answer calls.
-func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
-	status := s.node.Status()
-	if role := status.Self.Role; !status.HasMajority || role != "leader" && role != "follower" {
-		http.Error(w, "not ready: this replica is not part of a majority; its role is "+role, http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "ok")
 }
