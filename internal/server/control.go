@@ -29,7 +29,7 @@ func (s *service) control(ctx context.Context, procedure string, in proto.Messag
 
 // readBack is for the result of a committed command, so failing is not "unavailable".
 func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
-	l, err := s.node.Read(ctx)
+	l, err := s.node.Inspect(ctx)
 	if err != nil {
 		return nil, rpc.Problemf(api.ReasonUnknown, "the change was made but could not be read back; repeat the call")
 	}
@@ -70,7 +70,7 @@ func planMessage(p *ledger.Plan) *api.Plan {
 }
 
 func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
-	return read(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
+	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
 		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), planMessage)}, nil
 	})
 }

@@ -17,14 +17,23 @@ const statementPage = 50
 
 // read runs f on a ledger that has all that the outpost has acknowledged (R8).
 func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
-	l, err := s.currentLedger(ctx)
+	l, err := s.ledgerFrom(ctx, s.node.Read)
 	if err != nil {
 		return none, err
 	}
 	return confirmed(ctx, s, l, f)
 }
 
-func (s *service) currentLedger(ctx context.Context) (*ledger.Ledger, error) {
+// inspect is read for tokens and plans, which an operator must be able to manage while the outpost recovers.
+func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+	l, err := s.ledgerFrom(ctx, s.node.Inspect)
+	if err != nil {
+		return none, err
+	}
+	return confirmed(ctx, s, l, f)
+}
+
+func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
 	if who.reads > 0 { // the gate charged for the first
 		if problem := who.awaitTurn(ctx, callCost); problem != nil {
@@ -32,7 +41,7 @@ func (s *service) currentLedger(ctx context.Context) (*ledger.Ledger, error) {
 		}
 	}
 	who.reads++
-	l, err := s.node.Read(ctx)
+	l, err := barrier(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +74,7 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
-	l, err := s.currentLedger(ctx)
+	l, err := s.ledgerFrom(ctx, s.node.Read)
 	if err != nil {
 		return none, err
 	}

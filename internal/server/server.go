@@ -39,6 +39,7 @@ type Node interface {
 	AcceptClock(context.Context) (entry.Time, error)
 	Vouch(context.Context) error
 	Read(context.Context) (*ledger.Ledger, error)
+	Inspect(context.Context) (*ledger.Ledger, error)
 	Confirm(context.Context, *ledger.Ledger) error
 	Check(error) error
 	Changed() <-chan struct{}
