@@ -135,7 +135,7 @@ func (o Options) withDefaults() Options {
 	return Options{
 		SegmentBytes: cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
 		CacheBytes:   cmp.Or(o.CacheBytes, 8<<20),
-		PendingBytes: cmp.Or(o.PendingBytes, 16<<20),
+		PendingBytes: cmp.Or(o.PendingBytes, 32<<20),
 		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
 		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
 		ChunkBytes:   cmp.Or(o.ChunkBytes, 1<<20),

@@ -1,9 +1,13 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/block"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/history"
 )
+
+// maxPackedBytes ends a page of long memos early. A full page of ordinary entries takes half of it.
+const maxPackedBytes = 6 << 20
 
 // HistoryReader reads a period of the final history, and follows it as it grows.
 type HistoryReader struct {
@@ -58,7 +62,7 @@ func (r *HistoryReader) Rows(limit int) (HistoryPage, error) {
 	})
 }
 
-// Packed gives up to limit further entries in their canonical encoding.
+// Packed gives up to limit further entries in their canonical encoding, or fewer if their memos are long.
 func (r *HistoryReader) Packed(limit int) (HistoryPage, error) {
 	return r.next(limit, func(items []history.Item) {
 		for _, it := range items {
@@ -84,8 +88,8 @@ func (r *HistoryReader) next(limit int, add func([]history.Item)) (HistoryPage, 
 	} else if ends {
 		end = max(min(end, last.Position), r.position)
 	}
-	for r.page.Count < limit {
-		items, err := r.merge.Next(frontier, min(uint64(end-r.position), uint64(limit-r.page.Count)))
+	for r.page.Count < limit && len(r.page.Packed) < maxPackedBytes {
+		items, err := r.merge.Next(frontier, min(uint64(end-r.position), uint64(limit-r.page.Count), block.Size))
 		if err != nil {
 			return r.page, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/closing"
@@ -42,6 +43,7 @@ func (l *Ledger) about(id entry.Account) (name string, at moment, err error) {
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
+	e.Memo = strings.Clone(e.Memo) // or one row would keep all its block's memos alive
 	row := Row{Entry: e, Outpost: s, Number: n, Incarnation: m.lineage.Incarnation(s, n), State: StateAccepted}
 	switch {
 	case n <= m.tip.Counts[s]:

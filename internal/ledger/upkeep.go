@@ -9,8 +9,8 @@ import (
 	"meridian.example/meridian/internal/loop"
 )
 
-// maxUnsealed bounds the full blocks that wait in memory to be written.
-const maxUnsealed = 128
+// maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
+const maxUnsealed = 32 << 20
 
 // worthWaking is the size in bytes of a command that may leave the chores something to do.
 const worthWaking = 32 << 10
@@ -94,7 +94,7 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
-	if err := l.upkeep.streams.catchUp(func() bool { return l.store.Unsealed() > maxUnsealed }); err != nil {
+	if err := l.upkeep.streams.catchUp(func() bool { return l.store.UnsealedBytes() > maxUnsealed }); err != nil {
 		return err
 	}
 	return l.upkeep.keys.catchUp(l.keys.Behind)

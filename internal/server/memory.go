@@ -10,7 +10,7 @@ const (
 	// bodyCopies is the size of a request as read, decoded, proposed and logged, over that of its body.
 	bodyCopies = 6
 	// rowBytes is the least that a row of a batch takes, with its answer.
-	rowBytes = 384
+	rowBytes = 640
 )
 
 // pool is a kind of memory that calls take. Each has its own limits, so that
@@ -25,7 +25,7 @@ const (
 )
 
 // poolLimits are for all tokens together. Each is above what any one token can take.
-var poolLimits = [pools]int64{poolWrites: 256 << 20, poolReads: 192 << 20, poolPages: 96 << 20}
+var poolLimits = [pools]int64{poolWrites: 208 << 20, poolReads: 192 << 20, poolPages: 96 << 20}
 
 // lightUse is a use of a pool so small that the token is let into the pool's reserve.
 const lightUse = 16 * callBytes

@@ -23,8 +23,9 @@ const maxScans = 8
 var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20}, scans: 1, idleConnections: 128, paced: true}
-	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in.
-	staffLimits = &limits{memory: [pools]int64{poolWrites: 144 << 20, poolReads: 72 << 20, poolPages: 48 << 20}, scans: maxScans - 2, idleConnections: 2048}
+	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in:
+	// their writes stay just within the bounds of the node's queue, which is shared.
+	staffLimits = &limits{memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20}, scans: maxScans - 2, idleConnections: 2048}
 	// Callers who have shown no good token have one share between them.
 	strangerLimits = &limits{idleConnections: 1024, paced: true}
 )

@@ -3,6 +3,7 @@ package store
 import (
 	"hash"
 	"slices"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/block"
 	"meridian.example/meridian/internal/entry"
@@ -99,6 +100,7 @@ type candidate struct {
 	hash     hash.Hash // ready for the first entry that is not held
 	skip     int       // entries that are held
 	entries  []entry.Entry
+	size     int // of the entries that are not held
 	accounts index.Set
 	chain    chain // as computed
 	err      error
@@ -155,28 +157,47 @@ func (in *intake) take(batch []*candidate) (err error) {
 			}
 		}
 	}
-	if width := min(len(batch), scanWidth); width == 1 {
-		first.examine(m, in.store.readable)
-	} else {
-		in.store.parallel(width, func(worker int) {
-			for i := worker; i < len(batch); i += width {
-				batch[i].examine(m, in.store.readable)
+	for len(batch) > 0 {
+		for _, c := range in.examineSome(batch, m) {
+			if in.skip(c.err) {
+				in.drop(c)
+				return nil
 			}
-		})
-	}
-	for _, c := range batch {
-		if in.skip(c.err) {
-			in.drop(c)
-			return nil
+			if err := in.accept(c); err != nil {
+				return err
+			}
+			if c.from != nil {
+				pop(c.from)
+			}
+			c.entries, batch = nil, batch[1:]
 		}
-		if err := in.accept(c); err != nil {
-			return err
-		}
-		if c.from != nil {
-			pop(c.from)
+		if in.count > in.start && in.unsealedBytes() > decodedAtOnce {
+			if err := in.flush(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// examineSome examines the first candidates side by side, as many as memory allows, and gives those.
+func (in *intake) examineSome(batch []*candidate, m *block.Model) []*candidate {
+	if len(batch) == 1 {
+		batch[0].examine(m, in.store.readable)
+		return batch
+	}
+	var next, size atomic.Int64
+	in.store.parallel(min(len(batch), scanWidth), func(int) {
+		for size.Load() < int64(decodedAtOnce) {
+			i := int(next.Add(1)) - 1
+			if i >= len(batch) {
+				return
+			}
+			batch[i].examine(m, in.store.readable)
+			size.Add(int64(batch[i].size))
+		}
+	})
+	return batch[:min(int(next.Load()), len(batch))]
 }
 
 // examine does the heavy work, which needs nothing from the stream.
@@ -184,7 +205,7 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 	if c.entries, c.err = decodeOffered(c.Piece, m, r); c.err != nil {
 		return
 	}
-	c.chain = hashEntries(c.hash, c.Stream, c.entries[c.skip:])
+	c.chain, c.size = hashEntries(c.hash, c.Stream, c.entries[c.skip:]), sizeOf(c.entries[c.skip:])
 	if c.skip == 0 && block.NeedsModel(c.Data) {
 		c.accounts = index.SetOf(c.entries)
 	}
@@ -225,13 +246,15 @@ func (in *intake) accept(c *candidate) error {
 			return err
 		}
 	}
-	in.see(added, fresh)
-	in.Held = append(in.Held, Run{in.id, added.First, fresh})
+	reported := withoutLongMemos(fresh, c.size)
+	in.see(added, reported)
+	in.Held = append(in.Held, Run{in.id, added.First, reported})
 
 	if len(fresh) == block.Size {
-		b := &fullBlock{last: fresh[block.Size-1].Stamp, entries: fresh}
+		b := &fullBlock{last: fresh[block.Size-1].Stamp, size: c.size, entries: fresh}
 		if block.NeedsModel(c.Data) {
 			b.entries, b.coded, b.accounts = nil, slices.Clone(c.Data), c.accounts
+			b.size = len(b.coded) + 4*len(b.accounts)
 			in.store.decoded.put(in.key(in.wholeBlocks()), fresh)
 		}
 		in.full, in.tail, in.count, in.last = append(in.full, b), nil, added.Last, b.last

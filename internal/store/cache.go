@@ -10,9 +10,10 @@ import (
 // cache keeps the few most recently used blocks or models. Each is worth
 // hundreds of microseconds, so a scan of the list costs nothing in comparison.
 type cache[T any] struct {
-	mu    sync.Mutex
-	limit int
-	items []cached[T] // least recently used first
+	mu          sync.Mutex
+	limit, size int // in the unit of sizeOf
+	sizeOf      func(T) int
+	items       []cached[T] // least recently used first
 }
 
 type cacheKey struct {
@@ -26,9 +27,12 @@ func (st *stream) key(n uint64) cacheKey { return cacheKey{st.id, st.rewinds, n}
 type cached[T any] struct {
 	key   cacheKey
 	value T
+	size  int
 }
 
-func newCache[T any](limit int) *cache[T] { return &cache[T]{limit: limit} }
+func newCache[T any](limit int, sizeOf func(T) int) *cache[T] {
+	return &cache[T]{limit: limit, sizeOf: sizeOf}
+}
 
 func (c *cache[T]) find(key cacheKey) int {
 	return slices.IndexFunc(c.items, func(item cached[T]) bool { return item.key == key })
@@ -47,12 +51,15 @@ func (c *cache[T]) get(key cacheKey) (value T, ok bool) {
 }
 
 func (c *cache[T]) put(key cacheKey, value T) {
+	size := c.sizeOf(value)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.find(key) >= 0 {
 		return
 	}
-	if c.items = append(c.items, cached[T]{key, value}); len(c.items) > c.limit {
+	c.items = append(c.items, cached[T]{key, value, size})
+	for c.size += size; c.size > c.limit && len(c.items) > 1; {
+		c.size -= c.items[0].size
 		c.items = slices.Delete(c.items, 0, 1)
 	}
 }

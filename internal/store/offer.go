@@ -26,7 +26,8 @@ type Intake struct {
 	Unreadable []Unreadable
 }
 
-// Run is consecutive entries of a stream, within one block. They are read-only.
+// Run is consecutive entries of a stream, within one block. They are read-only,
+// and only openings are sure to have their memos.
 type Run struct {
 	Stream  entry.Outpost
 	First   entry.Number
@@ -44,9 +45,8 @@ func (f *Fork) Error() string {
 	return fmt.Sprintf("stream %d forks at entry %d: %s", f.Stream, f.Number, f.Why)
 }
 
-// maxUnsealed is how many full blocks of a stream Offer leaves to Maintain. A
-// block that arrived coded is small, and counts for an eighth.
-const maxUnsealed = 16
+// maxUnsealed is the bytes of a stream's full blocks that Offer leaves to Maintain.
+const maxUnsealed = 16 * blockBytes
 
 // Offer takes pieces in any order, with repeats and overlaps, and keeps no
 // reference to them. It extends each stream as far as its pieces verify, and
@@ -170,14 +170,20 @@ func (in *intake) run() error {
 	} else {
 		in.More = in.nextParked() != nil
 	}
+	return in.flush()
+}
+
+// flush publishes the work so far, and seals what is too much to leave to Maintain.
+func (in *intake) flush() error {
 	if err := in.publish(); err != nil {
 		return err
 	}
-	for in.count > in.start && in.now.Load().overfull() {
+	for in.count > in.start && in.now.Load().unsealedBytes() > maxUnsealed {
 		if err := in.seal(); err != nil {
 			return err
 		}
 	}
+	in.state, in.start, in.owns = *in.now.Load(), in.count, [lotKinds]bool{}
 	return nil
 }
 
@@ -215,14 +221,4 @@ func (in *intake) publish() error {
 	}
 	in.now.Store(&next)
 	return nil
-}
-
-func (v *state) overfull() bool {
-	eighths := 0
-	for _, b := range v.full {
-		if eighths++; b.coded == nil {
-			eighths += 7
-		}
-	}
-	return eighths > 8*maxUnsealed
 }

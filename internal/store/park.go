@@ -67,7 +67,7 @@ func (in *intake) parkEarly(p block.Piece) (kept bool, err error) {
 	if err := in.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
 	}
-	in.see(r, entries[held:])
+	in.see(r, withoutLongMemos(entries[held:], sizeOf(entries[held:])))
 	i, err := in.putEarly(p, entries)
 	if err != nil {
 		return false, err

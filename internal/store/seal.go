@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/store/record"
 )
 
-// sealBatch is how many blocks of a stream are sealed in one go.
+// sealBatch is how many blocks of a stream are sealed in one go, or fewer if their memos are long.
 const sealBatch = 16
 
 // Maintain seals some full blocks, and does some training ahead of need.
@@ -31,9 +31,8 @@ func (s *Store) Maintain() (more bool, err error) {
 	return more || slices.ContainsFunc(s.streams, func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
 }
 
-// Unsealed is the number of Home's full blocks that wait in memory for
-// Maintain, at 224 KiB each. Offer bounds those of other streams by itself.
-func (s *Store) Unsealed() int { return len(s.streams[s.home].now.Load().full) }
+// UnsealedBytes is the memory of Home's full blocks that wait for Maintain. Offer bounds that of other streams by itself.
+func (s *Store) UnsealedBytes() int { return s.streams[s.home].now.Load().unsealedBytes() }
 
 // seal writes the stream's next few full blocks. What it writes depends only on
 // the entries, so every replica's segments come out the same.
@@ -44,7 +43,10 @@ func (st *stream) seal() error {
 	l, k := st.store.layout, v.sealed.blocks
 	// A batch has one model and ends with its run at the latest.
 	epoch := block.EpochOf(k)
-	n := min(uint64(len(v.full)), sealBatch, l.runBlocks-k%l.runBlocks, epoch.End-k)
+	var n uint64
+	for size, most := 0, min(uint64(len(v.full)), sealBatch, l.runBlocks-k%l.runBlocks, epoch.End-k); n < most && size < sealBatch*blockBytes; n++ {
+		size += v.full[n].size
+	}
 	if n == 0 {
 		return nil
 	}

@@ -27,6 +27,7 @@ type state struct {
 // fullBlock is a whole block that waits to be sealed.
 type fullBlock struct {
 	last  entry.Stamp
+	size  int                   // in memory
 	chain atomic.Pointer[chain] // computed on demand, to spare Append
 
 	// A block has either its entries, or the model-coded bytes that it arrived
@@ -63,7 +64,7 @@ func (v *state) extend(entries []entry.Entry) {
 		v.tail = append(v.tail, entries[:n]...)
 		v.count, v.last = v.count+entry.Number(n), entries[n-1].Stamp
 		if entries = entries[n:]; len(v.tail) == block.Size {
-			v.full = append(v.full, &fullBlock{last: v.last, entries: slices.Clip(v.tail)})
+			v.full = append(v.full, &fullBlock{last: v.last, size: sizeOf(v.tail), entries: slices.Clip(v.tail)})
 			v.tail = nil
 		}
 	}

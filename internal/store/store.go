@@ -50,8 +50,8 @@ type Options struct {
 	RunBlocks, SegmentRuns int
 	// ParkFileBytes is the size at which parked pieces move on to a new file.
 	ParkFileBytes int64
-	// CacheBlocks is how many decoded blocks are kept, at 224 KiB each. The
-	// default holds a step's intake until the next step has merged it.
+	// CacheBlocks is how many decoded blocks are kept, at 256 KiB each; fewer if
+	// their memos are long. The default holds a step's intake until the next step has merged it.
 	CacheBlocks int
 }
 
@@ -129,8 +129,8 @@ func newStore(files *directory, o Options) *Store {
 		},
 		caps:      productionCaps,
 		files:     files,
-		decoded:   newCache[[]entry.Entry](cmp.Or(o.CacheBlocks, 192)),
-		oldModels: newCache[*model](o.Streams + 2),
+		decoded:   newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, sizeOf),
+		oldModels: newCache(o.Streams+2, func(*model) int { return 1 }),
 	}
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {
