@@ -39,34 +39,38 @@ Examples:
 }
 
 type tokenReport struct {
-	ID        string    `json:"id"`
-	Outpost   string    `json:"outpost"`
-	Role      string    `json:"role"`
-	Account   string    `json:"account"`
-	ReadOnly  bool      `json:"read_only"`
-	Label     string    `json:"label"`
-	IssuedAt  time.Time `json:"issued_at,omitzero"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	Revoked   bool      `json:"revoked"`
-	Secret    string    `json:"token,omitempty"`
-	File      string    `json:"file,omitempty"`
+	ID        string      `json:"id"`
+	Outpost   string      `json:"outpost"`
+	Role      string      `json:"role"`
+	Account   string      `json:"account"`
+	ReadOnly  bool        `json:"read_only"`
+	Label     string      `json:"label"`
+	IssuedAt  time.Time   `json:"issued_at,omitzero"`
+	ExpiresAt time.Time   `json:"expires_at,omitzero"`
+	Revoked   bool        `json:"revoked"`
+	Share     token.Share `json:"share,omitzero"`
+	Secret    string      `json:"token,omitempty"`
+	File      string      `json:"file,omitempty"`
 }
 
 func newTokenReport(outpost string, t *api.Token) tokenReport {
 	return tokenReport{
 		ID: t.Id, Outpost: outpost, Role: t.Role, Account: t.Account, ReadOnly: t.ReadOnly, Label: t.Label,
 		IssuedAt: optionalTime(t.IssuedAt), ExpiresAt: optionalTime(t.ExpiresAt), Revoked: t.Revoked,
+		Share: token.Share{Burst: t.Share.GetBurst(), PerSecond: t.Share.GetPerSecond()},
 	}
 }
 
 type issueCommand struct {
-	Role     string `enum:"holder,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), gateway, auditor or operator."`
-	Account  string `placeholder:"ACCOUNT" help:"A holder's account."`
-	At       string `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
-	ReadOnly bool   `help:"The holder may look but not pay."`
-	Label    string `placeholder:"TEXT" help:"A note on whom it is for."`
-	Expires  span   `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
-	Out      string `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
+	Role      string  `enum:"holder,gateway,auditor,operator" default:"holder" placeholder:"ROLE" help:"holder (the default), gateway, auditor or operator."`
+	Account   string  `placeholder:"ACCOUNT" help:"A holder's account."`
+	At        string  `placeholder:"OUTPOST" help:"Where it is good. A holder's is good at the account's home."`
+	ReadOnly  bool    `help:"The holder may look but not pay."`
+	Label     string  `placeholder:"TEXT" help:"A note on whom it is for."`
+	Expires   span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
+	Burst     *uint64 `placeholder:"100000" help:"How many payments it may make at once. A holder's default is 100000; other roles have no limit unless given one."`
+	PerSecond *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
+	Out       string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
 }
 
 func (*issueCommand) Help() string {
@@ -75,6 +79,7 @@ func (*issueCommand) Help() string {
 Examples:
 
 	meridian token issue --account mars:42 --read-only --label "Till 2" --out till.token
+	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
 	meridian token issue --role auditor --at luna --expires 30d > auditor.token`
 }
 
@@ -84,6 +89,8 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 		return usagef("give --account for a holder's token, or choose another --role")
 	case !holder && (c.Account != "" || c.ReadOnly):
 		return usagef("only a holder's token has --account or --read-only; for one that reads everything, use --role auditor")
+	case c.Burst != nil && *c.Burst == 0, c.PerSecond != nil && *c.PerSecond == 0:
+		return usagef("--burst and --per-second are at least 1; for a token that can't pay, use --read-only")
 	case holder:
 		_, _, err = env.account(ctx, c.Account)
 	}
@@ -98,6 +105,7 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
+			Share: c.share(),
 		})
 		if err == nil {
 			r = newTokenReport(at, issued.Token)
@@ -119,6 +127,15 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 			fmt.Fprintln(w, r.Secret)
 		}
 	})
+}
+
+// share is nil unless a flag sets one. The outpost fills in a part that is missing.
+func (c *issueCommand) share() *api.Share {
+	if c.Burst == nil && c.PerSecond == nil {
+		return nil
+	}
+	var none uint64
+	return &api.Share{Burst: *cmp.Or(c.Burst, &none), PerSecond: *cmp.Or(c.PerSecond, &none)}
 }
 
 // issueToFile makes the file first, so that no token is issued with nowhere to go.
@@ -234,6 +251,9 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 			role, state := cmp.Or(t.Role, nothing), "until "+words.Time(t.ExpiresAt)
 			if t.ReadOnly {
 				role += ", read-only"
+			}
+			if t.Share != (token.Share{}) && t.Share != token.HolderShare {
+				role += fmt.Sprintf(", %d then %d/s", t.Share.Burst, t.Share.PerSecond)
 			}
 			if t.Revoked {
 				state = "revoked"

@@ -19,8 +19,6 @@ const (
 	MaxPromise = 30 * 24 * time.Hour
 	// MaxPlans caps the plans that are not yet over.
 	MaxPlans = 16
-	// MaxTokens caps the tokens that have not expired.
-	MaxTokens = 1_000_000
 )
 
 // Defaults for a Plan, in mission time.
@@ -30,21 +28,6 @@ const (
 	// DefaultDrain leaves time for the dark outpost's backlog to arrive.
 	DefaultDrain = 4 * time.Hour
 )
-
-// TokenID names a token. It is random, and never 0.
-type TokenID uint64
-
-// Token is what the ledger remembers of a token that was issued or revoked.
-type Token struct {
-	ID       TokenID
-	Role     string
-	Account  entry.Account
-	ReadOnly bool
-	Label    string
-	Issued   time.Time // wall time
-	Expires  time.Time // wall time; zero for a token known only by its revocation
-	Revoked  bool
-}
 
 // Control is an operator's command. Exactly one field besides By is set.
 // Repeating one is harmless.
@@ -91,7 +74,7 @@ func (s *state) control(c *Control, count entry.Number) error {
 	case s.revoked(c.By):
 		return ErrRevoked
 	case c.IssueToken != nil:
-		return s.issue(*c.IssueToken)
+		return s.issue(c.IssueToken)
 	case c.RevokeToken != 0:
 		s.revoke(c.RevokeToken)
 	case c.Plan != nil:
@@ -112,31 +95,5 @@ func (s *state) control(c *Control, count entry.Number) error {
 	case !c.AcceptClock:
 		return refuse("the command is empty")
 	}
-	return nil
-}
-
-func (s *state) revoked(id TokenID) bool { return s.Tokens[id].Revoked }
-
-func (s *state) revoke(id TokenID) {
-	t := s.Tokens[id]
-	t.ID, t.Revoked = id, true
-	s.Tokens[id] = t
-}
-
-func (s *state) issue(t Token) error {
-	if _, known := s.Tokens[t.ID]; known {
-		return nil
-	}
-	if len(s.Tokens) >= MaxTokens {
-		for id, old := range s.Tokens {
-			if !old.Revoked && old.Expires.Before(t.Issued) {
-				delete(s.Tokens, id)
-			}
-		}
-	}
-	if len(s.Tokens) >= MaxTokens {
-		return refuse("this outpost has %d tokens already; wait for some to expire", MaxTokens)
-	}
-	s.Tokens[t.ID] = t
 	return nil
 }

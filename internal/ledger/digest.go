@@ -89,7 +89,7 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 		dst = append(appendWords(dst, uint64(count)), chain[:]...)
 	}
 	hash := l.tip.Hash()
-	dst = append(appendWords(dst, uint64(l.tip.Position), uint64(len(l.state.Tokens))), hash[:]...)
+	dst = append(appendWords(dst, uint64(l.tip.Position), uint64(l.state.Tokens.count)), hash[:]...)
 	for _, gross := range l.tip.Gross {
 		dst = appendWords(dst, gross.Hi, gross.Lo)
 	}

@@ -14,7 +14,7 @@ import (
 // they cross no link.
 func (l *Ledger) genesis() error {
 	start, end := l.config.Genesis.Reading(), entry.OpeningsEnd(l.config.Genesis)
-	l.state = state{Marks: make([]marks, l.outposts), Tokens: map[TokenID]Token{}}
+	l.state = state{Marks: make([]marks, l.outposts), Tokens: new(tokenTable)}
 	l.setFormat(Format1)
 	streams := make([][]entry.Entry, l.outposts)
 	byAccount := func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) }

@@ -91,9 +91,7 @@ type Ledger struct {
 	view     *store.View
 	tip      history.Tip
 
-	// revocations mirrors the revoked tokens, so that checking one never waits for Apply.
-	revocations sync.Map
-	// format mirrors state.Format, for the same reason.
+	// format mirrors state.Format, so that reading it never waits for Apply.
 	format atomic.Uint32
 
 	digest     uint64
@@ -256,9 +254,6 @@ func (l *Ledger) control(c *Control) (answer error) {
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovering(): // peers are expected to hold more
 	default:
 		answer = l.state.control(c, l.view.Count(l.home))
-	}
-	if answer == nil && c.RevokeToken != 0 {
-		l.revocations.Store(c.RevokeToken, true)
 	}
 	return answer
 }

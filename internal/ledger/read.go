@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -116,29 +114,6 @@ func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
 		result.Row.Position += entry.Position(count)
 	}
 	return result, nil
-}
-
-// Tokens lists the tokens that were issued or revoked here, oldest first.
-func (l *Ledger) Tokens() []Token {
-	l.mu.RLock()
-	tokens := slices.Collect(maps.Values(l.state.Tokens))
-	l.mu.RUnlock()
-	slices.SortFunc(tokens, func(a, b Token) int { return cmp.Or(a.Issued.Compare(b.Issued), cmp.Compare(a.ID, b.ID)) })
-	return tokens
-}
-
-// Token gives the record of one token, if there is one.
-func (l *Ledger) Token(id TokenID) (Token, bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	t, found := l.state.Tokens[id]
-	return t, found
-}
-
-// Revoked reports whether a token has been revoked.
-func (l *Ledger) Revoked(id TokenID) bool {
-	_, revoked := l.revocations.Load(id)
-	return revoked
 }
 
 // Lead is how far ahead of its clock this outpost stamps.

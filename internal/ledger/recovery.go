@@ -100,7 +100,6 @@ func (l *Ledger) restore(r *Restore) error {
 	s.LinkCursor = nil
 	for _, id := range r.Revoke {
 		s.revoke(id)
-		l.revocations.Store(id, true)
 	}
 	if r.Life == 0 {
 		s.beginEra(l.home, r.Era)

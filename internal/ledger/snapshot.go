@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"path"
 	"slices"
 
@@ -54,7 +53,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.work = 0
 	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Digest: l.digest, Step: step.append(nil, l.state.Format)}
-	saved.State.Tokens = maps.Clone(l.state.Tokens)
+	saved.State.Tokens = l.state.Tokens.clone()
 	accounts, names, archive := l.accounts.Copy(), l.accounts.names, l.archive
 	l.mu.Lock()
 	streams, keys := l.store.Checkpoint(), l.keys.Checkpoint()
@@ -108,13 +107,20 @@ func (l *Ledger) verify(files []disk.File) error {
 }
 
 func (s *savedState) encode(accounts iter.Seq2[entry.Account, *account], names []string) ([]byte, error) {
+	tokens := s.State.Tokens
+	if s.State.Format >= Format2 {
+		s.State.Tokens = nil
+	}
 	small, err := json.Marshal(s)
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+48*len(names)), byte(s.State.Format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+tokens.bytes+48*len(names)+64), byte(s.State.Format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
+	}
+	if s.State.Format >= Format2 {
+		buf = tokens.append(buf)
 	}
 	var previous struct {
 		id     entry.Account
@@ -150,6 +156,11 @@ func (l *Ledger) load(data []byte) (*savedState, error) {
 		return nil, fmt.Errorf("this data belongs to outpost %d of %v; the outposts in a network file can't be changed or reordered", saved.Home, saved.Names)
 	}
 	saved.Step, saved.Streams, saved.Keys = r.Bytes(), r.Bytes(), r.Bytes()
+	if format >= Format2 {
+		saved.State.Tokens = readTokenTable(&r)
+	} else if saved.State.Tokens == nil {
+		r.Fail()
+	}
 	var id entry.Account
 	var opened entry.Stamp
 	for len(r.Rest) > 0 {
@@ -169,11 +180,6 @@ func (l *Ledger) load(data []byte) (*savedState, error) {
 	}
 	l.state = saved.State
 	l.setFormat(format)
-	for id, t := range l.state.Tokens {
-		if t.Revoked {
-			l.revocations.Store(id, true)
-		}
-	}
 	return saved, nil
 }
 

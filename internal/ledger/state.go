@@ -49,7 +49,8 @@ type state struct {
 
 	Plans     []Plan
 	PlansMade uint64
-	Tokens    map[TokenID]Token
+	// Tokens is the one table for as long as the ledger is open. From Format2 on, a snapshot has it apart.
+	Tokens *tokenTable
 
 	// LinkCursor is the links' hint of how far they have sent.
 	LinkCursor []byte

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -130,25 +129,20 @@ func (c *caller) take(declared, arrived int64) *rpc.Problem {
 	return nil
 }
 
-// roomForPage says whether the call may read another page.
-func (c *caller) roomForPage() *rpc.Problem {
-	own, common := c.ownPage.used.Load(), poolLimits[poolPages]
-	if own >= c.share.limits.memory[poolPages] {
+// takePage charges for a page until it has been sent, which a slow reader can make long.
+// Taking a single byte first finds out whether the page is worth reading.
+func (c *caller) takePage(bytes int64) *rpc.Problem {
+	if !c.ownPage.raise(bytes, c.share.limits.memory[poolPages]) {
 		return c.overShare()
 	}
-	if own <= lightUse {
+	common := poolLimits[poolPages]
+	if c.ownPage.used.Load()-c.ownPage.bytes <= lightUse {
 		common = withReserve(common)
 	}
-	if c.commonPage.used.Load() >= common {
+	if !c.commonPage.raise(bytes, common) {
 		return errOverloaded
 	}
 	return nil
-}
-
-// takePage charges for a page until it has been sent, which a slow reader can make long.
-func (c *caller) takePage(bytes int64) {
-	c.ownPage.raise(bytes, math.MaxInt64)
-	c.commonPage.raise(bytes, math.MaxInt64)
 }
 
 // awaitTurn charges for a piece of work that a paced token is about to do, and holds the

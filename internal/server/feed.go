@@ -41,7 +41,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.AccountFeedPage{Entries: s.entries(ctx, page.Rows, nil), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
 }
 
 // balanceWatch tells, for far less than a look at the feed, that an account probably has news.
@@ -121,7 +121,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 		page.Packed = pageCompressor().EncodeAll(page.Packed, make([]byte, 0, len(page.Packed)/2))
 	}
 	return &api.HistoryPage{
-		Entries: s.entries(ctx, page.Rows, page.Packed), Packed: page.Packed, Count: uint32(page.Count),
+		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
 		Incarnations: each(page.Lineage.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
 	}, nil

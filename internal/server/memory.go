@@ -11,6 +11,8 @@ const (
 	bodyCopies = 6
 	// rowBytes is the least that a row of a batch takes, with its answer.
 	rowBytes = 640
+	// pageRowBytes is a row of a page, as read, converted and encoded.
+	pageRowBytes = 1 << 10
 )
 
 // pool is a kind of memory that calls take. Each has its own limits, so that

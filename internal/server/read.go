@@ -70,33 +70,35 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
-// Each keeps its place until it is confirmed, since its page is not charged for before then.
-func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
+func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (T, error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
-	l, err := s.ledgerFrom(ctx, s.node.Read)
-	if err != nil {
-		return none, err
-	}
-	if !acquire(ctx, who.share.scans) {
-		return none, ctx.Err()
-	}
-	defer func() { <-who.share.scans }()
-	if problem := who.awaitTurn(ctx, 0); problem != nil {
-		return none, problem
-	}
-	if !acquire(ctx, s.scans) {
-		return none, ctx.Err()
-	}
-	defer func() { <-s.scans }()
-	if problem := who.roomForPage(); problem != nil {
-		return none, problem
-	}
-	defer func(before time.Duration) {
-		who.cost += scanCostFactor * (who.readTime - before).Seconds()
-		who.spend()
-	}(who.readTime)
-	return confirmed(ctx, s, l, f)
+	return read(ctx, s, func(l *ledger.Ledger) (none T, _ error) {
+		queued := time.Now()
+		if !acquire(ctx, who.share.scans) {
+			return none, ctx.Err()
+		}
+		defer func() { <-who.share.scans }()
+		if problem := who.awaitTurn(ctx, 0); problem != nil {
+			return none, problem
+		}
+		if !acquire(ctx, s.scans) {
+			return none, ctx.Err()
+		}
+		defer func() { <-s.scans }()
+		if problem := who.takePage(1); problem != nil {
+			return none, problem
+		}
+		start := time.Now()
+		defer who.spend()
+		result, err := f(l)
+		who.readTime -= start.Sub(queued)
+		who.cost += scanCostFactor * time.Since(start).Seconds()
+		if problem := who.chargePage(result); problem != nil {
+			return none, problem
+		}
+		return result, err
+	})
 }
 
 func acquire(ctx context.Context, slots chan<- struct{}) bool {
@@ -108,17 +110,22 @@ func acquire(ctx context.Context, slots chan<- struct{}) bool {
 	}
 }
 
-// entries converts a page, and charges it to the call.
-func (s *service) entries(ctx context.Context, rows []ledger.Row, packed []byte) []*api.Entry {
-	const rowCost, copies = 1 << 10, 3
-	size, who := len(packed), callerOf(ctx)
-	for i := range rows {
-		size += len(rows[i].Memo)
+// chargePage charges the call for the result of a scan, if that is a page of entries.
+func (c *caller) chargePage(result any) *rpc.Problem {
+	const textCopies = 3
+	var rows []ledger.Row
+	var text int
+	switch page := result.(type) {
+	case ledger.Page:
+		rows = page.Rows
+	case ledger.HistoryPage:
+		rows, text = page.Rows, len(page.Packed)
 	}
-	who.takePage(int64(rowCost*len(rows) + copies*size))
-	who.cost += float64(len(rows)) * pageRowCost
-	who.spend()
-	return each(rows, s.entry)
+	for i := range rows {
+		text += len(rows[i].Memo)
+	}
+	c.cost += float64(len(rows)) * pageRowCost
+	return c.takePage(int64(pageRowBytes*len(rows) + textCopies*text))
 }
 
 // aboutAccount names the account in an error that says it is unknown.
@@ -195,7 +202,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.Statement{Entries: s.entries(ctx, page.Rows, nil), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
+	return &api.Statement{Entries: each(page.Rows, s.entry), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
 }
 
 func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {

@@ -32,5 +32,5 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	if err != nil {
 		return nil, err
 	}
-	return &api.FoundPayments{Entries: s.entries(ctx, page.Rows, nil), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.FoundPayments{Entries: each(page.Rows, s.entry), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
 }

@@ -439,3 +439,33 @@ func TestAHoldersWorkIsPaced(t *testing.T) {
 		t.Errorf("%d rows reached the ledger, want at most %.0f", rows.Load(), most)
 	}
 }
+
+func TestAnOperatorSetsAShare(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Node: rig.Real})
+	operator := n.Client(0, 0, client.Config{})
+	issue := func(share *api.Share) (*api.IssueTokenResponse, error) {
+		return operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1", Key: "same", Share: share})
+	}
+	var raised *api.IssueTokenResponse
+	eventually(t, "a new outpost to reach format 2", func() bool {
+		raised, _ = issue(&api.Share{Burst: 120_000})
+		return raised != nil
+	})
+	plain := rig.Must(issue(nil))(t)
+	_, err := issue(&api.Share{PerSecond: token.MaxShare + 1})
+	wantReason(t, err, api.ReasonMalformed)
+	shares := map[string]string{}
+	for _, listed := range rig.Must(operator.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens {
+		shares[listed.Id] = fmt.Sprint(listed.Share.GetBurst(), listed.Share.GetPerSecond())
+	}
+	equal(t, "the raised share", shares[raised.Token.Id], "120000 100")
+	equal(t, "the default", shares[plain.Token.Id], "100000 100")
+
+	c := n.Client(0, 0, client.Config{Token: raised.Secret, MaxAttempts: 1})
+	for i := range 12 {
+		rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t)
+	}
+	_, err = c.PayBatch(rig.Context(t), batchFrom("earth-1:1", "over", api.MaxBatch, 1))
+	wantReason(t, err, api.ReasonRateLimited)
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -31,6 +30,9 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
+	if in.Share != nil {
+		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
+	}
 	if in.Account != "" {
 		var problem *rpc.Problem
 		if claims.Account, problem = s.account(in.Account); problem != nil {
@@ -38,7 +40,11 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		}
 	}
 	if in.Key != "" {
-		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime))
+		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
+		if in.Share != nil {
+			request = fmt.Append(request, " ", claims.Share)
+		}
+		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, request)
 	}
 	_, claims, err := s.tokens.Issue(claims)
 	if err != nil {
@@ -46,7 +52,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	}
 	record := ledger.Token{
 		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly,
-		Label: in.Label, Issued: now, Expires: claims.Expires,
+		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond,
 	}
 	// The secret leaves only once its record is committed, so every token in use can be listed.
 	const procedure = apiconnect.LedgerIssueTokenProcedure
@@ -103,10 +109,15 @@ func (s *service) checkOpen(ctx context.Context, account entry.Account) error {
 }
 
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
-	return &api.Token{
+	out := &api.Token{
 		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly,
 		Label: t.Label, IssuedAt: wallStamp(t.Issued), ExpiresAt: wallStamp(t.Expires), Revoked: t.Revoked,
 	}
+	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
+	if share := claims.Answers(); share != (token.Share{}) {
+		out.Share = &api.Share{Burst: share.Burst, PerSecond: share.PerSecond}
+	}
+	return out
 }
 
 func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*api.ListTokensResponse, error) {
@@ -119,13 +130,16 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	}
 	return read(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
 		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition())}
-		tokens := slices.DeleteFunc(l.Tokens(), func(t ledger.Token) bool { return token.ID(t.ID) <= after })
-		slices.SortFunc(tokens, func(a, b ledger.Token) int { return cmp.Compare(a.ID, b.ID) })
-		if len(tokens) > api.MaxPage {
-			tokens = tokens[:api.MaxPage]
-			out.NextPage = token.ID(tokens[api.MaxPage-1].ID).String()
+		for t := range l.Tokens(ledger.TokenID(after)) {
+			if len(out.Tokens) == api.MaxPage {
+				out.NextPage = out.Tokens[api.MaxPage-1].Id
+				break
+			}
+			out.Tokens = append(out.Tokens, s.tokenMessage(&t))
 		}
-		out.Tokens = each(tokens, s.tokenMessage)
+		if problem := callerOf(ctx).takePage(int64(len(out.Tokens)) * pageRowBytes); problem != nil {
+			return nil, problem
+		}
 		return out, nil
 	})
 }
