@@ -165,7 +165,12 @@ func TestRunbookThreeDeadDisks(t *testing.T) {
 	o.awaitStatus(fmt.Sprintf("to %d came back without their keys", 3+paid))
 	o.run("balance mars:1 --token-file leaked.token", 1, "revoked")
 	o.run(payBefore, 0, `"replayed":true`)
-	o.run("pay mars:1 earth:1 30.00 --key lost", 0, fmt.Sprint("mars-", 4+paid))
+	o.run(payAfter, 1, "possible_duplicate")
+	var again struct{ ID string }
+	o.check(json.Unmarshal(o.run("pay mars:1 earth:1 30.00 --key lost --json", 0, ""), &again))
+	if lost := fmt.Sprint("mars-", 4+paid); !strings.HasPrefix(again.ID, lost+".") {
+		t.Errorf("the payment after the lost %s is %s; it should have that number, and another id", lost, again.ID)
+	}
 	o.awaitHealth(entries + 1)
 
 	o.run("down", 0, "")

@@ -185,6 +185,20 @@ func TestRestoreAtOnceForgetsWhatLiesBehindAGap(t *testing.T) {
 	}
 }
 
+// A closing can be committed between the leader's gathering a step and proposing it.
+func TestAStepFromAnotherLineageBringsNothing(t *testing.T) {
+	e, m := newOutpost(t, earth), newOutpost(t, mars)
+	paid := m.pay(account(mars, 1), account(earth, 1), 1).Number
+	m.tick(time.Second)
+	stale := m.entries(paid)
+	stale.Limit, stale.Lineage = 700, 1
+	e.commit(stale.Command(e.format, e.clock), nil)
+	e.tick(time.Second)
+	want(t, "entries held", e.Summary().View.Count(mars), paid-1)
+	e.step(m.entries(paid))
+	want(t, "entries held after a current step", e.Summary().View.Count(mars), paid)
+}
+
 // An outpost whose disks are from the past can meet an entry that spends a
 // credit which it has forgotten, before a peer's note halts it. A restore
 // lifts that alarm, and must not let the history go past the entry.

@@ -31,7 +31,9 @@ func calmWorld(t *testing.T) *world {
 // settle makes a small payment from home to its neighbour, and waits for it to be accepted.
 func (w *world) settle(home entry.Outpost) entry.Number {
 	w.t.Helper()
-	return w.wait(w.pay(w.richAccount(home), w.richAccount((home+1)%3), 1))
+	r := w.payment(w.richAccount(home), w.richAccount((home+1)%3), 1)
+	r.Memo = r.Key // or it could look like a retry of a payment whose key was lost
+	return w.wait(w.submit(&ledger.Batch{Requests: []ledger.Request{r}}))
 }
 
 func (w *world) wait(c *call) entry.Number {

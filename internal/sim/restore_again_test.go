@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/loop"
 	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/node"
 )
 
 // loseFar destroys far just after 50 entries that some machines miss, and gives what it sent to near meanwhile.
@@ -21,6 +21,18 @@ func (w *world) loseFar(missing []*machine) [][]byte {
 	w.sim.Run(100 * ms)
 	w.destroy(far)
 	return sent()
+}
+
+// keepDecisionFromSurvivors lets far hear that near and third have accepted its closing, but neither of them hear it of the other.
+func (w *world) keepDecisionFromSurvivors() {
+	darken := func(from, to entry.Outpost) { w.links[network.LinkID{From: from, To: to}].Weather.Dark = true }
+	darken(near, third)
+	darken(third, near)
+	for _, home := range []entry.Outpost{near, third} {
+		l := w.inspect(w.leader(home))
+		w.await(time.Minute, "a survivor to accept", func() bool { return l.Summary().Answer.Accepted != nil })
+		darken(far, home)
+	}
 }
 
 func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
@@ -37,8 +49,10 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 			sleeper.pause(true)
 			sleeper.isolate(true)
 			w.restore(far, backup, ledger.Restore{Rank: 1})
-			w.await(2*time.Minute, "its end", func() bool { return w.leader(far) != nil && !w.leader(far).alarmed(node.AlarmRecovering) })
-			w.blackout(far, way == "to peers that never saw the first end")
+			unseen := way == "to peers that never saw the first end"
+			if unseen {
+				w.keepDecisionFromSurvivors()
+			}
 			w.count[far] = w.recovered(far).Recovered + 1
 			_, err := w.offer(far, w.bulk(far, 1))
 			w.must(err)
@@ -52,6 +66,7 @@ func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 			}
 			backup = w.backUp(far)
 			w.destroy(far)
+			w.require(!unseen || len(w.inspect(w.leader(near)).Summary().Lineage) == 0, "near saw the first end")
 			w.blackout(far, false)
 			w.restore(far, backup, ledger.Restore{Rank: 2})
 			w.await(5*time.Second, "near to promise", func() bool {
