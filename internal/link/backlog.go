@@ -130,6 +130,9 @@ func (s *sender) groupShards() int {
 // costs seconds and not a round trip. Last, while the link can't be trusted,
 // comes another lap of everything.
 func (s *sender) plan(now time.Duration) *order {
+	if far := s.far(); far != nil && far.recovering && !s.labelled {
+		return nil // it would be refused, and then not sent again for a round trip
+	}
 	unheard := !s.belief.lit || now < s.flappingTill || now-s.news.arrived[s.link.To] > 4*s.timing.slack || s.promiseAtRisk()
 	if !unheard {
 		s.lap = lap{}

@@ -148,6 +148,7 @@ type Links struct {
 	live        liveSource
 	streams     Streams // as of the last survey
 	labels      []byte  // the records that name its incarnations
+	labelled    bool
 	withheld    []bool
 	held        []spans.Set // in streams, by stream, with what is behind a gap
 	openings    []spans.Set // by stream: what every outpost has from genesis
@@ -242,7 +243,7 @@ func (l *Links) now() time.Duration { return l.Network.Mission(l.Runtime.Now()) 
 // survey notes what is held, clears it from the inbox, and makes a report. It
 // is not done at every commit, since a catch-up parks tens of thousands of pieces.
 func (l *Links) survey(h *Holdings, now time.Duration) {
-	l.labels, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Withheld
+	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
 	l.streams, l.held = h.Streams, make([]spans.Set, len(l.in))
 	for s := range l.held {
 		stream := entry.Outpost(s)

@@ -278,7 +278,14 @@ func TestARestoredOutpostGetsItsOwnStreamBack(t *testing.T) {
 	o := w.outposts[luna]
 	had := w.outposts[earth1].streams().Count(luna)
 	o.killLeader(0)
-	o.holdings = Holdings{Streams: make(fakeStreams, 3), Rank: 1, Recovering: true}
+	o.holdings = Holdings{Streams: make(fakeStreams, 3), Rank: 1, Recovering: true, Names: Names{Recovering: true}}
+	w.run(time.Minute)
+	if count := o.streams().Count(luna); count != 0 {
+		t.Fatalf("it took %d entries from peers that had not promised its ballot", count)
+	}
+	for _, each := range w.outposts {
+		each.holdings.Names.Closing = true
+	}
 	w.until(5*time.Minute, func() bool { return o.streams().Count(luna) >= had && o.streams().Count(earth1) > 0 })
 	if _, ok := o.marks[2*int(luna)]; ok {
 		t.Error("it was offered a watermark of its lost incarnation, which only a closing may set")

@@ -41,9 +41,12 @@ func readLabel[T ~uint64](r *wire.Reader, list *[]T, outposts int) {
 	(*list)[stream] = T(r.Uint())
 }
 
+// labelled reports whether parcels name their incarnations.
+func (n *Names) labelled() bool { return len(n.Lineage) > 0 || n.Closing }
+
 // appendLabels ends a parcel with the names under which its contents were gathered.
 func (n *Names) appendLabels(dst []byte, outposts int) []byte {
-	if len(n.Lineage) == 0 && !n.Closing {
+	if !n.labelled() {
 		for stream, stage := range n.Stages {
 			if stage.Own != 0 {
 				dst = wire.Uint(wire.Uint(append(dst, tagStage), stream), stage.Own)
@@ -133,7 +136,7 @@ func (l *Links) followNames(h *Holdings) {
 func (l *Links) forgetFlightsTo(o entry.Outpost) {
 	for _, out := range l.out {
 		if out.link.To == o {
-			out.flights = nil
+			out.flights, out.order = nil, nil
 		}
 	}
 }
