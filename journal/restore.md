@@ -68,6 +68,32 @@ Ordering reports by (closings known, life) looked neat, and would have hidden a 
 report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
 Peers echo it, and an outpost that hears a higher one raises its own. It affects only who is heard.
 
+A reading of the finished code found four more, all outside what the model describes.
+
+| Guess | Counterexample | Now |
+|---|---|---|
+| Peers may send the backlog as soon as they hear of the restore | They promise seconds later, and only then label parcels. The whole backlog was refused, and came again a round trip later | They wait until they have promised |
+| An outpost that lacks a closing will be taught it | Peers ignore the reports of rolled-back disks, so it was neither taught nor compared, and went on accepting payments | It halts at a closing that it never accepted, and compares its own stream with peers that are ahead |
+| A replica that was never heard may run the old release | One dead replica at a restarted survivor held up every restore | An outpost in format 2 says that it reads format 2 |
+| Every rank that a peer goes by came with a note | After a restart it comes from the links' cursor. It was not echoed, so a restore with a slow clock was never heard | It is echoed too |
+
+## How long it takes
+
+Mars was restored from its peers on the reference network: `meridian up` at 60x, 15 processes, on 32
+cores at a load average of about 40. Mars and Earth-1 each paid a sheet of 150,000 rows. Once those were
+final, Mars's three disks were wiped. The time runs from `fault restart mars` until a payment there
+was accepted, tried every 12 mission seconds or so. Each figure is one run, in mission time.
+
+| Design | Entries to fetch | Time |
+|---|---|---|
+| Eras, from a backup | 117,554 | 2 h 38 min |
+| Closings, with the first backlog refused | 300,000 | 2 h 7 min |
+| **Closings** | 300,000 | **1 h 29 min** |
+
+Two round trips to the farthest outposts are 1 h 28 min. An outpost that must first learn of an earlier
+closing needs a third: 2.9 round trips in the simulator, against 2.0. Putting the whole lineage in every
+note would save it, but would cost every link for ever. `TestARestoreTakesTwoRoundTrips` holds both counts.
+
 ## Smaller decisions
 
 | Question | Answer |

@@ -94,6 +94,11 @@ func (l *Leader) next() (*Move, Wait, error) {
 	if c := l.decided(); c != nil {
 		return &Move{Learn: c}, Wait{}, nil
 	}
+	for _, p := range l.Peers {
+		if p != nil && !p.Recovering && self.missed(p.Closings, l.Lineage) {
+			return &Move{Missed: p.Closings}, Wait{}, nil
+		}
+	}
 	call := l.highestCall()
 	highest, named := call.Ballot, call.Lives[l.Home]
 	if named != 0 && !self.Recovering {

@@ -66,6 +66,8 @@ type Move struct {
 	Learn *Closing `json:",omitempty"`
 	// Superseded means that another copy of this outpost has been restored, so this one must halt.
 	Superseded bool `json:",omitempty"`
+	// Missed is how many closings a peer knows. Not all had this copy's acceptance, so it must halt.
+	Missed int `json:",omitempty"`
 
 	// Trust says that survivors bear out what the backup has of these streams, and Doubt that one contradicts it.
 	Trust []entry.Outpost `json:",omitempty"`
@@ -93,8 +95,19 @@ func (s *State) Allows(m *Move, lineage Lineage) bool {
 		return m.Promise.Above(s.Promised.Ballot)
 	case m.Accept != nil:
 		return m.Accept.Ballot == s.Promised.Ballot && !s.hasAccepted(m.Accept.Ballot) // a ballot proposes only once
+	case m.Missed != 0:
+		return s.missed(m.Missed, lineage)
 	}
 	return true
+}
+
+// missed reports whether so many closings can only have been decided without this copy of the outpost.
+func (s *State) missed(closings int, lineage Lineage) bool {
+	known := len(lineage)
+	if s.Accepted != nil {
+		known++
+	}
+	return !s.Recovering && closings > known
 }
 
 func (s *State) hasAccepted(b Ballot) bool { return s.Accepted != nil && s.Accepted.Ballot == b }

@@ -151,6 +151,8 @@ func (l *Ledger) move(m *closing.Move) error {
 		s.Closing.Accepted = m.Accept
 	case m.Superseded:
 		s.halt(superseded)
+	case m.Missed != 0:
+		s.halt("the other outposts have been through a restore that this one knows nothing of, so its disks are from the past")
 	}
 	for _, stream := range m.Trust {
 		s.setUnchecked(stream, 0)

@@ -152,8 +152,8 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 			if link.to != s.link.To {
 				continue
 			}
-			if link.far != nil && link.far.from != l.Home {
-				l.news.hearReport(link.far, now)
+			if link.far != nil && link.far.from != l.Home && l.news.hearReport(link.far, now) {
+				l.inbox.addNote(link.far.asNote())
 			}
 			for i := range link.flights {
 				s.flights = append(s.flights, &link.flights[i])

@@ -23,6 +23,8 @@ type closer struct {
 	mu    sync.Mutex
 	peers []*closing.Peer
 	ranks []uint64
+	// restored says that some peer has been heard recovering.
+	restored bool
 	// moving says that a move is on its way through the log.
 	moving bool
 	wait   closing.Wait
@@ -35,6 +37,13 @@ func newCloser(r *Replica) *closer {
 	return c
 }
 
+// hearRank takes in the rank of a peer's report. It must be echoed even if the report has no note, since the links ignore lower ones.
+func (c *closer) hearRank(heard link.Note) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ranks[heard.From], c.restored = heard.Rank, c.restored || heard.Recovering
+}
+
 // hear takes in a peer's note.
 func (c *closer) hear(heard link.Note, n *note) {
 	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2)}
@@ -44,7 +53,7 @@ func (c *closer) hear(heard link.Note, n *note) {
 		peer.Holds = append(peer.Holds, heard.Holds[s])
 	}
 	c.mu.Lock()
-	c.peers[heard.From], c.ranks[heard.From] = peer, heard.Rank
+	c.peers[heard.From] = peer
 	c.mu.Unlock()
 	if peer.Involved() {
 		c.consider()
@@ -55,16 +64,16 @@ func (c *closer) hear(heard link.Note, n *note) {
 func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a, known, restored := s.Answer, len(s.Lineage), len(s.Lineage) > 0
+	a, known := s.Answer, len(s.Lineage)
 	for _, peer := range c.peers {
 		if peer != nil {
-			known, restored = min(known, peer.Closings), restored || peer.Recovering
+			known = min(known, peer.Closings)
 		}
 	}
 	if known < len(s.Lineage) {
 		a.After, a.Teaches = s.Lineage[:known].ID(), s.Lineage[known:]
 	}
-	if restored {
+	if c.restored || len(s.Lineage) > 0 {
 		a.Ranks = slices.Clone(c.ranks)
 	}
 	return a

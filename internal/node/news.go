@@ -107,6 +107,7 @@ func (n *news) audit(notes []link.Note) {
 	}
 	n.r.chores.Post(func() {
 		for _, heard := range notes {
+			n.r.closer.hearRank(heard)
 			peer, err := decodeNote(heard.Data, len(n.claims))
 			l := n.r.ledger.Load()
 			if err != nil || l == nil || heard.From == n.r.config.Home {
@@ -127,7 +128,8 @@ func isNews(fork *ledger.Fork, s *ledger.Summary) bool {
 func (n *news) compare(l *ledger.Ledger, heard link.Note, peer *note) *ledger.Fork {
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
-	if own.Recovering || heard.Recovering || peer.answer.Lineage != own.Lineage.ID() {
+	lacks := peer.answer.Lineage != own.Lineage.ID() && peer.answer.Closings <= len(own.Lineage)
+	if own.Recovering || heard.Recovering || lacks {
 		return nil
 	}
 	fork := n.difference(l, own, heard, peer)

@@ -66,6 +66,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 			o.CertsExpire = expires
 		}
 	}
+	if s != nil { // no earlier release can run here any more
+		o.ReadsFormat = max(o.ReadsFormat, byte(s.Format))
+	}
 	alarm := func(kind AlarmKind, format string, args ...any) {
 		o.Alarms = append(o.Alarms, Alarm{kind, fmt.Sprintf(format, args...)})
 	}
