@@ -155,7 +155,6 @@ func (c *caller) awaitTurn(ctx context.Context, cost float64) *rpc.Problem {
 	if c.class == classStream && c.reads > 0 {
 		limit = api.MaxWait // a feed that has begun slows down, in place of ending
 	}
-	c.spend()
 	wait := c.shares.turn(c.share, cost, limit)
 	if wait > 0 && wait <= limit {
 		c.pause(ctx, wait)

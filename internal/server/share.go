@@ -65,7 +65,8 @@ type share struct {
 	// speed divides the cost of work. It rises with a share that an operator has raised.
 	speed  float64
 	memory usage
-	scans  chan struct{}
+	// scans and submissions have a slot for each that may be in progress.
+	scans, submissions chan struct{}
 
 	// The rest is guarded by shares.mu.
 	calls                      map[*caller]struct{}
@@ -104,6 +105,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
 			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
+			sh.submissions = make(chan struct{}, int(pacedSubmissions*sh.speed))
 		}
 		ss.byToken[id] = sh
 	}

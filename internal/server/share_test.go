@@ -25,6 +25,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/node"
 	"meridian.example/meridian/internal/server"
 	"meridian.example/meridian/internal/server/rig"
 	"meridian.example/meridian/internal/token"
@@ -319,7 +320,7 @@ func TestBodiesAreChargedByTheirRealSize(t *testing.T) {
 	t.Parallel()
 	arrived, release := make(chan struct{}), make(chan struct{})
 	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
-		if len(b.Requests) > 1 {
+		if len(b.Requests[0].Memo) > 0 {
 			arrived <- struct{}{}
 			<-release
 		}
@@ -431,6 +432,7 @@ func TestAHoldersWorkIsPaced(t *testing.T) {
 	}}
 	n := rig.Start(t, rig.Options{Node: script.Node})
 	c, batch, start := triesOnce(n, holderToken(n, 1)), batchFrom("earth-1:1", "k", api.MaxBatch, 1), time.Now()
+	batch.Atomic = true // so that it reaches the script whole
 	for range 10 {
 		_, _ = c.PayBatch(rig.Context(t), batch) // each fails one way or the other
 	}
@@ -468,4 +470,31 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 	}
 	_, err = c.PayBatch(rig.Context(t), batchFrom("earth-1:1", "over", api.MaxBatch, 1))
 	wantReason(t, err, api.ReasonRateLimited)
+}
+
+func TestAHoldersBatchGoesInParts(t *testing.T) {
+	t.Parallel()
+	var parts, failAt, largest atomic.Int64
+	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
+		if largest.Store(max(largest.Load(), int64(len(b.Requests)))); parts.Add(1) == failAt.Load() {
+			return node.ErrNoMajority
+		}
+		return nil
+	}}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	c, batch := triesOnce(n, holderToken(n, 1)), batchFrom("earth-1:1", "k", 1000, 1)
+	for i, answer := range rig.Must(c.PayBatch(rig.Context(t), batch))(t).Answers {
+		equal(t, "the id", answer.Id, fmt.Sprint("earth-1-", i+1))
+	}
+	equal(t, "rows accepted", script.Accepted(), 1000)
+	equal(t, "the largest part", largest.Load(), 256)
+
+	// "Unavailable" would promise that the attempt had no effect.
+	failAt.Store(parts.Load() + 2)
+	_, err := c.PayBatch(rig.Context(t), batch)
+	wantReason(t, err, api.ReasonUnknown)
+
+	batch.Atomic = true
+	rig.Must(c.PayBatch(rig.Context(t), batch))(t)
+	equal(t, "an atomic batch", largest.Load(), 1000)
 }

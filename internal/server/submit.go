@@ -19,7 +19,11 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
 		return ledger.Receipt{}, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
 	}
-	receipt, err := s.node.Submit(ctx, batch)
+	submit := s.node.Submit
+	if sh.limits.paced {
+		submit = s.submitGently
+	}
+	receipt, err := submit(ctx, batch)
 	if errors.Is(err, node.ErrUnknown) {
 		return receipt, err // they may all have been recorded
 	}
@@ -33,6 +37,56 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 	}
 	s.shares.settleAnswers(sh, rows-recorded, refused)
 	return receipt, err
+}
+
+// Every payment of the outpost waits behind the commands ahead of it, so a paced
+// token has only a few in the log at once, and each of about a millisecond's work.
+const (
+	pacedSubmissions = 8
+	partRows         = 256
+	partTextBytes    = 32 << 10
+)
+
+// submitGently submits a paced token's batch in parts, unless it is atomic.
+func (s *service) submitGently(ctx context.Context, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
+	slots := callerOf(ctx).share.submissions
+	if !acquire(ctx, slots) {
+		return whole, errBusy
+	}
+	defer func() { <-slots }()
+	if batch.Atomic {
+		return s.node.Submit(ctx, batch)
+	}
+	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
+		part.Requests = firstPart(rest)
+		receipt, err := s.node.Submit(ctx, &part)
+		switch {
+		case err != nil && whole.Answers == nil:
+			return whole, err
+		case err != nil: // it is not wrapped, since the call has had an effect whatever it says
+			return ledger.Receipt{}, partlySettled{err.Error()}
+		}
+		receipt.Answers = append(whole.Answers, receipt.Answers...)
+		whole = receipt
+	}
+	return whole, nil
+}
+
+// partlySettled is a batch that failed after its first part. Like a lost leader, it leaves the call in doubt.
+type partlySettled struct{ why string }
+
+func (e partlySettled) Error() string {
+	return "only some of the batch was settled, so send it again with the same keys: " + e.why
+}
+
+func (partlySettled) Unwrap() error { return node.ErrUnknown }
+
+func firstPart(requests []ledger.Request) []ledger.Request {
+	n := 0
+	for text := 0; n < min(len(requests), partRows) && text < partTextBytes; n++ {
+		text += len(requests[n].Memo) + len(requests[n].PayeeName)
+	}
+	return requests[:n]
 }
 
 // takeRows charges for the rows of a batch, which can cost far more than their bytes suggest.
