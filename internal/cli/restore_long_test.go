@@ -220,6 +220,7 @@ func TestRestoreShowsNoPastAndReusesNoID(t *testing.T) {
 
 func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {
 	o := newRunbook(t)
+	o.run("token issue --account mars:1 --out shop.token", 0, "")
 	o.run("fault blackout mars", 0, "")
 	o.loseDisks("mars/3") // from now on, the other two both have whatever is acknowledged
 	requests := payments("dark", 100_000)
@@ -245,6 +246,9 @@ func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {
 	o.run(fmt.Sprintf("backup restore .meridian/mars-%d/data --replica mars/%[1]d --yes", follower), 0, "backup compare")
 	o.run("fault restart mars", 0, "")
 	o.awaitStatus("ALARM at mars: recovering")
+	// It stays dark, and so can't finish. Tokens can be managed all the same.
+	o.run("token revoke shop.token", 0, "Revoked")
+	o.run("token list --at mars", 0, "revoked")
 	o.run("fault restore mars", 0, "")
 	o.mustReplay(requests[:len(ids)], ids)
 	o.send(requests[len(ids):][:1]) // the one that had no answer

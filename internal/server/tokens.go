@@ -83,7 +83,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 // admin folder signed. Whoever can list a token can then also list the one that issued it.
 func (s *service) recordCaller(ctx context.Context) error {
 	who := callerOf(ctx)
-	known, err := read(ctx, s, func(l *ledger.Ledger) (bool, error) {
+	known, err := inspect(ctx, s, func(l *ledger.Ledger) (bool, error) {
 		_, found := l.Token(who.tokenID())
 		return found, nil
 	})
@@ -128,7 +128,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 			return nil, ledger.ErrBadCursor
 		}
 	}
-	return read(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
+	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
 		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition())}
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			if len(out.Tokens) == api.MaxPage {
