@@ -16,7 +16,6 @@ import (
 	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/payrun"
 	"meridian.example/meridian/internal/sheet"
-	"meridian.example/meridian/internal/words"
 )
 
 type sheetFlags struct {
@@ -80,7 +79,7 @@ func announceTurns(env *Env, bar *progress) func(client.Attempt) {
 	var mu sync.Mutex
 	var said time.Time
 	return func(a client.Attempt) {
-		if a.Err == nil || a.Err.Reason != api.ReasonRateLimited {
+		if a.Err == nil || a.Err.RetryAfter < time.Second {
 			return
 		}
 		mu.Lock()
@@ -88,7 +87,7 @@ func announceTurns(env *Env, bar *progress) func(client.Attempt) {
 		if time.Since(said) >= time.Minute {
 			said = time.Now()
 			bar.clear()
-			fmt.Fprintf(env.Stderr, "%s\nThe run waits its turn and goes on. If you stop it, the same command pays the rest.\n", words.Printable(a.Err.Error()))
+			fmt.Fprintf(env.Stderr, "%s: this token has used its share, which an operator can raise. The run waits its turn and goes on; if you stop it, the same command does the rest.\n", a.Err.Reason)
 		}
 	}
 }

@@ -37,9 +37,9 @@ type runReport struct {
 	Problems []rowProblem `json:"problems"`
 	Warnings []string     `json:"warnings,omitempty"`
 
-	conflicts, duplicates int
-	allowDuplicate        bool
-	lastPaid              time.Time
+	conflicts, duplicates    int
+	keysLost, allowDuplicate bool
+	lastPaid                 time.Time
 }
 
 type rowProblem struct {
@@ -66,6 +66,7 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 			r.conflicts, r.Reason = r.conflicts+1, row.Reason
 		case row.DuplicateOf != "":
 			r.duplicates, r.Reason = r.duplicates+1, cmp.Or(r.Reason, row.Reason)
+			r.keysLost = r.keysLost || row.KeyLost
 		}
 	}
 	// The rows that stop a run come first, and those that are only dragged down would bury them.
@@ -126,9 +127,12 @@ func (r *runReport) verdict(stuck error) error {
 			"If these are new payments, such as another month's, give the run a new name. If not, put those rows and their references back as they were, "+
 			"and give anything that is still owed a new reference", shellQuote(r.Run), r.conflicts, r.Rows, outcome)
 	case r.duplicates > 0:
-		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n"+
-			"If they are those payments, delete the rows, or go back to the run name, references and payers that they were paid with. "+
-			"Only if they are meant to be paid as well, add --allow-duplicate", api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome)
+		advice := "If they are those payments, delete the rows, or go back to the run name, references and payers that they were paid with"
+		if r.keysLost {
+			advice = "A restore has lost the record of which rows were paid. Delete one row for each of those payments, and run the sheet again to pay the rest"
+		}
+		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n%s. Only if they are meant to be paid as well, add --allow-duplicate",
+			api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome, advice)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"iter"
 	"math/bits"
 	"slices"
 	"unicode"
@@ -18,9 +17,9 @@ import (
 
 const (
 	searchCursor = 'p'
-	// searchSpan is how many entries one page of a search looks at. It trades the
+	// searchBlocks is how many blocks one page of a search decodes. It trades the
 	// number of calls against how long each keeps a core: about 0.1 s.
-	searchSpan = 512 * block.Size
+	searchBlocks = 512
 	// memoBits is the part of a digest that depends on the memo. A search works it
 	// out only for the few payments whose payee and amount give the rest.
 	memoBits = 8
@@ -65,16 +64,16 @@ func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) 
 		return page, err
 	}
 	f := newFinder(q)
-	span := entry.Range{First: done + 1, Last: min(end, done+searchSpan)}
-	done = max(done, span.Last)
-	for m, err := range f.find(at.view, span) {
-		if err != nil {
-			return page, err
-		}
-		if page.Rows = append(page.Rows, at.row(q.Stream, m.Number, m.Entry)); len(page.Rows) == limit {
-			done = m.Number
-			break
-		}
+	find := f.inAll
+	if !q.Only.None() {
+		find = f.inAccount
+	}
+	done, err = find(at.view, entry.Range{First: done + 1, Last: end}, func(n entry.Number, e *entry.Entry) bool {
+		page.Rows = append(page.Rows, at.row(q.Stream, n, *e))
+		return len(page.Rows) < limit
+	})
+	if err != nil {
+		return page, err
 	}
 	if done < end {
 		page.Next = at.encodeCursor(searchCursor, []entry.Number{done, end})
@@ -136,41 +135,49 @@ func (f *finder) matches(e *entry.Entry) bool {
 	return found
 }
 
-// find gives the matches in a span. It leaves the cache of blocks to finality.
-func (f *finder) find(view *store.View, span entry.Range) iter.Seq2[store.Mention, error] {
-	return func(yield func(store.Mention, error) bool) {
-		if !f.Only.None() {
-			for m, err := range view.Mentions(f.Stream, f.Only, span, false) {
-				if (err != nil || f.matches(&m.Entry)) && !yield(m, err) {
-					return
-				}
-			}
-			return
+// inAccount gives take the matches among one account's entries in a span, until take
+// has enough or a page's blocks have been read. It says up to which entry it has looked.
+func (f *finder) inAccount(view *store.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (entry.Number, error) {
+	blocks, next := 0, uint64(0)
+	for m, err := range view.Mentions(f.Stream, f.Only, span, false) {
+		if err != nil {
+			return 0, err
 		}
-		space, money := make([]entry.Entry, 0, block.Size), make([]uint32, block.Size)
-		for n := span.First; n <= span.Last; {
-			var entries []entry.Entry
-			var err error
-			if (n-1)%block.Size == 0 && n+block.Size-1 <= span.Last {
-				entries, err = view.Borrow(f.Stream, block.Of(n), space)
-			} else {
-				entries, err = view.Read(f.Stream, n)
-			}
-			if err != nil {
-				yield(store.Mention{}, err)
-				return
-			}
-			// Hashing comes first, so that the filter's cache misses can overlap.
-			entries = entries[:min(entry.Number(len(entries)), span.Last-n+1)]
-			for i := range entries {
-				money[i] = moneyDigest(entries[i].To, entries[i].Amount)
-			}
-			for i := range entries {
-				if f.money.has(money[i]) && f.matches(&entries[i]) && !yield(store.Mention{Number: n + entry.Number(i), Entry: entries[i]}, nil) {
-					return
-				}
-			}
-			n += entry.Number(len(entries))
+		if k := block.Of(m.Number); k >= next {
+			blocks, next = blocks+1, k+1
+		}
+		if f.matches(&m.Entry) && !take(m.Number, &m.Entry) || blocks > searchBlocks {
+			return m.Number, nil
 		}
 	}
+	return span.Last, nil
+}
+
+// inAll is inAccount for every entry. It leaves the cache of blocks to finality.
+func (f *finder) inAll(view *store.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (_ entry.Number, err error) {
+	space, money := make([]entry.Entry, 0, block.Size), make([]uint32, block.Size)
+	n := span.First
+	for blocks := 0; n <= span.Last && blocks < searchBlocks; blocks++ {
+		var entries []entry.Entry
+		if (n-1)%block.Size == 0 && n+block.Size-1 <= span.Last {
+			entries, err = view.Borrow(f.Stream, block.Of(n), space)
+		} else {
+			entries, err = view.Read(f.Stream, n)
+		}
+		if err != nil {
+			return 0, err
+		}
+		// Hashing comes first, so that the filter's cache misses can overlap.
+		entries = entries[:min(entry.Number(len(entries)), span.Last-n+1)]
+		for i := range entries {
+			money[i] = moneyDigest(entries[i].To, entries[i].Amount)
+		}
+		for i := range entries {
+			if f.money.has(money[i]) && f.matches(&entries[i]) && !take(n, &entries[i]) {
+				return n, nil
+			}
+			n++
+		}
+	}
+	return n - 1, nil
 }

@@ -43,7 +43,7 @@ func (r *Run) recall(ctx context.Context, rows []*Row, advance func(rows int)) e
 			row.settle(Refused, probe.ID, api.ReasonKeyReused, conflictMessage(probe.ID, "from "+r.Network.FormatAccount(probe.From)))
 		default:
 			row.settle(probe.Status, "", probe.Reason, probe.Message)
-			row.DuplicateOf = probe.DuplicateOf
+			row.DuplicateOf, row.KeyLost = probe.DuplicateOf, probe.KeyLost
 		}
 	}
 	return cmp.Or(r.byOutpost(own, func(batch []*Row) error {

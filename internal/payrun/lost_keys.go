@@ -36,6 +36,7 @@ func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
 }
 
 func (r *Row) repeatsLostKey(id string) {
+	r.KeyLost = true
 	r.repeats(id, fmt.Sprintf("it was probably paid as %s, which has the same payer, payee, amount and memo, and whose key was lost when its outpost was restored", id))
 }
 

@@ -72,8 +72,9 @@ type Row struct {
 	// ID names the accepted payment. A Refused row has one if it was paid earlier, with other details.
 	ID              string
 	Reason, Message string
-	// DuplicateOf is the payment that a possible duplicate repeats.
+	// DuplicateOf is the payment that a possible duplicate repeats, and KeyLost says that a restore lost that one's key.
 	DuplicateOf string
+	KeyLost     bool
 
 	chain   chainID
 	attempt uint32

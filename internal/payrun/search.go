@@ -66,7 +66,7 @@ func (r *Run) searchRecent(ctx context.Context, rows []*Row) *search {
 		switch home := row.From.Home(); row.Status {
 		case New:
 			s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
-			s.paying[home], seesPayees = true, seesPayees || r.MayRead(row.To)
+			s.paying[home], seesPayees = true, seesPayees || row.To != row.From && r.MayRead(row.To)
 		case Unsettled:
 			s.down[home] = true
 		}
