@@ -48,6 +48,18 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} has seen a fork, and has stopped finalizing"
 
+      - alert: MeridianDiverged
+        expr: max by (outpost) (meridian_alarm{kind="diverged"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "No majority of the replicas at {{ $labels.outpost }} agrees, so it turns payments and reads away"
+
+      - alert: MeridianUpgradeNeeded
+        expr: max by (outpost) (meridian_alarm{kind="upgrade_needed"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.outpost }} can't read another outpost's entries, and makes nothing final until it is upgraded"
+
       - alert: MeridianRecovering
         expr: max by (outpost) (meridian_alarm{kind="recovering"}) == 1
         labels: {severity: ticket}
