@@ -163,11 +163,16 @@ func (in *inquest) checkKeys(l *Life) {
 	for _, now := range l.replies {
 		for _, then := range now.to.replies {
 			recorded := then.by == b.Of && then.Returned < made && !then.Invalid && (then.kept || !then.names())
-			if recorded && (now.ID != then.ID || now.Reason != then.Reason) {
+			if recorded && !(now.Invalid && !then.names() && in.paidSince(now.to, then)) && (now.ID != then.ID || now.Reason != then.Reason) {
 				in.checker.Fail(RuleRetry, "key %s got %+v before its backup was made, and %+v after the restore", now.to.key, then.Reply, now.Reply)
 			}
 		}
 	}
+}
+
+// paidSince reports whether a request was sent to a later life than the one that refused it, and so may have been paid.
+func (in *inquest) paidSince(q *request, refusal *reply) bool {
+	return slices.ContainsFunc(q.sends, func(s send) bool { return s.to.index > refusal.by.index && s.to.ended != never })
 }
 
 // checkOverruling requires that no outpost outlasted a life whose restore was undone.

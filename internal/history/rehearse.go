@@ -8,14 +8,19 @@ import (
 	"meridian.example/meridian/internal/table"
 )
 
-// Rehearse plays the history forward from a point, given the balances there,
-// over the first counts entries of each stream. It cuts each of the lost streams
-// before its first entry that would overdraw an account, as that one has spent a
-// credit that is gone. It gives the counts that are left.
+// Rehearse plays the history forward from a point, over the first counts entries
+// of each stream, given the balance there of every account whose opening is held.
+// It cuts each of the lost streams before its first entry that needs one that is
+// gone: it would overdraw an account, or pay one that was never opened. It gives
+// the counts that are left.
 func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount], counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
-	var money table.Table[entry.Amount]
-	for account, balance := range balances {
-		*money.At(account) = balance
+	var accounts table.Table[struct {
+		money entry.Amount
+		open  bool
+	}]
+	for id, balance := range balances {
+		a := accounts.At(id)
+		a.money, a.open = balance, true
 	}
 	merge, err := NewMerge(streams, from.Counts, inTurn)
 	if err != nil {
@@ -28,13 +33,17 @@ func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, ent
 			return counts, err
 		}
 		for _, it := range items {
+			stranded := !it.From.None() && accounts.At(it.From).money < it.Amount || it.Kind == entry.Payment && !accounts.At(it.To).open
 			switch {
 			case it.Number > counts[it.Outpost]:
-			case !it.From.None() && *money.At(it.From) < it.Amount && slices.Contains(lost, it.Outpost):
+				if it.Kind == entry.Open {
+					accounts.At(it.To).open = false
+				}
+			case stranded && slices.Contains(lost, it.Outpost):
 				counts[it.Outpost] = it.Number - 1
 			default:
-				*money.At(it.From) -= it.Amount
-				*money.At(it.To) += it.Amount
+				accounts.At(it.From).money -= it.Amount
+				accounts.At(it.To).money += it.Amount
 			}
 		}
 	}

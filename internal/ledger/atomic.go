@@ -9,11 +9,11 @@ import (
 // answerAtomic accepts a batch whole or not at all. The batch's key records
 // the first row's number, or the reason and the index of the row that was refused.
 func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
-	verdict, err := l.recall(&b.key, b.fields)
+	verdict, err := l.recall(&b.key, b.fields, b.rows)
 	if err != nil {
 		return err
 	}
-	if verdict.Outcome == Invalid {
+	if verdict.Reason == KeyReused {
 		for i := range answers {
 			answers[i] = verdict
 		}
@@ -21,7 +21,7 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 	}
 	if b.rowKeys {
 		for i := range b.rows {
-			if answers[i], err = l.recall(&b.rows[i].key, b.rows[i].fields); err != nil {
+			if answers[i], err = l.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
 				return err
 			}
 		}
@@ -29,14 +29,18 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
 	for verdict.Outcome == Accepted && !l.replayRows(b, verdict.Number, answers) {
 		b.key = b.key.Successor()
-		if verdict, err = l.recall(&b.key, b.fields); err != nil {
+		if verdict, err = l.recall(&b.key, b.fields, b.rows); err != nil {
 			return err
 		}
 	}
-	if verdict.Outcome == 0 {
+	if verdict.Outcome == 0 || verdict.Reason == PossibleDuplicate {
 		if err := l.checkDuplicateRows(b, answers); err != nil {
 			return err
 		}
+	}
+	if verdict.Reason == PossibleDuplicate {
+		verdict = Answer{Outcome: Invalid, Reason: InvalidBatch}
+	} else if verdict.Outcome == 0 {
 		if verdict = l.decide(b, answers); verdict.Outcome != Invalid {
 			l.record(b.key, b.fields, verdict)
 		}

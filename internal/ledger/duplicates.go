@@ -207,6 +207,31 @@ func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
 	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: number}, nil
 }
 
+// A refusal's record holds its row, plus MaxBatch for each closing that was known then.
+// A backup can be older than a restore that forgot the refusal and paid the request after all.
+
+// keptSince is how many own entries no restore has replaced since a refusal was recorded.
+func (l *Ledger) keptSince(refusal keys.Record) entry.Number {
+	lineage := l.state.Lineage
+	return lineage[min(int(refusal.Number/MaxBatch), len(lineage)):].Kept(l.home)
+}
+
+// outdated reports whether a later incarnation made entries that lack their keys, so that one may belie the refusal.
+func (l *Ledger) outdated(refusal keys.Record) bool {
+	ranges := l.state.Keyless.Ranges
+	return len(ranges) > 0 && ranges[len(ranges)-1].Last > l.keptSince(refusal)
+}
+
+// replayRefusal gives the recorded refusal of some rows, unless a later incarnation seems to have paid one.
+func (l *Ledger) replayRefusal(refusal keys.Record, rows []order) (Answer, error) {
+	for i := 0; i < len(rows) && l.outdated(refusal); i++ {
+		if paid, err := l.checkDuplicate(&rows[i].Request); err != nil || paid.Number > l.keptSince(refusal) {
+			return paid, err
+		}
+	}
+	return Answer{Outcome: Refused, Reason: Reason(refusal.Code), Replayed: true, Number: entry.Number(refusal.Number % MaxBatch)}, nil
+}
+
 // checkDuplicateRows checks the unanswered rows of a new atomic batch.
 func (l *Ledger) checkDuplicateRows(b *orders, answers []Answer) (err error) {
 	if !l.state.Keyless.guarding(l.state.Reading) {

@@ -58,6 +58,9 @@ func (l *Ledger) lookUp(payer entry.Account, key string) (Found, entry.Number, m
 	l.mu.RLock()
 	at := l.moment()
 	record, found, err := l.state.Drops.find(new(keys.Make(payer, key)), l.keys.Lookup)
+	if record.Code != 0 && l.outdated(record) {
+		record, found = keys.Record{}, false
+	}
 	l.mu.RUnlock()
 	if err == nil && !found {
 		err = ErrNotFound

@@ -213,6 +213,12 @@ func (l *Ledger) learn(c *closing.Closing) error {
 	return nil
 }
 
+// mayBeCut reports whether the closing under way may drop an account's opening.
+func (l *Ledger) mayBeCut(id entry.Account, a *account) bool {
+	c := &l.state.Closing
+	return c.HasPromised() && c.Promised.Lives[id.Home()] != 0 && a.opened > max(l.state.Pinned, l.tip.Stamp)
+}
+
 // closeOwn ends an incarnation of the outpost's own stream. It needs the lock.
 func (l *Ledger) closeOwn(cut closing.Cut) error {
 	s := &l.state
@@ -370,7 +376,7 @@ func (l *Ledger) Rehearse(counts []entry.Number, lost []entry.Outpost) ([]entry.
 	l.mu.RUnlock()
 	return history.Rehearse(at.view, at.tip.Point, func(yield func(entry.Account, entry.Amount) bool) {
 		for id, a := range accounts {
-			if !yield(id, a.final) {
+			if a.opened != 0 && !yield(id, a.final) {
 				return
 			}
 		}

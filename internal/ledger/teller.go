@@ -120,7 +120,7 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 			l.accounts.warm(b.rows[i:min(i+warmRows, len(b.rows))])
 		}
 		o := &b.rows[i]
-		if t.answers[i], err = l.recall(&o.key, o.fields); guarding && err == nil && t.answers[i].Outcome == 0 {
+		if t.answers[i], err = l.recall(&o.key, o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
 			t.answers[i], err = l.checkDuplicate(&o.Request)
 		}
 		if err != nil {
@@ -139,9 +139,9 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 	return nil
 }
 
-// recall gives the answer that settled a key, or the zero Answer if it is new.
+// recall gives the answer that settled the key of some rows, or the zero Answer if it is new.
 // It moves the key past answers whose entries were dropped, ready for record.
-func (l *Ledger) recall(key *keys.Key, fields uint64) (Answer, error) {
+func (l *Ledger) recall(key *keys.Key, fields uint64, rows []order) (Answer, error) {
 	record, found, err := l.state.Drops.find(key, l.keys.Get)
 	switch {
 	case err != nil || !found:
@@ -149,7 +149,7 @@ func (l *Ledger) recall(key *keys.Key, fields uint64) (Answer, error) {
 	case record.Fields != fields:
 		return Answer{Outcome: Invalid, Reason: KeyReused}, nil
 	case record.Code != 0:
-		return Answer{Outcome: Refused, Reason: Reason(record.Code), Replayed: true, Number: entry.Number(record.Number)}, nil
+		return l.replayRefusal(record, rows)
 	}
 	return Answer{Outcome: Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
 }
@@ -158,6 +158,8 @@ func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
 	record := keys.Record{Fields: fields, Code: uint8(a.Reason), Number: uint64(a.Number)}
 	if a.Outcome == Accepted {
 		record.Number = l.state.Drops.serial(a.Number)
+	} else {
+		record.Number += MaxBatch * uint64(len(l.state.Lineage))
 	}
 	l.keys.Put(key, record)
 }
@@ -185,7 +187,7 @@ func (l *Ledger) authorize(r *order) Reason {
 		return 0
 	case entry.Payment:
 		payee := l.accounts.known(r.To)
-		if payee == nil || payee.opened >= l.state.nextStamp() {
+		if payee == nil || payee.opened >= l.state.nextStamp() || l.mayBeCut(r.To, payee) {
 			return UnknownPayee
 		}
 		if r.PayeeName != "" {

@@ -189,7 +189,7 @@ func (w *world) require(ok bool, format string, args ...any) {
 	}
 	w.t.Helper()
 	for _, m := range w.machines() {
-		if m.process != nil {
+		if m.process != nil && m.replica != nil {
 			s := m.replica.Status()
 			own := s.Outposts[m.home]
 			w.t.Logf("%v: %s %s applied %d of %d, final %d of %v, held back by %d, %v", m, s.Self.Role, s.Self.Why,
