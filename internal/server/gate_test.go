@@ -90,7 +90,7 @@ func TestCallsInProgressAreBounded(t *testing.T) {
 		return nil
 	}}
 	c := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once)
-	batch := &api.PayBatchRequest{}
+	batch := &api.PayBatchRequest{Atomic: true} // so that it reaches the script in one part
 	for i := range api.MaxBatch {
 		p := payment(fmt.Sprint(i))
 		p.Memo = strings.Repeat("x", 1400)

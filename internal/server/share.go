@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/token"
 )
 
@@ -13,6 +14,8 @@ type limits struct {
 	memory          [pools]int64
 	scans           int
 	idleConnections int
+	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
+	partRows, partText int
 	// paced says that the token's work, and the rate at which it is turned away, are metered.
 	paced bool
 }
@@ -22,10 +25,16 @@ const maxScans = 8
 
 var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
-	holderLimits = &limits{memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20}, scans: 1, idleConnections: 128, paced: true}
+	holderLimits = &limits{
+		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
+		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, paced: true,
+	}
 	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in:
 	// their writes stay just within the bounds of the node's queue, which is shared.
-	staffLimits = &limits{memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20}, scans: maxScans - 2, idleConnections: 2048}
+	staffLimits = &limits{
+		memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20},
+		scans:  maxScans - 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+	}
 	// Callers who have shown no good token have one share between them.
 	strangerLimits = &limits{idleConnections: 1024, paced: true}
 )
@@ -48,6 +57,8 @@ const (
 	// maxDiscardCharged keeps one absurd Content-Length from slowing rejections for years.
 	maxDiscardCharged = 256 << 20
 
+	// pacedSubmissions is how many parts of batches a paced token may have in the log at once.
+	pacedSubmissions = 8
 	// allowanceBurst is the work that a rested token may do at once.
 	allowanceBurst = 2.0
 	// maxHold is the longest that a call waits for its turn, or for its rejection.

@@ -19,11 +19,7 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
 		return ledger.Receipt{}, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
 	}
-	submit := s.node.Submit
-	if sh.limits.paced {
-		submit = s.submitGently
-	}
-	receipt, err := submit(ctx, batch)
+	receipt, err := s.submitInParts(ctx, sh, batch)
 	if errors.Is(err, node.ErrUnknown) {
 		return receipt, err // they may all have been recorded
 	}
@@ -39,26 +35,20 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 	return receipt, err
 }
 
-// Every payment of the outpost waits behind the commands ahead of it, so a paced
-// token has only a few in the log at once, and each of about a millisecond's work.
-const (
-	pacedSubmissions = 8
-	partRows         = 256
-	partTextBytes    = 32 << 10
-)
-
-// submitGently submits a paced token's batch in parts, unless it is atomic.
-func (s *service) submitGently(ctx context.Context, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
-	slots := callerOf(ctx).share.submissions
-	if !acquire(ctx, slots) {
-		return whole, errBusy
+// submitInParts submits a batch a part at a time, unless it is atomic. Every payment
+// of the outpost waits behind the commands ahead of it, so none should be long.
+func (s *service) submitInParts(ctx context.Context, sh *share, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
+	if sh.limits.paced {
+		if !acquire(ctx, sh.submissions) {
+			return whole, errBusy
+		}
+		defer func() { <-sh.submissions }()
 	}
-	defer func() { <-slots }()
-	if batch.Atomic {
+	if batch.Atomic || len(sh.limits.firstPart(batch.Requests)) == len(batch.Requests) {
 		return s.node.Submit(ctx, batch)
 	}
 	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
-		part.Requests = firstPart(rest)
+		part.Requests = sh.limits.firstPart(rest)
 		receipt, err := s.node.Submit(ctx, &part)
 		switch {
 		case err != nil && whole.Answers == nil:
@@ -81,9 +71,9 @@ func (e partlySettled) Error() string {
 
 func (partlySettled) Unwrap() error { return node.ErrUnknown }
 
-func firstPart(requests []ledger.Request) []ledger.Request {
+func (l *limits) firstPart(requests []ledger.Request) []ledger.Request {
 	n := 0
-	for text := 0; n < min(len(requests), partRows) && text < partTextBytes; n++ {
+	for text := 0; n < min(len(requests), l.partRows) && text < l.partText; n++ {
 		text += len(requests[n].Memo) + len(requests[n].PayeeName)
 	}
 	return requests[:n]
