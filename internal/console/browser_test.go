@@ -184,7 +184,7 @@ func TestThePageOutlivesTheReplicaThatServedIt(t *testing.T) {
 }
 
 func TestABlackoutShows(t *testing.T) {
-	l, p := start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 300})
+	l, p := start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 600})
 	const toMars = "#links tbody tr:last-child"
 	p.await(toMars, "marsup")
 	p.await("#attention", "Nothing.")
