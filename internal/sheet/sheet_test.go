@@ -103,6 +103,12 @@ func TestProblemsNameTheirRow(t *testing.T) {
 		"memo\treference\tfrom\tto\tamount\n\"\tb\tmars:1\tmars:2\t2\n\"\tc\tmars:1\tmars:3\t3\n": `row 2: a quote (") opens here`,
 		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:2,2.00,\",\"\n":                  "row 2: two lone quotes",
 		headings + good + "b,mars:1,mars:2,2.00,\nTotal,,,4.00,\n":                                "row 4: the total is 4.00, but the rows above it add up to 3.00",
+		headings + good + "Grand total:,mars:1,mars:2,1.00,\n":                                    "row 3: it is labelled as a total",
+		headings + "b,mars:1,mars:2,310,50 eur\n":                                                 "row 2: 310,50 eur is ambiguous",
+		headings + "b,mars:1,mars:2,1,310 dollars\n":                                              "row 2: 1,310 dollars is ambiguous",
+		headings + "b,mars:1,mars:2,1,310.-\n":                                                    "row 2: 1,310.- is ambiguous",
+		headings + "b,mars:1,mars:2,1,310/-\n":                                                    "row 2: 1,310/- is ambiguous",
+		headings + "b,mars:1,mars:2,310,50;\n":                                                    "row 2: 310,50; is ambiguous",
 		headings + "Total,,,4.00,\n" + good:                                                       "row 2: the total is 4.00, but the rows add up to 1.00",
 		headings + good + "b,,,1.00,\n":                                                           `row 3: "from" is empty`,
 		headings + good + "b,mars:1,Anna,1.00,Total for March\n":                                  "row 3: to:",
@@ -130,6 +136,13 @@ func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
 		if err != nil || len(got) != 2 || got[0].Memo != want || got[0].Row != 3 || got[1].Row != 4 {
 			t.Errorf("%s: got %+v, %v", cell, got, err)
 		}
+	}
+}
+
+func TestRowsThatOnlyResembleSlipsAreRead(t *testing.T) {
+	got, err := read(headings + "Total fuel,mars:1,mars:2,310,12 pipes\nsummer,mars:1,mars:2,310,3 Jan\n")
+	if err != nil || len(got) != 2 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -140,10 +140,12 @@ func (t *textTable) swallowed(cell string) error {
 	return nil
 }
 
+const currencyWords = `eur|usd|gbp|chf|kr|fr|zł|kč|rs|(euro|dollar|pound|franc|rupee|credit)s?`
+
 // An amount that was typed with a comma and no quotes becomes two cells.
 var (
 	beforeComma = regexp.MustCompile(`^\d+([. \x{a0}\x{202f}\x{2009}'’]\d{3})*$`)
-	afterComma  = regexp.MustCompile(`^\d{1,3}(\.\d*)?[ \x{a0}]?(\p{Sc}|[A-Z]{3}|kr\.?)?$`)
+	afterComma  = regexp.MustCompile(`^\d{1,3}(\.\d*)?[ \x{a0}\x{202f}]*(\p{Sc}|[A-Z]{3}|(?i:` + currencyWords + `))?[.;/=-]*$`)
 )
 
 // splitAmount finds what may be one amount, such as 310,50 or 1,250, in two cells.

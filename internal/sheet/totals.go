@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,6 +13,12 @@ import (
 )
 
 var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\b|gesamt|totaal|razem|итог|всего|合計|合计|总计|小計|小计|합계`)
+
+// bareTotalLabel matches a cell that says "total" and nothing else.
+var bareTotalLabel = regexp.MustCompile(`(?i)^(grand|sub)?[ -]?(totals?|sum|summ[ae]|somm[ae]|gesamt(summe)?|totaal|итого|合計|合计) ?:?$`)
+
+// errFilledTotal is for a total into which the accounts above it were copied. Paying it would pay the sheet twice over.
+var errFilledTotal = errors.New("it is labelled as a total, but has an account like any other row; empty its accounts if it is a total, or else relabel it")
 
 // isTotal reports whether a row claims to be a sum: it has an amount, nothing
 // like an account where one belongs, and either says so or says nothing else.
