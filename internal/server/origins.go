@@ -3,14 +3,24 @@ package server
 import (
 	"net"
 	"net/http"
+	"strings"
 
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/network"
 )
 
-// Origins lists the replicas of r's outpost by slot, as a browser names them.
+// Origins lists the replicas of r's outpost by slot, as a browser names them:
+// in lower case, and without a port that is the scheme's default.
 func Origins(r *folder.Replica) []string {
-	return each(r.Peers(), func(peer *network.Replica) string { return network.Origin(peer.API) })
+	return each(r.Peers(), func(peer *network.Replica) string { return browserOrigin(peer.API) })
+}
+
+func browserOrigin(address string) string {
+	defaultPort := ":443"
+	if network.IsLoopback(address) {
+		defaultPort = ":80"
+	}
+	return strings.TrimSuffix(strings.ToLower(network.Origin(address)), defaultPort)
 }
 
 // allowFellows lets a console that one replica served call the outpost's others,
@@ -21,7 +31,7 @@ func allowFellows(r *folder.Replica, next http.Handler) http.Handler {
 		allowed[origin] = true
 		address := r.Peers()[slot].API
 		if _, port, err := net.SplitHostPort(address); err == nil && network.IsLoopback(address) {
-			allowed["http://localhost:"+port] = true
+			allowed[browserOrigin("localhost:"+port)] = true
 		}
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
