@@ -67,6 +67,15 @@ func TestTheWrongSchemeIsNamedAtOnce(t *testing.T) {
 	}
 }
 
+func TestACertificateForAnotherNameIsNotBlamedOnTheCA(t *testing.T) {
+	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
+	server := httptest.NewTLSServer(proxyTo(n))
+	_, err := connect(t, n, server, strings.Replace(server.URL, "127.0.0.1", "localhost", 1), client.Config{}).Pay(rig.Context(t), payment("k"))
+	if wantError(t, err, api.OutcomeInvalid, "untrusted"); !strings.Contains(err.Error(), "its address in the network file") {
+		t.Error(err)
+	}
+}
+
 func TestAProxysRefusalIsNotInDoubt(t *testing.T) {
 	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
 	// More than sockets buffer, so that the refusal comes while it is being sent.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"sync"
@@ -94,7 +95,9 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 		return "", problem
 	}
 	c, err := p.acquire(ctx, call)
-	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+	if _, ok := errors.AsType[x509.HostnameError](err); ok {
+		return "", Problemf(ReasonUntrusted, "%s: %v; call the replica by its address in the network file", p.Address, err)
+	} else if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return "", Problemf(ReasonUntrusted, "%s: %v; give the network's CA certificate", p.Address, err)
 	} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
 		return "", Problemf(ReasonUntrusted, "%s does not speak TLS; for a replica on loopback, leave out https://", p.Address)
