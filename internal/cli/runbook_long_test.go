@@ -210,6 +210,14 @@ func TestRunbookLeakedToken(t *testing.T) {
 	o.run("token revoke .meridian/admin/mars.token", 0, "now holds a new token")
 	o.run("token list --at mars --token-file leaked.token", 1, "revoked")
 	o.run("token list --at mars", 0, "revoked")
+
+	// A copy that leaked before a renewal can still be revoked by itself.
+	o.copyFile(".meridian/admin/mars.token", "leaked.token")
+	o.run("certs renew", 0, "Renewed")
+	o.run("token list --at mars --token-file leaked.token", 0, "")
+	o.run("token revoke leaked.token", 0, "Revoked")
+	o.run("token list --at mars --token-file leaked.token", 1, "revoked")
+	o.run("pay mars:1 earth:1 2.00", 0, "Accepted")
 }
 
 func TestRunbookConjunction(t *testing.T) {

@@ -53,7 +53,7 @@ func TestPayAndLookUp(t *testing.T) {
 	p.await("#found h3", markup)
 	p.await("#found", "Available90,071,992,547,409.92")
 	p.await("#found table", "−90,071,992,547,409.93")
-	if got := p.eval(`document.querySelectorAll("#found bdi *").length`); got != "0" {
+	if got := p.eval(`document.querySelectorAll("#found :is(img, bdi *)").length`); got != "0" {
 		t.Errorf("users' text made %s elements", got)
 	}
 
@@ -73,7 +73,7 @@ const misfits = `(() => {
 	const overlap = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom - 4 && b.top < a.bottom - 4;
 	const captions = all("#map .outpost text.halo");
 	return [
-		...all("input, select, button, .card, .statement td, .note, .amount, #map text").filter((e) => box(e).left < 0 || box(e).right > innerWidth).map((e) => "off screen: " + e.textContent),
+		...all("input, select, button, .card, #found td, .statement td, .note, .amount, #map text").filter((e) => box(e).left < 0 || box(e).right > innerWidth).map((e) => "off screen: " + e.textContent),
 		...all(".amount").filter((e) => lines(e) > 1).map((e) => "broken in two: " + e.textContent),
 		...captions.filter((a) => captions.some((b) => a.parentNode !== b.parentNode && overlap(box(a), box(b)))).map((e) => "covered: " + e.textContent),
 	].join("; ");

@@ -215,10 +215,16 @@ func TestRevocationEndsAFeed(t *testing.T) {
 		t.Errorf("the feed went on with %v, %v", page, err)
 	}
 	tokens := rig.Must(operator.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens
-	tokens = slices.DeleteFunc(tokens, func(t *api.Token) bool { return t.Label == token.AdminLabel })
-	if len(tokens) != 1 || !tokens[0].Revoked || tokens[0].Label != "shop" || tokens[0].Account != "earth-1:2" {
-		t.Errorf("the list is %v", tokens)
+	equal(t, "the list", describeTokens(tokens), `holder "earth-1:2" "shop" revoked=true; operator "" "`+token.AdminLabel+`" revoked=false`)
+}
+
+func describeTokens(tokens []*api.Token) string {
+	var lines []string
+	for _, t := range tokens {
+		lines = append(lines, fmt.Sprintf("%s %q %q revoked=%t", t.Role, t.Account, t.Label, t.Revoked))
 	}
+	slices.Sort(lines)
+	return strings.Join(lines, "; ")
 }
 
 func TestTokensExpireByTheNodesTime(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,9 +36,13 @@ func TestConnectionChecksEveryRequest(t *testing.T) {
 
 	equal(t, "the first", send(gateway, body), http.StatusOK)
 	equal(t, "no token", send("", body), http.StatusUnauthorized)
+	equal(t, "expired", send(n.Mint(token.Claims{Role: token.Gateway, Expires: time.Unix(1, 0)}), body), http.StatusUnauthorized)
 	equal(t, "an auditor", send(n.Mint(token.Claims{Role: token.Auditor}), body), http.StatusForbidden)
 	equal(t, "another account", send(n.Mint(token.Claims{Role: token.Holder, Account: 9}), body), http.StatusForbidden)
 	equal(t, "malformed", send(gateway, []byte{0xff}), http.StatusBadRequest)
+	script.Overloaded.Store(true)
+	equal(t, "overloaded", send(gateway, body), http.StatusServiceUnavailable)
+	script.Overloaded.Store(false)
 	equal(t, "after all that", send(gateway, body), http.StatusOK)
 	equal(t, "payments made", script.Accepted(), 2)
 }

@@ -150,7 +150,8 @@ func TestWrites(t *testing.T) {
 		first := rig.Must(c.IssueToken(ctx, in))(t)
 		time.Sleep(time.Until(first.Token.IssuedAt.AsTime().Add(time.Second))) // a new token would expire later
 		equal(t, "the secret", rig.Must(c.IssueToken(ctx, in))(t).Secret, first.Secret)
-		equal(t, "tokens, the caller's among them", len(rig.Must(c.ListTokens(ctx, &api.ListTokensRequest{}))(t).Tokens), 2)
+		equal(t, "tokens, the caller's among them", describeTokens(rig.Must(c.ListTokens(ctx, &api.ListTokensRequest{}))(t).Tokens),
+			`auditor "" "" revoked=false; operator "" "`+token.AdminLabel+`" revoked=false`)
 		if another := rig.Must(n.Client(0, 0, client.Config{}).IssueToken(ctx, in))(t); another.Token.Id == first.Token.Id {
 			t.Error("another operator got the same token")
 		}

@@ -177,8 +177,10 @@ func TestFullDisk(t *testing.T) {
 		return got.GetState() == api.StateFinal
 	})
 	labtest.Await(t, "a read from a full replica", func() bool { return s.readBalance(s.far, follower, s.far.poor[0]) != nil })
-	if s.tryOnce(follower) == nil {
-		t.Error("a payment was settled while most disks were still full")
+	for _, r := range s.far.replicas {
+		if s.tryOnce(r) == nil {
+			t.Errorf("%s settled a payment while most disks were still full", r.name)
+		}
 	}
 	s.fault("free-disk", follower)
 	s.pay(s.far)
