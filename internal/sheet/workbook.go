@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/xuri/excelize/v2"
 
@@ -42,7 +43,7 @@ type worksheet struct {
 	name string
 }
 
-// chooseWorksheet gives the worksheet that is wanted, or else the only visible one that has a header.
+// chooseWorksheet gives the worksheet that is wanted, or else the only visible one that looks like the table.
 func chooseWorksheet(book *excelize.File, wanted string, l layout) (*worksheet, error) {
 	all := book.GetSheetList()
 	names := slices.DeleteFunc(slices.Clone(all), func(name string) bool {
@@ -60,18 +61,19 @@ func chooseWorksheet(book *excelize.File, wanted string, l layout) (*worksheet, 
 	}
 	var closest *headerSearch
 	var chosen string
-	var headed []string
+	var candidates []string
 	for _, name := range names {
 		search := searchWorksheet(book, name, l)
-		if search.found() {
-			headed = append(headed, name)
+		// Passing over April's worksheet for a slip in its header would pay March's in its place.
+		if search.found() || search.stray == 1 || search.stray > 0 && len(search.missing) == 1 {
+			candidates = append(candidates, name)
 		}
 		if closest == nil || len(search.missing) < len(closest.missing) {
 			closest, chosen = search, name
 		}
 	}
-	if len(headed) > 1 {
-		return nil, &WorksheetsError{headed}
+	if len(candidates) > 1 {
+		return nil, &WorksheetsError{candidates}
 	}
 	h, err := closest.result()
 	return &worksheet{h, book, chosen}, err
@@ -81,7 +83,7 @@ func chooseWorksheet(book *excelize.File, wanted string, l layout) (*worksheet, 
 type WorksheetsError struct{ Names []string }
 
 func (e *WorksheetsError) Error() string {
-	return fmt.Sprintf("the worksheets %q all have the header; hide or delete those that aren't meant", e.Names)
+	return fmt.Sprintf("the worksheets %q all have the header, or rows that would fit under it; hide or delete those that aren't meant", e.Names)
 }
 
 func searchWorksheet(book *excelize.File, name string, l layout) *headerSearch {
@@ -125,7 +127,7 @@ func (w *worksheet) records(yield func(record) bool) {
 func storedAmount(value, shown string) (string, error) {
 	number, err := strconv.ParseFloat(value, 64)
 	if isText := err != nil; isText || value == shown && len(value) < len("0.00000000") {
-		return value, nil
+		return value, nil //nolint:nilerr // text is read as it is in CSV
 	}
 	if !showsNumber(shown, number) {
 		return "", fmt.Errorf("the amount is shown as %q, but the cell holds %s; format the column as a number with two decimals, and check the amount", shown, value)
@@ -146,6 +148,11 @@ func storedAmount(value, shown string) (string, error) {
 func showsNumber(text string, number float64) bool {
 	if plain, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && math.Abs(plain-number) <= max(0.5, math.Abs(number)/100) {
 		return true
+	}
+	// A format can draw a point where the number has none, so that 31050 shows as 310.50.
+	bare := strings.TrimFunc(text, func(r rune) bool { return !unicode.IsDigit(r) && r != '.' && r != ',' })
+	if shown, err := amount(bare); err == nil {
+		return math.Abs(float64(shown)/100-math.Abs(number)) <= 0.501 && !strings.Contains(text, "%")
 	}
 	digits, _ := strconv.ParseFloat("0"+onlyDigits(text), 64) // too many digits give infinity, which matches nothing
 	for scale := 1.0; scale <= 1e15 && !strings.Contains(text, "%"); scale *= 10 {

@@ -81,6 +81,7 @@ func TestAWorkbookReadsLikeItsCSV(t *testing.T) {
 		},
 		"a hidden empty row": func(b testBook) { b.must(b.SetRowVisible(firstSheet, 5, false)) },
 		"notes in front":     func(b testBook) { b.fill("Notes", []any{"Ask Ada"}); b.must(b.MoveSheet("Notes", firstSheet)) },
+		"a list of staff":    func(b testBook) { b.fill("Staff", []any{"Name", "Account", "Salary"}, []any{"Ada", "mars:3", 8}) },
 		"last month, hidden": func(b testBook) {
 			b.fill("February", []any{"reference", "from", "to", "amount"})
 			b.must(b.SetSheetVisible("February", false))
@@ -96,7 +97,13 @@ func TestAWorkbookReadsLikeItsCSV(t *testing.T) {
 
 func TestAWorkbookThatCouldMeanTwoThingsIsRefused(t *testing.T) {
 	for want, change := range map[string]func(testBook){
-		`row 4: the amount is shown as "01-May"`:             func(b testBook) { b.number("D4", "46508"); b.format("D4", "dd-mmm") },
+		`row 4: the amount is shown as "01-May"`:  func(b testBook) { b.number("D4", "46508"); b.format("D4", "dd-mmm") },
+		`row 4: the amount is shown as "310.50"`:  func(b testBook) { b.number("D4", "31050"); b.format("D4", `0"."00`) },
+		`row 4: the amount is shown as "$310.50"`: func(b testBook) { b.number("D4", "31050"); b.format("D4", `"$"0\.00`) },
+		`the worksheets ["Sheet1" "Mistyped"] all have`: func(b testBook) {
+			b.fill("Mistyped", []any{"reference", "from", "to", "amout"}, []any{"a", "mars:1", "mars:2", 1})
+		},
+		`the worksheets ["Sheet1" "Continued"] all have`:     func(b testBook) { b.fill("Continued", []any{"a", "mars:1", "mars:2", 1}) },
 		`row 6: the amount is shown as "800%"`:               func(b testBook) { b.format("D6", "0%") },
 		`row 4: the amount "12.3450" has more than two`:      func(b testBook) { b.number("D4", "12.345"); b.format("D4", "0.00") },
 		`row 4: the amount "1.250" is ambiguous`:             func(b testBook) { b.must(b.SetCellStr(firstSheet, "D4", "1.250")) },
