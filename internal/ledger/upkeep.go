@@ -42,7 +42,11 @@ func (c *chore) once() (more bool, err error) {
 // catchUp does the chore while it is behind.
 func (c *chore) catchUp(behind func() bool) (err error) {
 	for more := true; more && err == nil && behind(); {
-		more, err = c.once()
+		c.mu.Lock()
+		if behind() { // the background may have caught up during the wait
+			more, err = c.do()
+		}
+		c.mu.Unlock()
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"sync"
 
 	"meridian.example/meridian/internal/block"
@@ -85,7 +86,7 @@ func (v *state) model(e block.Epoch) (_ *block.Model, err error) {
 	} else {
 		v.store.training.Lock()
 		defer v.store.training.Unlock()
-		err = m.train(v, e, e.TrainTo)
+		err = m.train(v, e, e.TrainTo, math.MaxInt)
 	}
 	return m.ready, err
 }
@@ -102,10 +103,10 @@ func (v *state) loadModel(e block.Epoch) (*block.Model, error) {
 	return m, nil
 }
 
-// train feeds the trainer up to some more blocks, and finishes after the last.
+// train feeds the trainer up to some more blocks or about some more bytes, and finishes after the last.
 // It never has to train another model: a block is coded with a model only once
 // that exists, and a model leaves memory only once it is on disk.
-func (m *model) train(v *state, e block.Epoch, blocks uint64) error {
+func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	if m.trainer == nil {
 		m.trainer = block.NewTrainer()
 	}
@@ -113,7 +114,8 @@ func (m *model) train(v *state, e block.Epoch, blocks uint64) error {
 	err := v.scan(blockRange(from, min(from+blocks, e.TrainTo)), func(_ uint64, entries []entry.Entry) bool {
 		m.trainer.Add(entries)
 		m.fed++
-		return true
+		bytes -= sizeOf(entries)
+		return bytes > 0 || (e.TrainFrom+m.fed-from)%scanWidth != 0 // use all that has been decoded
 	})
 	if e.TrainFrom+m.fed == e.TrainTo {
 		m.ready, m.trainer = m.trainer.Model(), nil
@@ -147,7 +149,7 @@ func (s *Store) trainAhead() (worked bool, err error) {
 	}
 	defer l.model.mu.Unlock()
 	if l.model.ready == nil {
-		err = l.model.train(l.stream.now.Load(), l.epoch, trainBatch)
+		err = l.model.train(l.stream.now.Load(), l.epoch, trainBatch, trainBatch*blockBytes)
 	}
 	if l.model.ready != nil {
 		s.lesson = nil
