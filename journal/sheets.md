@@ -29,8 +29,37 @@ on only after a look-up of its own key.
 | Remember the payer locally, and look its key up | A request that timed out can arrive after the look-up |
 | Remember it, and use its next key up with a payment that must be refused | Chosen |
 
-The local record says only where to ask. Without it, a changed payer is the one edit that can pay
-twice, and the payroll guide says so.
+The local record says only where to ask. Without it, a changed payer is left to the duplicate check.
+
+## Slips that keys can't catch
+
+On the first release, each of these paid someone twice: renumbering the rows under a new first one, a run
+named `payroll-2027-3` after `payroll-2027-03`, a reference that came back as `Mrz 27`, and a changed payer
+on another machine. April's sheet under March's name paid nobody and exited with 0, as memos weren't compared.
+
+So every row is now looked up before any is sent, and one conflict stops the sheet. We considered letting a
+changed memo pass when most rows keep theirs, as it may be a mended typo. But a reference that is reused
+for another invoice of the same sum looks just the same, and would silently never be paid.
+
+The other slips make new keys, and only the payments themselves show them. Five days at peak load are 173
+million entries.
+
+| Option | Verdict |
+|---|---|
+| Treat more spellings of a name or a date as equal | Keys can never change, and no list of spellings ends. Not built |
+| Read each payer's or payee's statement | A statement decodes a block of 4,096 entries for each one that it shows, and a sheet has thousands of accounts. Not built |
+| Have the ledger keep an index of recent payments | It would cost every ordinary payment a write. Not built |
+| Send 4 bytes a row, and have a replica pass over its streams once | Chosen. A two-row sheet against 44 million entries takes 1.3 s |
+
+The search first took 3.9 to 6.3 s. We had guessed that decoding was the cost, but 54% was cache misses in a
+2 MiB filter, which is now sized to the sheet. The memo has 8 bits of each digest, so that last month's
+million rows aren't sent back for comparing. A holder's search reads only the blocks that have its account.
+It once never ended: 4 MiB of digests cost more than one turn of a holder's share, on every retry.
+
+Five days span a long weekend and let a weekly sheet through. Matching on the payer too would miss a changed
+payer. Ignoring the payer would stop every sheet of rents, and a large one with no memos by chance alone. So
+another payer's payment needs more evidence, and the best is its key: the search names the payer, and a
+look-up says whether that payer paid this reference.
 
 ## Do the tests notice?
 
@@ -47,12 +76,20 @@ The last two need an exact order of three or four events, which is why `TestTrap
 
 ## Reading
 
-We ran 122 re-saved variants of two sample sheets. None was misread. The only ordinary form that is
-refused is an amount in scientific notation, and that stays, since a spreadsheet drops digits when it
-writes one. An unquoted `1,250` before an omitted memo gives a well-formed row that pays 1.00. At first
-it was refused only when the file's rows differed in length, which shows that a person typed it. That
-still let a one-row file through, so a whole amount followed by a cell of three digits is now always
-refused. A file that means the memo `250` must write `1.00`.
+We ran 172 re-saved variants of two CSV sheets and a workbook. None was misread. The only ordinary form that is
+refused is an amount in scientific notation in CSV, and that stays, since a spreadsheet drops digits when it
+writes one.
+
+An unquoted `1,250` or `310,50` before an omitted memo gives a well-formed row that pays 1.00 or 310.00. At first
+that was refused only when the file's rows differed in length, which shows that a person typed it. Files whose
+rows all lacked the memo got through, so it is now always refused. Two lone quotes are valid CSV too, and make one
+cell of all between them. A cell with a line break is refused if it holds what looks like a row.
+
+Workbooks are read with Excelize, since it applies number formats. A reference must be read as it is shown,
+or it would have another key than in the same sheet's CSV. An amount must be read as it is stored, since a
+format can round it, and checked against what is shown, since `1.5` can become 1 May and be stored as 46508.
+That takes two passes. A third checks the XML, because the library takes a syntax error for the last row.
+They run side by side, at about 30,000 rows a second.
 
 ## Speed
 
@@ -79,7 +116,7 @@ number and counts on from there, and formats 4,096 rows to a goroutine: 4.06 mil
 
 ## Where the commands stand
 
-On the reference network on one 32-core host that other work kept at a load average of 40 to 55.
+Before sheets were checked for duplicates, on the reference network on one 32-core host that other work kept at a load average of 40 to 55.
 Each figure is wall time for the whole command.
 
 | Command | Size | Takes |
@@ -90,5 +127,20 @@ Each figure is wall time for the whole command.
 | `history`, CSV or JSONL | 4,060,001 entries | 1.1 s, 1.0 s |
 | `statement` | 50 of an account's 3 million entries | 0.02 s |
 | `statement --format csv` | 1,000,000 entries | 1.9 s |
+
+The checks were measured later, against 40 million payments of the reference workload in the last five days. The
+network and the command shared 12 cores of a host at a load average of 50 to 60.
+
+| Sheet | Token | Without the checks | With them |
+|---|---|---|---|
+| 1,000,000 new rows | Operator | 5.9 s | 10.1 s, and 0.7 GB |
+| The same | Gateway | | 12.2 s |
+| The same | Holder, with a burst of a million and 5,000 a second | | 18.6 s |
+| 100,000 new rows | Holder | | 5.3 s |
+| 1,000,000 rows, all replayed | Operator | 7.1 s | 6.3 s |
+| 1,000,000 rows, all duplicates | Operator | Paid again | 19.8 s, and 1.2 GB |
+| A dry run of 1,000,000 rows in .xlsx | Operator | | 45 s |
+
+A holder with the default share needs over a minute to check a million rows, and hours to pay them.
 
 A dry run is slower for a very large sheet that was paid and then shuffled, as neighbouring rows are then in different blocks.
