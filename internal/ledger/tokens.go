@@ -163,7 +163,10 @@ func (b *tokenBucket) data() []byte {
 }
 
 func (b *tokenBucket) all(yield func(tokenRecord) bool) {
-	for r, rest := cutToken(b.data()); r != nil && yield(r); r, rest = cutToken(rest) {
+	for r, rest := cutToken(b.data()); r != nil; r, rest = cutToken(rest) {
+		if !yield(r) {
+			return
+		}
 	}
 }
 

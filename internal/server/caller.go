@@ -177,7 +177,8 @@ func (c *caller) spend() {
 
 // pause sleeps for d, or until the call is ended.
 func (c *caller) pause(ctx context.Context, d time.Duration) {
-	for ; d > 0 && c.ended.Load() == nil && rpc.Pause(ctx, min(d, sweepEvery)); d -= sweepEvery {
+	for d > 0 && c.ended.Load() == nil && rpc.Pause(ctx, min(d, sweepEvery)) {
+		d -= sweepEvery
 	}
 }
 

@@ -27,7 +27,10 @@ func TestConnectionChecksEveryRequest(t *testing.T) {
 	send := func(secret string, body []byte) int {
 		rig.Must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: h\r\nConnection: meridian-express-1\r\nContent-Type: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 			apiconnect.LedgerPayProcedure, rpc.ContentType, secret, len(body), body))(t)
-		response := rig.Must(http.ReadResponse(in, nil))(t)
+		response, err := http.ReadResponse(in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		rig.Must(io.ReadAll(response.Body))(t)
 		return response.StatusCode

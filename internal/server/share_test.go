@@ -74,7 +74,10 @@ func startFeed(t *testing.T, n *rig.Network, secret, query string) rawCall {
 func (c rawCall) answer() (http.Header, string) {
 	c.t.Helper()
 	_ = c.SetReadDeadline(time.Now().Add(2 * time.Minute)) // only ends a test that hangs
-	response := rig.Must(http.ReadResponse(bufio.NewReader(c), nil))(c.t)
+	response, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.Header, string(rig.Must(io.ReadAll(response.Body))(c.t))
 }
@@ -299,8 +302,8 @@ func http2Client(t *testing.T) *http.Client {
 func stockClients(t *testing.T, n *rig.Network) map[string]apiconnect.LedgerClient {
 	clients := map[string]apiconnect.LedgerClient{}
 	add := func(name string, c *http.Client, options ...connecthttp.Option) {
-		for suffix, more := range map[string][]connecthttp.Option{"": nil, " with gzip": {connecthttp.WithSendGzip()}} {
-			clients[name+suffix] = apiconnect.NewLedgerClient(connect.NewClient(connecthttp.NewTransport(c, "http://"+n.Address(0, 0), append(more, options...)...)))
+		for suffix, more := range map[string][]connecthttp.Option{"plain": nil, "gzip": {connecthttp.WithSendGzip()}} {
+			clients[name+", "+suffix] = apiconnect.NewLedgerClient(connect.NewClient(connecthttp.NewTransport(c, "http://"+n.Address(0, 0), append(more, options...)...)))
 		}
 	}
 	add("Connect over HTTP/1", http.DefaultClient)
@@ -371,7 +374,10 @@ func TestBadGzipIsMalformed(t *testing.T) {
 	for name, body := range map[string][]byte{"not gzip": []byte("{} and more than a header"), "cut short": whole[:len(whole)-4], "empty": nil} {
 		r := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodPost, "http://"+n.Address(0, 0)+apiconnect.LedgerPayProcedure, bytes.NewReader(body)))(t)
 		r.Header = http.Header{"Authorization": {"Bearer " + holderToken(n, 1)}, "Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
-		response := rig.Must(http.DefaultClient.Do(r))(t)
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
 		response.Body.Close()
 		equal(t, name, response.StatusCode, http.StatusBadRequest)
 	}

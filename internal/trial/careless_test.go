@@ -78,15 +78,15 @@ var habits = map[string]func(*careless){
 		body := bytes.Repeat([]byte(" "), api.MaxBatchBytes-1)
 		c.repeat(200, "PayBatch", func() io.Reader { return io.MultiReader(bytes.NewReader(body)) })
 	},
-	"refused-batches": func(c *careless) { c.repeatBatch(8, func() []byte { return batchOf(api.MaxBatch, 1<<50, "") }) },
+	"refused-batches": func(c *careless) { c.repeatBatch(8, func() []byte { return batchOf(api.MaxBatch, "") }) },
 	"long-memos": func(c *careless) {
-		c.repeatBatch(8, func() []byte { return batchOf(api.MaxBatch, 1<<50, strings.Repeat("水", 140)) })
+		c.repeatBatch(8, func() []byte { return batchOf(api.MaxBatch, strings.Repeat("水", 140)) })
 	},
 	"replayed-batches": func(c *careless) {
-		same := batchOf(api.MaxBatch, 1<<50, "")
+		same := batchOf(api.MaxBatch, "")
 		c.repeatBatch(8, func() []byte { return same })
 	},
-	"single-payments": func(c *careless) { c.repeatBatch(1000, func() []byte { return batchOf(1, 1<<50, "") }) },
+	"single-payments": func(c *careless) { c.repeatBatch(1000, func() []byte { return batchOf(1, "") }) },
 	"balances": func(c *careless) {
 		c.repeat(1000, "GetBalance", func() io.Reader { return strings.NewReader(`{"account":"earth-1:1"}`) })
 	},
@@ -107,8 +107,9 @@ func payments(rows int, amount int64, memo string) *api.PayBatchRequest {
 	return batch
 }
 
-func batchOf(rows int, amount int64, memo string) []byte {
-	data, _ := proto.Marshal(payments(rows, amount, memo)) // the strings are valid
+// batchOf is payments that will be refused.
+func batchOf(rows int, memo string) []byte {
+	data, _ := proto.Marshal(payments(rows, 1<<50, memo)) // the strings are valid
 	return data
 }
 

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/token"
 )
 
 // orFail unwraps a result: orFail(f())(b) ends the benchmark if f failed.
@@ -41,10 +42,12 @@ func peakMiB(b *testing.B, l *lab.Lab, home entry.Outpost) (peak float64) {
 	return peak
 }
 
-// slowestPayment pays every 10 ms until stop is called, which gives the longest that one took, in ms.
+// slowestPayment pays every 10 ms, with a token of its own, until stop is called, which gives the longest that one took, in ms.
 func slowestPayment(b *testing.B, l *lab.Lab, home entry.Outpost) (stop func() float64) {
 	ctx, cancel := context.WithCancel(b.Context())
-	c, result, name := orFail(l.Client(home))(b), make(chan time.Duration), l.Network.Name(home)
+	config := orFail(l.ClientConfig(home))(b)
+	config.Token = orFail(l.Admin.IssueToken(token.Claims{Role: token.Gateway, Home: home, Expires: time.Now().Add(time.Hour)}))(b)
+	c, result, name := orFail(client.New(config))(b), make(chan time.Duration), l.Network.Name(home)
 	go func() {
 		var slowest time.Duration
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
@@ -55,6 +58,7 @@ func slowestPayment(b *testing.B, l *lab.Lab, home entry.Outpost) (stop func() f
 		result <- slowest
 	}()
 	return func() float64 {
+		defer c.Close()
 		cancel()
 		return (<-result).Seconds() * 1000
 	}
