@@ -61,6 +61,11 @@ payer. Ignoring the payer would stop every sheet of rents, and a large one with 
 another payer's payment needs more evidence, and the best is its key: the search names the payer, and a
 look-up says whether that payer paid this reference.
 
+Comparing memos as text still paid twice when a spreadsheet rewrote the memo along with the reference, or its
+column was dropped. Flagging every equal sum within a run would stop those who pay invoices under one run name.
+So an empty memo matches any, and memos that are dates are compared as dates. Most rows then need two digests,
+and a sheet of over half a million rows takes two passes. The figures below are from before that.
+
 ## Do the tests notice?
 
 One test edits a sheet at random against two real outposts, 40 seeds of 12 steps, while answers are lost

@@ -38,10 +38,15 @@ func PaymentDigest(to entry.Account, amount entry.Amount, memo string) uint32 {
 }
 
 func moneyDigest(to entry.Account, amount entry.Amount) uint32 {
+	return AnyMemoDigest(to, amount) >> memoBits
+}
+
+// AnyMemoDigest finds the payments of an amount to a payee, whatever their memos.
+func AnyMemoDigest(to entry.Account, amount entry.Amount) uint32 {
 	var b [12]byte
 	binary.LittleEndian.PutUint32(b[:], uint32(to))
 	binary.LittleEndian.PutUint64(b[4:], uint64(amount))
-	return uint32(xxh3.Hash(b[:])) >> memoBits
+	return uint32(xxh3.Hash(b[:]))
 }
 
 // Search asks for the payments of one stream that have one of some digests.
@@ -127,7 +132,10 @@ func (f *finder) matches(e *entry.Entry) bool {
 	if e.Kind != entry.Payment || e.AcceptedAt < f.Since || !f.Sees(e.From) && !f.Sees(e.To) {
 		return false
 	}
-	digest := PaymentDigest(e.To, e.Amount, e.Memo)
+	return f.wants(AnyMemoDigest(e.To, e.Amount)) || f.wants(PaymentDigest(e.To, e.Amount, e.Memo))
+}
+
+func (f *finder) wants(digest uint32) bool {
 	if !f.whole.has(digest) {
 		return false
 	}

@@ -23,7 +23,7 @@ func (r *Run) findDuplicates(ctx context.Context, rows []*Row) (stuck error) {
 	for _, row := range having(New, rows) {
 		if err := s.missed(row.From.Home()); err != nil {
 			row.Status, stuck = Unsettled, err
-		} else if len(s.found) > 0 && s.found[row.likeness()] != nil {
+		} else if len(s.found) > 0 && (s.found[row.likeness()] != nil || s.alike(row) != nil) {
 			row.Status, row.attempt = Unsettled, 0
 			suspects = append(suspects, row)
 		}
@@ -48,7 +48,8 @@ func (r *Row) repeats(id, message string) {
 
 // comparison decides which rows repeat the payments that a search found.
 //
-// A like payment from the row's own payer always counts. One from another payer
+// A like payment from the row's own payer always counts, and so does one whose
+// memo a spreadsheet may have dropped or rewritten. One from another payer
 // is often honest, as many people pay a shop the same sum. It counts if there is a
 // memo and only one such payer, or if that payer paid this very reference of this run.
 type comparison struct {
@@ -103,13 +104,19 @@ func (c *comparison) payers(like likeness) *likePayers {
 }
 
 func (c *comparison) compare(row *Row) {
+	for _, like := range c.alike(row) {
+		if own := c.payers(like).byPayer[row.From]; c.ownRows[own.id] == nil {
+			c.refuse(row, own, fmt.Sprintf("the memo %q", like.memo))
+			return
+		}
+	}
 	like := row.likeness()
 	p := c.payers(like)
 	switch own := p.byPayer[row.From]; {
 	case own != nil && (c.ownRows[own.id] == nil || c.addedSince(row, c.ownRows[own.id])):
-		c.refuse(row, own)
+		c.refuse(row, own, sameMemo)
 	case len(p.outside) == 1 && like.memo != "":
-		c.refuse(row, p.outside[0])
+		c.refuse(row, p.outside[0], sameMemo)
 	default:
 		for _, payment := range p.outside[:min(len(p.outside), maxOtherPayers)] {
 			if c.MayPay(payment.from) == nil && c.failed[payment.from.Home()] == nil {
@@ -142,7 +149,7 @@ func (c *comparison) compareUnasked(rows []*Row) {
 	}
 	for _, d := range c.unaskable {
 		if 2*repeated[[2]entry.Account{d.row.From, d.payment.from}] > unpaid[d.row.From] {
-			c.refuse(d.row, d.payment)
+			c.refuse(d.row, d.payment, sameMemo)
 		}
 	}
 }
@@ -166,7 +173,9 @@ func (c *comparison) askOtherPayers(ctx context.Context) error {
 	return err
 }
 
-func (c *comparison) refuse(row *Row, p *recentPayment) {
-	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with the same memo at %s, as %s",
-		c.Network.FormatAccount(p.from), words.Amount(row.Amount), c.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
+const sameMemo = "the same memo"
+
+func (c *comparison) refuse(row *Row, p *recentPayment, memo string) {
+	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with %s at %s, as %s",
+		c.Network.FormatAccount(p.from), words.Amount(row.Amount), c.Network.FormatAccount(row.To), memo, words.Time(p.accepted.UTC()), p.id))
 }

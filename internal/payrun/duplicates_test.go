@@ -88,6 +88,17 @@ func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
 	d.expect("possible_duplicate", "march again", "s,b:1,a:8,3.00,327")
 	d.expect("new", "april", "r,a:1,a:8,3.00,0427")
 
+	// A spreadsheet rewrites a memo that is a date, and a memo's column can be left out.
+	d.expect("new", "dated", "2027-03,a:1,a:6,5.00,2027-03")
+	for _, memo := range []string{"Mrz 27", "Mar-27", "March 2027", "01.03.2027", "3/1/2027", "03/2027", ""} {
+		d.expect("possible_duplicate", "dated", "x,a:1,a:6,5.00,"+memo)
+	}
+	d.expect("new", "dated april", "x,a:1,a:6,5.00,Apr 27")
+	d.expect("new", "dated, by another", "x,a:2,a:6,5.00,")
+	d.expect("possible_duplicate", "memo put back", "x,a:2,a:6,5.00,Salary")
+	d.expect("new", "extra", "r,a:1,a:6,6.00,Salary")
+	d.expect("replayed new", "extra", "r,a:1,a:6,6.00,Salary", "s,a:1,a:6,6.00,")
+
 	// Twins in one sheet are two payments, also if its first go paid only one.
 	d.expect("new", "twins", "r,a:1,a:7,4.00,Shift")
 	d.expect("replayed new", "twins", "r,a:1,a:7,4.00,Shift", "s,a:1,a:7,4.00,Shift")

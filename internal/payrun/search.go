@@ -35,6 +35,34 @@ type likeness struct {
 
 func (r *Row) likeness() likeness { return likeness{r.To, r.Amount, sheet.Identity(r.Memo)} }
 
+// appendDigests adds those that find the payments with the row's memo, and with any that mayBeSameMemo accepts.
+func (r *Row) appendDigests(digests []uint32) []uint32 {
+	if memo := sheet.Identity(r.Memo); memo == "" || dates(memo) != nil {
+		return append(digests, ledger.AnyMemoDigest(r.To, r.Amount))
+	}
+	return append(digests, ledger.PaymentDigest(r.To, r.Amount, r.Memo), ledger.PaymentDigest(r.To, r.Amount, ""))
+}
+
+// transfer is a payment without its memo.
+type transfer struct {
+	from, to entry.Account
+	amount   entry.Amount
+}
+
+// maxMemos is how many different memos of one transfer a row is compared with, which bounds the work for each row.
+const maxMemos = 64
+
+// alike gives the likenesses, other than its own, of the payer's payments that a row may repeat.
+func (s *search) alike(row *Row) (others []likeness) {
+	own := row.likeness()
+	for _, memo := range s.memos[transfer{row.From, row.To, row.Amount}] {
+		if memo != own.memo && mayBeSameMemo(own.memo, memo) {
+			others = append(others, likeness{row.To, row.Amount, memo})
+		}
+	}
+	return others
+}
+
 // recentPayment is one that a search found.
 type recentPayment struct {
 	id       string
@@ -51,6 +79,7 @@ type search struct {
 
 	mu    sync.Mutex
 	found map[likeness][]recentPayment
+	memos map[transfer][]string // the latest, as compared
 	// failed says why an outpost didn't search its own payments, and unsearched why none did.
 	failed, unsearched [entry.MaxOutposts]error
 }
@@ -60,12 +89,12 @@ var errNotAsked = errors.New("it could not be asked")
 // searchRecent looks through the payments of every outpost where the token could
 // see one like the rows. Those that are Unsettled show which outposts are down.
 func (r *Run) searchRecent(ctx context.Context, rows []*Row) *search {
-	s := &search{Run: r, found: map[likeness][]recentPayment{}, digests: make([]uint32, 0, len(rows))}
+	s := &search{Run: r, found: map[likeness][]recentPayment{}, memos: map[transfer][]string{}, digests: make([]uint32, 0, len(rows))}
 	seesPayees := false
 	for _, row := range rows {
 		switch home := row.From.Home(); row.Status {
 		case New:
-			s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
+			s.digests = row.appendDigests(s.digests)
 			s.paying[home], seesPayees = true, seesPayees || row.To != row.From && r.MayRead(row.To)
 		case Unsettled:
 			s.down[home] = true
@@ -143,6 +172,10 @@ func (s *search) keep(entries []*api.Entry) error {
 		}
 		like := likeness{to, entry.Amount(e.AmountMinor), sheet.Identity(e.Memo)}
 		s.found[like] = append(s.found[like], recentPayment{e.Id, from, entry.TimeOf(e.AcceptedAt.AsTime())})
+		t := transfer{from, to, like.amount}
+		if memos := s.memos[t]; !slices.Contains(memos, like.memo) {
+			s.memos[t] = append(memos[max(0, len(memos)+1-maxMemos):], like.memo)
+		}
 	}
 	return nil
 }
