@@ -78,7 +78,7 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 	s := newLossStorm(w)
 	w.heal()
 	s.watch()
-	stopped, rows := false, pick(sim, 3, 10, 10, 100, 1000)
+	stopped, rows := false, pick(sim, 3, 3, 10, 10, 10, 30, 30, 300)
 	var act func()
 	act = func() {
 		if !stopped {

@@ -92,10 +92,16 @@ func (w *world) export(m *machine) []byte {
 				if r.Check(err) != nil {
 					return
 				}
-				if page, err := reader.Packed(1 << 30); r.Check(err) == nil {
+				var pages []byte
+				for read := entry.Position(0); read < w.total(); {
+					page, err := reader.Packed(1 << 30)
+					if r.Check(err) != nil {
+						return
+					}
 					w.require(page.FinalPosition == w.total(), "%v has %d final entries, and %d were acknowledged", m, page.FinalPosition, w.total())
-					packed = page.Packed
+					pages, read = append(pages, page.Packed...), read+entry.Position(page.Count)
 				}
+				packed = pages
 			})
 		})
 	}
