@@ -1,0 +1,46 @@
+# Bounds in bytes
+
+## The problem
+
+Caches, steps and queues were sized in entries of 56 bytes, and a memo can add 560. Tokens were a map,
+which each snapshot copied and wrote as JSON, and each page of a list copied and sorted twice.
+
+`BenchmarkLongMemos` sends two million memos of 140 characters into a blackout and then ends it.
+`BenchmarkManyTokens` issues 300,000 tokens and lists them. Each ran once on 8 cores of a busy machine.
+The first release's slowest payment was made with the senders' token, and the later one with its own.
+
+| Peak MiB, and the slowest other payment in ms | First release | Now |
+|---|---|---|
+| Random memos, at home | 1,542 and 2,274 | 438 and 442 |
+| at the far end | 776 and 118 | 437 and 22 |
+| Memos that differ only in digits, at home | 968 and 344 | 433 and 46 |
+| at the far end | 688 and 145 | 435 and 32 |
+| Tokens | 678 and 898 | 292 and 110 |
+
+The collector aims at 416 MiB, so the peaks with memos show that goal. The live heap was at most 282 MiB.
+
+## Steps
+
+A budget in bytes for each step was the obvious fix, and was not built. It would change what a command
+does, so it would wait for format 2, and a piece's decoded size is known only after decoding it. It turned
+out that nothing needs a payment's memo once its block is hashed and stored. So a step reports copies without
+long memos, decodes 16 MiB at a time, and seals as it goes. Replicas of different releases still take in the same entries.
+
+The block cache, the unsealed blocks, and one turn of sealing or training are counted in bytes, with the same
+room as before for ordinary entries. A row in a page has its own copy of its memo, where it kept its whole block's alive.
+
+## Tokens
+
+| Option | Why not, or why |
+|---|---|
+| Keep the map, and write it in binary | The copy for each snapshot and the sort for each page remain |
+| Keep them on disk, with the keys | Every call checks for a revocation |
+| 8,192 buckets of encoded records, replaced on each change | Chosen. Reads need no lock, a snapshot copies pointers, and a list is in order already |
+
+Until format 2 a snapshot still has them as JSON, and only their number is limited.
+
+## A wrong guess, and what is left
+
+With memory bounded, the slowest payment still took over a second, and we blamed sealing. Smaller parts of
+batches and shorter turns of training left it there. The timed payment shared the senders' token, so it was being
+turned away at that token's share. Random memos still arrive faster than one core seals them, and Apply then waits: that is the likely cause of the 442 ms.

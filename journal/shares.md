@@ -1,0 +1,63 @@
+# A share for every token
+
+## The problem
+
+Memory, connections and scans were budgeted for a replica as a whole, by declared size, so one token
+could take a whole budget or step round it. `BenchmarkCarelessToken` in `internal/trial` shows this. A
+process with one holder's token keeps up a bad habit for 15 s and retries at once, while another holder
+makes 200 payments and reads 50 statements a second.
+
+The replicas and both clients had 8 cores of a 32-core machine whose load average was 20 to 60, so
+the p99 with nobody misbehaving moved between 2 and 28 ms. Each figure is one run.
+
+| Habit | First release: payment p99 in ms, calls failed, peak MiB | With shares: p99 alone, p99 beside it, peak MiB |
+|---|---|---|
+| None | 8.6, 0, 178 | 4.3, 3.8, 138 |
+| 20 stalled uploads of 16 MiB | 9,987, 2,867, 399 | 9.7, 6.4, 217 |
+| 100 unread feeds | 55, 730, 396 | 5.0, 6.0, 180 |
+| 10,000 idle connections | 5,013, 0, 425 | 5.0, 7.7, 383 |
+| 7,000 idle feeds | 1,135, 0, 400 | 4.6, 10.4, 333 |
+| 200 gzip bodies at a time | 2,237, 0, 3,827 | 5.2, 7.4, 304 |
+| 200 HTTP/2 bodies of unknown length | 10,024, 2,450, 4,043 | 5.5, 10.6, 335 |
+| Refused batches | 282, 0, 426 | 3.7, 7.7, 242 |
+| The same with the longest memos | 1,546, 0, 465 | 9.2, 7.2, 333 |
+| Replayed batches | 260, 0, 362 | 7.7, 6.9, 173 |
+| 1,000 single payments at a time | 167, 0, 273 | 6.7, 12.3, 220 |
+| 1,000 balances at a time | 615, 0, 248 | 2.4, 4.9, 202 |
+| 100 full statements at a time | 364, 9, 436 | 7.2, 9.0, 245 |
+
+With shares no call failed. Three payment ratios are just over two, and so are four for statements, at
+2.0 to 2.6. That is within this machine's noise, so it shows neither a pass nor a miss.
+
+A gateway is not paced, since its job is to use the whole outpost. With a gateway's token no other
+call failed either, and the peak was 448 MiB, but a loop of gzip bodies took the p99 from 2.6 to 95 ms,
+of statements from 3.5 to 60, and of long memos from 4.8 to 37.
+
+## Decisions
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Where a share of answers is kept | In the signed token, and counted in the leader's memory | Replicated counters. They would survive a failover, but put wall time into every command |
+| What counts as an answer | Reserve all rows, and give back replays and invalid ones | Counting requests, which would charge a retry after a failover twice |
+| Work that records nothing | A meter of its own, charged afterwards | No limit: replayed batches alone took the p99 to 260 ms |
+| A call past its share | Held for up to a second, then turned away, and rejections are metered too | Answering at once, which lets a retry loop take whole cores |
+| gzip | Undone in the gate, and charged as it grows | Connect's own, which inflates a whole body where no call can be charged |
+| Deadlines and revocation | One sweep every 50 ms | Timers for each call |
+| Too many connections | Close the oldest idle one of whoever has most | Making newcomers wait, which blocked health checks |
+| Idle feeds | Compare the account's balance often, and ration full looks by their measured time | Waking by account, which would add work to every payment |
+
+## What went wrong on the way
+
+- A page was charged only after its scan slot had been freed, so one auditor's pages could fill the common pool. `TestUnreadFeedsBlockOnlyTheirToken` failed in most runs under load.
+- Limiting a holder's memory was not enough for its burst: 1,000 single payments at a time gave others a p99 of 108 ms, and long memos 37. Eight submissions at a time, of 256 rows each, gave the figures above.
+- A call's own body counted against its turn to scan, so a large search could have been turned away for ever.
+
+## The express path
+
+Express connections were taken over from net/http, where connections are now counted, so they were deleted.
+`bench capacity --outposts 1 --batch 1 --payments 600000` on 16 cores, at a load average of about 10:
+
+| | A second | User CPU |
+|---|---|---|
+| With express connections | 116,900 and 116,500 | 30 and 31 s |
+| Without | 90,700 and 86,300 | 51 and 53 s |
