@@ -63,8 +63,9 @@ look-up says whether that payer paid this reference.
 
 Comparing memos as text still paid twice when a spreadsheet rewrote the memo along with the reference, or its
 column was dropped. Flagging every equal sum within a run would stop those who pay invoices under one run name.
-So an empty memo matches any, and memos that are dates are compared as dates. Most rows then need two digests,
-and a sheet of over half a million rows takes two passes. The figures below are from before that.
+So memos that are dates are compared as dates, and an empty memo matches any. At first that held for each row
+alone. Against a busy history it stopped three of four large honest sheets by chance, and a second digest for
+every row doubled the time. A dropped column shows in most rows, so it is now judged on the first 10,000.
 
 ## Do the tests notice?
 
@@ -146,6 +147,7 @@ network and the command shared 12 cores of a host at a load average of 50 to 60.
 | 1,000,000 rows, all duplicates | Operator | Paid again | 19.8 s, and 1.2 GB |
 | A dry run of 1,000,000 rows in .xlsx | Operator | | 45 s |
 
+With the later rules on memos, just after a restart, the first four rows took 13.0, 14.5, 25.6 and 12.7 s.
 A holder with the default share needs over a minute to check a million rows, and hours to pay them.
 
 A dry run is slower for a very large sheet that was paid and then shuffled, as neighbouring rows are then in different blocks.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"meridian.example/meridian/api"
@@ -37,7 +38,8 @@ func (r *Run) findDuplicates(ctx context.Context, rows []*Row) (stuck error) {
 	for _, row := range having(New, suspects) {
 		c.compare(row)
 	}
-	c.compareUnasked(rows)
+	c.refuseMajorities(c.oneMemo, slices.Collect(maps.Keys(s.sample)))
+	c.refuseMajorities(c.unaskable, rows)
 	return cmp.Or(stuck, c.askOtherPayers(ctx))
 }
 
@@ -49,7 +51,7 @@ func (r *Row) repeats(id, message string) {
 // comparison decides which rows repeat the payments that a search found.
 //
 // A like payment from the row's own payer always counts, and so does one whose
-// memo a spreadsheet may have dropped or rewritten. One from another payer
+// memo a spreadsheet has rewritten as a date. Dropped memos show in most rows at once. One from another payer
 // is often honest, as many people pay a shop the same sum. It counts if there is a
 // memo and only one such payer, or if that payer paid this very reference of this run.
 type comparison struct {
@@ -58,11 +60,14 @@ type comparison struct {
 	payersOf map[likeness]*likePayers
 	// Doubts are rows with a like payment from another payer, who can be asked or can't.
 	askable, unaskable []doubt
+	// oneMemo has the rows that differ from a payment of their own payer only in that one of the two has no memo.
+	oneMemo []doubt
 }
 
 type doubt struct {
 	row     *Row
 	payment *recentPayment
+	memo    string // the payment's, in words
 }
 
 // likePayers has each payer's latest payment of one likeness.
@@ -104,10 +109,15 @@ func (c *comparison) payers(like likeness) *likePayers {
 }
 
 func (c *comparison) compare(row *Row) {
+	doubted := false
 	for _, like := range c.alike(row) {
-		if own := c.payers(like).byPayer[row.From]; c.ownRows[own.id] == nil {
-			c.refuse(row, own, fmt.Sprintf("the memo %q", like.memo))
+		switch d := (doubt{row, c.payers(like).byPayer[row.From], fmt.Sprintf("the memo %q", like.memo)}); {
+		case c.ownRows[d.payment.id] != nil:
+		case sameDate(like.memo, row.likeness().memo):
+			c.refuse(row, d.payment, d.memo)
 			return
+		case !doubted:
+			c.oneMemo, doubted = append(c.oneMemo, d), true
 		}
 	}
 	like := row.likeness()
@@ -120,9 +130,9 @@ func (c *comparison) compare(row *Row) {
 	default:
 		for _, payment := range p.outside[:min(len(p.outside), maxOtherPayers)] {
 			if c.MayPay(payment.from) == nil && c.failed[payment.from.Home()] == nil {
-				c.askable = append(c.askable, doubt{row, payment})
+				c.askable = append(c.askable, doubt{row, payment, sameMemo})
 			} else if len(p.outside) == 1 {
-				c.unaskable = append(c.unaskable, doubt{row, payment})
+				c.unaskable = append(c.unaskable, doubt{row, payment, sameMemo})
 			}
 		}
 	}
@@ -134,22 +144,22 @@ func (c *comparison) addedSince(row, twin *Row) bool {
 	return row.attempt == 0 && c.Payers.get(row.chain).None() && !c.Payers.get(twin.chain).None()
 }
 
-// compareUnasked judges by numbers where there is no memo and no key to go by: a
-// payer has been swapped for another if most of its unpaid rows repeat that one's payments.
-func (c *comparison) compareUnasked(rows []*Row) {
-	if len(c.unaskable) == 0 {
+// refuseMajorities judges by numbers where one match could be chance: a payer's doubtful
+// rows are duplicates if they are most of its unpaid ones, and repeat one payer's payments.
+func (c *comparison) refuseMajorities(doubts []doubt, rows []*Row) {
+	if len(doubts) == 0 {
 		return
 	}
 	unpaid, repeated := map[entry.Account]int{}, map[[2]entry.Account]int{}
 	for _, row := range having(New, rows) {
 		unpaid[row.From]++
 	}
-	for _, d := range c.unaskable {
+	for _, d := range doubts {
 		repeated[[2]entry.Account{d.row.From, d.payment.from}]++
 	}
-	for _, d := range c.unaskable {
+	for _, d := range doubts {
 		if 2*repeated[[2]entry.Account{d.row.From, d.payment.from}] > unpaid[d.row.From] {
-			c.refuse(d.row, d.payment, sameMemo)
+			c.refuse(d.row, d.payment, d.memo)
 		}
 	}
 }

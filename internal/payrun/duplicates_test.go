@@ -96,6 +96,7 @@ func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
 	d.expect("new", "dated april", "x,a:1,a:6,5.00,Apr 27")
 	d.expect("new", "dated, by another", "x,a:2,a:6,5.00,")
 	d.expect("possible_duplicate", "memo put back", "x,a:2,a:6,5.00,Salary")
+	d.expect("new new", "chance", "x,a:2,a:6,5.00,Salary", "y,a:2,a:7,5.00,Salary")
 	d.expect("new", "extra", "r,a:1,a:6,6.00,Salary")
 	d.expect("replayed new", "extra", "r,a:1,a:6,6.00,Salary", "s,a:1,a:6,6.00,")
 

@@ -7,12 +7,8 @@ import (
 	"strings"
 )
 
-// mayBeSameMemo reports whether saving a sheet again could turn one memo into the other:
-// its column can be dropped, and a date can be written another way. Both are in their compared form.
-func mayBeSameMemo(a, b string) bool {
-	if a == "" || b == "" {
-		return true
-	}
+// sameDate reports whether two memos, in their compared form, can be one date that a spreadsheet has written another way.
+func sameDate(a, b string) bool {
 	others := dates(b)
 	return slices.ContainsFunc(dates(a), func(d date) bool { return slices.Contains(others, d) })
 }

@@ -22,6 +22,8 @@ const (
 	// RecentDays is how far back duplicates are looked for, in mission time. It
 	// spans a long weekend, and lets a weekly sheet through even two days early.
 	RecentDays = 5
+	// maxSample is how many rows are enough to show that a sheet has lost or gained its column of memos.
+	maxSample = 10_000
 	// bystanderPatience is how long a run waits to hear from an outpost that pays none of its rows.
 	bystanderPatience = 2 * time.Second
 )
@@ -35,12 +37,21 @@ type likeness struct {
 
 func (r *Row) likeness() likeness { return likeness{r.To, r.Amount, sheet.Identity(r.Memo)} }
 
-// appendDigests adds those that find the payments with the row's memo, and with any that mayBeSameMemo accepts.
-func (r *Row) appendDigests(digests []uint32) []uint32 {
-	if memo := sheet.Identity(r.Memo); memo == "" || dates(memo) != nil {
-		return append(digests, ledger.AnyMemoDigest(r.To, r.Amount))
+// seek adds the digests that find a row's like payments, and those that alike gives.
+func (s *search) seek(row *Row) {
+	sampled := len(s.sample) < maxSample
+	if sampled {
+		s.sample[row] = true
 	}
-	return append(digests, ledger.PaymentDigest(r.To, r.Amount, r.Memo), ledger.PaymentDigest(r.To, r.Amount, ""))
+	switch memo := sheet.Identity(row.Memo); {
+	case memo == "" && sampled || dates(memo) != nil:
+		s.digests = append(s.digests, ledger.AnyMemoDigest(row.To, row.Amount))
+	case sampled:
+		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, ""))
+		fallthrough
+	default:
+		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
+	}
 }
 
 // transfer is a payment without its memo.
@@ -52,11 +63,12 @@ type transfer struct {
 // maxMemos is how many different memos of one transfer a row is compared with, which bounds the work for each row.
 const maxMemos = 64
 
-// alike gives the likenesses, other than its own, of the payer's payments that a row may repeat.
+// alike gives the likenesses, other than its own, of the payer's payments that a row may repeat:
+// with the same date for a memo or, for a row of the sample, with a memo on only one side.
 func (s *search) alike(row *Row) (others []likeness) {
 	own := row.likeness()
 	for _, memo := range s.memos[transfer{row.From, row.To, row.Amount}] {
-		if memo != own.memo && mayBeSameMemo(own.memo, memo) {
+		if memo != own.memo && (sameDate(own.memo, memo) || (memo == "" || own.memo == "") && s.sample[row]) {
 			others = append(others, likeness{row.To, row.Amount, memo})
 		}
 	}
@@ -74,6 +86,7 @@ type recentPayment struct {
 type search struct {
 	*Run
 	digests []uint32
+	sample  map[*Row]bool
 	// paying has the outposts that the rows' payers are at, and down those known not to answer.
 	paying, down [entry.MaxOutposts]bool
 
@@ -89,12 +102,12 @@ var errNotAsked = errors.New("it could not be asked")
 // searchRecent looks through the payments of every outpost where the token could
 // see one like the rows. Those that are Unsettled show which outposts are down.
 func (r *Run) searchRecent(ctx context.Context, rows []*Row) *search {
-	s := &search{Run: r, found: map[likeness][]recentPayment{}, memos: map[transfer][]string{}, digests: make([]uint32, 0, len(rows))}
+	s := &search{Run: r, sample: map[*Row]bool{}, found: map[likeness][]recentPayment{}, memos: map[transfer][]string{}, digests: make([]uint32, 0, len(rows))}
 	seesPayees := false
 	for _, row := range rows {
 		switch home := row.From.Home(); row.Status {
 		case New:
-			s.digests = row.appendDigests(s.digests)
+			s.seek(row)
 			s.paying[home], seesPayees = true, seesPayees || row.To != row.From && r.MayRead(row.To)
 		case Unsettled:
 			s.down[home] = true
