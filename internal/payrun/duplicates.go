@@ -51,7 +51,7 @@ func (r *Row) repeats(id, message string) {
 // comparison decides which rows repeat the payments that a search found.
 //
 // A like payment from the row's own payer always counts, and so does one whose
-// memo a spreadsheet has rewritten as a date. Dropped memos show in most rows at once. One from another payer
+// memo a spreadsheet has rewritten. Dropped memos show in most rows at once. One from another payer
 // is often honest, as many people pay a shop the same sum. It counts if there is a
 // memo and only one such payer, or if that payer paid this very reference of this run.
 type comparison struct {
@@ -113,7 +113,7 @@ func (c *comparison) compare(row *Row) {
 	for _, like := range c.alike(row) {
 		switch d := (doubt{row, c.payers(like).byPayer[row.From], fmt.Sprintf("the memo %q", like.memo)}); {
 		case c.ownRows[d.payment.id] != nil:
-		case sameDate(like.memo, row.likeness().memo):
+		case rewritten(like.memo, row.likeness().memo):
 			c.refuse(row, d.payment, d.memo)
 			return
 		case !doubted:

@@ -93,6 +93,9 @@ func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
 	for _, memo := range []string{"Mrz 27", "Mar-27", "March 2027", "01.03.2027", "3/1/2027", "03/2027", ""} {
 		d.expect("possible_duplicate", "dated", "x,a:1,a:6,5.00,"+memo)
 	}
+	d.expect("new", "order", "x,a:1,a:6,7.00,123456789012")
+	d.expect("possible_duplicate", "order again", "x,a:1,a:6,7.00,1.23457E+11")
+	d.expect("new", "next order", "x,a:1,a:6,7.00,123456789013")
 	d.expect("new", "dated april", "x,a:1,a:6,5.00,Apr 27")
 	d.expect("new", "dated, by another", "x,a:2,a:6,5.00,")
 	d.expect("possible_duplicate", "memo put back", "x,a:2,a:6,5.00,Salary")

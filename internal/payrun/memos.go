@@ -5,10 +5,38 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"meridian.example/meridian/internal/words"
 )
 
-// sameDate reports whether two memos, in their compared form, can be one date that a spreadsheet has written another way.
-func sameDate(a, b string) bool {
+// rewritable reports whether a spreadsheet may write a memo another way, or may have. Memos here are in their compared form.
+func rewritable(memo string) bool {
+	return len(memo) >= longNumber && words.Digits(memo) || shortened(memo) || dates(memo) != nil
+}
+
+// longNumber is how many digits make a spreadsheet shorten a number to the likes of 1.23457E+11.
+const longNumber = 12
+
+var shortNumber = regexp.MustCompile(`^\d([.,]\d+)?e\+\d+$`)
+
+func shortened(memo string) bool {
+	return strings.Contains(memo, "e+") && shortNumber.MatchString(memo)
+}
+
+// shortens reports whether short is the number long, rounded to as many digits as it shows.
+func shortens(short, long string) bool {
+	if !words.Digits(long) || !shortened(short) {
+		return false
+	}
+	number, _ := strconv.ParseFloat(long, 64) // a memo has too few digits to overflow
+	return strconv.FormatFloat(number, 'e', max(strings.Index(short, "e")-len("1."), 0), 64) == strings.Replace(short, ",", ".", 1)
+}
+
+// rewritten reports whether two memos can be one date or number that a spreadsheet has written another way.
+func rewritten(a, b string) bool {
+	if shortens(a, b) || shortens(b, a) {
+		return true
+	}
 	others := dates(b)
 	return slices.ContainsFunc(dates(a), func(d date) bool { return slices.Contains(others, d) })
 }

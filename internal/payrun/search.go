@@ -44,7 +44,7 @@ func (s *search) seek(row *Row) {
 		s.sample[row] = true
 	}
 	switch memo := sheet.Identity(row.Memo); {
-	case memo == "" && sampled || dates(memo) != nil:
+	case memo == "" && sampled || rewritable(memo):
 		s.digests = append(s.digests, ledger.AnyMemoDigest(row.To, row.Amount))
 	case sampled:
 		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, ""))
@@ -64,11 +64,11 @@ type transfer struct {
 const maxMemos = 64
 
 // alike gives the likenesses, other than its own, of the payer's payments that a row may repeat:
-// with the same date for a memo or, for a row of the sample, with a memo on only one side.
+// with a memo that was rewritten or, for a row of the sample, with a memo on only one side.
 func (s *search) alike(row *Row) (others []likeness) {
 	own := row.likeness()
 	for _, memo := range s.memos[transfer{row.From, row.To, row.Amount}] {
-		if memo != own.memo && (sameDate(own.memo, memo) || (memo == "" || own.memo == "") && s.sample[row]) {
+		if memo != own.memo && (rewritten(own.memo, memo) || (memo == "" || own.memo == "") && s.sample[row]) {
 			others = append(others, likeness{row.To, row.Amount, memo})
 		}
 	}

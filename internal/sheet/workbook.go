@@ -99,6 +99,7 @@ func searchWorksheet(book *excelize.File, name string, l layout) *headerSearch {
 // records gives each cell as the worksheet shows it, which is also how it would
 // be saved as CSV. Only amounts are read by value, since a format can round them.
 func (w *worksheet) records(yield func(record) bool) {
+	struck := struckStyles(w.book)
 	values, stop := readAhead(worksheetRows(w.book, w.name, true))
 	defer stop()
 	for r := range worksheetRows(w.book, w.name, false) {
@@ -112,9 +113,14 @@ func (w *worksheet) records(yield func(record) bool) {
 			r.cells = append(r.cells, make([]string, max(0, place+1-len(r.cells)))...)
 			r.cells[place], r.err = storedAmount(stored.cells[place], r.cells[place])
 		}
-		if !trim(r.cells) {
-			r.cells = nil
-		} else if r.hidden {
+		switch filled := trim(r.cells); {
+		case r.err != nil:
+		case !filled && len(r.cells) > 0: // the library gives empty cells only where there are formulas or blanks
+			r.cells, r.err = nil, w.checkCalculated(r.row)
+		case !filled:
+		case !r.hidden:
+			r.err = w.checkStruck(r.row, struck)
+		default:
 			r.err = errors.New("it is hidden or filtered out, so it is not clear whether it counts; show it or delete it")
 		}
 		if !yield(r.record) {

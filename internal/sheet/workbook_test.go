@@ -79,9 +79,10 @@ func TestAWorkbookReadsLikeItsCSV(t *testing.T) {
 			b.must(b.SetCellStr(firstSheet, "A7", "Total"))
 			b.number("D7", "1258.5000000000002")
 		},
-		"a hidden empty row": func(b testBook) { b.must(b.SetRowVisible(firstSheet, 5, false)) },
-		"notes in front":     func(b testBook) { b.fill("Notes", []any{"Ask Ada"}); b.must(b.MoveSheet("Notes", firstSheet)) },
-		"a list of staff":    func(b testBook) { b.fill("Staff", []any{"Name", "Account", "Salary"}, []any{"Ada", "mars:3", 8}) },
+		"a template's spare row": func(b testBook) { b.must(b.SetCellFormula(firstSheet, "D7", `IF(A7="","",A7*2)`)) },
+		"a hidden empty row":     func(b testBook) { b.must(b.SetRowVisible(firstSheet, 5, false)) },
+		"notes in front":         func(b testBook) { b.fill("Notes", []any{"Ask Ada"}); b.must(b.MoveSheet("Notes", firstSheet)) },
+		"a list of staff":        func(b testBook) { b.fill("Staff", []any{"Name", "Account", "Salary"}, []any{"Ada", "mars:3", 8}) },
 		"last month, hidden": func(b testBook) {
 			b.fill("February", []any{"reference", "from", "to", "amount"})
 			b.must(b.SetSheetVisible("February", false))
@@ -111,8 +112,13 @@ func TestAWorkbookThatCouldMeanTwoThingsIsRefused(t *testing.T) {
 		`row 6: the reference "Mar-27" looks like something`: func(b testBook) { b.number("A6", "46447"); b.format("A6", "mmm-yy") },
 		"row 6: it is hidden or filtered out":                func(b testBook) { b.must(b.SetRowVisible(firstSheet, 6, false)) },
 		"row 6: the amount is empty":                         func(b testBook) { b.number("D6", ""); b.must(b.SetCellFormula(firstSheet, "D6", "D4*2")) },
-		"row 7: the total is 1250.50":                        func(b testBook) { b.number("D7", "1250.5") },
-		`the worksheets ["Sheet1" "April"] all have`:         func(b testBook) { b.fill("April", []any{"reference", "from", "to", "amount"}) },
+		"row 5: its formulas have no results":                func(b testBook) { b.must(b.SetCellFormula(firstSheet, "D5", "D4*2")) },
+		"row 6: it is struck through": func(b testBook) {
+			style, err := b.NewStyle(&excelize.Style{Font: &excelize.Font{Strike: true}})
+			b.must(cmp.Or(err, b.SetCellStyle(firstSheet, "A6", "E6", style)))
+		},
+		"row 7: the total is 1250.50":                func(b testBook) { b.number("D7", "1250.5") },
+		`the worksheets ["Sheet1" "April"] all have`: func(b testBook) { b.fill("April", []any{"reference", "from", "to", "amount"}) },
 	} {
 		b := payroll(t)
 		change(b)
