@@ -43,6 +43,8 @@ server could not take it. Each express request passes the same gate and handler 
 | 231 to 234 | 12,100 | 20,100 |
 | 174 to 196 | 26,700 | 44,600 |
 
+Express connections have since been [deleted](shares.md#the-express-path).
+
 Stock clients still pay the full price: 215 µs a call for JSON and 219 for gRPC, at a load of about 100.
 
 ## Batches

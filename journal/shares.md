@@ -26,7 +26,7 @@ the p99 with nobody misbehaving moved between 2 and 28 ms. Each figure is one ru
 | 1,000 balances at a time | 615, 0, 248 | 2.4, 4.9, 202 |
 | 100 full statements at a time | 364, 9, 436 | 7.2, 9.0, 245 |
 
-With shares no call failed. Three payment ratios are just over two, and so are four for statements, at
+With shares no call failed. Three payment ratios are just over two, and so are five for statements, at
 2.0 to 2.6. That is within this machine's noise, so it shows neither a pass nor a miss.
 
 A gateway is not paced, since its job is to use the whole outpost. With a gateway's token no other
@@ -61,3 +61,7 @@ Express connections were taken over from net/http, where connections are now cou
 |---|---|---|
 | With express connections | 116,900 and 116,500 | 30 and 31 s |
 | Without | 90,700 and 86,300 | 51 and 53 s |
+
+With shares and the replicas' digests too, at a load average of 30 to 38, it made 42,600, 44,000 and 43,600 a second,
+where the first release made 54,200, 71,500 and 74,400. The gate is about a tenth of the leader's CPU. In batches, seven
+pairs at loads of 33 to 56 gave from 0.65 to 1.19 times the first release, with a median of 0.77. Neither has been run on a quiet machine.
