@@ -67,6 +67,8 @@ The first draft was sent to the model before any of it ran. These did not surviv
 Ordering reports by (closings known, life) looked neat, and would have hidden a restored outpost's
 report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
 Peers echo it, and an outpost that hears a higher one raises its own. It affects only who is heard.
+The model has no ranks, and random restores found what it missed. In 1% of seeds, two restored outposts each
+ignored the other's echo, having heard a dead life of higher rank. Echoes are now read from any report, and passed on.
 
 A reading of the finished code found four more, all outside what the model describes.
 

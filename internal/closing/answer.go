@@ -12,6 +12,8 @@ type Answer struct {
 	// Closings and Lineage are the length and the ID of its lineage.
 	Closings int
 	Lineage  uint64
+	// Root is the lineage's. Outposts with different roots may be on different branches, so neither can judge the other.
+	Root uint64
 	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
 	Halted bool
 
@@ -26,13 +28,13 @@ type Answer struct {
 	// Teaches is the end of its lineage, as far back as some peer lacks it. It follows the lineage After.
 	Teaches Lineage
 	After   uint64
-	// Ranks is by outpost: the rank of the newest report that it has heard.
+	// Ranks is by outpost: the highest rank that it has heard of.
 	Ranks []uint64
 }
 
 // Append encodes the answer.
 func (a *Answer) Append(dst []byte) []byte {
-	dst = wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Life)
+	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Root), a.Life)
 	dst = a.Promised.append(wire.Bool(wire.Bool(dst, a.Recovering), a.Halted))
 	if a.HasPromised() {
 		dst = wire.Int(appendWatermark(dst, a.AtPromise), a.FinalStamp)
@@ -57,7 +59,7 @@ func (a *Answer) Append(dst []byte) []byte {
 
 // ReadAnswer decodes an answer. The caller checks r for errors.
 func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
-	a.Closings, a.Lineage, a.Life = int(r.Below(1<<31)), r.Uint(), entry.Incarnation(r.Uint())
+	a.Closings, a.Lineage, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
 	a.Recovering, a.Halted, a.Promised.Ballot = r.Bool(), r.Bool(), readBallot(r, outposts)
 	if a.HasPromised() {
 		a.AtPromise, a.FinalStamp = readWatermark(r), entry.Stamp(r.Int())

@@ -95,7 +95,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 		return &Move{Learn: c}, Wait{}, nil
 	}
 	for _, p := range l.Peers {
-		if p != nil && !p.Recovering && self.missed(p.Closings, l.Lineage) {
+		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Lineage) {
 			return &Move{Missed: p.Closings}, Wait{}, nil
 		}
 	}

@@ -59,6 +59,17 @@ func (l Lineage) ID() uint64 {
 	return l[len(l)-1].ID
 }
 
+// Root is the ID of the last closing that cut every stream, or 0. Only such a
+// closing, which no survivor took part in, can begin a second branch.
+func (l Lineage) Root() uint64 {
+	for _, c := range slices.Backward(l) {
+		if len(c.Cuts) == len(c.Needs) {
+			return c.ID
+		}
+	}
+	return 0
+}
+
 // Since gives the closings that follow the lineage with that ID, if it is a prefix of l.
 func (l Lineage) Since(id uint64) (Lineage, bool) {
 	i := slices.IndexFunc(l, func(c Closing) bool { return c.ID == id })

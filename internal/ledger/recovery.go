@@ -347,7 +347,7 @@ func (s *state) forkEnding() bool {
 // answer is this outpost's part in a closing.
 func (l *Ledger) answer() closing.Answer {
 	s := &l.state
-	a := closing.Answer{State: s.Closing, Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Halted: s.Halted}
+	a := closing.Answer{State: s.Closing, Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Halted: s.Halted}
 	if !a.HasPromised() {
 		return a
 	}

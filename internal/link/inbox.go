@@ -26,14 +26,15 @@ const (
 // inbox is what this replica has heard and its outpost has not yet committed.
 // Followers keep one too, for a failover and for what the leader misses.
 type inbox struct {
-	mu      sync.Mutex
-	limit   int
-	bytes   int
-	pieces  []heardPiece // in the order heard
-	marks   []offer[Mark]
-	notes   []offer[Note]
-	names   Names           // as last followed
-	sampled []time.Duration // by stream: when next to look for a fork
+	mu        sync.Mutex
+	limit     int
+	bytes     int
+	pieces    []heardPiece // in the order heard
+	marks     []offer[Mark]
+	notes     []offer[Note]
+	outranked []offer[Note]
+	names     Names           // as last followed
+	sampled   []time.Duration // by stream: when next to look for a fork
 }
 
 type heardPiece struct {
@@ -54,7 +55,8 @@ type offer[T any] struct {
 func newInbox(outposts, limit int) *inbox {
 	return &inbox{
 		limit: limit, marks: make([]offer[Mark], 2*outposts), notes: make([]offer[Note], outposts),
-		sampled: make([]time.Duration, outposts),
+		outranked: make([]offer[Note], outposts),
+		sampled:   make([]time.Duration, outposts),
 	}
 }
 
@@ -127,6 +129,12 @@ func (b *inbox) addNote(n Note) {
 	b.notes[n.From] = offer[Note]{value: &n}
 }
 
+func (b *inbox) addOutranked(n Note) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.outranked[n.From] = offer[Note]{value: &n}
+}
+
 func (b *inbox) sampleDue(s entry.Outpost, now, period time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -160,6 +168,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 		}
 	}
 	in.Marks, in.Notes, in.Lineage = takeAll(b.marks), takeAll(b.notes), b.names.Lineage.ID()
+	in.Outranked = takeAll(b.outranked)
 	return in, more && len(in.Pieces) > 0
 }
 

@@ -99,6 +99,8 @@ type Inbound struct {
 	Pieces []block.Piece
 	Marks  []Mark
 	Notes  []Note
+	// Outranked is notes of a lower rank than one heard before. Either of the two may be from a life that has ended.
+	Outranked []Note
 	// Lineage is the ID of the lineage by which the pieces and marks were admitted.
 	Lineage uint64
 }

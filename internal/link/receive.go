@@ -251,6 +251,9 @@ func (l *Links) accept(p parcel, lane frame.Lane) {
 	}
 	for _, r := range p.reports {
 		old := l.news.reports[r.from]
+		if r.from != l.Home && old != nil && r.rank < old.rank {
+			l.inbox.addOutranked(r.asNote())
+		}
 		if r.from == l.Home || !l.news.hearReport(r, now) {
 			continue
 		}

@@ -23,7 +23,7 @@ type closer struct {
 	mu    sync.Mutex
 	peers []*closing.Peer
 	ranks []uint64
-	// restored says that some peer has been heard recovering.
+	// restored says that some peer has had a part in a restore.
 	restored bool
 	// moving says that a move is on its way through the log.
 	moving bool
@@ -41,7 +41,22 @@ func newCloser(r *Replica) *closer {
 func (c *closer) hearRank(heard link.Note) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ranks[heard.From], c.restored = heard.Rank, c.restored || heard.Recovering
+	c.ranks[heard.From], c.restored = max(c.ranks[heard.From], heard.Rank), c.restored || heard.Recovering
+}
+
+// hearEchoes takes in the ranks that a peer has heard, even from a report that is itself outranked.
+// Two restored outposts could otherwise each ignore the reports that tell it to raise its rank.
+func (c *closer) hearEchoes(a *closing.Answer) {
+	if !a.Involved() {
+		return
+	}
+	c.mu.Lock()
+	for o, rank := range a.Ranks {
+		c.ranks[o] = max(c.ranks[o], rank)
+	}
+	c.restored = true
+	c.mu.Unlock()
+	c.consider()
 }
 
 // hear takes in a peer's note.
@@ -55,9 +70,7 @@ func (c *closer) hear(heard link.Note, n *note) {
 	c.mu.Lock()
 	c.peers[heard.From] = peer
 	c.mu.Unlock()
-	if peer.Involved() {
-		c.consider()
-	}
+	c.hearEchoes(&peer.Answer)
 }
 
 // answer adds to the outpost's own answer what its peers lack.
@@ -82,13 +95,14 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 func (c *closer) move() {
 	l := c.r.ledger.Load()
 	c.mu.Lock()
-	peers, moving := slices.Clone(c.peers), c.moving
+	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
 	c.mu.Unlock()
 	if moving || l == nil || !c.r.leading.Load() || l.Format() < ledger.Format2 {
 		return
 	}
 	config, s := &c.r.config, l.Summary()
 	peers[config.Home] = &closing.Peer{Answer: s.Answer}
+	peers[config.Home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[config.Home].Holds = append(peers[config.Home].Holds, s.View.Ahead(stream))
 	}

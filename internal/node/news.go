@@ -101,11 +101,16 @@ func (n *news) write(s *ledger.Summary) []byte {
 }
 
 // audit compares peers' notes with this outpost's own history (R5), and passes on their answers (R14).
-func (n *news) audit(notes []link.Note) {
-	if len(notes) == 0 {
+func (n *news) audit(notes, outranked []link.Note) {
+	if len(notes)+len(outranked) == 0 {
 		return
 	}
 	n.r.chores.Post(func() {
+		for _, heard := range outranked {
+			if peer, err := decodeNote(heard.Data, len(n.claims)); err == nil {
+				n.r.closer.hearEchoes(&peer.answer)
+			}
+		}
 		for _, heard := range notes {
 			n.r.closer.hearRank(heard)
 			peer, err := decodeNote(heard.Data, len(n.claims))
@@ -129,7 +134,7 @@ func (n *news) compare(l *ledger.Ledger, heard link.Note, peer *note) *ledger.Fo
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
 	lacks := peer.answer.Lineage != own.Lineage.ID() && peer.answer.Closings <= len(own.Lineage)
-	if own.Recovering || heard.Recovering || lacks {
+	if own.Recovering || heard.Recovering || lacks || peer.answer.Root != own.Answer.Root {
 		return nil
 	}
 	fork := n.difference(l, own, heard, peer)

@@ -143,7 +143,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		step.Marks = append(step.Marks, ledger.Mark{Stream: m.Stream, Watermark: m.Watermark})
 	}
 	s.r.time.confirm()
-	s.r.news.audit(in.Notes)
+	s.r.news.audit(in.Notes, in.Outranked)
 	if now-s.cursorAt >= c.Network.Wall(cursorEvery) {
 		s.cursorAt = now
 		if cursor := s.r.links.Cursor(); !bytes.Equal(cursor, summary.LinkCursor) {
