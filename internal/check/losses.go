@@ -163,7 +163,8 @@ func (in *inquest) checkKeys(l *Life) {
 	for _, now := range l.replies {
 		for _, then := range now.to.replies {
 			recorded := then.by == b.Of && then.Returned < made && !then.Invalid && (then.kept || !then.names())
-			if recorded && !(now.Invalid && !then.names() && in.paidSince(now.to, then)) && (now.ID != then.ID || now.Reason != then.Reason) {
+			outdated := now.Invalid && !then.names() && in.paidSince(now.to, then)
+			if recorded && !outdated && (now.ID != then.ID || now.Reason != then.Reason) {
 				in.checker.Fail(RuleRetry, "key %s got %+v before its backup was made, and %+v after the restore", now.to.key, then.Reply, now.Reply)
 			}
 		}
