@@ -207,13 +207,13 @@ func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
 	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: number}, nil
 }
 
-// A refusal's record holds its row, plus MaxBatch for each closing that was known then.
+// A refusal's record holds its row, plus MaxBatch for each closing that had been learned by then.
 // A backup can be older than a restore that forgot the refusal and paid the request after all.
 
 // keptSince is how many own entries no restore has replaced since a refusal was recorded.
 func (l *Ledger) keptSince(refusal keys.Record) entry.Number {
-	lineage := l.state.Lineage
-	return lineage[min(int(refusal.Number/MaxBatch), len(lineage)):].Kept(l.home)
+	lineage, known := l.state.Lineage, int(refusal.Number/MaxBatch)-l.state.Forgotten
+	return lineage[min(max(known, 0), len(lineage)):].Kept(l.home)
 }
 
 // outdated reports whether a later incarnation made entries that lack their keys, so that one may belie the refusal.

@@ -267,7 +267,7 @@ func (l *Ledger) forget(life entry.Incarnation) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.Lineage = nil
+	s.Lineage, s.Forgotten = nil, s.Forgotten+len(s.Lineage)
 	l.beginLife(life, 0)
 	return nil
 }

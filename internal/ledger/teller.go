@@ -159,7 +159,7 @@ func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
 	if a.Outcome == Accepted {
 		record.Number = l.state.Drops.serial(a.Number)
 	} else {
-		record.Number += MaxBatch * uint64(len(l.state.Lineage))
+		record.Number += MaxBatch * uint64(l.state.Forgotten+len(l.state.Lineage))
 	}
 	l.keys.Put(key, record)
 }
