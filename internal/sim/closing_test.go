@@ -13,14 +13,14 @@ import (
 	"meridian.example/meridian/internal/node"
 )
 
-// rebuild destroys an outpost, restores it and waits until it serves again.
-func (w *world) rebuild(home entry.Outpost, backup *vfs.MemFS) ledger.Restoration {
+// rebuildFar destroys far, restores it and waits until it serves again.
+func (w *world) rebuildFar(backup *vfs.MemFS) ledger.Restoration {
 	w.t.Helper()
-	w.destroy(home)
-	w.blackout(home, false)
-	w.restore(home, backup, ledger.Restore{})
-	got := w.recovered(home)
-	w.count[home] = got.Recovered
+	w.destroy(far)
+	w.blackout(far, false)
+	w.restore(far, backup, ledger.Restore{})
+	got := w.recovered(far)
+	w.count[far] = got.Recovered
 	return got
 }
 
@@ -35,8 +35,8 @@ func (w *world) payUnchecked(home entry.Outpost, b *ledger.Batch) ledger.Answer 
 	return receipt.Answers[0]
 }
 
-func (w *world) single(home entry.Outpost, amount entry.Amount) *ledger.Batch {
-	return &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(home), w.richAccount(near), amount)}}
+func (w *world) fromFar(amount entry.Amount) *ledger.Batch {
+	return &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), w.richAccount(near), amount)}}
 }
 
 func TestANewerBackupAfterAnOlderOne(t *testing.T) {
@@ -44,16 +44,16 @@ func TestANewerBackupAfterAnOlderOne(t *testing.T) {
 	w.opened = nil
 	older, kept := w.backUp(far), w.count[far]
 	w.blackout(far, true)
-	dark := w.single(far, 31)
+	dark := w.fromFar(31)
 	w.payUnchecked(far, dark)
 	w.payUnchecked(far, w.bulk(far, 49))
 	newer := w.backUp(far)
 
-	w.require(w.rebuild(far, older).Recovered == kept, "entries came back that never left")
-	once := w.single(far, 32)
+	w.require(w.rebuildFar(older).Recovered == kept, "entries came back that never left")
+	once := w.fromFar(32)
 	w.payUnchecked(far, once)
 	w.converge()
-	got := w.rebuild(far, newer)
+	got := w.rebuildFar(newer)
 	w.require(got.Recovered == kept+1 && got.Backup == kept, "it reports %+v, and had kept %d", got, kept)
 
 	// The newer backup has a key for the number that another payment has now.
@@ -71,7 +71,7 @@ func TestADarkOutpostKeepsAllThatIsInItsBackup(t *testing.T) {
 	w.wait(w.submit(w.bulk(far, 9000)))
 	w.wait(w.submit(w.bulk(near, 9000)))
 	issued := w.count[far]
-	got := w.rebuild(far, w.backUp(far))
+	got := w.rebuildFar(w.backUp(far))
 	w.require(got.Backup == issued && got.Recovered == issued, "it reports %+v, and had issued %d", got, issued)
 	w.payEverywhere()
 	w.finish()
@@ -125,7 +125,7 @@ func TestARestoreThatIsItselfLost(t *testing.T) {
 			w.restore(far, backup, ledger.Restore{Rank: 1 << 40})
 			l := w.inspect(w.leader(near))
 			w.await(time.Minute, "near to follow", func() bool { return reached(l.Summary()) })
-			w.require(w.rebuild(far, backup).Recovered == issued, "entries were lost")
+			w.require(w.rebuildFar(backup).Recovered == issued, "entries were lost")
 			w.payEverywhere()
 			w.finish()
 		})
@@ -236,8 +236,8 @@ func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
 	for _, m := range w.outposts[far] {
 		old = append(old, m.copyDisk())
 	}
-	w.rebuild(far, nil)
-	w.payUnchecked(far, w.single(far, 5))
+	w.rebuildFar(nil)
+	w.payUnchecked(far, w.fromFar(5))
 	w.converge()
 	for slot, m := range w.outposts[far] {
 		m.cutPower()
@@ -245,7 +245,7 @@ func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
 		m.start()
 	}
 	w.await(time.Minute, "it to halt", func() bool { return w.leader(far) != nil && w.leader(far).alarmed(node.AlarmFork) })
-	_, err := w.offer(far, w.single(far, 6))
+	_, err := w.offer(far, w.fromFar(6))
 	w.require(errors.Is(err, node.ErrHalted), "it answered: %v", err)
 	w.require(!w.leader(near).alarmed(node.AlarmFork) && w.heldAt(near, far) == w.count[far], "it misled its peer")
 }

@@ -16,7 +16,7 @@ func (w *world) loseFar(missing []*machine) [][]byte {
 	for _, m := range missing {
 		m.missesUntil = w.sim.Now() + 2*time.Second
 	}
-	sent := w.tapLink(far, near)
+	sent := w.tapFar(near)
 	w.wait(w.submit(w.bulk(far, 50)))
 	w.sim.Run(100 * ms)
 	w.destroy(far)

@@ -180,7 +180,7 @@ func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
 			}
 			w.recovered(third)
 			if when == "before its end" { // it might have accepted the closing, so only its stream gives it away
-				w.payUnchecked(far, w.single(far, 5))
+				w.payUnchecked(far, w.fromFar(5))
 			}
 			w.converge()
 			w.sim.Run(20 * time.Second)
@@ -190,7 +190,7 @@ func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
 				m.start()
 			}
 			w.await(5*time.Second, "it to halt", func() bool { return w.leader(far) != nil && w.leader(far).alarmed(node.AlarmFork) })
-			_, err := w.offer(far, w.single(far, 6))
+			_, err := w.offer(far, w.fromFar(6))
 			w.require(errors.Is(err, node.ErrHalted), "it answered: %v", err)
 
 			w.destroy(far)
@@ -211,7 +211,7 @@ func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
 	}
 	w.await(10*time.Second, "the alarm", func() bool { return w.leader(near).alarmed(node.AlarmDisk) })
 	issued := w.count[far]
-	w.require(w.rebuild(far, nil).Recovered == issued, "entries were lost")
+	w.require(w.rebuildFar(nil).Recovered == issued, "entries were lost")
 	for _, m := range w.outposts[near] {
 		m.diskFree = roomy
 	}

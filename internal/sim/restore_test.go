@@ -46,11 +46,11 @@ func (w *world) destroy(home entry.Outpost) {
 	}
 }
 
-// tapLink copies the datagrams that are sent on a link, until stop gives them.
-func (w *world) tapLink(from, to entry.Outpost) (stop func() [][]byte) {
+// tapFar copies the datagrams that far sends to an outpost, until stop gives them.
+func (w *world) tapFar(to entry.Outpost) (stop func() [][]byte) {
 	var sent [][]byte
 	w.tap = func(id network.LinkID, datagram []byte) {
-		if id == (network.LinkID{From: from, To: to}) {
+		if id == (network.LinkID{From: far, To: to}) {
 			sent = append(sent, bytes.Clone(datagram))
 		}
 	}
@@ -207,7 +207,7 @@ func TestRestoreWithAGapThatNobodyCanFill(t *testing.T) {
 
 	// Far's next entries are lost in the dark. The live lane brings later ones
 	// and a promise, and far dies before its backlog lane fills the gap.
-	sent := w.tapLink(far, near)
+	sent := w.tapFar(near)
 	w.blackout(far, true)
 	w.wait(w.submit(w.bulk(far, 50)))
 	w.sim.Run(40 * ms)
@@ -354,7 +354,7 @@ func TestTwoRestoresKeepNoPaymentWhoseCreditIsLost(t *testing.T) {
 	w.await(10*time.Second, "the credit to be final", func() bool { return w.leader(far).own().FinalPosition == w.total() })
 
 	// Far's next entry reaches third, and all that would bring the credit is lost.
-	sent := w.tapLink(far, third)
+	sent := w.tapFar(third)
 	debit := w.wait(w.pay(payee, w.richAccount(third), 2*poor))
 	w.sim.Run(100 * ms)
 	w.destroy(near)

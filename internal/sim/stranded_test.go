@@ -24,18 +24,18 @@ func TestRefusalInABackupGivesWayToALaterPayment(t *testing.T) {
 			if atomic {
 				paidLater.Atomic, paidLater.Key = true, w.newKey()
 			}
-			neverPaid := w.single(far, 100*rich)
+			neverPaid := w.fromFar(100*rich)
 			w.payUnchecked(far, paidLater)
 			w.payUnchecked(far, neverPaid)
 			w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
 			backup := w.backUp(far)
 			w.converge()
 
-			w.rebuild(far, nil)
+			w.rebuildFar(nil)
 			paid := w.payUnchecked(far, paidLater)
 			w.require(paid.Outcome == ledger.Accepted, "a forgotten refusal was answered with %+v", paid)
 			w.converge()
-			w.rebuild(far, backup)
+			w.rebuildFar(backup)
 			again := w.payUnchecked(far, paidLater)
 			w.require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
 			found, err := w.ledgerOf(w.leader(far)).PaymentByKey(payer, paidLater.Requests[0].Key)
@@ -53,7 +53,7 @@ func TestTwoRestoresKeepNoPaymentWhosePayeeIsLost(t *testing.T) {
 	}
 	payee := w.openUnchecked(near)
 	w.await(10*time.Second, "the opening to arrive", func() bool { return w.heldAt(far, near) == w.count[near] })
-	sent := w.tapLink(far, third)
+	sent := w.tapFar(third)
 	paid := w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payee, 5)}})
 	w.sim.Run(100 * ms)
 	w.destroy(near)
@@ -75,7 +75,7 @@ func TestTwoRestoresKeepNoPaymentWhosePayeeIsLost(t *testing.T) {
 func TestASurvivorPaysNoAccountThatIsAboutToBeCut(t *testing.T) {
 	w := calmWorld(t)
 	w.blackout(far, true)
-	sent := w.tapLink(far, near)
+	sent := w.tapFar(near)
 	payee, opening := w.openUnchecked(far), w.count[far]
 	w.sim.Run(100 * ms)
 	w.destroy(far)
