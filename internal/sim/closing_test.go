@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/loop"
+	"meridian.example/meridian/internal/network"
 	"meridian.example/meridian/internal/node"
 )
 
@@ -248,4 +250,42 @@ func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
 	_, err := w.offer(far, w.fromFar(6))
 	w.require(errors.Is(err, node.ErrHalted), "it answered: %v", err)
 	w.require(!w.leader(near).alarmed(node.AlarmFork) && w.heldAt(near, far) == w.count[far], "it misled its peer")
+}
+
+// Each outpost hears a restore of the other that is then lost, and whose clock was ahead of the next one's.
+func TestRestoresThatOutrankEachOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 3, func() time.Duration { return lightTime }))
+	w.heal()
+	w.wait(w.submit(w.bulk(far, 20)))
+	w.converge()
+	both := []entry.Outpost{near, far}
+	backups := []*vfs.MemFS{near: w.backUp(near), far: w.backUp(far)}
+	restoreBoth := func(rank uint64) {
+		w.blackout(far, true)
+		for _, home := range both {
+			w.destroy(home)
+		}
+		w.sim.Run(3 * time.Second)
+		for _, home := range both {
+			w.restore(home, backups[home], ledger.Restore{Rank: rank})
+		}
+	}
+	restoreBoth(1 << 50)
+	late := map[entry.Outpost][][]byte{}
+	w.tap = func(id network.LinkID, datagram []byte) { late[id.To] = append(late[id.To], bytes.Clone(datagram)) }
+	w.sim.Run(3 * time.Second)
+	w.tap = nil
+	restoreBoth(1)
+	for _, home := range both {
+		for _, datagram := range late[home] {
+			w.inject(home, 0, datagram)
+		}
+	}
+	w.sim.Run(time.Second)
+	w.blackout(far, false)
+	for _, home := range both {
+		w.require(w.recovered(home).Recovered == w.count[home], "entries were lost")
+	}
+	w.requireOneLedger()
 }
