@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/meridian/internal/check"
 	"meridian.example/meridian/internal/closing"
+	"meridian.example/meridian/internal/emulator"
 	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/group"
 	"meridian.example/meridian/internal/ledger"
@@ -34,6 +35,8 @@ type lossStorm struct {
 	ruins []*ruin
 	// ledgers has those of the running replicas, once they have caught up with their outpost's restore.
 	ledgers map[*machine]*ledger.Ledger
+	// answered is the last own entry that each machine has answered for.
+	answered map[*machine]entry.Number
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
 }
@@ -91,15 +94,15 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 	for range 40 {
 		sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms, 2*time.Second)))
 		m := pick(sim, w.machines()...)
+		if leader := w.leader(m.home); leader != nil && w.rand.IntN(2) == 0 {
+			m = leader
+		}
 		if w.rand.IntN(100) < losing {
 			s.strike(m, s.losses(m))
 			if w.rand.IntN(2) == 0 { // or else the next loss is likely to overlap this one
 				s.strike(m, []fault{{"heal all until the recoveries end", s.recover}})
 			}
 			continue
-		}
-		if leader := w.leader(m.home); leader != nil && w.rand.IntN(2) == 0 {
-			m = leader
 		}
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
@@ -111,12 +114,17 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 func newLossStorm(w *world) *lossStorm {
 	s := &lossStorm{
 		storm:   &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}},
-		ledgers: map[*machine]*ledger.Ledger{}, recorded: map[network.LinkID][][]byte{},
+		ledgers: map[*machine]*ledger.Ledger{}, answered: map[*machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
 	}
 	s.users = &lossClients{world: w, evidence: w.checker.NewRestores(), lives: map[*machine]*check.Life{}, given: make([][]entry.ID, len(w.outposts))}
 	s.users.onReceipt = func(m *machine, receipt ledger.Receipt) {
 		if site := s.sites[m.home]; s.current(m) {
 			site.lineage, site.open = receipt.Lineage, true
+			for _, a := range receipt.Answers {
+				if a.Outcome == ledger.Accepted {
+					s.answered[m] = max(s.answered[m], a.Number)
+				}
+			}
 		}
 	}
 	for range w.outposts {
@@ -268,7 +276,9 @@ func (s *lossStorm) lose(m *machine) {
 	s.observe()
 	lost := &ruin{site: *site, life: s.users.evidence.Life(home)}
 	if s.rand.IntN(3) == 0 {
-		lost.disk = s.copyOut(m, true)
+		if lost.disk = s.copyOut(m, true); lost.disk != nil {
+			lost.disk.Count = s.answered[m]
+		}
 	}
 	var copies []check.Copy
 	for peer, other := range s.sites {
@@ -285,9 +295,13 @@ func (s *lossStorm) lose(m *machine) {
 		leader.pause(true)
 	}
 	for _, each := range s.outposts[home] {
+		delete(s.answered, each)
 		if delete(s.ledgers, each); each != site.frozen {
 			s.replace(each)
 		}
+	}
+	if s.rand.IntN(2) == 0 {
+		s.sendLastWords(home)
 	}
 	if len(s.outposts[home]) == 1 { // an only replica refuses to start with an empty disk
 		s.bringBack(home)
@@ -299,6 +313,28 @@ func (s *lossStorm) lose(m *machine) {
 func (s *lossStorm) allVote(home entry.Outpost) bool {
 	machines := s.outposts[home]
 	return len(machines) > 1 && !slices.ContainsFunc(machines, func(m *machine) bool { return !m.votes() })
+}
+
+// sendLastWords delivers the last datagrams of a lost outpost, even those that
+// were sent into the dark, just as one of its neighbours has accepted a cut.
+func (s *lossStorm) sendLastWords(home entry.Outpost) {
+	for _, l := range s.net.Links {
+		if l.From != home {
+			continue
+		}
+		sent := s.recorded[l.ID()]
+		var await func()
+		await = func() {
+			if known := s.sites[l.To].known; known == nil || known.Answer.Accepted == nil {
+				s.sim.After(20*ms, await)
+				return
+			}
+			for _, datagram := range sent[max(0, len(sent)-400):] {
+				s.inject(l.To, 0, datagram)
+			}
+		}
+		await()
+	}
 }
 
 // replace gives a machine an empty disk, for its outpost's current life.
@@ -338,7 +374,7 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 	// salvage, another life's backup may have other entries under the same ids.
 	described := from.Backup
 	if lost.open && (from.Of == lost.life || !site.salvaged) {
-		described.Count = lost.shared(home, from.has)
+		described.Count = max(described.Count, lost.shared(home, from.has))
 	}
 	site.salvaged = site.salvaged || from.Salvaged
 	s.users.evidence.Life(home).RestoredFrom(described)
@@ -392,9 +428,13 @@ func (s *lossStorm) ghosts(m *machine) []fault {
 func (s *lossStorm) recover() {
 	// A restored replica that has lost power waits for the operator while an old one is about.
 	thawAt := s.sim.Now() + s.upTo(5*time.Second)
+	// On a lossy link, word of what a peer holds can come well before the entries.
+	lossy, loss := s.anyOutpost(), pick(s.sim, 0, 0.5)
 	s.await(2*time.Minute, "every outpost to recover", func() bool {
 		if s.heal(); s.sim.Now() > thawAt {
 			s.thawAll()
+		} else {
+			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
 		return !slices.ContainsFunc(s.sites, func(site *site) bool {
 			return site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()
