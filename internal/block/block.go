@@ -70,6 +70,28 @@ func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 	return d.decode(dst, data, m)
 }
 
+// FirstKindAbove finds the first entry in data whose kind is above last, and
+// gives its index. It needs no model and reads only the kinds, so it works
+// whatever else such an entry has. It finds none if the kinds can't be read.
+func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, found bool) {
+	if Version(data) != version {
+		return 0, 0, false
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	_, _, n := d.open(data)
+	kinds := d.columns[kindColumn][:n]
+	if d.column.decode(&d.bitReader, kinds); d.failed {
+		return 0, 0, false
+	}
+	for i, k := range kinds {
+		if entry.Kind(k) > last {
+			return i, entry.Kind(k), true
+		}
+	}
+	return 0, 0, false
+}
+
 // Version is the version of an encoded block, or 0 if data is empty.
 func Version(data []byte) byte {
 	if len(data) == 0 {

@@ -2,8 +2,10 @@ package block
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
+	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/workload"
 )
 
@@ -18,11 +20,15 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := Decode(nil, data, m)
+		i, kind, found := FirstKindAbove(data, entry.Payment)
 		if err != nil {
 			if len(entries) > 0 {
 				t.Fatalf("%d entries came with %v", len(entries), err)
 			}
 			return
+		}
+		if want := slices.IndexFunc(entries, func(e entry.Entry) bool { return e.Kind > entry.Payment }); found != (want >= 0) || found && (i != want || kind != entries[i].Kind) {
+			t.Fatalf("the kinds alone give %d, %d, %v, want the index %d", i, kind, found, want)
 		}
 		roundTrip(t, entries, m)
 	})

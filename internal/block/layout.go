@@ -103,30 +103,36 @@ type decoder struct {
 	memoEnds    [Size]memoEnd
 }
 
-func (d *decoder) decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
+// open reads what precedes the columns, which takes no model. n is the number of entries.
+func (d *decoder) open(data []byte) (modelTag, text []byte, n int) {
 	r := wire.Reader{Rest: data}
 	head := r.Byte()
-	if head&flagModel == 0 {
-		m = noModel
-	} else if m == nil || !bytes.Equal(r.Fixed(len(m.tag)), m.tag[:]) {
-		return dst, ErrModel
+	if head&flagModel != 0 {
+		modelTag = r.Fixed(len(noModel.tag))
 	}
-	var text []byte
 	if head&flagText != 0 {
 		text = r.Bytes()
 	}
-	if head&flagPacked != 0 {
+	d.reset(r.Rest)
+	if head&flagWhole != 0 {
+		return modelTag, text, Size
+	}
+	return modelTag, text, 1 + int(d.takeSmall(Size-1))
+}
+
+func (d *decoder) decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
+	modelTag, text, n := d.open(data)
+	if !NeedsModel(data) {
+		m = noModel
+	} else if m == nil || !bytes.Equal(modelTag, m.tag[:]) {
+		return dst, ErrModel
+	}
+	if data[0]&flagPacked != 0 {
 		var err error
 		if d.text, err = unpack(d.text, text); err != nil {
 			return dst, wire.ErrMalformed
 		}
 		text = d.text
-	}
-
-	d.reset(r.Rest)
-	n := Size
-	if head&flagWhole == 0 {
-		n = 1 + int(d.takeSmall(Size-1))
 	}
 	for c := range d.columns {
 		d.column.decode(&d.bitReader, d.columns[c][:n])

@@ -160,7 +160,7 @@ func (in *intake) take(batch []*candidate) (err error) {
 	for len(batch) > 0 {
 		for _, c := range in.examineSome(batch, m) {
 			if in.skip(c.err) {
-				in.drop(c)
+				pop(c.from)
 				return nil
 			}
 			if err := in.accept(c); err != nil {
@@ -202,7 +202,12 @@ func (in *intake) examineSome(batch []*candidate, m *block.Model) []*candidate {
 
 // examine does the heavy work, which needs nothing from the stream.
 func (c *candidate) examine(m *block.Model, r *Readable) {
-	if c.entries, c.err = decodeOffered(c.Piece, m, r); c.err != nil {
+	if c.from != nil { // it may have been parked before there was a Readable
+		if c.err = r.check(c.Piece); c.err != nil {
+			return
+		}
+	}
+	if c.entries, c.err = decodeOffered(c.Piece, m); c.err != nil {
 		return
 	}
 	c.chain, c.size = hashEntries(c.hash, c.Stream, c.entries[c.skip:]), sizeOf(c.entries[c.skip:])
@@ -211,14 +216,11 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 	}
 }
 
-// decodeOffered decodes a piece from outside. Its error is a Fork or an Unreadable.
-func decodeOffered(p block.Piece, m *block.Model, r *Readable) ([]entry.Entry, error) {
+// decodeOffered decodes a piece from outside. Its error is a Fork.
+func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
 	entries, err := decode(nil, p, m)
 	if err != nil {
 		return nil, &Fork{p.Stream, p.First, "a piece can't be decoded: " + err.Error()}
-	}
-	if err := r.checkKinds(p, entries); err != nil {
-		return nil, err
 	}
 	if !rising(false, 0, entries) {
 		return nil, &Fork{p.Stream, p.First, "stamps don't rise"}

@@ -73,7 +73,7 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
 	for i, st := range s.streams {
 		v := st.now.Load()
 		in := &intake{state: *v, start: v.count, incoming: incoming[i]}
-		in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool { return in.skip(s.readable.checkVersion(p)) })
+		in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool { return in.skip(s.readable.check(p)) })
 		slices.SortStableFunc(in.incoming, func(a, b block.Piece) int {
 			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Count, a.Count))
 		})
@@ -197,7 +197,7 @@ func (in *intake) work() error {
 		return err
 	}
 	for _, p := range in.incoming {
-		if err := in.park(p); err != nil && !in.skip(err) {
+		if err := in.park(p); err != nil {
 			return err
 		}
 	}

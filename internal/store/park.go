@@ -56,7 +56,7 @@ func (in *intake) parkEarly(p block.Piece) (kept bool, err error) {
 	if !repeat && in.earlyFull() {
 		return false, nil
 	}
-	entries, err := decodeOffered(p, nil, in.store.readable)
+	entries, err := decodeOffered(p, nil)
 	if err != nil {
 		return false, err
 	}

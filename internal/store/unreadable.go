@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"meridian.example/meridian/internal/block"
 	"meridian.example/meridian/internal/entry"
@@ -32,18 +31,17 @@ func (u *Unreadable) Error() string {
 // first, a block of an unknown version is a Fork, and any kind of entry is taken.
 func (s *Store) SetReadable(r *Readable) { s.readable = r }
 
-func (r *Readable) checkVersion(p block.Piece) error {
-	if v := block.Version(p.Data); r != nil && v > r.BlockVersion {
+// check needs nothing from the stream, so a piece is checked before it is
+// parked or compared with any other.
+func (r *Readable) check(p block.Piece) error {
+	if r == nil || len(p.Data) == 0 {
+		return nil
+	}
+	if v := block.Version(p.Data); v == 0 || v > r.BlockVersion {
 		return &Unreadable{p.Stream, p.First, fmt.Sprintf("a block of version %d", v)}
 	}
-	return nil
-}
-
-func (r *Readable) checkKinds(p block.Piece, entries []entry.Entry) error {
-	for i := 0; r != nil && i < len(entries); i++ {
-		if kind := entries[i].Kind; kind > r.LastKind {
-			return &Unreadable{p.Stream, p.First + entry.Number(i), fmt.Sprintf("an entry of kind %d", kind)}
-		}
+	if i, kind, found := block.FirstKindAbove(p.Data, r.LastKind); found {
+		return &Unreadable{p.Stream, p.First + entry.Number(i), fmt.Sprintf("an entry of kind %d", kind)}
 	}
 	return nil
 }
@@ -55,15 +53,4 @@ func (in *intake) skip(err error) bool {
 		in.Unreadable = []Unreadable{*u}
 	}
 	return ok
-}
-
-// drop forgets a candidate that was next in turn.
-func (in *intake) drop(c *candidate) {
-	if c.from != nil {
-		pop(c.from)
-		return
-	}
-	in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool {
-		return p.Range() == c.Range() && slices.Equal(p.Data, c.Data)
-	})
 }
