@@ -171,6 +171,36 @@ func TestRestoreLetsNoRetryPayTwice(t *testing.T) {
 	o.run("balance ceres:1 --json", 0, `"final_minor":"55000"`)
 }
 
+func TestRestoreReplaysAKeptRefusalAndDecidesALostOneAfresh(t *testing.T) {
+	o := newRunbook(t)
+	o.run("account open mars:2 --name Bakery", 0, "")
+	request := func(key string, amount int64) []*api.Payment {
+		return []*api.Payment{{Key: key, From: "mars:2", To: "earth:1", AmountMinor: amount, Memo: key}}
+	}
+	mustRefuse := func(r []*api.Payment, replayed bool) {
+		t.Helper()
+		if a := o.send(r)[0]; a.Reason != api.ReasonInsufficientFunds || a.Replayed != replayed {
+			t.Fatalf("%s gets %v, want a refusal with replayed %v", r[0].Key, a, replayed)
+		}
+	}
+	kept, lost, lostAndTooLarge := request("kept", 1_00), request("lost", 2_00), request("large", 50_00)
+	mustRefuse(kept, false)
+	o.backUpMars("monday")
+	mustRefuse(lost, false)
+	mustRefuse(lostAndTooLarge, false)
+	o.run("account deposit mars:2 10.00", 0, "")
+	o.awaitHealth(openings + 2)
+	mustRefuse(lost, true)
+
+	o.restoreMars("monday")
+	mustRefuse(kept, true) // though the money is there now
+	o.mustReplay(lost, o.pay(lost))
+	mustRefuse(lostAndTooLarge, false)
+	mustRefuse(lostAndTooLarge, true)
+	o.awaitCalm(openings + 3)
+	o.run("balance mars:2 --json", 0, `"final_minor":"800"`)
+}
+
 // watchMars reads a balance at each of Mars's replicas until stop is called. No
 // answer may be from before the position and the final balance given.
 func (o *operator) watchMars(position uint64, final int64) (stop func()) {

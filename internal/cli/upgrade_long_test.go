@@ -135,11 +135,11 @@ func (u *upgrade) hashAt(outpost int, position uint64) string {
 	return answer.Hash
 }
 
-// requireAgreement fails if any replica came to another state than its fellows.
-func (u *upgrade) requireAgreement() {
-	for _, r := range u.lab().Replicas() {
-		if strings.Contains(u.log(r.Name), "replicas disagree") {
-			u.t.Errorf("%s had to rebuild", r.Name)
+// requireHash requires every outpost to have the history that it had before.
+func (u *upgrade) requireHash(position uint64, hash string) {
+	for outpost := range 3 {
+		if got := u.hashAt(outpost, position); got != hash {
+			u.t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, position, hash)
 		}
 	}
 }
@@ -201,11 +201,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	u.entries += stop()
 	u.awaitHealth(u.entries)
 
-	for outpost := range 3 {
-		if got := u.hashAt(outpost, position); got != hash {
-			t.Errorf("outpost %d has the hash %s at %d, which was %s", outpost, got, position, hash)
-		}
-	}
+	u.requireHash(position, hash)
 	intact := func() {
 		t.Helper()
 		u.run("pay --json "+named, 0, `"replayed":true`)
@@ -247,7 +243,10 @@ func TestUpgradeAfterAVersion1Restore(t *testing.T) {
 	u.restoreMarsAsInstalled()
 	u.payOnceRecovered("restored")
 	u.awaitHealth(u.entries)
+	position := uint64(u.entries)
+	hash := u.hashAt(mars, position)
 
+	// No snapshot has been cut since, so each replica replays the whole restore from its log.
 	u.restartOn(u.new, "mars/2")
 	for _, name := range []string{"earth", "mars", "ceres"} {
 		u.upgradeAll(name)
@@ -256,6 +255,9 @@ func TestUpgradeAfterAVersion1Restore(t *testing.T) {
 		u.pay("ceres:1 mars:1 1.00 --key back-" + name)
 		u.awaitHealth(u.entries)
 	}
+	u.requireHash(position, hash)
+	u.run("status", 0, "mars recovered from a backup")
+	u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
 	u.run("pay mars:1 earth:1 10.00 --key before --json", 0, `"replayed":true`)
 	u.requireAgreement()
 }
