@@ -49,6 +49,13 @@ A rebuild mends a divergence, and so would hide it from the simulator. There, on
 | The network file | The lead and the step's limit are in the step. The genesis is not, and the first digest covers it |
 | A fork's text, the archive's layout | They differ by release and by restart, so the digest leaves them out |
 
+## Entries of an unknown kind
+
+At first a piece's kinds were checked when it was decoded, and we believed that a coded block can't be looked into without its
+model. So such a block was parked unchecked, and forked against any copy with another chain. A repeat of what was held did the same,
+since only its chain is compared. But the kinds are the first column, and need no model. Every piece is now checked as it comes, which
+also works if the new kind has fields that this release can't decode. Of 42 pairs of a piece and an order of arrival, 20 had failed.
+
 ## The cost
 
 Before and after, in turns, on 32 cores at a load average of 17 to 70 from other work. That noise is larger than
