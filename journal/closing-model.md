@@ -17,7 +17,7 @@ It is now checked twice: the rules by Spin, in `model/`, and the code by `sim.Te
 | A backup is made up at the restore, from what its outpost ever had final | Taking one in every state would multiply the states by themselves |
 | Watermarks are raised when someone needs one, and a dead life's are endless | It spares every state in which one is heard and not yet used |
 | "Can always finish" is an assertion: some step is open that needs no replay | Such steps use something up, so no fairness or cycle search is needed. Rival closers can still outbid each other for ever |
-| Ballots of slots that no quorum can return to are forgotten | With that and a few smaller changes, two losses and one payment fell from 6.2 million states to 0.75 million |
+| Ballots of slots that no quorum can return to are forgotten | Otherwise every way of deciding one closing multiplies the states of the next |
 | Scenarios come from the environment | A build takes longer than most searches |
 
 | Scenario | Outposts | Payments | States |
@@ -110,4 +110,4 @@ lost, a cut for a lost credit can drop an opening that a survivor has already pa
 | The closer doesn't wait for entries that peers hold | 0 | Only `closing.TestTheLeadersNextMove` |
 | No rehearsal | 0 | Only the two `sim.TestTwoRestoresKeepNoPayment…` tests |
 
-Random runs seldom part a payment from its credit, since whoever relays the one relays the other: about one seed in 300 does.
+Random runs seldom part a payment from its credit, since whoever relays the one relays the other: about one seed in 500 does.

@@ -24,7 +24,7 @@ func TestRefusalInABackupGivesWayToALaterPayment(t *testing.T) {
 			if atomic {
 				paidLater.Atomic, paidLater.Key = true, w.newKey()
 			}
-			neverPaid := w.fromFar(100*rich)
+			neverPaid := w.fromFar(100 * rich)
 			w.payUnchecked(far, paidLater)
 			w.payUnchecked(far, neverPaid)
 			w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
