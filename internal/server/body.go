@@ -63,6 +63,7 @@ func (c *charged) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
 	c.bytes += int64(n)
 	c.who.cost += float64(n) * bodyByteCost
+	c.who.waste.bodyBytes += n
 	if c.bytes > int64(rpc.MaxRequestBytes(c.pattern))+envelopePrefix {
 		return 0, rpc.TooLarge(c.pattern)
 	}

@@ -28,14 +28,20 @@ type caller struct {
 	// The token is charged for what the request declares, and the replica only for what has arrived.
 	own, common         charge
 	ownPage, commonPage charge
-	// cost is work that has yet to be charged. reads counts its reads of the ledger, and readTime is their time.
-	cost     float64
+	// cost is work that has yet to be charged to a holder, and waste is what staff are charged for.
+	cost  float64
+	waste waste
+	// indebted says that the token was past its allowance when the call began.
+	indebted bool
+	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int
 	readTime time.Duration
 
 	upload, download progress
 	// rejected says that the call was turned away for its size or for lack of room.
 	rejected bool
+	// overloaded says that the room was lacking through no fault of the caller's.
+	overloaded bool
 	// ended is why the sweep has ended the call. cancel is set unless the call writes,
 	// as a write that has been proposed must be waited for to know its outcome.
 	ended  atomic.Pointer[rpc.Problem]
@@ -56,8 +62,11 @@ func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
 // enter counts the call against its token, or against the strangers if it has none.
 func (c *caller) enter() {
 	ss, p := c.shares, c.class.pool()
+	now := uptime()
 	ss.mu.Lock()
 	c.share = ss.of(c.Claims)
+	c.indebted = c.share.work.owed(now) > allowanceBurst
+	ss.recent.note(c.share.id, now)
 	c.share.calls[c] = struct{}{}
 	c.connection.beginCall()
 	ss.mu.Unlock()
@@ -70,9 +79,10 @@ func (c *caller) leave() {
 	c.writer = nil
 	c.mu.Unlock()
 	c.releaseMemory()
-	c.spend()
+	now := uptime()
 	c.shares.mu.Lock()
 	defer c.shares.mu.Unlock()
+	c.spend(now)
 	delete(c.share.calls, c)
 	c.connection.endCall(c.share)
 }
@@ -104,7 +114,7 @@ func rateLimited(wait time.Duration, why string) *rpc.Problem {
 
 // overShare is the problem of a token that has used up its memory. For the roles whose share is most of the replica, that is overload.
 func (c *caller) overShare() *rpc.Problem {
-	if c.share.limits.paced {
+	if c.share.limits.public {
 		return errBusy
 	}
 	return errOverloaded
@@ -143,36 +153,6 @@ func (c *caller) takePage(bytes int64) *rpc.Problem {
 		return errOverloaded
 	}
 	return nil
-}
-
-// awaitTurn charges for a piece of work that a paced token is about to do, and holds the
-// call until earlier work is paid off. It fails if that would take too long.
-func (c *caller) awaitTurn(ctx context.Context, cost float64) *rpc.Problem {
-	if !c.share.limits.paced {
-		return nil
-	}
-	limit := maxHold
-	if c.class == classStream && c.reads > 0 {
-		limit = api.MaxWait // a feed that has begun slows down, in place of ending
-	}
-	wait := c.shares.turn(c.share, cost, limit)
-	if wait > 0 && wait <= limit {
-		c.pause(ctx, wait)
-		// The calls ahead of this one may have cost much more than was known.
-		wait, limit = c.shares.turn(c.share, 0, 0), 2*limit
-	}
-	if wait > limit {
-		return rateLimited(wait, "this token has had its share of this replica's time")
-	}
-	return c.ended.Load()
-}
-
-// spend charges the token for the call's work so far.
-func (c *caller) spend() {
-	if c.cost != 0 {
-		c.shares.spend(c.share, c.cost)
-		c.cost = 0
-	}
 }
 
 // pause sleeps for d, or until the call is ended.

@@ -44,6 +44,9 @@ func (s *service) explain(next connect.ServerFunc) connect.ServerFunc {
 		}
 		problem := s.problemOf(spec.Procedure, err)
 		s.metrics.failed(spec.Procedure, problem.Reason)
+		if problem.Reason == api.ReasonMalformed {
+			callerOf(ctx).waste.malformed = true
+		}
 		return problem.Wire()
 	}
 }

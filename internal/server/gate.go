@@ -95,17 +95,18 @@ func (g *gate) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Pro
 	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
 		return problem
 	}
-	return who.awaitTurn(ctx, callCost)
+	return who.awaitAdmission(ctx)
 }
 
 // noteFailures tells the gate of the problems that a call meets after it.
 func noteFailures(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		err := next(ctx, spec, stream)
+		who := callerOf(ctx)
 		if err == nil {
+			who.waste.neededBytes += api.MaxRequestBytes
 			return nil
 		}
-		who := callerOf(ctx)
 		if why := who.ended.Load(); why != nil && who.class.reads() { // a write says for itself whether it may have taken effect
 			err = why
 		}
@@ -123,7 +124,7 @@ func (c *caller) note(problem *rpc.Problem) {
 		c.response.Set("Retry-After", strconv.Itoa(max(int(math.Ceil(problem.RetryAfter.Seconds())), 1)))
 		fallthrough
 	case api.ReasonOverloaded, api.ReasonTooLarge:
-		c.rejected = true
+		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
 		c.shares.mu.Lock()
 		defer c.shares.mu.Unlock()
 		c.share.trouble.turnedAway++
@@ -132,17 +133,21 @@ func (c *caller) note(problem *rpc.Problem) {
 
 // beforeRejection readies a call that is being turned away for its answer.
 //
-// It holds back a paced caller that is turned away too often, since a client that
+// It holds back a caller that is turned away too often, since a client that
 // retries at once would otherwise take whole cores. And it discards the rest of an
 // HTTP/1 request, which would reset the connection and leave the caller with no answer.
+// Overload is how a busy gateway finds the outpost's speed, so staff hear of it at once.
 func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	c.releaseMemory()
+	c.shares.mu.Lock()
+	c.spend(uptime()) // before the hold, during which the token's other calls would get in free
+	c.shares.mu.Unlock()
 	// A caller that asked whether to continue, and has not been told to, has sent no body.
 	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
 	if r.ProtoMajor > 1 {
 		r.Body.Close() // frees what has been buffered
 	}
-	if c.share.limits.paced {
+	if c.share.limits.public || !c.overloaded || c.indebted {
 		size := int64(0)
 		if unread {
 			size = r.ContentLength - wire.bytes

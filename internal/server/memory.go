@@ -46,13 +46,22 @@ type charge struct {
 
 // raise brings the charge up to bytes, and reports whether the other calls are below limit.
 // So a call that is let in may overdraw the limit by its own size, and the largest legal call always fits.
+// A call that doesn't fit gives up its charge in the same step, so of several that grow at once, one always finishes.
 func (c *charge) raise(bytes, limit int64) bool {
 	if bytes <= c.bytes {
 		return true
 	}
-	others := c.used.Add(bytes-c.bytes) - bytes
-	c.bytes = bytes
-	return others < limit
+	for {
+		used := c.used.Load()
+		others, next := used-c.bytes, bytes
+		if others >= limit {
+			next = 0
+		}
+		if c.used.CompareAndSwap(used, others+next) {
+			c.bytes = next
+			return next != 0
+		}
+	}
 }
 
 func (c *charge) release() {

@@ -35,9 +35,9 @@ func inspect[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, 
 
 func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) (*ledger.Ledger, error)) (*ledger.Ledger, error) {
 	who := callerOf(ctx)
-	if who.reads > 0 { // the gate charged for the first
-		if problem := who.awaitTurn(ctx, callCost); problem != nil {
-			return nil, problem
+	if who.reads > 0 && who.share.limits.public { // the gate charged for the first
+		if err := who.awaitTurn(ctx, &who.share.work, callCost); err != nil {
+			return nil, err
 		}
 	}
 	who.reads++
@@ -79,8 +79,15 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 			return none, ctx.Err()
 		}
 		defer func() { <-who.share.scans }()
-		if problem := who.awaitTurn(ctx, 0); problem != nil {
-			return none, problem
+		if meter := who.share.scanMeter(); s.shares.turn(who.share, meter, 0, 0) > 0 {
+			// One at a time, since what each will cost is not known until it has run.
+			if !acquire(ctx, who.share.lateScan) {
+				return none, ctx.Err()
+			}
+			defer func() { <-who.share.lateScan }()
+			if err := who.awaitTurn(ctx, meter, 0); err != nil {
+				return none, err
+			}
 		}
 		if !acquire(ctx, s.scans) {
 			return none, ctx.Err()
@@ -90,11 +97,11 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 			return none, problem
 		}
 		start := time.Now()
-		defer who.spend()
 		result, err := f(l)
 		who.readTime -= start.Sub(queued)
-		who.cost += scanCostFactor * time.Since(start).Seconds()
-		if problem := who.chargePage(result); problem != nil {
+		rows, bytes := measurePage(result)
+		who.chargeScan(time.Since(start), rows)
+		if problem := who.takePage(bytes); problem != nil {
 			return none, problem
 		}
 		return result, err
@@ -110,8 +117,8 @@ func acquire(ctx context.Context, slots chan<- struct{}) bool {
 	}
 }
 
-// chargePage charges the call for the result of a scan, if that is a page of entries.
-func (c *caller) chargePage(result any) *rpc.Problem {
+// measurePage gives the rows and memory of the result of a scan, if that is a page of entries.
+func measurePage(result any) (count int, bytes int64) {
 	const textCopies = 3
 	var rows []ledger.Row
 	var text int
@@ -124,8 +131,7 @@ func (c *caller) chargePage(result any) *rpc.Problem {
 	for i := range rows {
 		text += len(rows[i].Memo)
 	}
-	c.cost += float64(len(rows)) * pageRowCost
-	return c.takePage(int64(pageRowBytes*len(rows) + textCopies*text))
+	return len(rows), int64(pageRowBytes*len(rows) + textCopies*text)
 }
 
 // aboutAccount names the account in an error that says it is unknown.

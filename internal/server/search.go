@@ -27,6 +27,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	who := callerOf(ctx)
 	// Packed digests are next to free to decode, and the scan is charged for filtering by them.
 	who.cost -= 4 * float64(len(in.Digests)) * (bodyByteCost - discardedByteCost)
+	who.waste.neededBytes += digestTextBytes * len(in.Digests)
 	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) {
 		since := s.node.Now().Add(-in.Within.AsDuration())
 		return l.FindPayments(ledger.Search{Stream: stream, Since: since, Digests: in.Digests, Sees: who.Reads, Only: who.Account}, cursor, api.MaxPage)

@@ -16,8 +16,8 @@ type limits struct {
 	idleConnections int
 	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
 	partRows, partText int
-	// paced says that the token's work, and the rate at which it is turned away, are metered.
-	paced bool
+	// public says that all of the token's work is paced. For staff, only waste and long scans are.
+	public bool
 }
 
 // maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
@@ -27,7 +27,7 @@ var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
 		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
-		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, paced: true,
+		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, public: true,
 	}
 	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in:
 	// their writes stay just within the bounds of the node's queue, which is shared.
@@ -36,10 +36,10 @@ var (
 		scans:  maxScans - 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
 	}
 	// Callers who have shown no good token have one share between them.
-	strangerLimits = &limits{idleConnections: 1024, paced: true}
+	strangerLimits = &limits{idleConnections: 1024, public: true}
 )
 
-// What a paced token's work costs, in seconds of its allowance. The allowance
+// What a token's work costs, in seconds of its allowance. The allowance
 // is worth about a twentieth of a core. Answers that are recorded have a limit of
 // their own, so their cost is waived, and a payroll within its burst is not held up.
 const (
@@ -57,7 +57,7 @@ const (
 	// maxDiscardCharged keeps one absurd Content-Length from slowing rejections for years.
 	maxDiscardCharged = 256 << 20
 
-	// pacedSubmissions is how many parts of batches a paced token may have in the log at once.
+	// pacedSubmissions is how many parts of batches a holder may have in the log at once.
 	pacedSubmissions = 8
 	// allowanceBurst is the work that a rested token may do at once.
 	allowanceBurst = 2.0
@@ -73,17 +73,20 @@ type share struct {
 	expires time.Time
 	limits  *limits
 	answers token.Share
-	// speed divides the cost of work. It rises with a share that an operator has raised.
+	// speed divides the cost of work. A holder's rises with a share that an operator has raised.
 	speed  float64
 	memory usage
-	// scans and submissions have a slot for each that may be in progress.
-	scans, submissions chan struct{}
+	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
+	scans, submissions, lateScan chan struct{}
 
 	// The rest is guarded by shares.mu.
 	calls                      map[*caller]struct{}
 	idle                       list.List // of *connection, the oldest first
 	work, rejections, recorded meter
-	heldRejections             int
+	scanning                   meter // for staff, whose scans must not hold up their payments
+	// promised is when a batch of so many rows, which found no room for its answers, was told to come back.
+	promised       map[int]float64
+	heldRejections int
 	// held counts the calls that are waiting for news, and look is how long one of their looks takes, smoothed.
 	held    int
 	look    time.Duration
@@ -99,6 +102,7 @@ type shares struct {
 	connections int
 	// held counts the calls that are waiting for news, and holding the tokens that have any.
 	held, holding int
+	recent        recentCallers
 }
 
 // of finds or starts a token's share, or with nil the strangers'. The caller has the lock.
@@ -115,8 +119,12 @@ func (ss *shares) of(claims *token.Claims) *share {
 				sh.limits = holderLimits
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
+			sh.promised = map[int]float64{}
 			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
-			sh.submissions = make(chan struct{}, int(pacedSubmissions*sh.speed))
+			sh.submissions, sh.lateScan = make(chan struct{}, int(pacedSubmissions*sh.speed)), make(chan struct{}, 1)
+			if !sh.limits.public {
+				sh.speed = staffSpeed
+			}
 		}
 		ss.byToken[id] = sh
 	}
@@ -126,28 +134,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 // unused reports whether forgetting the share would change nothing. The caller has the lock.
 func (sh *share) unused(now float64) bool {
 	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} &&
-		sh.work.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
-}
-
-// turn says how long a piece of work must wait. Unless that is above limit, it charges the cost.
-func (ss *shares) turn(sh *share, cost float64, limit time.Duration) time.Duration {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	now := uptime()
-	wait := seconds(sh.work.owed(now) - allowanceBurst)
-	if wait <= limit {
-		sh.work.charge(now, cost/sh.speed)
-	}
-	return wait
-}
-
-// spend charges for work that has been done.
-func (ss *shares) spend(sh *share, cost float64) {
-	if sh.limits.paced {
-		ss.mu.Lock()
-		defer ss.mu.Unlock()
-		sh.work.charge(uptime(), cost/sh.speed)
-	}
+		sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
 }
 
 // holdRejection says how long to hold back a rejection that discards so many bytes. If that is above
@@ -176,6 +163,7 @@ func (ss *shares) releaseRejection(sh *share) {
 
 // reserveAnswers takes n from the token's share of recorded answers, or says how long until it has that many.
 // A batch that is larger than the whole burst needs a full one, and leaves a debt.
+// So does one that has waited as long as it was told to, or smaller ones could take its room for ever.
 func (ss *shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
 	if sh.answers == (token.Share{}) {
 		return 0
@@ -184,9 +172,20 @@ func (ss *shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
 	defer ss.mu.Unlock()
 	now, rate := uptime(), float64(sh.answers.PerSecond)
 	spare := max(float64(sh.answers.Burst)-float64(n), 0)
+	due, promised := sh.promised[n]
+	if promised && now >= due {
+		spare = float64(sh.answers.Burst)
+	}
 	if short := sh.recorded.owed(now) - spare/rate; short > 0 {
+		if !promised && n > 1 {
+			sh.promised[n] = now + short
+		}
+		if promised && now < due {
+			short = min(short, due-now)
+		}
 		return max(seconds(short), time.Millisecond)
 	}
+	delete(sh.promised, n)
 	sh.recorded.charge(now, float64(n)/rate)
 	return 0
 }

@@ -38,7 +38,7 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 // submitInParts submits a batch a part at a time, unless it is atomic. Every payment
 // of the outpost waits behind the commands ahead of it, so none should be long.
 func (s *service) submitInParts(ctx context.Context, sh *share, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
-	if sh.limits.paced {
+	if sh.limits.public {
 		if !acquire(ctx, sh.submissions) {
 			return whole, errBusy
 		}
@@ -82,20 +82,20 @@ func (l *limits) firstPart(requests []ledger.Request) []ledger.Request {
 // takeRows charges for the rows of a batch, which can cost far more than their bytes suggest.
 func (c *caller) takeRows(rows int) error {
 	c.cost += float64(rows) * batchRowCost
+	c.waste.neededBytes += rows * rowTextBytes
 	if problem := c.take(0, int64(rows)*rowBytes); problem != nil {
 		return problem
 	}
 	return nil
 }
 
-// waiveRecorded takes back the cost of a call's work, as far as its answers were recorded.
+// waiveRecorded takes back the cost of a call's work, as far as its answers were recorded, and counts the invalid ones as waste.
 func (c *caller) waiveRecorded(answers ...*api.Answer) {
-	if !c.share.limits.paced {
-		return
-	}
 	recorded := 0
 	for _, a := range answers {
-		if a.Outcome != api.OutcomeInvalid && !a.Replayed {
+		if a.Outcome == api.OutcomeInvalid {
+			c.waste.invalidRows++
+		} else if !a.Replayed {
 			recorded++
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	// A look is taken to last from minLook, for its read barrier, to maxLook. Longer ones are first pages and hiccups.
 	minLook = 25 * time.Microsecond
 	maxLook = 2 * time.Millisecond
-	// pacedRest keeps a paced token's looks to a quarter of its allowance.
+	// pacedRest keeps a holder's looks to a quarter of its allowance.
 	pacedRest = time.Duration(4 * callCost * float64(time.Second))
 	// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
 	answerMargin = 50 * time.Millisecond
@@ -98,7 +98,7 @@ func (ss *shares) rests(sh *share) (brief, full time.Duration) {
 	defer ss.mu.Unlock()
 	crowd := time.Duration(min(sh.held*ss.holding, 2*ss.held))
 	full = crowd * restPerLook * (minLook + sh.look)
-	if sh.limits.paced {
+	if sh.limits.public {
 		full = max(full, time.Duration(sh.held)*pacedRest)
 	}
 	return minRest + crowd*restPerHeld, full
