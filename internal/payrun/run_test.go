@@ -102,7 +102,14 @@ func (k *clerk) putBack(rows []*Row) {
 			home := slices.IndexFunc(k.net.Names(), func(name string) bool { return strings.HasPrefix(row.ID, name+"-") })
 			e := rig.Must(k.clients[home].GetPayment(k.t.Context(), &api.GetPaymentRequest{Id: row.ID}))(k.t).Entry
 			p := &k.rows[slices.IndexFunc(k.rows, func(p sheet.Payment) bool { return p.Identity == row.Identity })]
-			p.From, p.Amount, p.Memo = rig.Must(k.net.ParseAccount(e.From))(k.t), entry.Amount(e.AmountMinor), e.Memo
+			from, amount := rig.Must(k.net.ParseAccount(e.From))(k.t), entry.Amount(e.AmountMinor)
+			if p.From == from && p.Amount == amount && p.Memo == e.Memo {
+				k.t.Errorf("%s: %s is said to conflict with %s, which is the same payment", k.run, row.Identity, row.ID)
+			}
+			if strings.TrimRight(e.Memo, "!") != strings.TrimRight(p.Memo, "!") {
+				k.t.Errorf("%s: %s is said to conflict with %s, which is another row's", k.run, row.Identity, row.ID)
+			}
+			p.From, p.Amount, p.Memo = from, amount, e.Memo
 		}
 	}
 }

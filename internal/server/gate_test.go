@@ -83,14 +83,22 @@ func TestOverloadIsTurnedAwayBeforeDecoding(t *testing.T) {
 }
 
 func TestCallsInProgressAreBounded(t *testing.T) {
-	arrived, release := make(chan struct{}, 3), make(chan struct{})
+	t.Run("atomic", func(t *testing.T) { testCallsInProgressAreBounded(t, true) })
+	t.Run("in parts", func(t *testing.T) { testCallsInProgressAreBounded(t, false) })
+}
+
+func testCallsInProgressAreBounded(t *testing.T, atomic bool) {
+	arrived, release := make(chan struct{}), make(chan struct{})
 	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
-		arrived <- struct{}{}
-		<-release
+		select {
+		case arrived <- struct{}{}:
+			<-release
+		case <-release:
+		}
 		return nil
 	}}
 	c := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once)
-	batch := &api.PayBatchRequest{Atomic: true} // so that it reaches the script in one part
+	batch := &api.PayBatchRequest{Atomic: atomic}
 	for i := range api.MaxBatch {
 		p := payment(fmt.Sprint(i))
 		p.Memo = strings.Repeat("x", 1400)

@@ -65,6 +65,26 @@ func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
 	}
 }
 
+func TestAFollowersFullDiskCostsNothing(t *testing.T) {
+	for name, free := range thresholds {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.watch()
+			leader, follower, _ := w.roles(far)
+			term := leader.replica.Group().Status().Term
+			follower.diskFree = free
+			for range 10 {
+				w.sim.Run(100 * ms)
+				w.must(w.tryOnce(leader))
+				w.must(w.readOnce(leader))
+			}
+			w.require(leader.alarmed(node.AlarmDisk), "there is no alarm")
+			w.require(leader.replica.Group().Status().Term == term, "it caused an election")
+			w.finish()
+		})
+	}
+}
+
 func TestMajorityOfFullDisksTurnsPaymentsAway(t *testing.T) {
 	for name, free := range thresholds {
 		t.Run(name, func(t *testing.T) {
