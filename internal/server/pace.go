@@ -20,6 +20,8 @@ const (
 	// A scan is free up to this time and this many rows.
 	shortScan = time.Millisecond
 	shortPage = 100
+	// staffPageRowCost is nearer a holder's, since a row takes far longer to encode than to scan.
+	staffPageRowCost = pageRowCost / 2
 	// companySeconds is how long after another token's call long scans are paced.
 	companySeconds = 1.0
 )
@@ -74,6 +76,12 @@ func (sh *share) scanMeter() *meter {
 	return &sh.scanning
 }
 
+func (ss *shares) owes(m *meter) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return m.owed(uptime()) > 0
+}
+
 // turn says how long a piece of work must wait for one of a token's meters. Unless that is above limit, it charges the cost.
 func (ss *shares) turn(sh *share, m *meter, cost float64, limit time.Duration) time.Duration {
 	ss.mu.Lock()
@@ -121,12 +129,14 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 	ss, sh, now := c.shares, c.share, uptime()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if sh.limits.public {
+	switch {
+	case sh.limits.public:
+		c.cost += scanCostFactor*took.Seconds() + float64(rows)*pageRowCost
 		c.spend(now)
-	} else if took, rows = max(took-shortScan, 0), max(rows-shortPage, 0); !ss.recent.besides(sh.id, now) {
-		return
+	case ss.recent.besides(sh.id, now):
+		took, rows = max(took-shortScan, 0), max(rows-shortPage, 0)
+		sh.scanning.charge(now, scanCostFactor*took.Seconds()/sh.speed+float64(rows)*staffPageRowCost)
 	}
-	sh.scanMeter().charge(now, (scanCostFactor*took.Seconds()+float64(rows)*pageRowCost)/sh.speed)
 }
 
 // spend charges the token for the call's work so far. The caller has the lock.

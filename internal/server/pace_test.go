@@ -6,7 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"strconv"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +22,9 @@ import (
 	"meridian.example/meridian/internal/token"
 )
 
+// retryText has the exact time to retry. Retry-After rounds it up, which would leave the caller some allowance.
+var retryText = regexp.MustCompile(`try again in (\S+),`)
+
 // post sends JSON to the first replica. The answer is the error's text if there is none.
 func post(t *testing.T, n *rig.Network, secret, procedure string, body []byte, encoding string) (status int, retry time.Duration, answer string) {
 	r, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Address(0, 0)+procedure, bytes.NewReader(body)) // the URL is valid
@@ -32,8 +35,10 @@ func post(t *testing.T, n *rig.Network, secret, procedure string, body []byte, e
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body)
-	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	return response.StatusCode, time.Duration(seconds) * time.Second, string(text)
+	if found := retryText.FindSubmatch(text); found != nil {
+		retry, _ = time.ParseDuration(string(found[1]))
+	}
+	return response.StatusCode, retry, string(text)
 }
 
 func TestAHoldersLargestCallsAllGetTheirTurn(t *testing.T) {
@@ -111,11 +116,11 @@ func TestAnAuditorsLongScansArePacedBesideOthers(t *testing.T) {
 	other, auditor := n.Client(0, 0, client.Config{Pinned: true}), n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Auditor}), Pinned: true})
 	rig.Must(other.PayBatch(rig.Context(t), batchFrom("earth-1:1", "k", api.MaxBatch, 1)))(t)
 	start, rows := time.Now(), 0
-	for i := range 40 {
+	for i := range 25 {
 		rig.Must(other.Pay(rig.Context(t), payment(fmt.Sprint("beside-", i))))(t)
 		rows += len(rig.Must(auditor.GetStatement(rig.Context(t), &api.GetStatementRequest{Account: "earth-1:1", Limit: api.MaxPage}))(t).Entries)
 	}
-	const burst, perSecond = 175_000, 81_000
+	const burst, perSecond = 95_000, 41_000
 	if most := burst + perSecond*time.Since(start).Seconds(); float64(rows) > most {
 		t.Errorf("%d rows were read, want at most %.0f", rows, most)
 	}

@@ -79,7 +79,7 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 			return none, ctx.Err()
 		}
 		defer func() { <-who.share.scans }()
-		if meter := who.share.scanMeter(); s.shares.turn(who.share, meter, 0, 0) > 0 {
+		if meter := who.share.scanMeter(); s.shares.owes(meter) {
 			// One at a time, since what each will cost is not known until it has run.
 			if !acquire(ctx, who.share.lateScan) {
 				return none, ctx.Err()
