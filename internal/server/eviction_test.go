@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -60,7 +61,7 @@ func TestAtTheConnectionLimitWhoeverHasMostIdleLosesTheOldest(t *testing.T) {
 	}
 	for i, newcomer := range []string{"c", "d"} {
 		answered(send(dial(), newcomer))
-		if _, err := idle[i].Read(make([]byte, 1)); err != io.EOF {
+		if _, err := idle[i].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Errorf("the oldest idle connection was not closed: %v", err)
 		}
 	}
