@@ -94,10 +94,11 @@ func meterBody(r *http.Request, wire *upload, pattern string) {
 		}
 		r.ContentLength = -1
 		inflated := &charged{who: wire.who, pattern: pattern}
+		pace := func(bytes int) error { return wire.who.paceInflating(r.Context(), bytes) }
 		if name == "Content-Encoding" {
-			inflated.Reader, r.Body = &inflater{source: body, who: wire.who}, inflated
+			inflated.Reader, r.Body = &inflater{source: body, who: wire.who, pace: pace}, inflated
 		} else {
-			r.Body = &envelopeInflater{charged: inflated, wire: body}
+			r.Body = &envelopeInflater{charged: inflated, wire: body, pace: pace}
 		}
 		return
 	}
@@ -110,6 +111,7 @@ const inflaterBytes = 48 << 10
 type inflater struct {
 	source io.Reader
 	who    *caller
+	pace   func(inflated int) error
 	gzip   *gzip.Reader
 }
 
@@ -122,7 +124,10 @@ func (z *inflater) Read(p []byte) (n int, err error) {
 			return 0, notGzip(err)
 		}
 	}
-	n, err = z.gzip.Read(p)
+	n, err = z.gzip.Read(p[:min(len(p), inflateStep)])
+	if ended := z.pace(n); ended != nil {
+		return 0, ended
+	}
 	return n, notGzip(err)
 }
 
@@ -143,6 +148,7 @@ const (
 type envelopeInflater struct {
 	*charged
 	wire    io.Reader
+	pace    func(inflated int) error
 	message bytes.Buffer
 }
 
@@ -162,7 +168,7 @@ func (e *envelopeInflater) next() error {
 	}
 	rest := &io.LimitedReader{R: e.wire, N: int64(binary.BigEndian.Uint32(prefix[1:]))}
 	if e.Reader = rest; prefix[0]&envelopeCompressed != 0 {
-		e.Reader = &inflater{source: rest, who: e.who}
+		e.Reader = &inflater{source: rest, who: e.who, pace: e.pace}
 	}
 	e.message.Write(prefix[:])
 	n, err := e.message.ReadFrom(e.charged)

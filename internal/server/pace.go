@@ -17,6 +17,8 @@ const (
 	// A row of a batch, and a digest of a search, may need so many bytes of a body.
 	rowTextBytes    = api.MaxBatchBytes / api.MaxBatch
 	digestTextBytes = len("4294967295, ")
+	// inflateStep is how much gzip is undone between two looks at the token's allowance.
+	inflateStep = 64 << 10
 	// A scan is free up to this time and this many rows.
 	shortScan = time.Millisecond
 	shortPage = 100
@@ -32,6 +34,8 @@ type waste struct {
 	bodyBytes, neededBytes int
 	invalidRows            int
 	malformed              bool
+	// prepaidBytes of the body have been charged for already, and inflatedBytes are yet to be.
+	prepaidBytes, inflatedBytes int
 }
 
 // cost is negative for a useful call, by as much as its body would have cost. So a
@@ -124,6 +128,18 @@ func (c *caller) awaitTurn(ctx context.Context, m *meter, cost float64) error {
 	return ctx.Err()
 }
 
+// paceInflating charges staff for gzip as it is undone, and a useful call gets that back at its end.
+// Hundreds of small bodies may be let in together, and would otherwise take every core before the first was charged.
+func (c *caller) paceInflating(ctx context.Context, bytes int) error {
+	w, sh := &c.waste, c.share
+	if w.inflatedBytes += bytes; sh.limits.public || w.inflatedBytes < inflateStep {
+		return nil
+	}
+	cost := float64(w.inflatedBytes) * bodyByteCost
+	w.prepaidBytes, w.inflatedBytes = w.prepaidBytes+w.inflatedBytes, 0
+	return c.awaitTurn(ctx, &sh.work, cost)
+}
+
 // chargeScan charges for a scan that has run. Staff pay only for a long one, and only while others are calling.
 func (c *caller) chargeScan(took time.Duration, rows int) {
 	ss, sh, now := c.shares, c.share, uptime()
@@ -143,7 +159,7 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 func (c *caller) spend(now float64) {
 	cost := c.cost
 	if !c.share.limits.public {
-		cost = c.waste.cost()
+		cost = c.waste.cost() - float64(c.waste.prepaidBytes)*bodyByteCost
 	}
 	c.share.work.charge(now, cost/c.share.speed)
 	c.cost, c.waste = 0, waste{}
