@@ -24,16 +24,18 @@ const (
 	shortPage = 100
 	// staffPageRowCost is nearer a holder's, since a row takes far longer to encode than to scan.
 	staffPageRowCost = pageRowCost / 2
-	// companySeconds is how long after another token's call long scans are paced.
+	// staffReplayCost lets about 100,000 payments that were in doubt after a failover be sent again without a wait.
+	staffReplayCost = batchRowCost / 2
+	// companySeconds is how long after another token's call long scans and replays are paced.
 	companySeconds = 1.0
 )
 
 // waste is what a call did that was of no use to anyone.
 type waste struct {
 	// bodyBytes have been read and inflated, and what was found in them may need neededBytes.
-	bodyBytes, neededBytes int
-	invalidRows            int
-	malformed              bool
+	bodyBytes, neededBytes    int
+	invalidRows, replayedRows int
+	malformed                 bool
 	// prepaidBytes of the body have been charged for already, and inflatedBytes are yet to be.
 	prepaidBytes, inflatedBytes int
 }
@@ -160,6 +162,9 @@ func (c *caller) spend(now float64) {
 	cost := c.cost
 	if !c.share.limits.public {
 		cost = c.waste.cost() - float64(c.waste.prepaidBytes)*bodyByteCost
+		if c.shares.recent.besides(c.share.id, now) {
+			cost += float64(c.waste.replayedRows) * staffReplayCost
+		}
 	}
 	c.share.work.charge(now, cost/c.share.speed)
 	c.cost, c.waste = 0, waste{}

@@ -125,3 +125,22 @@ func TestAnAuditorsLongScansArePacedBesideOthers(t *testing.T) {
 		t.Errorf("%d rows were read, want at most %.0f", rows, most)
 	}
 }
+
+func TestAGatewaysReplaysArePacedBesideOthers(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Node: rig.Real})
+	other, gateway := n.Client(0, 0, client.Config{Pinned: true}), n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Gateway}), Pinned: true})
+	batch := batchFrom("earth-1:1", "k", api.MaxBatch, 1)
+	rig.Must(gateway.PayBatch(rig.Context(t), batch))(t)
+	start, rows := time.Now(), 0
+	for i := range 30 {
+		rig.Must(other.Pay(rig.Context(t), payment(fmt.Sprint("beside-", i))))(t)
+		answers := rig.Must(gateway.PayBatch(rig.Context(t), batch))(t).Answers
+		equal(t, "the last row is replayed", answers[api.MaxBatch-1].Replayed, true)
+		rows += len(answers)
+	}
+	const burst, perSecond = 130_000, 55_000
+	if most := burst + perSecond*time.Since(start).Seconds(); float64(rows) > most {
+		t.Errorf("%d rows were replayed, want at most %.0f", rows, most)
+	}
+}

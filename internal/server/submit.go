@@ -19,7 +19,7 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
 		return ledger.Receipt{}, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
 	}
-	receipt, err := s.submitInParts(ctx, sh, batch)
+	receipt, err := s.submitInParts(ctx, who, batch)
 	if errors.Is(err, node.ErrUnknown) {
 		return receipt, err // they may all have been recorded
 	}
@@ -37,18 +37,21 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 
 // submitInParts submits a batch a part at a time, unless it is atomic. Every payment
 // of the outpost waits behind the commands ahead of it, so none should be long.
-func (s *service) submitInParts(ctx context.Context, sh *share, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
-	if sh.limits.public {
+// Staff that are past their allowance get parts as small and as few as a holder's.
+func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
+	sh, limits := who.share, who.share.limits
+	if limits.public || who.indebted {
+		limits = holderLimits
 		if !acquire(ctx, sh.submissions) {
 			return whole, errBusy
 		}
 		defer func() { <-sh.submissions }()
 	}
-	if batch.Atomic || len(sh.limits.firstPart(batch.Requests)) == len(batch.Requests) {
+	if batch.Atomic || len(limits.firstPart(batch.Requests)) == len(batch.Requests) {
 		return s.node.Submit(ctx, batch)
 	}
 	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
-		part.Requests = sh.limits.firstPart(rest)
+		part.Requests = limits.firstPart(rest)
 		receipt, err := s.node.Submit(ctx, &part)
 		switch {
 		case err != nil && whole.Answers == nil:
@@ -89,13 +92,16 @@ func (c *caller) takeRows(rows int) error {
 	return nil
 }
 
-// waiveRecorded takes back the cost of a call's work, as far as its answers were recorded, and counts the invalid ones as waste.
+// waiveRecorded takes back the cost of a call's work, as far as its answers were recorded, and counts the rest as waste.
 func (c *caller) waiveRecorded(answers ...*api.Answer) {
 	recorded := 0
 	for _, a := range answers {
-		if a.Outcome == api.OutcomeInvalid {
+		switch {
+		case a.Outcome == api.OutcomeInvalid:
 			c.waste.invalidRows++
-		} else if !a.Replayed {
+		case a.Replayed:
+			c.waste.replayedRows++
+		default:
 			recorded++
 		}
 	}
