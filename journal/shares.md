@@ -29,9 +29,28 @@ the p99 with nobody misbehaving moved between 2 and 28 ms. Each figure is one ru
 With shares no call failed. Three payment ratios are just over two, and so are five for statements, at
 2.0 to 2.6. That is within this machine's noise, so it shows neither a pass nor a miss.
 
-A gateway is not paced, since its job is to use the whole outpost. With a gateway's token no other
-call failed either, and the peak was 448 MiB, but a loop of gzip bodies took the p99 from 2.6 to 95 ms,
-of statements from 3.5 to 60, and of long memos from 4.8 to 37.
+## Gateways, auditors and operators
+
+A gateway's job is to use the whole outpost, so at first staff were not paced at all. Now they pay for waste:
+bytes that no row needed, invalid rows, and, while another token is calling, replays and long scans.
+Scans have a meter of their own, so that a gateway's statements never hold up its payments.
+
+These are others' payment p99 in ms, alone and beside a gateway, on 6 cores at load averages of 10 to 65. Each is one run.
+
+| Habit | Not paced | First attempt | Now |
+|---|---|---|---|
+| gzip bodies | 7.3, 30 (and 2.6, 95 on 8 cores) | Charged at the call's end: 8.2, 11 and 4.6, 63, since 200 calls were let in together whenever the debt was paid | Charged while inflating: 3.4, 6.5 |
+| Bodies of unknown length | 6.4, 16 | | 8.5, 8.1 |
+| Full statements | 6.3, 35 | 80,000 entries a second, six scans at once: 7.5, 48 | 40,000, one at a time: 4.2, 8.1 |
+| Replayed batches | 3.3, 10,003, and 833 calls failed | Left free, on the wrong guess that a replay is no worse than a new payment: 284 and 1,080 failed | Paced, and in a holder's small parts: 2.9, 22, and none failed |
+| New batches with long memos | | | Not paced: 4.6, 51 |
+| 1,000 balances at a time | | | Not paced: 4.9, 103 |
+
+The last three miss the target of twice the p99 alone, and so did others' statements beside full statements, at 2.7 and 6.6.
+The last two can't be told from an honest gateway at full speed, so they need a queue that takes tokens in turn.
+
+With waste and scans paced, `bench capacity --outposts 1 --payments 3000000` made 726,000, 617,000 and 712,000 a second,
+against 608,000, 734,000 and 652,000 without.
 
 ## Decisions
 
@@ -50,7 +69,9 @@ of statements from 3.5 to 60, and of long memos from 4.8 to 37.
 
 - A page was charged only after its scan slot had been freed, so one auditor's pages could fill the common pool. `TestUnreadFeedsBlockOnlyTheirToken` failed in most runs under load.
 - Limiting a holder's memory was not enough for its burst: 1,000 single payments at a time gave others a p99 of 108 ms, and long memos 37. Eight submissions at a time, of 256 rows each, gave the figures above.
-- A call's own body counted against its turn to scan, so a large search could have been turned away for ever.
+- A call's own body counted against its turn to scan, so a large search could have been turned away for ever. Pacing now turns a call away only before its body is read.
+- Bodies of unknown length that grew side by side could all be turned away together. The first that doesn't fit now gives up its memory in the same step.
+- Single payments could take each bit of room that a batch was waiting for. Holding the room for the batch would stall a payer that has split it meanwhile, so the batch may overdraw once it has waited.
 
 ## The express path
 
