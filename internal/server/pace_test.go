@@ -42,7 +42,6 @@ func post(t *testing.T, n *rig.Network, secret, procedure string, body []byte, e
 }
 
 func TestAHoldersLargestCallsAllGetTheirTurn(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
 	search := &api.FindPaymentsRequest{Outpost: "earth-1", Within: durationpb.New(time.Hour)}
@@ -111,7 +110,6 @@ func TestWastedBodiesArePacedForEveryRole(t *testing.T) {
 }
 
 func TestAnAuditorsLongScansArePacedBesideOthers(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	other, auditor := n.Client(0, 0, client.Config{Pinned: true}), n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Auditor}), Pinned: true})
 	rig.Must(other.PayBatch(rig.Context(t), batchFrom("earth-1:1", "k", api.MaxBatch, 1)))(t)
@@ -127,7 +125,6 @@ func TestAnAuditorsLongScansArePacedBesideOthers(t *testing.T) {
 }
 
 func TestAGatewaysReplaysArePacedBesideOthers(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	other, gateway := n.Client(0, 0, client.Config{Pinned: true}), n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Gateway}), Pinned: true})
 	batch := batchFrom("earth-1:1", "k", api.MaxBatch, 1)

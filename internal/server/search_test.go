@@ -16,7 +16,6 @@ import (
 )
 
 func TestAHolderFindsItsOwnPaymentsWithAFullListOfDigests(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	operator := n.Client(0, 0, client.Config{})
 	var ids []string

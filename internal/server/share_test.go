@@ -31,6 +31,9 @@ import (
 	"meridian.example/meridian/internal/token"
 )
 
+// A test that moves megabytes must not be parallel. All tests' replicas share one
+// process, and under the race detector its collections would stall them for seconds.
+
 func holderToken(n *rig.Network, number uint32) string {
 	return n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, number)})
 }
@@ -182,7 +185,6 @@ func awaitHeld(t *testing.T, n *rig.Network, calls int) {
 }
 
 func TestUnreadFeedsBlockOnlyTheirToken(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	operator := n.Client(0, 0, client.Config{})
 	for i := range 3 {
@@ -320,7 +322,6 @@ func heavyBatch(bytes int) *api.PayBatchRequest {
 }
 
 func TestBodiesAreChargedByTheirRealSize(t *testing.T) {
-	t.Parallel()
 	arrived, release := make(chan struct{}), make(chan struct{})
 	script := &rig.Script{OnSubmit: func(_ int, b *ledger.Batch) error {
 		if len(b.Requests[0].Memo) > 0 {
@@ -351,7 +352,6 @@ func TestBodiesAreChargedByTheirRealSize(t *testing.T) {
 }
 
 func TestAnOversizeBatchIsToldSo(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
 	for _, size := range []int{api.MaxBatchBytes, 3 * api.MaxBatchBytes} {
 		batch := heavyBatch(size)
@@ -385,7 +385,6 @@ func TestBadGzipIsMalformed(t *testing.T) {
 }
 
 func TestAHoldersAnswersAreLimited(t *testing.T) {
-	t.Parallel()
 	var log logText
 	n := rig.Start(t, rig.Options{Node: rig.Real, Configure: func(c *server.Config) { c.Log = slog.New(slog.NewTextHandler(&log, nil)) }})
 	operator := n.Client(0, 0, client.Config{})
