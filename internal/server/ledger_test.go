@@ -74,7 +74,6 @@ func verdicts(answers ...*api.Answer) string {
 }
 
 func TestWrites(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
 	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
 	pay := func(key, from, to string, amount int64) *api.Payment {

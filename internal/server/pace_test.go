@@ -80,7 +80,6 @@ func TestAHoldersLargestCallsAllGetTheirTurn(t *testing.T) {
 }
 
 func TestWastedBodiesArePacedForEveryRole(t *testing.T) {
-	t.Parallel()
 	padding := strings.Repeat(" ", api.MaxSearchBytes-100)
 	for name, c := range map[string]struct {
 		role            token.Role

@@ -32,7 +32,7 @@ import (
 )
 
 // A test that moves megabytes must not be parallel. All tests' replicas share one
-// process, and under the race detector its collections would stall them for seconds.
+// process, and under the race detector such a test stalls them for seconds.
 
 func holderToken(n *rig.Network, number uint32) string {
 	return n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, number)})
@@ -120,7 +120,6 @@ func (l *logText) has(text string) bool {
 }
 
 func TestStalledUploadsBlockOnlyTheirToken(t *testing.T) {
-	t.Parallel()
 	for name, sent := range map[string]int{"at the start": 0, "at the end": api.MaxBatchBytes - 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -147,7 +146,6 @@ func TestStalledUploadsBlockOnlyTheirToken(t *testing.T) {
 }
 
 func TestAGatewayLeavesRoomForOthers(t *testing.T) {
-	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
 	secret := n.Mint(token.Claims{Role: token.Gateway})
 	for range 4 {
