@@ -156,16 +156,7 @@ func (d *digests) hear(slot int, data []byte) {
 	if err != nil {
 		return
 	}
-	freed := false
-	d.update(func() {
-		step := d.ledger.Summary().Index
-		freed = !d.tracker.Ready(step)
-		d.tracker.Hear(slot, report)
-		freed = freed && d.tracker.Ready(step)
-	})
-	if freed {
-		d.r.stepper.consider()
-	}
+	d.update(func() { d.tracker.Hear(slot, report) })
 }
 
 // update changes the tracker, and acts on what has come of it.
@@ -175,7 +166,11 @@ func (d *digests) update(change func()) {
 		d.mu.Unlock()
 		return
 	}
+	// A peer's report can free the next step, and so can this replica's reaching the index that it reported.
+	step := d.ledger.Summary().Index
+	held := !d.tracker.Ready(step)
 	change()
+	freed := held && d.tracker.Ready(step)
 	for slot := range d.r.replicas() {
 		if reply, due := d.tracker.Reply(slot); due {
 			d.send(slot, reply)
@@ -195,6 +190,9 @@ func (d *digests) update(change func()) {
 	}
 	d.mu.Unlock()
 	finish(released, nil)
+	if freed {
+		d.r.stepper.consider()
+	}
 }
 
 func (d *digests) take(due func(waiter) bool) (taken []waiter) {
