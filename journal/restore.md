@@ -96,6 +96,10 @@ Two round trips to the farthest outposts are 1 h 28 min. An outpost that must fi
 closing needs a third: 2.9 round trips in the simulator, against 2.0. Putting the whole lineage in every
 note would save it, but would cost every link for ever. `TestARestoreTakesTwoRoundTrips` holds both counts.
 
+A batch of 2,500 fresh random restores found two more faults. A leader could miss its wake-up when a follower's digest came
+before its own, and never step again. And a refusal that was recorded on an abandoned branch was replayed for a key
+that the standing branch had paid. Both are fixed, so that batch must be run again.
+
 ## Smaller decisions
 
 | Question | Answer |

@@ -213,7 +213,11 @@ func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
 // keptSince is how many own entries no restore has replaced since a refusal was recorded.
 func (l *Ledger) keptSince(refusal keys.Record) entry.Number {
 	lineage, known := l.state.Lineage, int(refusal.Number/MaxBatch)-l.state.Forgotten
-	return lineage[min(max(known, 0), len(lineage)):].Kept(l.home)
+	kept := lineage[min(max(known, 0), len(lineage)):].Kept(l.home)
+	if l.state.Forgotten > 0 && known <= 0 { // it was recorded before a lineage was given up
+		return min(kept, l.state.ForgottenAfter)
+	}
+	return kept
 }
 
 // outdated reports whether a later incarnation made entries that lack their keys, so that one may belie the refusal.

@@ -134,39 +134,61 @@ func TestARestoreThatIsItselfLost(t *testing.T) {
 	}
 }
 
+func (w *world) backUpAll() (backups []*vfs.MemFS) {
+	for home := range entry.Outpost(len(w.outposts)) {
+		backups = append(backups, w.backUp(home))
+	}
+	return backups
+}
+
+// rebuildAll loses every outpost at once, restores them all and requires that they carry on.
+func (w *world) rebuildAll(backups []*vfs.MemFS) {
+	for home := range entry.Outpost(len(backups)) {
+		w.destroy(home)
+	}
+	w.sim.Run(3 * time.Second)
+	for home := range entry.Outpost(len(backups)) {
+		w.restore(home, backups[home], ledger.Restore{})
+	}
+	for home := range entry.Outpost(len(backups)) {
+		w.count[home] = w.recovered(home).Recovered
+	}
+	for home := range entry.Outpost(len(backups)) {
+		w.payUnchecked(home, w.bulk(home, 20))
+	}
+	w.requireOneLedger()
+}
+
 func TestEveryOutpostIsLostTwice(t *testing.T) {
 	w := calmWorld(t)
 	w.opened = nil
-	backUpAll := func() (backups []*vfs.MemFS) {
-		for home := range entry.Outpost(len(w.outposts)) {
-			backups = append(backups, w.backUp(home))
-		}
-		return backups
-	}
-	rebuildAll := func(backups []*vfs.MemFS) {
-		for home := range entry.Outpost(len(backups)) {
-			w.destroy(home)
-		}
-		w.sim.Run(3 * time.Second)
-		for home := range entry.Outpost(len(backups)) {
-			w.restore(home, backups[home], ledger.Restore{})
-		}
-		for home := range entry.Outpost(len(backups)) {
-			w.count[home] = w.recovered(home).Recovered
-		}
-		for home := range entry.Outpost(len(backups)) {
-			w.payUnchecked(home, w.bulk(home, 20))
-		}
-		w.requireOneLedger()
-	}
-	first := backUpAll()
-	rebuildAll(first)
-	second := backUpAll()
-	rebuildAll(first)
+	first := w.backUpAll()
+	w.rebuildAll(first)
+	second := w.backUpAll()
+	w.rebuildAll(first)
 	// The backups now know of two different first closings.
-	mixed := backUpAll()
+	mixed := w.backUpAll()
 	mixed[far] = second[far]
-	rebuildAll(mixed)
+	w.rebuildAll(mixed)
+}
+
+func TestARefusalOnAnAbandonedBranchGivesWayToAPayment(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	before, payer := w.backUpAll(), entry.NewAccount(far, 1)
+	request := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}}
+	w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
+	paid := w.payUnchecked(far, request)
+	w.converge()
+	after := w.backUpAll()
+
+	w.rebuildAll(before)
+	w.require(paid.Outcome == ledger.Accepted && w.payUnchecked(far, request).Outcome == ledger.Refused, "the branches don't differ")
+	abandoned := w.backUp(far)
+	w.rebuildAll(after)
+	w.rebuildFar(abandoned)
+	again := w.payUnchecked(far, request)
+	w.require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
 }
 
 func TestTheOnlyOutpostIsRestored(t *testing.T) {
