@@ -79,6 +79,7 @@ func (w *world) timeToFinality(home entry.Outpost) time.Duration {
 }
 
 func TestClockCases(t *testing.T) {
+	t.Parallel()
 	const slack = 10 * time.Second
 	for name, c := range map[string]struct {
 		hurt  func(w *world, leader *machine)

@@ -111,6 +111,7 @@ func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
 }
 
 func TestARestoreThatIsItselfLost(t *testing.T) {
+	t.Parallel()
 	for name, reached := range map[string]func(*ledger.Summary) bool{
 		"once promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
 		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
@@ -208,6 +209,7 @@ func TestTheOnlyOutpostIsRestored(t *testing.T) {
 
 // An outpost whose machines all go back to old disk images reissues numbers. Rebuilding it ends the alarm everywhere.
 func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for _, from := range []string{"its peers", "its forked disk"} {
 		t.Run(from, func(t *testing.T) {
 			w := calmWorld(t)

@@ -97,6 +97,7 @@ func onLeaderAndFollower(t *testing.T, test func(w *world, leader, odd *machine)
 // The odd replica accepts a payment that the others refuse. The checker fails
 // the test if that is acknowledged, and watch if its entry reaches another outpost.
 func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
+	t.Parallel()
 	onLeaderAndFollower(t, func(w *world, leader, odd *machine) {
 		payer, id, held := entry.NewAccount(far, 1), odd.raftID(), w.count[far]
 		l := w.ledgerOf(odd)
@@ -123,6 +124,7 @@ func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
 }
 
 func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
+	t.Parallel()
 	onLeaderAndFollower(t, func(w *world, _, odd *machine) {
 		account := entry.NewAccount(far, 1)
 		ledgertest.AddInMemory(w.ledgerOf(odd), account, 1)
@@ -136,6 +138,7 @@ func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
 
 // The odd replica records a refusal under one key, and the others under another. No balance or stream differs.
 func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
+	t.Parallel()
 	onLeaderAndFollower(t, func(w *world, leader, odd *machine) {
 		payer, id, oddKey := entry.NewAccount(far, 1), odd.raftID(), "changed-key"
 		if odd == leader {
@@ -168,6 +171,7 @@ func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 }
 
 func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
+	t.Parallel()
 	for _, thirdIs := range []string{"different too", "down"} {
 		t.Run("the third is "+thirdIs, func(t *testing.T) {
 			w := plantedWorld(t)

@@ -52,6 +52,7 @@ func (w *world) requireTime(offset time.Duration) {
 }
 
 func TestFirstStartWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	for name, offsets := range map[string][]time.Duration{
 		"a decade ahead":                    {0, decade, 0},
 		"two hours ahead":                   {0, 2 * time.Hour, 0},
@@ -78,6 +79,7 @@ func TestFirstStartWithWrongClocks(t *testing.T) {
 }
 
 func TestFirstStartLongAfterTheGenesis(t *testing.T) {
+	t.Parallel()
 	for name, offsets := range map[string][]time.Duration{
 		"one outpost": {quarter}, "two": {quarter, quarter}, "five": {decade, decade, decade, decade, decade},
 	} {
@@ -94,6 +96,7 @@ func TestFirstStartLongAfterTheGenesis(t *testing.T) {
 }
 
 func TestFirstStartInTheDark(t *testing.T) {
+	t.Parallel()
 	for name, wall := range map[string]time.Duration{"with right clocks": quarter, "a decade ahead": decade} {
 		t.Run(name, func(t *testing.T) {
 			w := startWithClocks(t, quarter, wall, quarter)
@@ -133,6 +136,7 @@ func TestOperatorAcceptsTheFirstClock(t *testing.T) {
 
 // An outpost that is restored from its peers starts from the genesis again, however old the network is.
 func TestRestoreFromPeersWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	for name, wall := range map[string]time.Duration{"right": quarter, "a decade ahead": decade, "before the genesis": -decade} {
 		t.Run(name, func(t *testing.T) {
 			w := startWithClocks(t, quarter, quarter, quarter)

@@ -42,6 +42,7 @@ func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
 // The last disk is that of a deposed leader. Its log ends with payments that were
 // never committed, under numbers and stamps that the other two went on to use.
 func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		tail, unheard, heard, kept int
 		dark                       bool // from the start, so that no watermark contradicts the tail

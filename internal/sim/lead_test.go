@@ -40,6 +40,7 @@ func TestStatusShowsALeadAndAPlanAsSoonAsTheyAreSet(t *testing.T) {
 }
 
 func TestLeadChangesOnARunningNetwork(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]func(*world, time.Duration){"by command": (*world).setLead, "in the network file": (*world).setLeadInFile} {
 		t.Run(name, func(t *testing.T) {
 			w := distantWorld(t, fastLink)

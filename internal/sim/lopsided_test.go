@@ -42,6 +42,7 @@ func lopsidedNetwork(sim *loop.Sim, outposts, replicas int) *network.Network {
 // that a sender hears of its link only by way of other outposts. Links outside
 // the ring may be lost for good.
 func TestLopsidedNetworks(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		sim := loop.NewSim(seed)
 		outposts, replicas := pick(sim, 3, 4, 4, 6, 16), 3

@@ -24,6 +24,7 @@ import (
 // and again and several at once, and restores of every kind. With no operator but
 // for those restores the network must converge, and lose only what it had to.
 func TestRandomRestores(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) { t.Logf("%+v", runLosses(t, seed)) })
 }
 

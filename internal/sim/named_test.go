@@ -43,6 +43,7 @@ func TestDeposedLeaderKeepsItsSpaceLinks(t *testing.T) {
 }
 
 func TestReplicaReturnsWithoutWhatItAcknowledged(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"empty", "old", "empty after a reboot", "old after a reboot"} {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)
@@ -74,6 +75,7 @@ func TestReplicaReturnsWithoutWhatItAcknowledged(t *testing.T) {
 }
 
 func TestTwoReplicasKilledAndOneRestarts(t *testing.T) {
+	t.Parallel()
 	for survivor, name := range []string{"the leader survives", "a follower survives"} {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)

@@ -99,6 +99,7 @@ func TestPlannedConjunctionStopsOnlyTheDarkOutpost(t *testing.T) {
 }
 
 func TestLinkGoesDarkEarly(t *testing.T) {
+	t.Parallel()
 	t.Run("within the notice", func(t *testing.T) {
 		w, p := plannedWorld(t, -notice/2, 0)
 		w.passUntil(p.Start.Add(time.Minute))
@@ -117,6 +118,7 @@ func TestLinkGoesDarkEarly(t *testing.T) {
 }
 
 func TestLinkReturnsEarlyOrNeverGoesDark(t *testing.T) {
+	t.Parallel()
 	for name, dark := range map[string]time.Duration{"early": 3 * time.Minute, "never dark": time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			w, p := plannedWorld(t, 0, dark-darkFor)
@@ -130,6 +132,7 @@ func TestLinkReturnsEarlyOrNeverGoesDark(t *testing.T) {
 }
 
 func TestLinkReturnsLate(t *testing.T) {
+	t.Parallel()
 	t.Run("within the drain", func(t *testing.T) {
 		w, p := plannedWorld(t, 0, time.Minute)
 		w.passUntil(p.End)
@@ -204,6 +207,7 @@ func TestPlansOfTwoOutpostsOverlap(t *testing.T) {
 }
 
 func TestLeaderFailsOverWithABadClockWhileItsPromiseIsOut(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]time.Duration{"behind": -40 * time.Minute, "a decade ahead": decade} {
 		t.Run(name, func(t *testing.T) {
 			w, p := plannedWorld(t, 0, 0)

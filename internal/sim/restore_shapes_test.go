@@ -61,6 +61,7 @@ func (w *world) roundTrips(home entry.Outpost, backup *vfs.MemFS) float64 {
 
 // Whatever a restored outpost refuses comes again a round trip later, so nothing that it needs may be refused.
 func TestARestoreTakesTwoRoundTrips(t *testing.T) {
+	t.Parallel()
 	// With no backup of an earlier closing, it takes one more to learn of that.
 	for from, most := range map[string]float64{"peers": 2.5, "a backup": 2.5, "peers again": 3.5} {
 		t.Run(from, func(t *testing.T) {
@@ -84,6 +85,7 @@ func TestARestoreTakesTwoRoundTrips(t *testing.T) {
 }
 
 func TestRestoreInNetworksOfEveryShape(t *testing.T) {
+	t.Parallel()
 	line := func(outposts int, ring bool) *network.Network {
 		n := network.Scaled(outposts, 1)
 		n.Links = nil
@@ -128,6 +130,7 @@ func restoreOneAndThenTwo(t *testing.T, net *network.Network) {
 
 // Only the leader reads notes and chooses moves, so its successor must manage with what is committed.
 func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
+	t.Parallel()
 	phases := map[string]func(*ledger.Summary) bool{
 		"promised": func(s *ledger.Summary) bool { return s.Answer.HasPromised() },
 		"accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
@@ -164,6 +167,7 @@ func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
 
 // Peers ignore the reports of a rolled-back outpost until its log is as long as it was, so they teach it nothing.
 func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"before it", "before its end"} {
 		t.Run(when, func(t *testing.T) {
 			w := calmWorld(t)

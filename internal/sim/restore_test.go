@@ -160,6 +160,7 @@ func (w *world) requireOneLedger() {
 }
 
 func TestRestoreBringsTheStreamBack(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -309,6 +310,7 @@ func TestRestoreTwoOutpostsAtOnce(t *testing.T) {
 
 // A backup may hold entries behind a gap, whose numbers are given out again later.
 func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
+	t.Parallel()
 	for name, second := range map[string]entry.Outpost{"of another outpost": near, "of its own": far} {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)

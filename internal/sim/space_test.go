@@ -30,6 +30,7 @@ func (w *world) stopsFraud(leader *machine) {
 }
 
 func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
+	t.Parallel()
 	for name, free := range thresholds {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)
@@ -66,6 +67,7 @@ func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
 }
 
 func TestAFollowersFullDiskCostsNothing(t *testing.T) {
+	t.Parallel()
 	for name, free := range thresholds {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)
@@ -86,6 +88,7 @@ func TestAFollowersFullDiskCostsNothing(t *testing.T) {
 }
 
 func TestMajorityOfFullDisksTurnsPaymentsAway(t *testing.T) {
+	t.Parallel()
 	for name, free := range thresholds {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)

@@ -16,6 +16,7 @@ func (w *world) openUnchecked(home entry.Outpost) entry.Account {
 }
 
 func TestRefusalInABackupGivesWayToALaterPayment(t *testing.T) {
+	t.Parallel()
 	for name, atomic := range map[string]bool{"alone": false, "in an atomic batch": true} {
 		t.Run(name, func(t *testing.T) {
 			w := calmWorld(t)
