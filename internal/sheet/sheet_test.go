@@ -140,9 +140,49 @@ func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
 }
 
 func TestRowsThatOnlyResembleSlipsAreRead(t *testing.T) {
-	got, err := read(headings + "Total fuel,mars:1,mars:2,310,12 pipes\nsummer,mars:1,mars:2,310,3 Jan\n")
-	if err != nil || len(got) != 2 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
+	got, err := read(headings + "Total fuel,mars:1,mars:2,310,12 pipes\nsummer,mars:1,mars:2,310,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
+	if err != nil || len(got) != 3 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestCentsThatRunIntoTheMemo(t *testing.T) {
+	sheetOf := func(ends string) ([]Payment, error) {
+		text := headings
+		for i, end := range strings.Split(ends, " / ") {
+			text += fmt.Sprintf("r%d,mars:1,mars:2,%s\n", i, end)
+		}
+		return read(text)
+	}
+	for _, ends := range []string{
+		"310,50 March salary", "310,5 salary", "310,50March salary", "310,50;March salary", "310,50 - salary", "310,50€ salary", "310,50 三月",
+		"1,250 March salary", "1,250.50 March salary", "1.310,50 March salary",
+		"310,50 March salary / 290,75 March salary",
+		"310,50 March salary / 200.00,Rent",
+		"310,50 March salary / 200,Rent",
+		"310,50 salary Ada / 200.00,Salary Bo",
+		"310,50 March salary / 200,March salary / 100,March salary",
+		"310,00 salary / 200,Rent / 100,Power",
+	} {
+		first, _, _ := strings.Cut(ends, " / ")
+		if got, err := sheetOf(ends); got != nil || err == nil || !strings.Contains(err.Error(), "row 2: "+first+" is ambiguous") {
+			t.Errorf("%s: got %+v, %v", ends, got, err)
+		}
+	}
+	for ends, memo := range map[string]string{
+		"310,12 boxes / 20,Rent":                "12 boxes",
+		"310,12 boxes / 20.50,pens":             "12 boxes",
+		"310,12 Kisten / 20.50,3 Rohre":         "12 Kisten",
+		"310,15 March rent / 20,Gas / 30,Power": "15 March rent",
+		`310,"50 March salary"`:                 "50 March salary",
+		"310.00,50 March salary":                "50 March salary",
+		"310,2027 bonus":                        "2027 bonus",
+		"310,2nd instalment":                    "2nd instalment",
+		"310,03/2027 rent":                      "03/2027 rent",
+	} {
+		if got, err := sheetOf(ends); err != nil || got[0].Amount != 310_00 || got[0].Memo != memo {
+			t.Errorf("%s: got %+v, %v", ends, got, err)
+		}
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 type textTable struct {
 	header
 	separator rune
-	body      string // what follows the header
+	body      string  // what follows the header
+	habits    *habits // nil until a row needs them
 }
 
 var separatorLine = regexp.MustCompile(`^"?(?i:sep)=(.)"?$`)
@@ -109,7 +110,7 @@ func (t *textTable) records(yield func(record) bool) {
 			}
 		}
 		if trim(cells) && next.err == nil {
-			next.cells, next.err = cells, t.splitAmount(cells)
+			next.cells, next.err = cells, t.splitAmount(cells, t.body[start:r.InputOffset()])
 		}
 		if !yield(next) {
 			return
@@ -136,26 +137,6 @@ func (t *textTable) swallowed(cell string) error {
 		return errors.New(`a quote (") opens here and the next is in a later row, which would make those rows part of one cell; ` + advice)
 	case strings.ContainsRune(cell, t.separator) && strings.Trim(cell, " "+string(t.separator)) == "":
 		return errors.New(`two lone quotes (") would make their cells into one; ` + advice)
-	}
-	return nil
-}
-
-const currencyWords = `eur|usd|gbp|chf|kr|fr|zł|kč|rs|(euro|dollar|pound|franc|rupee|credit)s?`
-
-// An amount that was typed with a comma and no quotes becomes two cells.
-var (
-	beforeComma = regexp.MustCompile(`^\d+([. \x{a0}\x{202f}\x{2009}'’]\d{3})*$`)
-	afterComma  = regexp.MustCompile(`^\d{1,3}(\.\d*)?[ \x{a0}\x{202f}]*(\p{Sc}|[A-Z]{3}|(?i:` + currencyWords + `))?[.;/=-]*$`)
-)
-
-// splitAmount finds what may be one amount, such as 310,50 or 1,250, in two cells.
-func (t *textTable) splitAmount(cells []string) error {
-	place := t.places[t.amount]
-	if t.separator != ',' || place+1 >= len(cells) {
-		return nil
-	}
-	if whole, rest := cells[place], cells[place+1]; rest != "" && words.Digits(rest[:1]) && afterComma.MatchString(rest) && beforeComma.MatchString(whole) {
-		return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 	}
 	return nil
 }
