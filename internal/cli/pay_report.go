@@ -37,9 +37,9 @@ type runReport struct {
 	Problems []rowProblem `json:"problems"`
 	Warnings []string     `json:"warnings,omitempty"`
 
-	conflicts, duplicates    int
-	keysLost, allowDuplicate bool
-	lastPaid                 time.Time
+	conflicts, duplicates, reserved int
+	keysLost, allowDuplicate        bool
+	lastPaid                        time.Time
 }
 
 type rowProblem struct {
@@ -67,6 +67,8 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 		case row.DuplicateOf != "":
 			r.duplicates, r.Reason = r.duplicates+1, cmp.Or(r.Reason, row.Reason)
 			r.keysLost = r.keysLost || row.KeyLost
+		case row.Stops():
+			r.reserved, r.Reason = r.reserved+1, cmp.Or(r.Reason, row.Reason)
 		}
 	}
 	// The rows that stop a run come first, and those that are only dragged down would bury them.
@@ -133,6 +135,10 @@ func (r *runReport) verdict(stuck error) error {
 		}
 		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n%s. Only if they are meant to be paid as well, add --allow-duplicate",
 			api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome, advice)
+	case r.reserved > 0:
+		return fmt.Errorf("%s: another run has started to pay the same %d rows. %s by this one.\n"+
+			"Ask who else has this sheet. If that run was interrupted, repeat it with its own name and references. Only if the rows are meant to be paid twice, add --allow-duplicate",
+			api.ReasonPossibleDuplicate, r.reserved, outcome)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {

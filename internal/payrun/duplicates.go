@@ -38,7 +38,9 @@ func (r *Run) findDuplicates(ctx context.Context, rows []*Row) (stuck error) {
 	for _, row := range having(New, suspects) {
 		c.compare(row)
 	}
-	c.refuseMajorities(c.oneMemo, slices.Collect(maps.Keys(s.sample)))
+	sample := slices.Collect(maps.Keys(s.sample))
+	c.refuseRepeatedSheet(len(sample))
+	c.refuseMajorities(c.oneMemo, sample)
 	c.refuseMajorities(c.unaskable, rows)
 	return cmp.Or(stuck, c.askOtherPayers(ctx))
 }
@@ -51,8 +53,8 @@ func (r *Row) repeats(id, message string) {
 // comparison decides which rows repeat the payments that a search found.
 //
 // A like payment from the row's own payer always counts, and so does one whose
-// memo a spreadsheet has rewritten. Dropped memos show in most rows at once. One from another payer
-// is often honest, as many people pay a shop the same sum. It counts if there is a
+// memo a spreadsheet has rewritten. Dropped or reworded memos show in most rows at once. One from another
+// payer is often honest, as many people pay a shop the same sum. It counts if there is a
 // memo and only one such payer, or if that payer paid this very reference of this run.
 type comparison struct {
 	*search
@@ -62,6 +64,8 @@ type comparison struct {
 	askable, unaskable []doubt
 	// oneMemo has the rows that differ from a payment of their own payer only in that one of the two has no memo.
 	oneMemo []doubt
+	// otherMemo has those rows, and the ones whose memo may be such a payment's in other words.
+	otherMemo []doubt
 }
 
 type doubt struct {
@@ -109,16 +113,25 @@ func (c *comparison) payers(like likeness) *likePayers {
 }
 
 func (c *comparison) compare(row *Row) {
-	doubted := false
+	var other, oneSided *doubt
 	for _, like := range c.alike(row) {
 		switch d := (doubt{row, c.payers(like).byPayer[row.From], fmt.Sprintf("the memo %q", like.memo)}); {
 		case c.ownRows[d.payment.id] != nil:
 		case rewritten(like.memo, row.likeness().memo):
 			c.refuse(row, d.payment, d.memo)
 			return
-		case !doubted:
-			c.oneMemo, doubted = append(c.oneMemo, d), true
+		case like.memo == "" || row.likeness().memo == "":
+			oneSided = &d
+			fallthrough
+		default:
+			other = &d
 		}
+	}
+	if oneSided != nil {
+		c.oneMemo = append(c.oneMemo, *oneSided)
+	}
+	if other != nil {
+		c.otherMemo = append(c.otherMemo, *other)
 	}
 	like := row.likeness()
 	p := c.payers(like)
@@ -142,6 +155,23 @@ func (c *comparison) compare(row *Row) {
 // Twins that were there from the start are two payments, also if a run stopped between them.
 func (c *comparison) addedSince(row, twin *Row) bool {
 	return row.attempt == 0 && c.Payers.get(row.chain).None() && !c.Payers.get(twin.chain).None()
+}
+
+// refuseRepeatedSheet refuses rows with reworded memos if they repeat two payments or more, and
+// are most of the sample. A single row may well be a second bill for the same sum.
+func (c *comparison) refuseRepeatedSheet(sampled int) {
+	repeated := map[string]bool{}
+	for _, d := range c.otherMemo {
+		repeated[d.payment.id] = true
+	}
+	if len(repeated) < 2 || 2*len(c.otherMemo) <= sampled {
+		return
+	}
+	for _, d := range c.otherMemo {
+		if d.row.Status == New {
+			c.refuse(d.row, d.payment, d.memo)
+		}
+	}
 }
 
 // refuseMajorities judges by numbers where one match could be chance: a payer's doubtful

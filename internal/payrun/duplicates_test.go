@@ -108,6 +108,34 @@ func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
 	d.expect("replayed new", "twins", "r,a:1,a:7,4.00,Shift", "s,a:1,a:7,4.00,Shift")
 }
 
+func TestASheetWithRewordedMemosIsADuplicate(t *testing.T) {
+	d := newDesk(t)
+	staff := func(memo string) []string {
+		return []string{"r,a:1,a:7,1.00," + memo, "s,a:1,a:8,2.00," + memo, "t,a:2,a:9,3.00," + memo}
+	}
+	d.expect("new new new", "march", staff("March salary")...)
+	for _, memo := range []string{"Salary for March", "Gehalt März 2027", "Pay 03/27", "Wages"} {
+		d.expect("possible_duplicate possible_duplicate possible_duplicate", "again", staff(memo)...)
+	}
+	d.expect("possible_duplicate possible_duplicate run_stopped", "one more", append(staff("Wages")[:2], "u,a:1,a:6,4.00,Wages")...)
+	d.expect("new new new", "april", staff("April salary")...)
+	d.expect("new", "one row", staff("Expenses")[0])
+	d.expect("new new new new", "half", append(staff("Bonus")[:2], "u,a:1,a:6,4.00,Bonus", "v,a:1,a:5,4.00,Bonus")...)
+}
+
+func TestWhichMemosAreRewordings(t *testing.T) {
+	for pair, want := range map[[2]string]bool{
+		{"march salary", "salary, mar."}: true, {"salary", "march salary"}: true, {"march salary", "wages"}: true, {"salary 2027-03", "mars 27"}: true,
+		{"invoice 0042", "inv. no. 42"}: true, {"marketing", "market stall"}: true,
+		{"march salary", "april salary"}: false, {"salary", "april"}: false, {"week 9", "week 10"}: false, {"3月給与", "4月給与"}: false,
+		{"shift 2027-03-03", "shift 2027-03-04"}: false, {"monday shift", "tuesday shift"}: false, {"march 2027", "march 2028"}: false,
+	} {
+		if got := reworded(pair[0], pair[1]); got != want {
+			t.Errorf("%q: got %v", pair, got)
+		}
+	}
+}
+
 func TestAPayerWhoseKeysAreOutOfReach(t *testing.T) {
 	d := newDesk(t)
 	d.expect("new new", "one", "r,b:1,a:8,1.00,", "s,b:1,a:9,1.00,")
@@ -123,6 +151,7 @@ type meddler struct {
 	Outpost
 	beforeSearch func() error
 	beforePay    func(*api.PayBatchRequest) error
+	clockAhead   time.Duration
 	afterLookUp  func(*api.LookUpKeysRequest, *api.LookUpKeysResponse)
 }
 
@@ -142,6 +171,14 @@ func (m meddler) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.Pay
 		}
 	}
 	return m.Outpost.PayBatch(ctx, r)
+}
+
+func (m meddler) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
+	status, err := m.Outpost.GetStatus(ctx, r)
+	if err == nil {
+		status.Clock = timestamppb.New(status.Clock.AsTime().Add(m.clockAhead))
+	}
+	return status, err
 }
 
 func (m meddler) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {

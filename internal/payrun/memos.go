@@ -44,11 +44,21 @@ func rewritten(a, b string) bool {
 // date has the year's last two digits. A month alone is its first day, as in a spreadsheet.
 type date struct{ year, month, day int }
 
-// monthStarts has the first letters of each month in English, German, French, Spanish, Italian, Portuguese and Dutch.
-var monthStarts = [12][]string{
-	{"jan", "jän", "ene", "gen"}, {"feb", "fév", "fev"}, {"mar", "mär", "mrz", "mrt", "maa"}, {"apr", "avr", "abr"},
-	{"may", "mai", "mag", "mei"}, {"jun", "juin", "giu"}, {"jul", "juil", "lug"}, {"aug", "aoû", "ago"},
-	{"sep", "set"}, {"oct", "okt", "ott", "out"}, {"nov"}, {"dec", "dez", "déc", "dic"},
+// monthNames has each month in English, German, French, Spanish, Italian, Portuguese and Dutch.
+var monthNames = [12]string{
+	"january januar jänner janvier enero gennaio janeiro januari", "february februar février fevrier febrero febbraio fevereiro februari",
+	"march märz maerz mrz mars marzo março maart mrt", "april avril abril aprile", "may mai mayo maggio maio mei",
+	"june juni juin junio giugno junho", "july juli juillet julio luglio julho", "august août agosto augustus",
+	"september septembre septiembre settembre setembro", "october oktober octobre octubre ottobre outubro",
+	"november novembre noviembre novembro", "december dezember décembre diciembre dicembre dezembro",
+}
+
+// monthNamed gives the month that a word names, in full or cut to three letters or more, or else 0.
+func monthNamed(word string) int {
+	if len(word) < len("jan") {
+		return 0
+	}
+	return 1 + slices.IndexFunc(monthNames[:], func(names string) bool { return strings.HasPrefix(names, word) || strings.Contains(names, " "+word) })
 }
 
 var dateShape = regexp.MustCompile(`^(\pL{3,10}|\d{1,4})[-./ ]+(\pL{3,10}|\d{1,4})(?:[-./, ]+(\d{1,4}))?$`)
@@ -71,9 +81,7 @@ func dates(memo string) (all []date) {
 		day, badDay := strconv.Atoi(parts[2])
 		month, badMonth := strconv.Atoi(parts[1])
 		if badMonth != nil {
-			month = 1 + slices.IndexFunc(monthStarts[:], func(starts []string) bool {
-				return slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(parts[1], start) })
-			})
+			month = monthNamed(parts[1])
 		}
 		if badYear == nil && badDay == nil && year >= 20 && month >= 1 && month <= 12 && day <= 31 {
 			all = append(all, date{year % 100, month, day})

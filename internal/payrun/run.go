@@ -12,6 +12,7 @@
 // Keys can't tell that a run was renamed or its references were. So nothing is
 // sent until every row has been looked up, and compared with recent payments.
 // One row that conflicts with its run, or may be a duplicate, stops them all.
+// Two runs could pass that check at the same moment, so each then reserves its rows.
 //
 // The caller's duty is to give every run of one name the same Payers.
 package payrun
@@ -22,7 +23,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,10 +38,12 @@ import (
 
 // Outpost is the part of a client that a run needs.
 type Outpost interface {
+	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
 	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
+	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
 }
 
 // Status is what became of a row.
@@ -103,7 +105,7 @@ func (r *Row) Conflicts() bool {
 }
 
 // Stops reports whether the row keeps its whole run from being paid.
-func (r *Row) Stops() bool { return r.Conflicts() || r.DuplicateOf != "" }
+func (r *Row) Stops() bool { return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate }
 
 // Stage is what a run is doing.
 type Stage string
@@ -177,6 +179,12 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 // Preview settles what needs no sending, and marks the rows that Pay would send as New.
 // It changes nothing. Its error says why some rows are left Unsettled.
 func (r *Run) Preview(ctx context.Context, rows []*Row) error {
+	_, stuck := r.check(ctx, rows, false)
+	return stuck
+}
+
+// check is Preview. With reserve, it also keeps other runs from paying the New rows.
+func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
 	// An outpost that is down must not use up the time that the others' rows need.
 	first := ctx
 	if deadline, ok := ctx.Deadline(); ok && slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() }) {
@@ -188,6 +196,10 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 	r.warnOfLostKeys(rows)
 	if !r.AllowDuplicate {
 		stuck = cmp.Or(stuck, r.findDuplicates(ctx, rows))
+		if !slices.ContainsFunc(rows, (*Row).Stops) {
+			reserved = r.reservations(rows)
+			stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
+		}
 	}
 	switch {
 	case slices.ContainsFunc(rows, (*Row).Stops):
@@ -197,12 +209,13 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 	case r.Atomic && len(having(Refused, rows)) > 0:
 		settleAll(having(New, rows), Refused, reasonBatchRefused, batchRefused)
 	}
-	return stuck
+	return reserved, stuck
 }
 
 // Pay settles the rows. Its error says why some are left Unsettled.
 func (r *Run) Pay(ctx context.Context, rows []*Row) error {
-	unchecked := r.Preview(ctx, rows)
+	reserved, unchecked := r.check(ctx, rows, true)
+	defer r.release(ctx, reserved)
 	unpaid := having(New, rows)
 	settleAll(unpaid, Unsettled, "", "")
 	ready, stuck := r.claim(ctx, unpaid)
@@ -247,8 +260,8 @@ func (r *Run) claim(ctx context.Context, rows []*Row) (ready []*Row, err error) 
 	for _, row := range rows {
 		if old := r.earlierPayer(row); old != row.From && row.Status == Unsettled {
 			// An attempt by the old payer may still be on its way, so looking is not
-			// enough. This one takes its key, and is refused: nobody has that much.
-			closers[row] = &Row{chain: row.chain, Payment: sheet.Payment{From: old, To: old, Amount: math.MaxInt64}}
+			// enough. This one takes its key.
+			closers[row] = &Row{chain: row.chain, Payment: unpayable(old, "")}
 			closing = append(closing, closers[row])
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	// RecentDays is how far back duplicates are looked for, in mission time. It
 	// spans a long weekend, and lets a weekly sheet through even two days early.
 	RecentDays = 5
-	// maxSample is how many rows are enough to show that a sheet has lost or gained its column of memos.
+	// maxSample is how many rows are enough to show that a sheet has had its memos dropped, added or reworded.
 	maxSample = 10_000
 	// bystanderPatience is how long a run waits to hear from an outpost that pays none of its rows.
 	bystanderPatience = 2 * time.Second
@@ -43,13 +43,9 @@ func (s *search) seek(row *Row) {
 	if sampled {
 		s.sample[row] = true
 	}
-	switch memo := sheet.Identity(row.Memo); {
-	case memo == "" && sampled || rewritable(memo):
+	if sampled || rewritable(sheet.Identity(row.Memo)) {
 		s.digests = append(s.digests, ledger.AnyMemoDigest(row.To, row.Amount))
-	case sampled:
-		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, ""))
-		fallthrough
-	default:
+	} else {
 		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
 	}
 }
@@ -64,11 +60,11 @@ type transfer struct {
 const maxMemos = 64
 
 // alike gives the likenesses, other than its own, of the payer's payments that a row may repeat:
-// with a memo that was rewritten or, for a row of the sample, with a memo on only one side.
+// with a memo that was rewritten or, for a row of the sample, one that was reworded or is on only one side.
 func (s *search) alike(row *Row) (others []likeness) {
 	own := row.likeness()
 	for _, memo := range s.memos[transfer{row.From, row.To, row.Amount}] {
-		if memo != own.memo && (rewritten(own.memo, memo) || (memo == "" || own.memo == "") && s.sample[row]) {
+		if memo != own.memo && (rewritten(own.memo, memo) || s.sample[row] && (memo == "" || reworded(memo, own.memo))) {
 			others = append(others, likeness{row.To, row.Amount, memo})
 		}
 	}
