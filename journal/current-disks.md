@@ -11,11 +11,31 @@ A peer echoes only after syncing all that it had queued, so its answer covers an
 forgotten acknowledgement was for. The replica then votes for itself in their term, to use that vote
 up.
 
-With five replicas it may go on after hearing a leader and a majority, without the last peer. That
-peer could be a candidate holding a forgotten vote. To win with it, one campaign would have to last
-through the voter's whole restoration. This is the one place where safety leans on a timeout.
-
 Voters are replaced one at a time. With two of five removed, two disks would be a majority.
+
+## Going on without the last peer
+
+With five replicas, a rebooted one should not have to wait for a peer that is down. But that peer may
+be a candidate, and hold a vote that the rebooted replica has forgotten. The first release went on
+after hearing a leader and a majority, and reasoned that no campaign lasts as long as a reboot. A paused
+one does. In `TestForgottenVoteElectsNobody` the forgetful replica helps the old leader to commit, a
+delayed request brings the candidate its third vote, and it was elected without those entries.
+
+| Option | Cost |
+|---|---|
+| Wait for every peer | With one replica down, a reboot takes out a second until an operator vouches |
+| Rejoin under a new id | Safe, but it throws away a disk that is nearly always sound, and copies a snapshot |
+| Use up the next term's vote too | Not safe. Pre-votes let a candidate climb any number of terms while the majority stays in its own |
+| Wait for an entry that the candidate can't have | One entry and a round or two of hellos |
+
+We took the last. The leader's first echo shows a log that covers all that it had ever sent, so any
+later entry is newer than every campaign that the replica could have voted in. Once a majority holds such
+an entry, in the leader's term, none of them will vote for the candidate, and the rest are too few. No step
+of that mentions time. An empty disk never had the gap, since the removal of its id is such an entry.
+
+An idle leader adds an empty entry for the purpose. Messages are unchanged, and the first release skips empty
+entries, so the two run together. Under a leader of the first release, the replica waits for the next ordinary entry.
+Elections are untouched, and a killed leader still costs 11 ms in `TestFailoverGaps`.
 
 ## What the random test found
 

@@ -36,6 +36,8 @@ type cluster struct {
 	// loss is the share of messages dropped, and as many again are repeated late.
 	loss      float64
 	diskDelay time.Duration
+	// intercept, if set, may take a message off the network, and call arrive later or never.
+	intercept func(from, to *node, arrive func()) (taken bool)
 
 	history      []uint64
 	acknowledged int // the length of the history that clients have been told of
@@ -196,11 +198,14 @@ func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*group.
 	if from.mute || to.deaf {
 		return
 	}
-	c.sim.After(delay, func() {
+	land := func() {
 		if to.process != nil {
 			arrive(to.group)
 		}
-	})
+	}
+	if c.intercept == nil || !c.intercept(from, to, land) {
+		c.sim.After(delay, land)
+	}
 }
 
 // kill ends processes, whose connections then close.

@@ -145,6 +145,7 @@ func (g *Group) onHello(from int, e envelope) error {
 	default:
 		r.learnCommit(&h)
 		r.echo(from)
+		r.outdateOldCampaigns(from)
 		if h.standing == standingEmpty && r.leading() && g.ticks-p.since >= steadyTicks {
 			r.admit(from, &h)
 		}

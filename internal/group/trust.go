@@ -77,19 +77,43 @@ func (g *Group) unheard() (slots []int) {
 	return slots
 }
 
-// heardLeader reports whether a leader and a majority of current replicas in its term have been heard.
-func (g *Group) heardLeader() bool {
+// oldCampaignsLost reports whether no campaign from before this process can still be won,
+// so that a vote which this replica has forgotten elects nobody.
+//
+// It needs a majority of current voters, all in one term, to hold an entry that their leader
+// made after it first showed its log here. A candidate from before then lacks that entry.
+// None of them has voted in a later term, and now none will vote for that candidate's log.
+func (g *Group) oldCampaignsLost() bool {
 	term, _ := g.trust.floor()
-	led, backers := false, 0
-	for slot := range g.peers {
-		if h := &g.peers[slot].hello; h.echo == g.run && h.standing == standingCurrent && h.term == term && g.trust.shown[slot].heard {
-			led = led || h.leading
-			if own := h.members[slot]; own.id == h.id && !own.learner {
-				backers++
+	backs := func(slot int) bool {
+		h := &g.peers[slot].hello
+		return h.echo == g.run && h.standing == standingCurrent && h.term == term && g.trust.shown[slot].heard &&
+			h.members[slot].id == h.id && !h.members[slot].learner
+	}
+	for leader := range g.peers {
+		if !backs(leader) || !g.peers[leader].hello.leading {
+			continue
+		}
+		holders := 0
+		for slot := range g.peers {
+			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && g.trust.shown[leader].last.Less(last) {
+				holders++
 			}
 		}
+		return holders > len(g.peers)/2
 	}
-	return led && backers > len(g.peers)/2
+	return false
+}
+
+// outdateOldCampaigns has an idle leader add an empty entry, which a peer with no witness
+// may be waiting for in oldCampaignsLost. It is of use only if a majority can leave out
+// both that peer and another, and only once the peer has been shown the log without it.
+func (r *replica) outdateOldCampaigns(slot int) {
+	p, n := &r.g.peers[slot], r.identity.replicas
+	if r.leading() && p.hello.standing == standingUnsure && n-2 > n/2 &&
+		p.echo == p.hello.run && p.hello.echo == r.g.run && r.lastIndex == r.state.Commit {
+		_ = r.node.Propose(nil) // tried again at the next hello
+	}
 }
 
 // weighTrust lets the replica do as much as what is known of its disk allows.
@@ -97,7 +121,7 @@ func (g *Group) weighTrust() {
 	r, t := g.replica, &g.trust
 	term, floor := t.floor()
 	if r.node == nil {
-		if !t.current && len(g.unheard()) > 0 && !g.heardLeader() {
+		if !t.current && len(g.unheard()) > 0 && !g.oldCampaignsLost() {
 			return
 		}
 		if !r.witnessed {
