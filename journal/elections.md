@@ -28,3 +28,4 @@ even busier machine (`BenchmarkIdle`).
 
 A leader with a hung disk keeps sending heartbeats, since they don't wait for the disk, and applies
 nothing. It now hands over once the others have been committing past its disk for a second.
+[slow-disk.md](slow-disk.md) covers a disk that is only slow.

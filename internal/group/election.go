@@ -24,9 +24,7 @@ const (
 	stagger = 15 * time.Millisecond
 	// maxReplayBytes is how far behind its log a machine may be when its replica stands.
 	maxReplayBytes = 32 << 20
-	// stalledTicks is how long a leader's disk may lag a majority before it steps aside.
-	stalledTicks  = 20
-	handOverTicks = 20
+	handOverTicks  = 20
 )
 
 type election struct {
@@ -35,7 +33,6 @@ type election struct {
 	// turn cancels a scheduled campaign, by changing.
 	turn     uint64
 	backoff  int
-	stalled  int
 	leader   int // the slot of the last leader
 	handOver []func()
 	// leavingUntil is the tick at which a hand-over is given up.
@@ -74,6 +71,7 @@ func (r *replica) awaitVotes() {
 func (r *replica) onRoleChange() {
 	e := &r.election
 	r.reader.sent = false
+	r.pace.restart()
 	switch {
 	case r.soft.Lead != raft.None:
 		e.leader, e.backoff = slotOf(r.soft.Lead), 0
@@ -131,19 +129,6 @@ func (r *replica) mayStand() bool {
 		r.log.Bytes(g.applied.Load(), r.state.Commit) <= maxReplayBytes
 }
 
-// watchOwnDisk hands the lead over if the others commit what this replica's
-// disk won't take. It would otherwise lead for ever without applying anything.
-func (r *replica) watchOwnDisk() {
-	e := &r.election
-	if !r.writing || r.state.Commit <= r.log.Last().Index {
-		return
-	}
-	if e.stalled++; e.stalled%stalledTicks == 0 {
-		r.g.log.Warn("the disk has stalled; handing the lead over")
-		r.transferLead()
-	}
-}
-
 // successor is the current voter that is best placed to lead, or -1: of those
 // with the most space, the one that is furthest along.
 func (r *replica) successor() int {
@@ -165,6 +150,18 @@ func (r *replica) transferLead() bool {
 		r.node.TransferLeader(r.members()[slot].id)
 	}
 	return slot >= 0
+}
+
+// stepAside hands the lead over if the successor has caught up, and has no less than the given space.
+// Proposals wait during a hand-over, so one to a replica that is behind would stop the group.
+func (r *replica) stepAside(least Space, why string) bool {
+	g, slot := r.g, r.successor()
+	if g.ticks < r.election.leavingUntil || slot < 0 || g.space(slot) > least || r.progress()[slot].Match < r.earlierCommit {
+		return false
+	}
+	g.log.Warn(why + "; handing the lead over")
+	r.election.leavingUntil = g.ticks + handOverTicks
+	return r.transferLead()
 }
 
 // HandOver passes the lead to another replica, ahead of a planned stop. It

@@ -61,6 +61,7 @@ type replica struct {
 	pending   []proposal
 	reader    reader
 	election  election
+	pace      pace
 	snapshots
 }
 
@@ -179,6 +180,9 @@ func (r *replica) onReady(ready raft.Ready) {
 	r.releaseReads()
 	if r.soft != was {
 		r.onRoleChange()
+	}
+	if r.leading() {
+		r.timeEntries(len(ready.Entries) > 0)
 	}
 }
 

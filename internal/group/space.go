@@ -71,16 +71,8 @@ func (r *replica) dropsWhilePaused(m *pb.Message) bool {
 	return false
 }
 
-// leaveIfShortOfSpace hands the lead over. Proposals wait during a hand-over, so
-// it starts only once the successor has caught up.
 func (r *replica) leaveIfShortOfSpace() {
-	g := r.g
-	if !r.standsAside(g.config.Slot) || g.ticks < r.election.leavingUntil {
-		return
-	}
-	if slot := r.successor(); slot >= 0 && g.space(slot) == SpaceEnough && r.progress()[slot].Match >= r.earlierCommit {
-		g.log.Warn("the disk is nearly full; handing the lead over")
-		r.election.leavingUntil = g.ticks + handOverTicks
-		r.transferLead()
+	if r.standsAside(r.g.config.Slot) {
+		r.stepAside(SpaceEnough, "the disk is nearly full")
 	}
 }

@@ -70,7 +70,8 @@ func (r *replica) startWrite() {
 		}
 		r.post(func() {
 			r.log.Publish(record)
-			r.writing, r.election.stalled = false, 0
+			r.writing = false
+			r.pace.written(r.log.Last().Index, r.g.config.Runtime.Now())
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.weighTrust()
