@@ -61,6 +61,10 @@ type Attempt struct {
 	Err *Error
 }
 
+// InDoubt reports whether the attempt was a write that may have taken effect, though it
+// got no answer. The call's answer can then be a replay of what the call itself did.
+func (a Attempt) InDoubt() bool { return a.Err != nil && a.Err.Outcome == api.OutcomeUnknown }
+
 // Client is safe for concurrent use, and is meant to be shared.
 type Client struct {
 	// LedgerClient has the calls of the API, each with failover and retries. Their

@@ -56,11 +56,11 @@ func (c *openCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("%s is not at %s; leave out --at", c.Account, c.At)
 	}
 	r := &receipt{Amount: int64(balance)}
-	r.Key, err = c.key(env)
-	if err = cmp.Or(err, checkText("--name", c.Name)); err != nil {
+	if err := cmp.Or(c.setKey(env, r), checkText("--name", c.Name)); err != nil {
 		return err
 	}
-	if err := r.take(c.send(ctx, env, r)); err != nil {
+	answer, err := c.send(ctx, env, r)
+	if err := r.take(env, answer, err); err != nil {
 		return err
 	}
 	return r.report(env, fmt.Sprintf("%s opened with %s", r.Account, words.Amount(balance)))
@@ -88,10 +88,9 @@ type accountFlags struct {
 }
 
 // act sends a request to the account's home, and reports the answer.
-func (f *accountFlags) act(ctx context.Context, env *Env, r *receipt, done string, send func(*client.Client) (*api.Answer, error)) (err error) {
+func (f *accountFlags) act(ctx context.Context, env *Env, r *receipt, done string, send func(*client.Client) (*api.Answer, error)) error {
 	r.Account, r.Memo = f.Account, f.Memo
-	r.Key, err = f.key(env)
-	if err = cmp.Or(err, checkText("--memo", f.Memo)); err != nil {
+	if err := cmp.Or(f.setKey(env, r), checkText("--memo", f.Memo)); err != nil {
 		return err
 	}
 	var answer *api.Answer
@@ -99,7 +98,7 @@ func (f *accountFlags) act(ctx context.Context, env *Env, r *receipt, done strin
 	if err == nil {
 		answer, err = send(home)
 	}
-	if err := r.take(answer, err); err != nil {
+	if err := r.take(env, answer, err); err != nil {
 		return err
 	}
 	return r.report(env, done+" "+f.Account)

@@ -64,7 +64,9 @@ func (env *Env) Client(ctx context.Context, outpost string) (*client.Client, err
 	if err != nil {
 		return nil, err
 	}
-	c, err := env.Open(config)
+	watched := config
+	watched.OnAttempt = func(a client.Attempt) { env.inDoubt.CompareAndSwap(false, a.InDoubt()) }
+	c, err := env.Open(watched)
 	if err == nil {
 		env.reportOutages(ctx, outpost, config)
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -42,6 +43,7 @@ type Env struct {
 	location *api.Location
 	probes   map[string]context.CancelFunc // by outpost
 	probing  sync.WaitGroup
+	inDoubt  atomic.Bool // an attempt at a write got no answer
 }
 
 // Print gives a command's result: as JSON if that was asked for, or else by calling text.

@@ -57,10 +57,11 @@ func (c *payCommand) payOne(ctx context.Context, env *Env) error {
 		return err
 	}
 	r := &receipt{From: c.From, To: c.To, Amount: int64(amount), Memo: c.Memo}
-	if r.Key, err = c.key(env); err != nil {
+	if err := c.setKey(env, r); err != nil {
 		return err
 	}
-	if err := r.take(c.send(ctx, env, r)); err != nil {
+	answer, err := c.send(ctx, env, r)
+	if err := r.take(env, answer, err); err != nil {
 		return err
 	}
 	var waitErr error

@@ -119,7 +119,10 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 		if err != nil {
 			return err
 		}
-		config.OnAttempt = onAttempt
+		config.OnAttempt = func(a client.Attempt) {
+			run.NoteAttempt(a)
+			onAttempt(a)
+		}
 		if run.Outposts[home], err = env.Open(config); err != nil {
 			return err
 		}

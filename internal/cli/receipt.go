@@ -12,10 +12,12 @@ import (
 
 // receipt is the result of a request that has a key. `verify --receipts` reads it.
 type receipt struct {
-	Outcome       string `json:"outcome"`
-	ID            string `json:"id"`
-	Reason        string `json:"reason"`
-	Replayed      bool   `json:"replayed"`
+	Outcome  string `json:"outcome"`
+	ID       string `json:"id"`
+	Reason   string `json:"reason"`
+	Replayed bool   `json:"replayed"`
+	// Resent comes with Replayed if an attempt by this command got no answer, and so may be what was replayed.
+	Resent        bool   `json:"resent,omitempty"`
 	FinalPosition uint64 `json:"final_position"`
 	Message       string `json:"message,omitempty"`
 	// Error marks a refusal of the request itself, such as key_reused or
@@ -30,6 +32,8 @@ type receipt struct {
 	Amount      int64  `json:"amount_minor,string,omitempty"`
 	Memo        string `json:"memo,omitempty"`
 	State       string `json:"state,omitempty"`
+
+	keyIsNew bool // this command made it up
 }
 
 type keyFlag struct {
@@ -40,22 +44,23 @@ type duplicateFlag struct {
 	AllowDuplicate bool `help:"Go ahead after possible_duplicate: this is new, though it looks like something that was done before."`
 }
 
-// key gives the request's key. One that is made up is shown first, so that a crash can't lose it.
-func (f keyFlag) key(env *Env) (string, error) {
+// setKey gives the request its key. One that is made up is shown first, so that a crash can't lose it.
+func (f keyFlag) setKey(env *Env, r *receipt) error {
 	if f.Key == nil {
-		key := client.NewKey()
-		fmt.Fprintf(env.Stderr, "Key: %s\n", key)
-		return key, nil
+		r.Key, r.keyIsNew = client.NewKey(), true
+		fmt.Fprintf(env.Stderr, "Key: %s\n", r.Key)
+		return nil
 	}
 	// An empty key is an unset shell variable, and must not get a fresh one each time.
 	if !ledger.ValidKey(*f.Key) {
-		return "", usagef("--key must be 1 to 64 printable ASCII characters")
+		return usagef("--key must be 1 to 64 printable ASCII characters")
 	}
-	return *f.Key, nil
+	r.Key = *f.Key
+	return nil
 }
 
 // take fills in what the outpost said. It gives back an error that is not about the request.
-func (r *receipt) take(answer *api.Answer, err error) error {
+func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 	if failed, ok := errors.AsType[*client.Error](err); ok {
 		r.Outcome, r.Reason, r.Message, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, failed.DuplicateOf
 		if r.Outcome == api.OutcomeInvalid {
@@ -67,7 +72,9 @@ func (r *receipt) take(answer *api.Answer, err error) error {
 		return err
 	}
 	r.Outcome, r.ID, r.Reason, r.Message = answer.Outcome, answer.Id, answer.Reason, answer.Message
-	r.Replayed, r.FinalPosition = answer.Replayed, answer.FinalPosition
+	// Under a new key, only this command's own retry can have been replayed.
+	r.Replayed, r.FinalPosition = answer.Replayed && !r.keyIsNew, answer.FinalPosition
+	r.Resent = r.Replayed && env.inDoubt.Load()
 	if answer.Account != "" {
 		r.Account = answer.Account
 	}
@@ -96,6 +103,8 @@ func (r *receipt) report(env *Env, done string) error {
 func (r *receipt) write(w io.Writer, done string) {
 	switch {
 	case r.Outcome != api.OutcomeAccepted:
+	case r.Resent:
+		fmt.Fprintf(w, "Accepted as %s: %s.\nIt was done once, by this command or an earlier one with the same key: the answer came on a retry, and was replayed.\n", r.ID, done)
 	case r.Replayed:
 		fmt.Fprintf(w, "Already accepted as %s (replayed, not done again): %s.\n", r.ID, done)
 	default:

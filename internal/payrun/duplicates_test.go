@@ -31,7 +31,14 @@ type desk struct {
 
 func newDesk(t *testing.T) *desk {
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
-	return &desk{t: t, net: n.Network, outposts: map[entry.Outpost]Outpost{0: n.Client(0, 0, client.Config{}), 1: n.Client(1, 0, client.Config{})}}
+	d := &desk{t: t, net: n.Network}
+	config := client.Config{OnAttempt: func(a client.Attempt) {
+		if a.InDoubt() {
+			d.last.NoteAttempt(a)
+		}
+	}}
+	d.outposts = map[entry.Outpost]Outpost{0: n.Client(0, 0, config), 1: n.Client(1, 0, config)}
+	return d
 }
 
 // pay runs rows that are written "reference,from,to,amount,memo", with a and b for

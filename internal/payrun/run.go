@@ -140,6 +140,8 @@ type Run struct {
 	warnings []string
 	lastPaid time.Time               // of the rows that were paid earlier
 	keysLost [entry.MaxOutposts]bool // in a restore
+
+	unanswered sync.Map // the keys of attempts that were left in doubt
 }
 
 // Warnings says what the checks could not be sure of.

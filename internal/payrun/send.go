@@ -51,7 +51,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 		}
 		var doubtful []*Row
 		for i, answer := range response.Answers {
-			if !take(rows[i], answer) {
+			if !s.take(rows[i], answer) {
 				doubtful = append(doubtful, rows[i])
 			}
 		}
@@ -85,9 +85,9 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 }
 
 // take settles a row by its answer, unless that needs a closer look.
-func take(row *Row, a *api.Answer) bool {
+func (s *sender) take(row *Row, a *api.Answer) bool {
 	switch {
-	case a.Outcome == api.OutcomeAccepted && a.Replayed:
+	case a.Outcome == api.OutcomeAccepted && s.paidByAnother(row, a):
 		row.settle(Replayed, a.Id, "", "")
 	case a.Outcome == api.OutcomeAccepted:
 		row.settle(New, a.Id, "", "")
