@@ -37,11 +37,12 @@ rate = "2 Mbit/s"
 type operator struct {
 	t   *testing.T
 	dir string
+	ids map[string]bool // of the payments that had to be new
 }
 
 func newOperator(t *testing.T) *operator {
 	t.Parallel()
-	o := &operator{t, t.TempDir()}
+	o := &operator{t, t.TempDir(), map[string]bool{}}
 	o.write("network.toml", twoOutposts)
 	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,100.00\nmars:1,Greenhouse,0\n")
 	t.Cleanup(func() {

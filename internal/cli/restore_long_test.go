@@ -44,20 +44,44 @@ func payments(name string, count int) (all []*api.Payment) {
 // send waits for Mars to answer the requests.
 func (o *operator) send(requests []*api.Payment) []*api.Answer {
 	o.t.Helper()
-	ctx, cancel := context.WithTimeout(o.t.Context(), 2*time.Minute)
-	defer cancel()
-	response, err := o.mars().PayBatch(ctx, &api.PayBatchRequest{Payments: requests})
+	answers, _ := o.sendWatched(requests)
+	return answers
+}
+
+// sendWatched also says whether an attempt was left in doubt, in which case
+// the answers may replay what this very call did.
+func (o *operator) sendWatched(requests []*api.Payment) (answers []*api.Answer, resent bool) {
+	o.t.Helper()
+	config, err := o.lab().ClientConfig(mars)
 	o.check(err)
-	return response.Answers
+	config.Timeout = 2 * time.Minute
+	config.OnAttempt = func(a client.Attempt) { resent = resent || a.InDoubt() }
+	c, err := client.New(config)
+	o.check(err)
+	defer c.Close()
+	response, err := c.PayBatch(o.t.Context(), &api.PayBatchRequest{Payments: requests})
+	o.check(err)
+	return response.Answers, resent
+}
+
+// requireNew requires a request to have an id that this test has not been given before.
+func (o *operator) requireNew(request, id string, replaysEarlierCall bool) {
+	o.t.Helper()
+	if replaysEarlierCall || o.ids[id] {
+		o.t.Fatalf("%s is not newly paid, as %s: replayed %v, id seen before %v", request, id, replaysEarlierCall, o.ids[id])
+	}
+	o.ids[id] = true
 }
 
 // pay requires the requests to be paid for the first time, and gives their ids.
 func (o *operator) pay(requests []*api.Payment) (ids []string) {
 	o.t.Helper()
-	for i, a := range o.send(requests) {
-		if a.Outcome != api.OutcomeAccepted || a.Replayed {
-			o.t.Fatalf("%s is not newly paid: %v", requests[i].Key, a)
+	answers, resent := o.sendWatched(requests)
+	for i, a := range answers {
+		if a.Outcome != api.OutcomeAccepted {
+			o.t.Fatalf("%s is not paid: %v", requests[i].Key, a)
 		}
+		o.requireNew(requests[i].Key, a.Id, a.Replayed && !resent)
 		ids = append(ids, a.Id)
 	}
 	return ids
@@ -179,7 +203,8 @@ func TestRestoreReplaysAKeptRefusalAndDecidesALostOneAfresh(t *testing.T) {
 	}
 	mustRefuse := func(r []*api.Payment, replayed bool) {
 		t.Helper()
-		if a := o.send(r)[0]; a.Reason != api.ReasonInsufficientFunds || a.Replayed != replayed {
+		answers, resent := o.sendWatched(r)
+		if a := answers[0]; a.Reason != api.ReasonInsufficientFunds || replayed && !a.Replayed || !replayed && a.Replayed && !resent {
 			t.Fatalf("%s gets %v, want a refusal with replayed %v", r[0].Key, a, replayed)
 		}
 	}
@@ -292,6 +317,7 @@ func (o *operator) putDisksBack() {
 	for _, action := range []string{"kill", "restore-old", "reboot"} {
 		o.run("fault "+action+" mars", 0, "")
 	}
+	clear(o.ids)
 }
 
 var suggestedCompare = regexp.MustCompile(`meridian backup compare (.+)`)

@@ -99,8 +99,12 @@ func (u *upgrade) inFormat2(replica string) bool {
 // pay makes a new payment, and gives its id.
 func (u *upgrade) pay(line string) string {
 	u.t.Helper()
-	var answer struct{ ID string }
-	u.check(json.Unmarshal(u.run("pay --json "+line, 0, `"replayed":false`), &answer))
+	var answer struct {
+		ID               string
+		Replayed, Resent bool
+	}
+	u.check(json.Unmarshal(u.run("pay --json "+line, 0, `"outcome":"accepted"`), &answer))
+	u.requireNew(line, answer.ID, answer.Replayed && !answer.Resent)
 	u.entries++
 	return answer.ID
 }
