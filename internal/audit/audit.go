@@ -122,6 +122,9 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 			continue
 		}
 		calls.Go(func() {
+			// However far off the audit's deadline is, an outpost that is down must leave time for the others.
+			ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+			defer cancel()
 			history, err := History(ctx, checker, a.Network, entry.Outpost(i), c)
 			var lineage closing.Lineage
 			if err == nil {

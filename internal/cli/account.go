@@ -17,6 +17,7 @@ type accountCommand struct {
 	Withdraw withdrawCommand `cmd:"" help:"Take money out of the ledger."`
 	Freeze   freezeCommand   `cmd:"" help:"Stop an account from paying. It can still be paid."`
 	Unfreeze unfreezeCommand `cmd:"" help:"Let it pay again."`
+	timeoutFlag
 }
 
 func (*accountCommand) Help() string {

@@ -25,6 +25,7 @@ type compareBackupCommand struct {
 	Old string `arg:"" help:"A backup, or a data folder that a restore set aside."`
 	localReplica
 	Format string `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"text is the default. csv is safe to open in a spreadsheet. jsonl is lossless."`
+	timeoutFlag
 }
 
 func (*compareBackupCommand) Help() string {

@@ -14,6 +14,7 @@ type balanceCommand struct {
 	At      string `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
 	AsOf    point  `placeholder:"POSITION|TIME" help:"The balance at this time, or after this position of the history. A time is UTC unless it has an offset, and a date means its first moment."`
 	byFlag
+	timeoutFlag
 }
 
 func (*balanceCommand) Help() string {

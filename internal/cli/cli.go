@@ -125,7 +125,6 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		kong.Writers(out, stderr), kong.Exit(func(int) { helped = true }),
 		kong.ExplicitGroups(groups), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.NamedMapper("text", kong.MapperFunc(freeText)),
-		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed, err := parser.Parse(shieldFaultValue(args))
 	env := &Env{Globals: all.Globals, Stdin: stdin, Stdout: out, Stderr: stderr, probes: map[string]context.CancelFunc{}}
@@ -137,6 +136,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return env.finish(usagef("%w\nSee `%s --help`.", err, commandPath(err)))
 	}
 	env.dirGiven = slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "dir" })
+	ctx, cancel := withTimeout(ctx, parsed)
+	defer cancel()
+	parsed.BindTo(ctx, (*context.Context)(nil))
 	err = parsed.Run(env)
 	env.close()
 	return env.finish(err)
@@ -159,7 +161,7 @@ func (env *Env) finish(err error) int {
 		if code = exit.code; exit.err == nil {
 			return code
 		}
-	} else if client.Unsettled(err) {
+	} else if client.Unsettled(err) || errors.Is(err, context.DeadlineExceeded) {
 		code = exitUnsettled
 	} else if badValue(client.Reason(err)) {
 		code = exitUsage

@@ -13,6 +13,7 @@ import (
 
 type clockCommand struct {
 	Accept acceptClockCommand `cmd:"" help:"Move an outpost's clock forward to its machines' clocks."`
+	timeoutFlag
 }
 
 type acceptClockCommand struct {

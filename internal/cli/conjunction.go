@@ -21,6 +21,7 @@ type conjunctionCommand struct {
 	Plan   planCommand       `cmd:"" help:"Let the other outposts keep finalizing while one is dark."`
 	List   listPlansCommand  `cmd:"" help:"List the plans that are not over."`
 	Cancel cancelPlanCommand `cmd:"" help:"Drop a plan whose promise is not yet out."`
+	timeoutFlag
 }
 
 func (*conjunctionCommand) Help() string {

@@ -54,7 +54,13 @@ func (c *listPlansCommand) statuses(ctx context.Context, env *Env) (answers []*a
 		if err != nil {
 			return nil, err
 		}
-		status, failure := freshStatus(ctx, outpost)
+		// However long --timeout is, an outpost that is down must leave time to ask the next.
+		turn, cancel := ctx, func() {}
+		if name != names[len(names)-1] || len(answers) > 0 {
+			turn, cancel = context.WithTimeout(ctx, client.DefaultTimeout)
+		}
+		status, failure := freshStatus(turn, outpost)
+		cancel()
 		if failure != nil && (!client.Unsettled(failure) || len(answers) == 0 && name == names[len(names)-1]) {
 			return nil, fmt.Errorf("%s: %w", name, failure)
 		}

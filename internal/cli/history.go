@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"meridian.example/meridian/api"
@@ -15,6 +16,7 @@ type historyCommand struct {
 	Limit  *uint64 `placeholder:"N" help:"Stop after this many entries."`
 	Follow bool    `help:"Go on printing entries as they become final, through failovers."`
 	Format string  `enum:",csv,jsonl" default:"" placeholder:"csv|jsonl" help:"csv (the default) is safe to open in a spreadsheet. jsonl is lossless."`
+	timeoutFlag
 }
 
 func (*historyCommand) Help() string {
@@ -50,7 +52,7 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	}
 	out, summary := env.newListing(export.Encoder{Network: n}, c.Format, c.Follow), &historySummary{At: at}
 	err = c.export(ctx, env, outpost, out, summary)
-	if c.Follow && ctx.Err() != nil {
+	if c.Follow && errors.Is(ctx.Err(), context.Canceled) {
 		err = nil // Ctrl-C is how a feed ends
 	} else if err != nil && summary.LastPosition > 0 {
 		err = fmt.Errorf("the export is incomplete; get the rest with --since %d: %w", summary.LastPosition+1, err)

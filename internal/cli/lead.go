@@ -17,6 +17,7 @@ import (
 type leadCommand struct {
 	Show showLeadsCommand `cmd:"" default:"1" help:"Show each outpost's lead, and how long payments then wait."`
 	Set  setLeadCommand   `cmd:"" help:"Change an outpost's lead."`
+	timeoutFlag
 }
 
 func (*leadCommand) Help() string {

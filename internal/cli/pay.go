@@ -37,8 +37,6 @@ Examples:
 }
 
 func (c *payCommand) Run(ctx context.Context, env *Env) error {
-	ctx, cancel := c.Timeout.limit(ctx)
-	defer cancel()
 	switch {
 	case !c.Sheet.given():
 		return c.payOne(ctx, env)

@@ -82,8 +82,6 @@ func (c *paymentCommand) Run(ctx context.Context, env *Env) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	ctx, cancel := c.Timeout.limit(ctx)
-	defer cancel()
 	r, err := c.await(ctx, env, c.At, &api.GetPaymentRequest{Id: c.ID, Payer: c.Payer, Key: c.Key})
 	if r == nil {
 		return err

@@ -24,8 +24,8 @@ const (
 )
 
 type waitFlags struct {
-	Wait    string `placeholder:"STATE" help:"Wait until it is accepted, incoming, spendable or final."`
-	Timeout span   `placeholder:"D" help:"Give up after this long on your clock, such as 90s. By default an outpost gets 10s to answer, and --wait has no limit."`
+	Wait string `placeholder:"STATE" help:"Wait until it is accepted, incoming, spendable or final."`
+	timeoutFlag
 }
 
 func (f *waitFlags) check() error {

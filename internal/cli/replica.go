@@ -18,6 +18,7 @@ type replicaCommand struct {
 type vouchCommand struct {
 	Replica string `arg:"" optional:"" help:"Such as mars/2. With --api, it is the replica at that address."`
 	consent
+	timeoutFlag
 }
 
 func (*vouchCommand) Help() string {

@@ -15,6 +15,7 @@ type settlementCommand struct {
 	byFlag
 	At     string `placeholder:"OUTPOST" help:"The outpost to ask (default: the first). All give the same sums for a period that is final."`
 	Format string `enum:"text,csv" default:"text" placeholder:"text|csv" help:"csv has a row for each direction."`
+	timeoutFlag
 }
 
 func (*settlementCommand) Help() string {

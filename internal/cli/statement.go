@@ -29,6 +29,7 @@ type statementCommand struct {
 	All        bool    `help:"Print every page."`
 	Page       string  `placeholder:"PAGE" help:"Go on from where an earlier page ended."`
 	At         string  `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
+	timeoutFlag
 }
 
 func (*statementCommand) Help() string {
@@ -76,7 +77,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	out := &statementWriter{listing: env.newListing(export.Encoder{Network: n, Account: account}, c.Format, c.Follow)}
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
-		if err := c.follow(ctx, outpost, out); ctx.Err() == nil {
+		if err := c.follow(ctx, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
 			return err
 		}
 		return nil // Ctrl-C is how a feed ends

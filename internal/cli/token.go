@@ -26,6 +26,7 @@ type tokenCommand struct {
 	Issue  issueCommand      `cmd:"" help:"Make a token."`
 	List   listTokensCommand `cmd:"" help:"List the tokens, those of the admin folder too."`
 	Revoke revokeCommand     `cmd:"" help:"End a token at once."`
+	timeoutFlag
 }
 
 func (*tokenCommand) Help() string {

@@ -20,6 +20,7 @@ import (
 type verifyCommand struct {
 	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Any of from, to and amount_minor are compared too."`
 	Checkpoint string  `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
+	timeoutFlag
 }
 
 func (*verifyCommand) Help() string {

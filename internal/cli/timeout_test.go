@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestEveryCommandThatCallsTheAPIHasATimeout(t *testing.T) {
+	// These run processes or change files. If they ask a replica how it is, they go on without an answer.
+	local := []string{"demo", "up", "down", "fault", "bench", "init", "node", "emulator", "keeper", "certs", "version",
+		"backup create", "backup restore", "replica replace"}
+	parser := kong.Must(&commands{}, kong.ExplicitGroups(groups), kong.NamedMapper("text", kong.MapperFunc(freeText)))
+	for _, command := range parser.Model.Leaves(false) {
+		has := slices.ContainsFunc(slices.Concat(command.AllFlags(false)...), func(f *kong.Flag) bool { return f.Name == "timeout" })
+		if !has && !slices.ContainsFunc(local, func(name string) bool { return strings.HasPrefix(command.Path(), name) }) {
+			t.Errorf("%s has no --timeout", command.Path())
+		}
+	}
+}
