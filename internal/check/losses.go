@@ -56,6 +56,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 		for _, l := range lives {
 			in.checkKeys(l)
 			in.checkOverruling(l)
+			in.checkBranch(l)
 		}
 	}
 	in.handOver()
@@ -174,15 +175,6 @@ func (in *inquest) checkKeys(l *Life) {
 // paidSince reports whether a request was sent to a later life than the one that refused it, and so may have been paid.
 func (in *inquest) paidSince(q *request, refusal *reply) bool {
 	return slices.ContainsFunc(q.sends, func(s send) bool { return s.to.index > refusal.by.index && s.to.ended != never })
-}
-
-// checkOverruling requires that no outpost outlasted a life whose restore was undone.
-func (in *inquest) checkOverruling(l *Life) {
-	for home, lives := range in.lives {
-		if l.overruled && (len(lives) == 1 || lives[len(lives)-2].ended < l.served) {
-			in.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", in.checker.network.Name(l.home), in.checker.network.Name(entry.Outpost(home)))
-		}
-	}
 }
 
 // findSuspects notes each lost life at which q may have made an entry that is gone.

@@ -29,11 +29,15 @@ type Life struct {
 	index int
 	// served is when it was first seen to serve.
 	served, ended int64
-	overruled     bool
-	backup        Backup
-	copies        []Copy // of its stream, as it ended
-	views         []View
-	replies       []*reply
+	// branch is the restores before its own, if that is known to have opened it.
+	branch            Branch
+	opened, overruled bool
+	// knew is when the newest closing that it knew of was decided.
+	knew    int64
+	backup  Backup
+	copies  []Copy // of its stream, as it ended
+	views   []View
+	replies []*reply
 }
 
 // Copy says that another outpost holds a stream's first Count entries.
@@ -50,6 +54,8 @@ type Backup struct {
 	Count entry.Number
 	// Salvaged means that it is a whole disk, with commands that may never have been committed.
 	Salvaged bool
+	// Branch is the restores that it is sure to know of.
+	Branch Branch
 }
 
 // Reply is one answer to a request. With reason possible_duplicate, ID is the entry that it points to.
@@ -126,10 +132,6 @@ func (l *Life) RestoredFrom(b Backup) { l.backup = b }
 
 // Serves records that the life's recovery was over by some time.
 func (l *Life) Serves(at int64) { l.served = min(l.served, at) }
-
-// Overruled records that the final history does not descend from the restore that
-// opened the life. Backups can only contradict each other so after every outpost was lost.
-func (l *Life) Overruled() { l.overruled = true }
 
 // Showed records a read that succeeded.
 func (l *Life) Showed(v View) {

@@ -40,6 +40,10 @@ type lossStorm struct {
 	answered map[*machine]entry.Number
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
+	// closings has all that have been decided, by ID.
+	closings map[uint64]check.Closing
+	// misdating says that some clock has been wrong since the network was last at rest.
+	misdating bool
 }
 
 // site is what the run knows of one outpost.
@@ -107,6 +111,7 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 		}
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
+		s.misdating = s.misdating || s.someClockIsWrong()
 	}
 	stopped = true
 	return s.judge()
@@ -116,11 +121,12 @@ func newLossStorm(w *world) *lossStorm {
 	s := &lossStorm{
 		storm:   &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}},
 		ledgers: map[*machine]*ledger.Ledger{}, answered: map[*machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
+		closings: map[uint64]check.Closing{},
 	}
 	s.users = &lossClients{world: w, evidence: w.checker.NewRestores(), lives: map[*machine]*check.Life{}, given: make([][]entry.ID, len(w.outposts))}
 	s.users.onReceipt = func(m *machine, receipt ledger.Receipt) {
-		if site := s.sites[m.home]; s.current(m) {
-			site.lineage, site.open = receipt.Lineage, true
+		if s.current(m) {
+			s.serves(m, receipt.Lineage)
 			for _, a := range receipt.Answers {
 				if a.Outcome == ledger.Accepted {
 					s.answered[m] = max(s.answered[m], a.Number)
@@ -174,9 +180,45 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
+		s.users.lives[m].Knows(s.branch(now.Lineage))
 		if now.Serves() {
 			s.users.lives[m].Serves(s.tick())
-			site.lineage, site.open = now.Lineage, true
+			s.serves(m, now.Lineage)
+		}
+	}
+	s.misdating = s.someClockIsWrong() || s.misdating && !s.atRest()
+}
+
+func (s *lossStorm) someClockIsWrong() bool {
+	return slices.ContainsFunc(s.machines(), func(m *machine) bool { return m.clockOffset != 0 || m.frozenAt != 0 })
+}
+
+// atRest reports whether every outpost serves and makes entries final.
+func (s *lossStorm) atRest() bool {
+	return !slices.ContainsFunc(s.sites, func(site *site) bool {
+		return site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()
+	})
+}
+
+// branch describes a lineage to the checker, by the run's own clock.
+func (s *lossStorm) branch(lineage closing.Lineage) (b check.Branch) {
+	for _, c := range lineage {
+		if _, seen := s.closings[c.ID]; !seen {
+			s.closings[c.ID] = check.Closing{Seen: s.tick(), Misdated: s.misdating}
+		}
+		b = append(b, s.closings[c.ID])
+	}
+	return b
+}
+
+// serves notes the lineage under which a machine of a current life has answered.
+func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
+	site, branch := s.sites[m.home], s.branch(lineage)
+	site.lineage, site.open = lineage, true
+	for i, c := range slices.Backward(lineage) {
+		if _, opens := c.Cut(m.home); opens {
+			s.users.lives[m].Opened(branch[:i])
+			return
 		}
 	}
 }
@@ -207,7 +249,9 @@ func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
 		return nil
 	}
 	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {
-		b.has = l.Summary()
+		if b.has = l.Summary(); !b.has.Recovering { // or else it may have given its lineage up since
+			b.Branch = s.branch(b.has.Lineage)
+		}
 	}
 	return b
 }
@@ -437,9 +481,7 @@ func (s *lossStorm) recover() {
 		} else {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
-		return !slices.ContainsFunc(s.sites, func(site *site) bool {
-			return site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()
-		})
+		return s.atRest()
 	})
 }
 
