@@ -80,8 +80,8 @@ final history what was lost, requires an excuse for it, and hands the ordinary c
 - A read at a life that was later lost is excused from the hash and balance checks once a doomed request has been sent. That is two
   thirds of reads, since many runs lose everything. They must still find every kept payment, and the final position may fall only by doomed requests.
 - A salvaged disk may hold an uncommitted payment under an id that a lost one was given. Nothing can tell them apart, so that is allowed.
-- After all outposts are lost twice, backups can disagree about the first restore. The higher random ID
-  wins, not the newer backup, and the loser's payments are excused.
+- After all outposts are lost twice, backups can be of different branches, and the loser's payments are excused. But an outpost may
+  give up its backup's branch only for one that the run saw decided later, unless the run had set a clock wrong while either was decided.
 
 ### What it found
 

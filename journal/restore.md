@@ -62,7 +62,7 @@ The first draft was sent to the model before any of it ran. These did not surviv
 | Adopt the highest accepted value, as Paxos does | It can need entries that died with the closer, so nobody can ever accept it | With everyone in the quorum, one outpost that remembers and hasn't accepted proves that it wasn't decided |
 | Any outpost that isn't recovering remembers | An old copy that still runs says that it never accepted | Not if the value cuts its stream |
 | The floor need only cover watermarks that were heard | The lost outpost showed entries as final on one that nobody heard, and new entries sorted among them | The floor also covers the lowest survivor's watermark |
-| There is only one lineage | After every outpost has been lost twice, backups know of different ones | A recovering outpost gives its own up |
+| There is only one lineage | After every outpost has been lost twice, backups know of different ones | A recovering outpost gives its own up for a better one, as below |
 
 Ordering reports by (closings known, life) looked neat, and would have hidden a restored outpost's
 report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
@@ -78,6 +78,29 @@ A reading of the finished code found four more, all outside what the model descr
 | An outpost that lacks a closing will be taught it | Peers ignore the reports of rolled-back disks, so it was neither taught nor compared, and went on accepting payments | It halts at a closing that it never accepted, and compares its own stream with peers that are ahead |
 | A replica that was never heard may run the old release | One dead replica at a restarted survivor held up every restore | An outpost in format 2 says that it reads format 2 |
 | Every rank that a peer goes by came with a note | After a restart it comes from the links' cursor. It was not echoed, so a restore with a slow clock was never heard | It is echoed too |
+
+## Which branch stands
+
+When backups know of different lineages, one must be given up, with the payments made under it. At first
+the higher random ID stood. So the newer branch lost half the time, even with its payments in a restored backup.
+`TestTheNewerBranchWins` and `TestABranchIsAsNewAsItsLastRestore` reproduce that.
+
+| Rank a branch by | Verdict |
+|---|---|
+| Its length, or a counter | Each branch began without knowing of the other, so the counts are unrelated |
+| Its floors, or its newest stamp | Stamps run ahead by the lead and by promises, and a floor dates the backups, not the restore |
+| The time of its first closing | A branch that was abandoned and later resumed would lose to the one in between |
+| The time of its last closing, forced to rise along the lineage | One clock that was years ahead would make ties of all later branches |
+| **The closer's wall clock at its last closing, and then the ID** | It is part of the closing, so all outposts compare the same numbers |
+
+The clock is no input to safety. Only a recovering outpost gives way, a survivor's branch always stands, and no closing
+is decided until all have one lineage. Three more rules were needed.
+
+| Flaw | Rule |
+|---|---|
+| A late note from a dead life made an outpost give up its branch for one that no backup had | It waits until every peer has echoed its rank. That costs a round trip, in this case only |
+| An outpost on a survivor's branch could give way to a backup with a later date | It compares itself only with the best of all peers |
+| With that wait, two outposts that give a branch up in turn could teach it back to each other | A recovering outpost doesn't learn from a peer whose branch is outranked |
 
 ## How long it takes
 

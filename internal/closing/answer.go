@@ -14,6 +14,8 @@ type Answer struct {
 	Lineage  uint64
 	// Root is the lineage's. Outposts with different roots may be on different branches, so neither can judge the other.
 	Root uint64
+	// Extended is the lineage's too.
+	Extended entry.Time
 	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
 	Halted bool
 
@@ -35,7 +37,7 @@ type Answer struct {
 // Append encodes the answer.
 func (a *Answer) Append(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Root), a.Life)
-	dst = a.Promised.append(wire.Bool(wire.Bool(dst, a.Recovering), a.Halted))
+	dst = a.Promised.append(wire.Bool(wire.Bool(wire.Int(dst, a.Extended), a.Recovering), a.Halted))
 	if a.HasPromised() {
 		dst = wire.Int(appendWatermark(dst, a.AtPromise), a.FinalStamp)
 		for s := range a.Final {
@@ -60,7 +62,7 @@ func (a *Answer) Append(dst []byte) []byte {
 // ReadAnswer decodes an answer. The caller checks r for errors.
 func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 	a.Closings, a.Lineage, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
-	a.Recovering, a.Halted, a.Promised.Ballot = r.Bool(), r.Bool(), readBallot(r, outposts)
+	a.Extended, a.Recovering, a.Halted, a.Promised.Ballot = entry.Time(r.Int()), r.Bool(), r.Bool(), readBallot(r, outposts)
 	if a.HasPromised() {
 		a.AtPromise, a.FinalStamp = readWatermark(r), entry.Stamp(r.Int())
 		for range outposts {
@@ -91,7 +93,7 @@ func readBallot(r *wire.Reader, outposts int) Ballot {
 }
 
 func (c *Closing) append(dst []byte) []byte {
-	dst = wire.Uint(wire.Int(wire.Uint(dst, c.ID), c.Shown), len(c.Cuts))
+	dst = wire.Uint(wire.Int(wire.Int(wire.Uint(dst, c.ID), c.Proposed), c.Shown), len(c.Cuts))
 	for _, cut := range c.Cuts {
 		dst = wire.Uint(wire.Uint(wire.Uint(dst, cut.Stream), cut.Count), cut.Opens)
 		dst = wire.Uint(wire.Int(dst, cut.Floor), cut.Issued)
@@ -103,7 +105,7 @@ func (c *Closing) append(dst []byte) []byte {
 }
 
 func readClosing(r *wire.Reader, outposts int) Closing {
-	c := Closing{ID: r.Uint(), Shown: entry.Stamp(r.Int()), Needs: make([]Prefix, outposts)}
+	c := Closing{ID: r.Uint(), Proposed: entry.Time(r.Int()), Shown: entry.Stamp(r.Int()), Needs: make([]Prefix, outposts)}
 	for range r.Below(uint64(outposts) + 1) {
 		c.Cuts = append(c.Cuts, Cut{
 			Stream: entry.Outpost(r.Below(uint64(outposts))), Count: readCount(r), Opens: entry.Incarnation(r.Uint()),

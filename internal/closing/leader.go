@@ -35,6 +35,8 @@ type Leader struct {
 	// Unchecked is by stream, or nil. It marks those whose entries from the backup no survivor has borne out yet.
 	Unchecked []bool
 	Random    func() uint64
+	// Wall is the wall clock. It dates a closing, and decides nothing else.
+	Wall entry.Time
 	// Rehearse merges the streams up to counts, and gives the counts that are left
 	// once each of the lost streams has been cut before its first overdraft.
 	Rehearse func(counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error)
@@ -104,7 +106,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 	if named != 0 && !self.Recovering {
 		return &Move{Superseded: true}, Wait{}, nil
 	}
-	if self.Recovering && slices.ContainsFunc(l.Peers, l.overrules) {
+	if self.Recovering && l.overruled() {
 		return &Move{Forget: NewLife(l.Random())}, Wait{}, nil
 	}
 	if rank := l.highestRank(); rank > l.Rank {
@@ -144,21 +146,29 @@ func (l *Leader) decided() *Closing {
 		if !l.level(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
 			accepted = nil
 		}
-		if p == nil {
+		if p == nil || l.self().Recovering && l.mayBeOverruled(p) {
 			continue
 		}
-		after := p.After
-		for i := range p.Teaches {
-			if after == l.Lineage.ID() {
-				return &p.Teaches[i]
-			}
-			after = p.Teaches[i].ID
+		if c := l.taughtBy(p); c != nil {
+			return c
 		}
 	}
 	if accepted == nil {
 		return nil
 	}
 	return &accepted.Closing
+}
+
+// taughtBy gives the closing that follows this outpost's lineage, if p has sent it.
+func (l *Leader) taughtBy(p *Peer) *Closing {
+	after := p.After
+	for i := range p.Teaches {
+		if after == l.Lineage.ID() {
+			return &p.Teaches[i]
+		}
+		after = p.Teaches[i].ID
+	}
+	return nil
 }
 
 func (l *Leader) highestCall() Call {
@@ -186,11 +196,17 @@ func (l *Leader) outbid(highest Call) *Call {
 // ignores reports of a lower one.
 func (l *Leader) highestRank() (highest uint64) {
 	for _, p := range l.Peers {
-		if p != nil && int(l.Home) < len(p.Ranks) {
-			highest = max(highest, p.Ranks[l.Home])
-		}
+		highest = max(highest, l.rankAt(p))
 	}
 	return highest
+}
+
+// rankAt is the highest rank under which p has heard of this outpost, or 0.
+func (l *Leader) rankAt(p *Peer) uint64 {
+	if p == nil || int(l.Home) >= len(p.Ranks) {
+		return 0
+	}
+	return p.Ranks[l.Home]
 }
 
 // awaitReaders holds a ballot back until every outpost is known to understand
@@ -276,20 +292,6 @@ func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 }
 
 func (l *Leader) unchecked(s entry.Outpost) bool { return l.Unchecked != nil && l.Unchecked[s] }
-
-// diverged reports whether p knows closings that are not this outpost's. That
-// takes the loss of every outpost at once.
-func (l *Leader) diverged(p *Peer) bool {
-	if p == nil || p.Closings > len(l.Lineage) {
-		return p != nil && p.Closings-len(p.Teaches) <= len(l.Lineage) // or decided would have found the next
-	}
-	return l.Lineage[:p.Closings].ID() != p.Lineage
-}
-
-// overrules reports whether p's lineage is to stand in place of this outpost's.
-func (l *Leader) overrules(p *Peer) bool {
-	return l.diverged(p) && (!p.Recovering || p.Lineage > l.Lineage.ID())
-}
 
 func holdsEntry(ranges []entry.Range, n entry.Number) bool {
 	return slices.ContainsFunc(ranges, func(r entry.Range) bool { return r.First <= n && n <= r.Last })

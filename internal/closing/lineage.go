@@ -31,8 +31,10 @@ type Prefix struct {
 // Closing is one decision of the whole network: the cuts of the outposts that were lost together.
 type Closing struct {
 	// ID is random, and never 0.
-	ID   uint64
-	Cuts []Cut
+	ID uint64
+	// Proposed is the closer's wall clock, which may be wrong. It only ranks branches.
+	Proposed entry.Time
+	Cuts     []Cut
 	// Needs is by stream. A cut stream ends there. Of any other, it is all that a lost outpost can have seen.
 	Needs []Prefix
 	// Shown is at or above every frontier that a lost outpost can have had.
@@ -57,6 +59,14 @@ func (l Lineage) ID() uint64 {
 		return 0
 	}
 	return l[len(l)-1].ID
+}
+
+// Extended is when the last closing was proposed. It is 0 if there is none.
+func (l Lineage) Extended() entry.Time {
+	if len(l) == 0 {
+		return 0
+	}
+	return l[len(l)-1].Proposed
 }
 
 // Root is the ID of the last closing that cut every stream, or 0. Only such a

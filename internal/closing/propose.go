@@ -84,7 +84,7 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	var lost []entry.Outpost
 	counts := make([]entry.Number, len(l.Peers))
-	c := &Closing{ID: l.Random() | 1, Shown: math.MaxInt64}
+	c := &Closing{ID: l.Random() | 1, Proposed: l.Wall, Shown: math.MaxInt64}
 	for i, p := range l.Peers {
 		if s := entry.Outpost(i); !p.Recovering {
 			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)

@@ -78,6 +78,7 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, known := s.Answer, len(s.Lineage)
+	a.Extended = s.Lineage.Extended()
 	for _, peer := range c.peers {
 		if peer != nil {
 			known = min(known, peer.Closings)
@@ -102,13 +103,13 @@ func (c *closer) move() {
 	}
 	config, s := &c.r.config, l.Summary()
 	peers[config.Home] = &closing.Peer{Answer: s.Answer}
-	peers[config.Home].Ranks = ranks
+	peers[config.Home].Ranks, peers[config.Home].Extended = ranks, s.Lineage.Extended()
 	for stream := range entry.Outpost(len(peers)) {
 		peers[config.Home].Holds = append(peers[config.Home].Holds, s.View.Ahead(stream))
 	}
 	leader := closing.Leader{
 		Home: config.Home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
-		Streams: s.View, Unchecked: s.Unchecked, Random: config.Runtime.Uint64, Rehearse: l.Rehearse,
+		Streams: s.View, Unchecked: s.Unchecked, Random: config.Runtime.Uint64, Wall: c.r.Wall(), Rehearse: l.Rehearse,
 	}
 	move, wait, err := leader.Next()
 	if c.r.Check(err) != nil {

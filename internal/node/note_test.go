@@ -24,7 +24,7 @@ var sampleNote = note{OutpostStatus{
 		Life: 5, Recovering: true, Promised: closing.Call{Ballot: sampleBallot, Lives: []entry.Incarnation{0, 5}},
 		AtPromise: entry.Watermark{Count: 4, Time: 8}, Accepted: &closing.Proposal{Ballot: sampleBallot, Closing: sampleClosing},
 	},
-	Closings: 2, Lineage: 11, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
+	Closings: 2, Lineage: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
 	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
 	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
 }}
@@ -32,7 +32,7 @@ var sampleNote = note{OutpostStatus{
 var (
 	sampleBallot  = closing.Ballot{Round: 2, Life: 5, Closer: 1}
 	sampleClosing = closing.Closing{
-		ID: 11, Shown: 8, Cuts: []closing.Cut{{Stream: 1, Count: 7, Opens: 5, Floor: 8, Issued: 9}},
+		ID: 11, Proposed: noon, Shown: 8, Cuts: []closing.Cut{{Stream: 1, Count: 7, Opens: 5, Floor: 8, Issued: 9}},
 		Needs: []closing.Prefix{{Count: 4, Chain: [16]byte{1}}, {Count: 7, Chain: [16]byte{2}}},
 	}
 )

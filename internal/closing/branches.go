@@ -1,0 +1,56 @@
+package closing
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Once every outpost has been lost twice, backups can know of lineages that
+// contradict each other. This file chooses the branch that stands. Safety doesn't
+// depend on the choice, since only a recovering outpost gives its lineage up, and
+// no closing is decided until all have the same one.
+
+// outranks reports whether a has the better claim that its lineage should stand. A
+// survivor's must, as it can't be given up. Otherwise the one that was extended last does.
+func (a *Answer) outranks(b *Answer) bool {
+	switch {
+	case a.Halted != b.Halted:
+		return b.Halted
+	case a.Recovering != b.Recovering:
+		return b.Recovering
+	}
+	return cmp.Or(cmp.Compare(a.Extended, b.Extended), cmp.Compare(a.Lineage, b.Lineage)) > 0
+}
+
+// overruled reports whether a recovering outpost must give its lineage up. That costs
+// the payments made under it, so the outpost first waits until every peer has echoed its
+// rank. An earlier answer may be a dead life's, of a branch that no backup has.
+func (l *Leader) overruled() bool {
+	best := l.self()
+	for _, p := range l.Peers {
+		if p != l.self() && (p == nil || l.rankAt(p) != l.Rank) {
+			return false
+		}
+		if p.outranks(&best.Answer) {
+			best = p
+		}
+	}
+	return l.diverged(best)
+}
+
+// diverged reports whether p knows closings that are not this outpost's.
+func (l *Leader) diverged(p *Peer) bool {
+	if p.Closings > len(l.Lineage) {
+		return p.Closings-len(p.Teaches) <= len(l.Lineage) && l.taughtBy(p) == nil
+	}
+	return l.Lineage[:p.Closings].ID() != p.Lineage
+}
+
+// mayBeOverruled reports whether p's lineage may have to give way to another peer's.
+// A recovering outpost doesn't learn from such a peer, or else two that gave
+// a branch up in turn could teach it to each other for ever.
+func (l *Leader) mayBeOverruled(p *Peer) bool {
+	return slices.ContainsFunc(l.Peers, func(rival *Peer) bool {
+		return rival != nil && !l.level(rival) && rival.Root != p.Root && rival.outranks(&p.Answer)
+	})
+}
