@@ -71,17 +71,13 @@ func (l *Ledger) distrust(keep []entry.Number) error {
 // checkArrivals follows up what a step brought to a recovering outpost, given the pieces that were refused.
 func (l *Ledger) checkArrivals(conflicts []conflict) error {
 	for _, c := range conflicts {
+		if !c.againstHeld {
+			continue
+		}
 		if err := l.doubt(c.stream, c.number); err != nil {
 			return err
 		}
 	}
-	l.mu.Lock()
-	for stream := range entry.Outpost(l.outposts) {
-		if l.view.Count(stream) > l.state.unchecked(stream) { // a piece has extended its chain
-			l.state.setUnchecked(stream, 0)
-		}
-	}
-	l.mu.Unlock()
 	// Entries may have come back that the backup's final history had passed over.
 	return l.rewind(rewindTo{Keep: l.uncut(), Latest: history.Endless})
 }

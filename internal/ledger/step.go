@@ -35,11 +35,13 @@ type intake struct {
 	err       error
 }
 
-// conflict is a piece or a watermark that contradicts a stream as it is held, by the entry of that number.
+// conflict is a piece or a watermark that can't belong to a stream, by the entry of that number.
 type conflict struct {
 	stream entry.Outpost
 	number entry.Number
 	why    string
+	// againstHeld means that the fault may lie with the entries that are held.
+	againstHeld bool
 }
 
 type finality struct {
@@ -157,6 +159,7 @@ func (l *Ledger) takeEffect(in *intake, final *finality) error {
 		l.accounts.open(e)
 	}
 	for _, run := range in.Held {
+		l.state.setUnchecked(run.Stream, 0) // a piece that extends a backup's chain bears it out
 		if run.Stream == l.home { // it has come back after a restore
 			l.state.cameBack(run.First, len(run.Entries))
 			for i := range run.Entries {
@@ -222,11 +225,11 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 		in.seen += len(run.Entries)
 	}
 	in.flows = l.arrivals.Take()
-	report := func(s entry.Outpost, n entry.Number, format string, args ...any) {
-		in.conflicts = append(in.conflicts, conflict{s, n, l.config.Names[s] + fmt.Sprintf(format, args...)})
+	report := func(s entry.Outpost, n entry.Number, againstHeld bool, format string, args ...any) {
+		in.conflicts = append(in.conflicts, conflict{s, n, l.config.Names[s] + fmt.Sprintf(format, args...), againstHeld})
 	}
 	for _, f := range in.Forks {
-		report(f.Stream, f.Number, "'s stream forks at entry %d: %s", f.Number, f.Why)
+		report(f.Stream, f.Number, f.AgainstHeld, "'s stream forks at entry %d: %s", f.Number, f.Why)
 	}
 	in.marks = slices.Clone(known)
 	for _, run := range in.Held {
@@ -236,7 +239,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 			}
 		}
 		if run.Entries[0].Stamp <= known[run.Stream].Usable {
-			report(run.Stream, run.First, " stamped entry %d below a watermark that it had advertised", run.First)
+			report(run.Stream, run.First, true, " stamped entry %d below a watermark that it had advertised", run.First)
 			if m := &in.marks[run.Stream]; l.Format() >= Format2 {
 				m.Broken = cmp.Or(m.Broken, entry.Watermark{Count: run.First - 1, Time: m.Usable})
 			}
@@ -256,7 +259,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 			return in
 		}
 		if broken {
-			report(s, in.marks[s].Waiting[0].Count+1, " advertised a watermark that its own entries contradict")
+			report(s, in.marks[s].Waiting[0].Count+1, true, " advertised a watermark that its own entries contradict")
 		}
 	}
 	return in

@@ -87,7 +87,7 @@ func (in *intake) dropHeld() error {
 func (in *intake) checkHeld(p block.Piece) error {
 	held, err := in.chainAt(p.Last())
 	if err == nil && held != p.Chain {
-		return in.fork(p.Last(), "its chain differs from the one held")
+		return againstHeld(in.fork(p.Last(), "its chain differs from the one held"))
 	}
 	return err
 }
@@ -220,10 +220,10 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
 	entries, err := decode(nil, p, m)
 	if err != nil {
-		return nil, &Fork{p.Stream, p.First, "a piece can't be decoded: " + err.Error()}
+		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
 	}
 	if !rising(false, 0, entries) {
-		return nil, &Fork{p.Stream, p.First, "stamps don't rise"}
+		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
 	}
 	return entries, nil
 }
@@ -234,13 +234,13 @@ func (in *intake) accept(c *candidate) error {
 	}
 	fresh, added := c.entries[c.skip:], entry.Range{First: in.count + 1, Last: c.Last()}
 	if err := in.compare(c.First, c.entries[:c.skip], in.tail[len(in.tail)-c.skip:]); err != nil {
-		return err
+		return againstHeld(err)
 	}
 	if !rising(in.count > 0, in.last, fresh[:1]) {
-		return in.fork(added.First, "stamps don't rise")
+		return againstHeld(in.fork(added.First, "stamps don't rise"))
 	}
 	if c.chain != c.Chain {
-		return in.fork(c.Last(), "the entries don't give the chain that came with them")
+		return againstHeld(in.fork(c.Last(), "the entries don't give the chain that came with them"))
 	}
 	// An early piece was compared with the others when it was parked.
 	if c.from != &in.parked[early] {

@@ -39,6 +39,16 @@ type Fork struct {
 	Stream entry.Outpost
 	Number entry.Number
 	Why    string
+	// AgainstHeld means that it contradicts the unbroken stream, and not just itself or a parked piece.
+	AgainstHeld bool
+}
+
+// againstHeld marks the Fork in err, if there is one.
+func againstHeld(err error) error {
+	if fork, ok := errors.AsType[*Fork](err); ok {
+		fork.AgainstHeld = true
+	}
+	return err
 }
 
 func (f *Fork) Error() string {
@@ -62,7 +72,7 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
 		if int(p.Stream) < len(s.streams) {
 			incoming[p.Stream] = append(incoming[p.Stream], p)
 		} else if all.Forks == nil {
-			all.Forks = []Fork{{p.Stream, p.First, "there is no such stream"}}
+			all.Forks = []Fork{{Stream: p.Stream, Number: p.First, Why: "there is no such stream"}}
 		}
 	}
 	strangers := all.Forks
@@ -132,7 +142,7 @@ type intake struct {
 }
 
 func (in *intake) fork(n entry.Number, format string, args ...any) error {
-	return &Fork{in.id, n, fmt.Sprintf(format, args...)}
+	return &Fork{Stream: in.id, Number: n, Why: fmt.Sprintf(format, args...)}
 }
 
 // reach is how far the stream would get without a budget.

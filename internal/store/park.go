@@ -62,7 +62,7 @@ func (in *intake) parkEarly(p block.Piece) (kept bool, err error) {
 	}
 	held := int(r.First - p.First)
 	if err := in.compare(p.First, entries[:held], in.tail[len(in.tail)-held:]); err != nil {
-		return false, err
+		return false, againstHeld(err)
 	}
 	if err := in.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
