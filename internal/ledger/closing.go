@@ -150,13 +150,7 @@ func (l *Ledger) answer() closing.Answer {
 	}
 	a.Final, a.FinalStamp = l.tip.Counts, l.tip.Stamp
 	for stream := range entry.Outpost(l.outposts) {
-		heard := entry.Watermark{Count: l.view.Count(stream), Time: s.Marks[stream].Highest()}
-		for _, w := range s.Marks[stream].Waiting {
-			heard.Count = max(heard.Count, w.Count)
-		}
-		for _, r := range l.view.Ahead(stream) {
-			heard.Count = max(heard.Count, r.Last)
-		}
+		heard := l.heard(stream, entry.Watermark{Count: l.view.Count(stream)})
 		if stream == l.home {
 			heard.Time = s.Watermark
 		}

@@ -9,10 +9,9 @@ import (
 // Rewind is rewind after the command at index, with its caller's duties: it
 // forgets the watermarks of the streams that it cuts, and any fork.
 func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
-	if err := l.install(); err != nil {
+	if err := l.endStep(); err != nil {
 		return err
 	}
-	l.step.Store(nil)
 	if err := l.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
 		return err
 	}

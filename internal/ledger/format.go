@@ -41,10 +41,9 @@ func readFormat(what string, version byte) (Format, error) {
 // brings it. The last step's work is installed under the old rules, so no
 // background work runs while the state is migrated.
 func (l *Ledger) raiseFormat(to Format) error {
-	if err := l.install(); err != nil {
+	if err := l.endStep(); err != nil {
 		return err
 	}
-	l.step.Store(nil)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.state.Format < Format2 {

@@ -46,12 +46,18 @@ func (m marks) with(w entry.Watermark) marks {
 	return m
 }
 
-// Highest is the latest time that the stream is known to have promised, usable or not.
-func (m marks) Highest() entry.Stamp {
-	if n := len(m.Waiting); n > 0 {
-		return max(m.Usable, m.Waiting[n-1].Time)
+// heard raises a count and a time to the highest that a stream's watermarks,
+// usable or not, and its pieces behind gaps have told of.
+func (l *Ledger) heard(stream entry.Outpost, least entry.Watermark) entry.Watermark {
+	m := l.state.Marks[stream]
+	heard := entry.Watermark{Count: least.Count, Time: max(least.Time, m.Usable)}
+	for _, w := range m.Waiting {
+		heard.Count, heard.Time = max(heard.Count, w.Count), max(heard.Time, w.Time)
 	}
-	return m.Usable
+	for _, r := range l.view.Ahead(stream) {
+		heard.Count = max(heard.Count, r.Last)
+	}
+	return heard
 }
 
 // use makes the watermarks usable whose entries are now held, and counts the

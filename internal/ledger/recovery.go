@@ -66,13 +66,11 @@ func (l *Ledger) Serves() bool {
 	return !l.unfit()
 }
 
-// betweenSteps gives the last step its effect, makes a change that needs the
-// streams and the history to stand still, and publishes it at once.
+// betweenSteps makes a change that needs the streams and the history to stand still, and publishes it at once.
 func (l *Ledger) betweenSteps(index uint64, change func() error) error {
-	if err := l.install(); err != nil {
+	if err := l.endStep(); err != nil {
 		return err
 	}
-	l.step.Store(nil)
 	if err := change(); err != nil {
 		return err
 	}

@@ -125,14 +125,7 @@ func (l *Ledger) clearStreams() error {
 		if e.Cleared || e.Phase < Sealed || stream == l.home && e.Phase == Sealed {
 			continue
 		}
-		known := l.state.Marks[stream]
-		e.Heard.Time = max(e.Heard.Time, known.Highest())
-		for _, w := range known.Waiting {
-			e.Heard.Count = max(e.Heard.Count, w.Count)
-		}
-		for _, r := range l.view.Ahead(stream) {
-			e.Heard.Count = max(e.Heard.Count, r.Last)
-		}
+		e.Heard = l.heard(stream, e.Heard)
 		if err := l.store.DiscardParked(stream, l.accounts.unpend); err != nil {
 			return err
 		}

@@ -150,6 +150,15 @@ func (l *Ledger) install() error {
 	return l.checkArrivals(in.conflicts)
 }
 
+// endStep is install for a command that begins no step of its own. No background work runs after it.
+func (l *Ledger) endStep() error {
+	if err := l.install(); err != nil {
+		return err
+	}
+	l.step.Store(nil)
+	return nil
+}
+
 func (l *Ledger) takeEffect(in *intake, final *finality) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -44,10 +44,12 @@ type Summary struct {
 	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
 	Eras         []Era
 	Restorations []Restoration
+
+	serves bool
 }
 
 // Serves reports whether reads and payments may be answered.
-func (s *Summary) Serves() bool { return !s.Recovering && !s.CatchingUp && !s.Halted }
+func (s *Summary) Serves() bool { return s.serves }
 
 // Summary gives the state as of the last of those commands. It takes no lock.
 func (l *Ledger) Summary() *Summary { return l.summary.Load() }
@@ -63,7 +65,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Usable:    st.usable(l.home),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: st.LinkCursor,
 		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
-		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(),
+		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(), serves: !l.unfit(),
 	}
 	s.Unreadable = l.describeUnreadable()
 	if st.Promise.Time > entry.Stamp(st.Reading) {
