@@ -229,7 +229,9 @@ func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
 }
 
 func (in *intake) accept(c *candidate) error {
-	if c.err != nil {
+	if c.err != nil && block.NeedsModel(c.Data) { // the model comes from the entries that are held
+		return againstHeld(c.err)
+	} else if c.err != nil {
 		return c.err
 	}
 	fresh, added := c.entries[c.skip:], entry.Range{First: in.count + 1, Last: c.Last()}
