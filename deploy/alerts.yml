@@ -72,6 +72,12 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} makes nothing final until another outpost's restore has ended"
 
+      - alert: MeridianUnclaimedMoney
+        expr: max by (outpost) (meridian_alarm{kind="unclaimed"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} holds money in an account whose opening was lost in a restore"
+
       - alert: MeridianOutpostClock
         expr: max by (outpost) (meridian_alarm{kind="clock"}) == 1
         for: 1m

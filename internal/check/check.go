@@ -50,7 +50,7 @@ const findingsPerRule = 10
 
 // Checker gathers evidence about one network, and judges it.
 type Checker struct {
-	// Lineage gives the ids in findings their incarnations. No verdict depends on it.
+	// Lineage gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
 	Lineage closing.Lineage
 
 	network  *network.Network

@@ -25,6 +25,9 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		if a.open || e.to.None() {
 			r.fail(RuleAuthority, "%s opens %q, which can't be opened", r.id(e), r.network.FormatAccount(e.to))
 		}
+		if a.balance != 0 && !a.open && string(e.memo) != entry.UnclaimedName {
+			r.fail(RuleAuthority, "%s opens %q, and so gives away the %d that was paid to it before", r.id(e), r.network.FormatAccount(e.to), a.balance)
+		}
 		a.open = true
 		r.summary.Accounts++
 		fallthrough
@@ -50,9 +53,16 @@ func (r *replay) own(e *record, name entry.Account) *account {
 	return a
 }
 
+// mayHaveLostOpening reports whether a payee's home is another outpost, whose
+// stream has reached a cut. That outpost must then open the account as unclaimed.
+func (r *replay) mayHaveLostOpening(e *record) bool {
+	home := e.to.Home()
+	return home != e.stream && int(home) < len(r.streams) && r.Lineage.Incarnation(home, r.streams[home].count+1) != 0
+}
+
 func (r *replay) credit(e *record) {
 	a := r.accounts.at(e.to)
-	if !a.open {
+	if !a.open && !r.mayHaveLostOpening(e) {
 		r.fail(RuleAuthority, "%s credits %q, which is not open", r.id(e), r.network.FormatAccount(e.to))
 	}
 	a.balance += e.amount

@@ -15,6 +15,10 @@ const (
 	MaxAccountNumber = 1<<numberBits - 1
 )
 
+// UnclaimedName names an account that a restore has opened again, since another
+// outpost had paid it and its first opening was lost.
+const UnclaimedName = "Unclaimed after a restore"
+
 // NewAccount builds an account. The number must be at most MaxAccountNumber.
 func NewAccount(home Outpost, number uint32) Account {
 	return Account(uint32(home)<<numberBits | number)

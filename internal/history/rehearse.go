@@ -12,8 +12,9 @@ import (
 // of each stream, given the balance there of every account whose opening is held.
 // It cuts each of the lost streams before its first entry that needs one that is
 // gone: it would overdraw an account, or pay one that was never opened. It gives
-// the counts that are left.
-func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount], counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
+// the counts that are left. The first judged entries of each stream were kept by an
+// earlier closing, and so stand even if that closing dropped their payee's opening.
+func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount], counts, judged []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
 	var accounts table.Table[struct {
 		money entry.Amount
 		open  bool
@@ -33,13 +34,14 @@ func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, ent
 			return counts, err
 		}
 		for _, it := range items {
-			stranded := !it.From.None() && accounts.At(it.From).money < it.Amount || it.Kind == entry.Payment && !accounts.At(it.To).open
+			overdraws := !it.From.None() && accounts.At(it.From).money < it.Amount
+			paysNobody := it.Kind == entry.Payment && !accounts.At(it.To).open && it.Number > judged[it.Outpost]
 			switch {
 			case it.Number > counts[it.Outpost]:
 				if it.Kind == entry.Open {
 					accounts.At(it.To).open = false
 				}
-			case stranded && slices.Contains(lost, it.Outpost):
+			case (overdraws || paysNobody) && slices.Contains(lost, it.Outpost):
 				counts[it.Outpost] = it.Number - 1
 			default:
 				accounts.At(it.From).money -= it.Amount

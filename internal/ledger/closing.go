@@ -93,6 +93,7 @@ func (l *Ledger) learn(c *closing.Closing) error {
 	}
 	if s.Closing.Opens(c, l.home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
+		l.reopenUnclaimed()
 	}
 	s.Closing.Learn(c, l.home)
 	s.Lineage, s.Pinned, s.LinkCursor = append(slices.Clone(s.Lineage), *c), 0, nil
@@ -165,11 +166,17 @@ func (l *Ledger) Rehearse(counts []entry.Number, lost []entry.Outpost) ([]entry.
 	l.mu.RLock()
 	at, accounts := l.moment(), l.accounts.Copy()
 	l.mu.RUnlock()
+	judged := make([]entry.Number, l.outposts)
+	if n := len(at.lineage); n > 0 {
+		for s, need := range at.lineage[n-1].Needs {
+			judged[s] = need.Count
+		}
+	}
 	return history.Rehearse(at.view, at.tip.Point, func(yield func(entry.Account, entry.Amount) bool) {
 		for id, a := range accounts {
 			if a.opened != 0 && !yield(id, a.final) {
 				return
 			}
 		}
-	}, counts, lost)
+	}, counts, judged, lost)
 }

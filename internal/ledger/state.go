@@ -50,6 +50,8 @@ type state struct {
 	// KeysUpTo is the length of the own stream in the backup last restored.
 	KeysUpTo     entry.Number  `json:",omitempty"`
 	Restorations []Restoration `json:",omitempty"`
+	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
+	Reopened []entry.Account `json:",omitempty"`
 
 	Plans     []Plan
 	PlansMade uint64

@@ -169,7 +169,7 @@ func (l *Ledger) takeEffect(in *intake, final *finality) error {
 	}
 	for _, run := range in.Held {
 		l.state.setUnchecked(run.Stream, 0) // a piece that extends a backup's chain bears it out
-		if run.Stream == l.home { // it has come back after a restore
+		if run.Stream == l.home {           // it has come back after a restore
 			l.state.cameBack(run.First, len(run.Entries))
 			for i := range run.Entries {
 				l.book(&run.Entries[i])

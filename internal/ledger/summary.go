@@ -44,6 +44,8 @@ type Summary struct {
 	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
 	Eras         []Era
 	Restorations []Restoration
+	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
+	Unclaimed []entry.Account
 
 	serves bool
 }
@@ -64,7 +66,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
 		Usable:    st.usable(l.home),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: st.LinkCursor,
-		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations,
+		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations, Unclaimed: l.unclaimed(),
 		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(), serves: !l.unfit(),
 	}
 	s.Unreadable = l.describeUnreadable()

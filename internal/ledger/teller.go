@@ -212,8 +212,19 @@ func (l *Ledger) authorizeDeposit(amount entry.Amount) Reason {
 	return 0
 }
 
-// accept stamps an authorized request and makes it the stream's next entry.
+// accept answers an authorized request.
 func (l *Ledger) accept(r *Request) Answer {
+	t, e := &l.teller, l.appendEntry(r)
+	number := l.view.Count(l.home) + entry.Number(len(t.entries))
+	if e.Kind != entry.Payment {
+		l.log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", t.batch.token),
+			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
+	}
+	return Answer{Outcome: Accepted, Number: number}
+}
+
+// appendEntry stamps a request and makes it the stream's next entry.
+func (l *Ledger) appendEntry(r *Request) *entry.Entry {
 	t := &l.teller
 	t.entries = append(t.entries, entry.Entry{
 		Stamp: l.state.nextStamp(), AcceptedAt: l.state.Reading,
@@ -225,12 +236,7 @@ func (l *Ledger) accept(r *Request) Answer {
 	}
 	l.accounts.pend(e)
 	l.book(e)
-	number := l.view.Count(l.home) + entry.Number(len(t.entries))
-	if e.Kind != entry.Payment {
-		l.log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", t.batch.token),
-			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
-	}
-	return Answer{Outcome: Accepted, Number: number}
+	return e
 }
 
 // book gives an entry of the outpost's own stream its effect at home.
@@ -240,6 +246,7 @@ func (l *Ledger) book(e *entry.Entry) {
 	switch e.Kind {
 	case entry.Open:
 		l.accounts.open(e)
+		l.state.noteReopened(e)
 		l.state.HighestAccount = max(l.state.HighestAccount, e.To.Number())
 		l.state.Deposited += e.Amount
 	case entry.Deposit:

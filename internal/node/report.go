@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/entry"
@@ -14,6 +15,9 @@ import (
 
 // certWarning is how long before certificates expire the alarm goes up.
 const certWarning = 30 * 24 * time.Hour
+
+// unclaimedListed is how many accounts the alarm names at a time.
+const unclaimedListed = 20
 
 // Status describes the replica, its outpost and what it has heard of the others.
 func (r *Replica) Status() Status {
@@ -87,6 +91,16 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		}
 		if s.Unreadable != "" {
 			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
+		}
+		if n := len(s.Unclaimed); n > 0 {
+			var names []string
+			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {
+				names = append(names, r.config.Network.FormatAccount(id))
+			}
+			if n > len(names) {
+				names = append(names, fmt.Sprintf("and %d more", n-len(names)))
+			}
+			alarm(AlarmUnclaimed, "a restore lost the opening of an account that had been paid; find the holder, and pay the money on from %s", strings.Join(names, ", "))
 		}
 	}
 	if errors.Is(r.digests.stalled(), errDisputed) {

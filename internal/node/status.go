@@ -102,10 +102,11 @@ const (
 	AlarmClosing      AlarmKind = "awaiting_restore"
 	AlarmDiverged     AlarmKind = "diverged"
 	AlarmUpgrade      AlarmKind = "upgrade_needed"
+	AlarmUnclaimed    AlarmKind = "unclaimed"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -19,6 +19,7 @@ const ALARMS = {
   awaiting_restore: "It is waiting for a restored outpost to finish recovering.",
   diverged: "Its replicas disagree, so it takes no payments.",
   upgrade_needed: "It has been sent data that only a newer release can read.",
+  unclaimed: "It holds money in an account whose opening was lost in a restore.",
 };
 
 // Why an outpost with one of these alarms holds its own finality back.
