@@ -117,10 +117,10 @@ func (c *comparison) compare(row *Row) {
 	for _, like := range c.alike(row) {
 		switch d := (doubt{row, c.payers(like).byPayer[row.From], fmt.Sprintf("the memo %q", like.memo)}); {
 		case c.ownRows[d.payment.id] != nil:
-		case rewritten(like.memo, row.likeness().memo):
+		case rewritten(like.memo, row.memo):
 			c.refuse(row, d.payment, d.memo)
 			return
-		case like.memo == "" || row.likeness().memo == "":
+		case like.memo == "" || row.memo == "":
 			oneSided = &d
 			fallthrough
 		default:

@@ -49,7 +49,7 @@ func (r *Run) reservations(rows []*Row) (all []*reservation) {
 		text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
 		text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
 		text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
-		text = append(text, sheet.Identity(row.Memo)...)
+		text = append(text, row.memo...)
 		v.payments += xxh3.Hash(text)
 		v.chains += binary.LittleEndian.Uint64(row.chain[:])
 	}

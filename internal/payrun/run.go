@@ -78,6 +78,7 @@ type Row struct {
 	DuplicateOf string
 	KeyLost     bool
 
+	memo    string // as compared
 	chain   chainID
 	attempt uint32
 	edited  bool // since its last refusal
@@ -174,6 +175,11 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 		text = append(text[:len(prefix)], p.Identity...)
 		sum := sha256.Sum256(text)
 		slab[i], rows[i] = Row{Payment: p, chain: chainID(sum[:])}, &slab[i]
+		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
+			slab[i].memo = slab[i-1].memo
+		} else {
+			slab[i].memo = sheet.Identity(p.Memo)
+		}
 	}
 	return rows, problems.Err()
 }

@@ -35,7 +35,7 @@ type likeness struct {
 	memo   string // as compared
 }
 
-func (r *Row) likeness() likeness { return likeness{r.To, r.Amount, sheet.Identity(r.Memo)} }
+func (r *Row) likeness() likeness { return likeness{r.To, r.Amount, r.memo} }
 
 // seek adds the digests that find a row's like payments, and those that alike gives.
 func (s *search) seek(row *Row) {
@@ -43,7 +43,7 @@ func (s *search) seek(row *Row) {
 	if sampled {
 		s.sample[row] = true
 	}
-	if sampled || rewritable(sheet.Identity(row.Memo)) {
+	if sampled || rewritable(row.memo) {
 		s.digests = append(s.digests, ledger.AnyMemoDigest(row.To, row.Amount))
 	} else {
 		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))

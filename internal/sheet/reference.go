@@ -22,7 +22,7 @@ func Identity(text string) string {
 	switch {
 	case words.Digits(text):
 		return strings.TrimLeft(text[:len(text)-1], "0") + text[len(text)-1:]
-	case !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r >= utf8.RuneSelf }):
+	case !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r >= utf8.RuneSelf }) && !strings.Contains(text, "  ") && !strings.HasPrefix(text, " "):
 		return strings.ToLower(text)
 	}
 	return norm.NFC.String(cases.Fold().String(strings.Join(strings.FieldsFunc(text, blank), " ")))
