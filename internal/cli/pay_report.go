@@ -74,8 +74,10 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 	// The rows that stop a run come first, and those that are only dragged down would bury them.
 	for _, stoppers := range []bool{true, false} {
 		for _, row := range rows {
-			dragged := row.Reason == ledger.BatchRefused.String() || row.Reason == payrun.ReasonRunStopped
-			if row.Status == payrun.Refused && !dragged && row.Stops() == stoppers && len(r.Problems) < maxListedRows {
+			if row.Status != payrun.Refused || row.Reason == ledger.BatchRefused.String() || row.Reason == payrun.ReasonRunStopped {
+				continue
+			}
+			if row.Stops() == stoppers && len(r.Problems) < maxListedRows {
 				r.Problems = append(r.Problems, rowProblem{row.Row, row.Reference, row.Reason, row.Message, row.ID, row.DuplicateOf})
 			}
 		}

@@ -18,11 +18,14 @@ const maxOtherPayers = 8
 
 // findDuplicates refuses the New rows that repeat a recent payment: one with the same
 // payee, amount and memo. Rows that it could not check become Unsettled.
-func (r *Run) findDuplicates(ctx context.Context, rows []*Row) (stuck error) {
-	s := r.searchRecent(ctx, rows)
+func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) (stuck error) {
 	var suspects []*Row
+	var missed [entry.MaxOutposts]error
+	for home := range missed {
+		missed[home] = s.missed(entry.Outpost(home))
+	}
 	for _, row := range having(New, rows) {
-		if err := s.missed(row.From.Home()); err != nil {
+		if err := missed[row.From.Home()]; err != nil {
 			row.Status, stuck = Unsettled, err
 		} else if len(s.found) > 0 && (s.found[row.likeness()] != nil || s.alike(row) != nil) {
 			row.Status, row.attempt = Unsettled, 0

@@ -143,6 +143,22 @@ func TestWhichMemosAreRewordings(t *testing.T) {
 	}
 }
 
+// Its search starts before its last rows have been looked up.
+func TestTheEndOfALongSheetIsChecked(t *testing.T) {
+	d := newDesk(t)
+	var rows []string
+	for i := range maxSample {
+		rows = append(rows, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
+	}
+	const last = "last,a:2,a:8,1.00,Rent"
+	d.expect("new", "one", last)
+	for _, c := range [][2]string{{"two", " run_stopped possible_duplicate"}, {"one", " replayed"}} {
+		if got := d.pay(c[0], append(rows, last)...); !strings.HasSuffix(got, c[1]) || c[0] == "one" && strings.Contains(got, "stopped") {
+			t.Errorf("run %s ended with %s", c[0], got[len(got)-50:])
+		}
+	}
+}
+
 func TestAPayerWhoseKeysAreOutOfReach(t *testing.T) {
 	d := newDesk(t)
 	d.expect("new new", "one", "r,b:1,a:8,1.00,", "s,b:1,a:9,1.00,")

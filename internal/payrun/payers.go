@@ -29,8 +29,9 @@ type Payers struct {
 	unlock func()
 	of     map[chainID]entry.Account
 	// log is the file's content. A chain's last record is the one that counts.
-	log   []byte
-	saved int
+	log []byte
+	// Of has the log's first indexed bytes. A run that has sent its rows never needs the rest.
+	saved, indexed int
 }
 
 // OpenPayers reads a run's record under dir, and keeps other processes from that run until Close.
@@ -63,22 +64,29 @@ func (p *Payers) load() (err error) {
 		return disk.Corruptf("%s ends inside a record", p.path)
 	}
 	p.of, p.saved = make(map[chainID]entry.Account, len(p.log)/payerSize), len(p.log)
-	for b := p.log; len(b) > 0; b = b[payerSize:] {
-		p.of[chainID(b)] = entry.Account(binary.LittleEndian.Uint32(b[len(chainID{}):]))
-	}
 	return nil
 }
 
 // Close lets another process have the run.
 func (p *Payers) Close() { p.unlock() }
 
-func (p *Payers) get(chain chainID) entry.Account { return p.of[chain] }
-
-func (p *Payers) set(chain chainID, payer entry.Account) {
-	if p.of[chain] != payer {
-		p.of[chain] = payer
-		p.log = binary.LittleEndian.AppendUint32(append(p.log, chain[:]...), uint32(payer))
+func (p *Payers) get(chain chainID) entry.Account {
+	for ; p.indexed < len(p.log); p.indexed += payerSize {
+		b := p.log[p.indexed:]
+		p.of[chainID(b)] = entry.Account(binary.LittleEndian.Uint32(b[len(chainID{}):]))
 	}
+	return p.of[chain]
+}
+
+// set records the payers of rows with different references.
+func (p *Payers) set(rows []*Row) {
+	records := make([]byte, 0, len(rows)*payerSize)
+	for _, row := range rows {
+		if p.get(row.chain) != row.From {
+			records = binary.LittleEndian.AppendUint32(append(records, row.chain[:]...), uint32(row.From))
+		}
+	}
+	p.log = append(p.log, records...)
 }
 
 // save must succeed before any row is sent from a payer that was just set.

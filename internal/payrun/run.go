@@ -193,17 +193,10 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 
 // check is Preview. With reserve, it also keeps other runs from paying the New rows.
 func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
-	// An outpost that is down must not use up the time that the others' rows need.
-	first := ctx
-	if deadline, ok := ctx.Deadline(); ok && slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() }) {
-		var cancel context.CancelFunc
-		first, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
-	stuck := r.recall(first, rows, r.counter(Checking, len(rows)))
+	s, stuck := r.recallAndSearch(ctx, rows)
 	r.warnOfLostKeys(rows)
 	if !r.AllowDuplicate {
-		stuck = cmp.Or(stuck, r.findDuplicates(ctx, rows))
+		stuck = cmp.Or(stuck, r.findDuplicates(ctx, s, rows))
 		if !slices.ContainsFunc(rows, (*Row).Stops) {
 			reserved = r.reservations(rows)
 			stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
@@ -220,6 +213,34 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []
 	return reserved, stuck
 }
 
+// recallAndSearch looks every row up, and searches for recent payments like the New ones unless duplicates are allowed.
+func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuck error) {
+	advance, lookUps, rest := r.counter(Checking, len(rows)), ctx, rows
+	oneOutpost := !slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() })
+	if deadline, ok := ctx.Deadline(); ok && !oneOutpost {
+		// An outpost that is down must not use up the time that the others' rows need.
+		var cancel context.CancelFunc
+		lookUps, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	if oneOutpost && len(rows) > maxSample && !r.AllowDuplicate {
+		// If a long sheet's first rows are all unpaid, the rest most likely are too, and the search need not wait for them.
+		stuck = r.recall(lookUps, rows[:maxSample], advance)
+		if rest = rows[maxSample:]; len(having(New, rows)) == maxSample {
+			s = r.newSearch(rows, nil)
+			searching.Go(func() { s.run(ctx) })
+		}
+	}
+	stuck = cmp.Or(stuck, r.recall(lookUps, rest, advance))
+	if s == nil && !r.AllowDuplicate {
+		s = r.newSearch(having(New, rows), having(Unsettled, rows))
+		s.run(ctx)
+	}
+	return s, stuck
+}
+
 // Pay settles the rows. Its error says why some are left Unsettled.
 func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	reserved, unchecked := r.check(ctx, rows, true)
@@ -234,9 +255,7 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 		settleAll(ready, Refused, reasonBatchRefused, batchRefused)
 		return nil
 	}
-	for _, row := range slices.Concat(having(Replayed, rows), ready) {
-		r.Payers.set(row.chain, row.From)
-	}
+	r.Payers.set(slices.Concat(having(Replayed, rows), ready))
 	if err := r.Payers.save(); err != nil {
 		return err
 	}

@@ -287,7 +287,7 @@ func TestPayersAreLockedAndChecked(t *testing.T) {
 	if _, err := OpenPayers(dir, "net", "march"); err == nil || !strings.Contains(err.Error(), "is working on the run") {
 		t.Errorf("a second opening gave %v", err)
 	}
-	p.set(chainID{1}, 7)
+	p.set([]*Row{{chain: chainID{1}, Payment: sheet.Payment{From: 7}}})
 	if err := p.save(); err != nil {
 		t.Fatal(err)
 	}

@@ -85,6 +85,7 @@ type search struct {
 	sample  map[*Row]bool
 	// paying has the outposts that the rows' payers are at, and down those known not to answer.
 	paying, down [entry.MaxOutposts]bool
+	seesPayees   bool
 
 	mu    sync.Mutex
 	found map[likeness][]recentPayment
@@ -95,30 +96,30 @@ type search struct {
 
 var errNotAsked = errors.New("it could not be asked")
 
-// searchRecent looks through the payments of every outpost where the token could
-// see one like the rows. Those that are Unsettled show which outposts are down.
-func (r *Run) searchRecent(ctx context.Context, rows []*Row) *search {
+// newSearch prepares a search for payments like some rows. Unanswered rows show which outposts are down.
+func (r *Run) newSearch(rows, unanswered []*Row) *search {
 	s := &search{Run: r, sample: map[*Row]bool{}, found: map[likeness][]recentPayment{}, memos: map[transfer][]string{}, digests: make([]uint32, 0, len(rows))}
-	seesPayees := false
 	for _, row := range rows {
-		switch home := row.From.Home(); row.Status {
-		case New:
-			s.seek(row)
-			s.paying[home], seesPayees = true, seesPayees || row.To != row.From && r.MayRead(row.To)
-		case Unsettled:
-			s.down[home] = true
-		}
+		s.seek(row)
+		s.paying[row.From.Home()], s.seesPayees = true, s.seesPayees || row.To != row.From && r.MayRead(row.To)
 	}
+	for _, row := range unanswered {
+		s.down[row.From.Home()] = true
+	}
+	return s
+}
+
+// run looks through the payments of every outpost where the token could see one like the rows.
+func (s *search) run(ctx context.Context) {
 	slices.Sort(s.digests)
 	s.digests = slices.Compact(s.digests)
 	var searching sync.WaitGroup
-	for stream := range entry.Outpost(len(r.Network.Outposts)) {
-		if s.paying[stream] || seesPayees {
+	for stream := range entry.Outpost(len(s.Network.Outposts)) {
+		if s.paying[stream] || s.seesPayees {
 			searching.Go(func() { s.searchAnywhere(ctx, stream) })
 		}
 	}
 	searching.Wait()
-	return s
 }
 
 // searchAnywhere asks an outpost for its own payments, or failing that asks a paying one for its copy.

@@ -54,19 +54,17 @@ func explainColumns(t *table) (notes []string, _ error) {
 }
 
 func readPayments(t *table, n *network.Network) ([]Payment, error) {
-	payments, rowOf := make([]Payment, 0, t.expected), make(map[string]int, t.expected)
+	payments := make([]Payment, 0, t.expected)
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		p, err := readPayment(n, cells)
 		if err != nil {
 			return 0, err
 		}
-		if first, seen := rowOf[p.Identity]; seen {
-			return 0, fmt.Errorf("the reference %q is also in row %d (letter case and leading zeros aside); each payment needs its own", p.Reference, first)
-		}
-		p.Row, rowOf[p.Identity] = row, row
+		p.Row = row
 		payments = append(payments, p)
 		return p.Amount, nil
 	})
+	checkRepeats(payments, problems)
 	if problems.Count == 0 {
 		checkLongNumbers(payments, problems)
 	}
@@ -87,5 +85,5 @@ func readPayment(n *network.Network, cells []string) (Payment, error) {
 	if p.Amount, badAmount = amount(cells[3]); badAmount == nil && p.Amount == 0 {
 		badAmount = errors.New("the amount is zero; delete the row")
 	}
-	return p, cmp.Or(checkReference(p.Reference), badFrom, badTo, badAmount, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
+	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
 }

@@ -3,7 +3,9 @@ package sheet
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -49,9 +51,9 @@ var manglings = []struct {
 
 var monthAndYear = regexp.MustCompile(`^` + months + `-\d\d$`)
 
-func checkReference(text string) error {
+func checkReference(text, identity string) error {
 	switch {
-	case Identity(text) == "":
+	case identity == "":
 		return errors.New("the reference is empty; give every payment one of its own, delete the row if it is a note, or label it Total if it is one")
 	case len(text) == len("Jan-27") && monthAndYear.MatchString(text):
 		return fmt.Errorf("the reference %q looks like something that a spreadsheet has turned into a date. %s other than a month's name", text, asText)
@@ -64,6 +66,25 @@ func checkReference(text string) error {
 		}
 	}
 	return nil
+}
+
+// checkRepeats finds references that are used twice. Sorted hashes rule that out far sooner than a map of a million.
+func checkRepeats(payments []Payment, problems *Problems) {
+	seed, hashes := maphash.MakeSeed(), make([]uint64, len(payments))
+	for i := range payments {
+		hashes[i] = maphash.String(seed, payments[i].Identity)
+	}
+	if slices.Sort(hashes); len(slices.Compact(hashes)) == len(payments) {
+		return
+	}
+	rowOf := map[string]int{}
+	for _, p := range payments {
+		if first, seen := rowOf[p.Identity]; seen {
+			problems.Add(p.Row, fmt.Errorf("the reference %q is also in row %d (letter case and leading zeros aside); each payment needs its own", p.Reference, first))
+		} else {
+			rowOf[p.Identity] = p.Row
+		}
+	}
 }
 
 // checkLongNumbers finds references that have lost their last digits. One long

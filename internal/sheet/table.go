@@ -93,7 +93,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 		case err != nil:
 		case t.isTotal(r.cells, cells):
 			err = totals.claim(r.row, cells[t.amount])
-		case bareTotalLabel.MatchString(cells[0]) && accountShape.MatchString(cells[t.account]):
+		case saysOnlyTotal(cells[0]) && accountShape.MatchString(cells[t.account]):
 			err = errFilledTotal
 		default:
 			var sum entry.Amount

@@ -50,11 +50,11 @@ func openText(source io.Reader, l layout) (*table, error) {
 }
 
 func readText(source io.Reader) (string, error) {
-	var decoded strings.Builder
-	if _, err := io.Copy(&decoded, words.NewTextReader(source)); err != nil {
+	decoded, err := io.ReadAll(words.NewTextReader(source))
+	if err != nil {
 		return "", err
 	}
-	text := decoded.String()
+	text := string(decoded)
 	if bad := strings.IndexFunc(text, func(r rune) bool { return r == utf8.RuneError || r == 0 }); bad >= 0 {
 		return "", fmt.Errorf(`row %d is not UTF-8 text; in the spreadsheet, save the file as .xlsx or "CSV UTF-8"`, 1+strings.Count(text[:bad], "\n"))
 	}
@@ -105,7 +105,7 @@ func (t *textTable) records(yield func(record) bool) {
 		for _, cell := range cells {
 			breaks := strings.Count(cell, "\n")
 			offset -= breaks
-			if (breaks > 0 || len(cell) <= len(t.names)) && next.err == nil {
+			if (breaks > 0 || len(cell) <= len(t.names) && strings.ContainsRune(cell, t.separator)) && next.err == nil {
 				next.err = t.swallowed(cell)
 			}
 		}

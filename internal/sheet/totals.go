@@ -17,6 +17,11 @@ var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\
 // bareTotalLabel matches a cell that says "total" and nothing else.
 var bareTotalLabel = regexp.MustCompile(`(?i)^(grand|sub)?[ -]?(totals?|sum|summ[ae]|somm[ae]|gesamt(summe)?|totaal|итого|合計|合计) ?:?$`)
 
+// saysOnlyTotal spares most references the pattern, since they have a digit.
+func saysOnlyTotal(cell string) bool {
+	return !strings.ContainsFunc(cell, unicode.IsDigit) && bareTotalLabel.MatchString(cell)
+}
+
 // errFilledTotal is for a total into which the accounts above it were copied. Paying it would pay the sheet twice over.
 var errFilledTotal = errors.New("it is labelled as a total, but has an account like any other row; empty its accounts if it is a total, or else relabel it")
 
