@@ -67,6 +67,26 @@ So memos that are dates are compared as dates, and an empty memo matches any. At
 alone. Against a busy history it stopped three of four large honest sheets by chance, and a second digest for
 every row doubled the time. A dropped column shows in most rows, so it is now judged on the first 10,000.
 
+A whole sheet with a reworded memo still paid twice. A bank would ask about any file with the sums of a recent one, but
+April's sheet may be run a minute after March's, to catch up or to try the product, and must go unasked. So the memos decide: another
+month, weekday or number is another payment, and all else is a rewording. One row is not enough, as two bills often have one sum.
+The price is that the first 10,000 rows are sought whatever their memos, which for a shop's usual price brings back every sale.
+
+## Two runs at once
+
+The search and the payments are separate calls, so two runs could both search and then both pay.
+
+| Option | Verdict |
+|---|---|
+| Have the ledger check for duplicates as it accepts | An index that every ordinary payment would write to. Not built |
+| A lock for each payer, with a lease | A crash would block that payer's other sheets, and a pause would outlast the lease. Not built |
+| A second key for each row, made from its fields | Twice the keys, and twice a holder's share. Not built |
+| One key made from the sheet's payments | Keys are permanent, so next month's equal sheet would stop. Not built |
+| The same with the period in it, for this period and the next | Chosen. It needs no new call and no local state |
+
+It catches only sheets whose payments at an outpost are all the same. The key is used up by a payment that must be refused, and
+the fingerprint of its memo says which run came first. Without a release, a sheet that was wholly refused couldn't be paid under another name for days.
+
 ## Do the tests notice?
 
 One test edits a sheet at random against two real outposts, 40 seeds of 12 steps, while answers are lost
@@ -88,7 +108,8 @@ writes one.
 
 An unquoted `1,250` or `310,50` before an omitted memo gives a well-formed row that pays 1.00 or 310.00. At first
 that was refused only when the file's rows differed in length, which shows that a person typed it. Files whose
-rows all lacked the memo got through, so it is now always refused. Two lone quotes are valid CSV too, and make one
+rows all lacked the memo got through, so it is now always refused. `310,50 March salary` has the very shape of `40,12 boxes`, so only the
+other rows can tell them apart. A lone row with a decimal comma and a memo unlike any other can still pass for the second kind. Two lone quotes are valid CSV too, and make one
 cell of all between them. A cell with a line break is refused if it holds what looks like a row.
 
 Workbooks are read with Excelize, since it applies number formats. A reference must be read as it is shown,
