@@ -13,6 +13,8 @@ import (
 type Outcome struct {
 	// Lost payments had been acknowledged. Stranded ones, among them, followed the spending of a lost credit.
 	Lost, Stranded int
+	// Reopened accounts had been paid by another outpost, and lost their openings.
+	Reopened int
 	// Duplicates is the answers of possible_duplicate.
 	Duplicates int
 	// Views is the reads, and Excused those that may have shown a lost entry.
@@ -253,6 +255,11 @@ func (in *inquest) checkLosses() {
 	}
 }
 
+// opened reports whether s is an opening that was answered with that account.
+func (s *suspect) opened(account entry.Account) bool {
+	return slices.ContainsFunc(s.replies, func(p *reply) bool { return p.by == s.by && p.Opened == account })
+}
+
 // leansOnALoss reports whether s may have needed an entry of another outpost that
 // is lost too: a credit without which it could overdraw, or its payee's opening.
 func (in *inquest) leansOnALoss(s *suspect) bool {
@@ -261,7 +268,7 @@ func (in *inquest) leansOnALoss(s *suspect) bool {
 			return false
 		}
 		if other.Kind == entry.Open {
-			return slices.ContainsFunc(other.replies, func(p *reply) bool { return p.by == other.by && p.Opened == s.To })
+			return other.opened(s.To)
 		}
 		return other.To == s.From && in.lowest[s.From] < s.Amount
 	})

@@ -62,6 +62,25 @@ func (in *inquest) handOver() {
 	for _, q := range in.requests {
 		in.handOverRequest(q, func(p *reply) bool { return sound(p.by, p.Returned) })
 	}
+	in.handOverReopenings()
+}
+
+// handOverReopenings passes on the only entries that no client asks for: an empty
+// opening of an account that another outpost has paid, and whose own opening is lost.
+func (in *inquest) handOverReopenings() {
+	for home, stream := range in.streams {
+		for i, f := range stream {
+			if f != (Fields{Kind: entry.Open, To: f.To, Memo: entry.UnclaimedName}) {
+				continue
+			}
+			others := slices.Concat(slices.Concat(in.streams[:home], in.streams[home+1:])...)
+			paid := slices.ContainsFunc(others, func(other Fields) bool { return other.To == f.To })
+			if paid && slices.ContainsFunc(in.suspects, func(s suspect) bool { return s.opened(f.To) }) {
+				in.checker.Acknowledged(entry.Outpost(home), math.MaxInt64, Receipt{entry.Number(i + 1), f})
+				in.outcome.Reopened++
+			}
+		}
+	}
 }
 
 // checkGrowth requires that no final position is below what is sure of an earlier one. It gives the highest that is sure.

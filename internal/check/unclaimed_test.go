@@ -37,3 +37,27 @@ func TestOnlyACutExcusesAPaymentToAnAccountThatIsNotOpen(t *testing.T) {
 		})
 	}
 }
+
+func TestAReopeningNeedsALostOpeningThatWasPaid(t *testing.T) {
+	for name, c := range map[string]struct{ lost, paid bool }{"both": {true, true}, "never paid": {lost: true}, "never opened": {paid: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newLossRun(3)
+			r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
+			if c.lost {
+				r.Sent(r.before, "open", Fields{Kind: entry.Open, Memo: "Bob"}, 1)
+				r.Answered(r.before, "open", Reply{ID: firstID(5), Opened: bob, Final: 2, Called: 1, Returned: 2})
+			}
+			if c.paid {
+				r.Sent(r.Life(1), "pay", Fields{From: cy, To: bob, Amount: 5}, 3)
+				r.Answered(r.Life(1), "pay", Reply{ID: entry.ID{Stream: 1, Number: 2}, Final: 4, Called: 3, Returned: 4})
+				r.rows = append(r.rows, row{1, entry.Entry{Stamp: 20, From: cy, To: bob, Amount: 5}})
+			}
+			r.rows = append(r.rows, row{0, entry.Entry{Stamp: 21, Kind: entry.Open, To: bob, Memo: entry.UnclaimedName}})
+			if got := r.judge(t); !c.lost || !c.paid {
+				wantFinding(t, r.Checker, RuleExactlyOnce, "earth-1-4")
+			} else if got.Reopened != 1 || len(r.Findings()) > 0 {
+				t.Errorf("got %+v and %v", got, r.Findings())
+			}
+		})
+	}
+}

@@ -505,6 +505,7 @@ func (s *lossStorm) judge() check.Outcome {
 			lost.life.Overruled()
 		}
 	}
+	s.checker.Lineage = lineage
 	outcome, err := s.users.evidence.Settle(s.export(s.outposts[0][0]), lineage.Name)
 	s.must(err)
 	s.finish()
