@@ -93,8 +93,9 @@ final history what was lost, requires an excuse for it, and hands the ordinary c
 | A late note of an abandoned lineage halted a new life as forked | 2 of 600 |
 | A kept payment credited an account whose opening was lost | 1 of 200 |
 
-The last had a sibling at survivors that heard of an opening after the cut. One form remains: when two outposts are
-lost, a cut for a lost credit can drop an opening that a survivor has already paid. That money waits in an unopened account, whose number is not given out again.
+The last had a sibling at survivors that heard of an opening after the cut. In a third form, a cut for a lost credit drops an
+opening that a survivor has already paid. [That account is opened again](restore.md#an-opening-that-is-cut-after-it-was-paid), and the checker
+allows such an entry only where an acknowledged opening is lost and another outpost has paid it.
 
 ### Planted bugs
 

@@ -51,6 +51,8 @@ For them a recovering outpost compares chains with the survivors, and sends noth
 until one bears it out. A chain says that two streams differ, but not where. A ladder of chains in
 every answer would find the place at once, at about 180 bytes a stream in every note. Going back 16
 times as far after each contradiction costs nothing in the usual case, and a round trip a try in the rare one.
+At first any refused piece counted as a contradiction, and cost 16 sound entries with their keys. Now it must
+contradict the entries held, and not just another piece, and no piece may have extended the backup's chain by then.
 
 ## Wrong guesses
 
@@ -101,6 +103,25 @@ is decided until all have one lineage. Three more rules were needed.
 | A late note from a dead life made an outpost give up its branch for one that no backup had | It waits until every peer has echoed its rank. That costs a round trip, in this case only |
 | An outpost on a survivor's branch could give way to a backup with a later date | It compares itself only with the best of all peers |
 | With that wait, two outposts that give a branch up in turn could teach it back to each other | A recovering outpost doesn't learn from a peer whose branch is outranked |
+
+## An opening that is cut after it was paid
+
+A joint cut ends a stream before its first overdraft, and so drops any opening after that. A survivor may have
+heard of the opening and paid the account, and its payment must stand. One of 300 random runs ended with such an account.
+
+The guess was that the money could wait there, since automatic numbering passes over it. `TestMoneyPaidToALostOpening` showed four faults.
+No balance showed the money. Opening that number by name gave it to whoever that was. `verify` failed for good. And a later
+restore of the payer was stuck, since its rehearsal cut a payment that was final elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Keep the opening, and drop only the overdraft | A stream is a chain, so it has no holes |
+| Send the money back | The payment was acknowledged, and may have bought something |
+| Refuse to open the number without a flag | Needs a new reason and flag, and reads for an account that doesn't exist |
+| Open it again under its old name | Its home may never get the dropped entry |
+| **Open it again, empty, under a fixed name** | One ordinary entry. Reads, payments and the holder's token work as they are, and the name marks it for an alarm and for `verify` |
+
+That entry can be lost in its turn, so a rehearsal also leaves alone the payments that the last closing kept.
 
 ## How long it takes
 
