@@ -100,7 +100,8 @@ func (c *call) Receive(into any) error {
 		}
 		// An attempt that the deadline cuts short would turn "unavailable" into "unknown".
 		needed := lastChance
-		if failure.Reason == api.ReasonNoMajority {
+		switch failure.Reason {
+		case api.ReasonNoMajority, api.ReasonHalted, api.ReasonDiskFull, api.ReasonOverloaded:
 			needed += min(took, rpc.ElectionWait)
 		}
 		if time.Until(deadline) < wait+needed {

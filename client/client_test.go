@@ -137,6 +137,17 @@ func TestNoLeaderIsUnavailableAndNotUnknown(t *testing.T) {
 	wantError(t, err, api.OutcomeUnavailable, api.ReasonNoMajority)
 }
 
+func TestASlowRefusalIsNotTriedAgainWithTooLittleTime(t *testing.T) {
+	script, seen := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+		time.Sleep(rpc.ElectionWait)
+		return node.ErrDiskFull
+	}}, &attempts{}
+	config := client.Config{Timeout: 19 * rpc.ElectionWait / 10, NoBatching: true, OnAttempt: seen.add}
+	if _, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, config).Pay(t.Context(), payment("k")); len(seen.list) != 1 || !client.Unsettled(err) {
+		t.Errorf("%v after the attempts %q, of which only the first could end in time", err, seen.list)
+	}
+}
+
 func TestCallerThatLeavesIsToldWhetherItWasSent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {

@@ -73,7 +73,7 @@ func (call *Call) ended(ctx context.Context) error {
 	case !time.Now().Before(call.Deadline):
 		return context.DeadlineExceeded
 	case call.Abandon != nil && call.Abandon():
-		return errors.New("another replica has taken the lead")
+		return errors.New("another replica has the lead")
 	}
 	return nil
 }
