@@ -82,7 +82,12 @@ func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 		requests, answers = append(requests, request), append(answers, first)
 		for _, r := range o.lab().ReplicasAt(mars) {
 			for i, want := range answers {
-				a, err := o.payAt(r, requests[i], time.Minute)
+				var a *api.Answer
+				var err error
+				labtest.Await(t, r.Name+" to answer", func() bool {
+					a, err = o.payAt(r, requests[i], time.Minute)
+					return !client.Unsettled(err)
+				})
 				if err != nil || !a.Replayed || a.Outcome != want.Outcome || a.Reason != want.Reason || a.Id != want.Id {
 					t.Fatalf("%s got %v, and at %s gets %v, %v", requests[i].Key, want, r.Name, a, err)
 				}
@@ -171,7 +176,7 @@ func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 		return held
 	}
 	before := turnAway()
-	o.run("pay mars:1 earth:1 5.00 --timeout 1s", 3, "halted")
+	o.awaitOutput("pay mars:1 earth:1 5.00 --timeout 1s", 3, "halted")
 	o.run("fault kill mars", 0, "")
 	o.run("fault restart mars", 0, "")
 	if after := turnAway(); after != before {

@@ -74,7 +74,7 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 		t.Errorf("the feed went on with %v, %v", page, err)
 	}
 	second := o.id(rent + " --allow-duplicate")
-	o.run(rent, 0, "Already accepted as "+second)
+	o.run(rent+" --json", 0, `"id":"`+second+`","reason":"","replayed":true`)
 	o.awaitHealth(11)
 	for _, at := range []string{"mars", "ceres"} {
 		o.run("payment "+lost+" --at "+at, 1, "was lost when mars was restored")

@@ -83,6 +83,21 @@ func (o *operator) run(line string, code int, want string) []byte {
 	return out
 }
 
+// awaitOutput repeats a command with a short deadline of its own, until it has had the time to give the wanted text.
+func (o *operator) awaitOutput(line string, code int, want string) {
+	o.t.Helper()
+	labtest.Await(o.t, fmt.Sprintf("meridian %s to give %d and %q", line, code, want), func() bool {
+		cmd := o.command(line)
+		out, _ := cmd.CombinedOutput()
+		if got := cmd.ProcessState.ExitCode(); got != code && got != exitUnsettled {
+			o.t.Fatalf("meridian %s: %v, want %d:\n%s", line, cmd.ProcessState, code, out)
+		}
+		return cmd.ProcessState.ExitCode() == code && strings.Contains(string(out), want)
+	})
+}
+
+const exitUnsettled = 3
+
 // outpostStatus has the fields that outside checks rely on.
 type outpostStatus struct {
 	Name          string
@@ -109,7 +124,8 @@ func (o *operator) awaitFinal(flags string) (outposts []outpostStatus) {
 	o.t.Helper()
 	labtest.Await(o.t, "one history", func() bool {
 		outposts = o.status(flags)
-		return outposts[0].FinalPosition == 3 && outposts[0].FinalHash == outposts[1].FinalHash && outposts[0].Leader > 0
+		earth := outposts[0]
+		return earth.FinalPosition == 3 && earth.FinalHash == outposts[1].FinalHash && earth.Leader > 0 && earth.Replicas[earth.Leader-1].Role == "leader"
 	})
 	return outposts
 }
@@ -124,17 +140,21 @@ func TestUpPayFaultDownUp(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("this needs curl")
 	}
-	curl := func(want string) {
+	curl := func(paidBefore bool) {
 		t.Helper()
-		out, err := exec.Command("sh", "-c", up.Curl+" --noproxy '*'").CombinedOutput()
-		if text := strings.ReplaceAll(string(out), " ", ""); err != nil || !strings.Contains(text, `"outcome":"accepted"`) || !strings.Contains(text, want) {
+		var answer struct {
+			Outcome  string
+			Replayed bool
+		}
+		out, inDoubt := labtest.Settle(t, "sh", "-c", up.Curl+" --noproxy '*'")
+		if err := json.Unmarshal(out, &answer); err != nil || answer.Outcome != api.OutcomeAccepted || answer.Replayed != paidBefore && (paidBefore || !inDoubt) {
 			t.Fatalf("%s: %v\n%s", up.Curl, err, out)
 		}
 	}
-	curl(`"replayed":false`)
+	curl(false)
 	earth := o.awaitFinal("")[0]
 	leader := earth.Replicas[earth.Leader-1]
-	if leader.Role != "leader" || folder.Holder(leader.Dir) != leader.PID || leader.PID == 0 {
+	if folder.Holder(leader.Dir) != leader.PID || leader.PID == 0 {
 		t.Fatalf("%+v", earth)
 	}
 
@@ -151,7 +171,7 @@ func TestUpPayFaultDownUp(t *testing.T) {
 	o.run("fault blackout earth>mars", 0, "")
 	o.run("fault kill earth/1", 0, "")
 	o.run("fault pause earth/3", 0, "")
-	o.run("status --timeout 300ms", 0, "earth>mars is blacked out")
+	o.awaitOutput("status --timeout 300ms", 0, "earth>mars is blacked out")
 	if replicas := o.status("--timeout 300ms")[0].Replicas; replicas[0].Role != "down" || replicas[0].PID != 0 || replicas[2].Role != "paused" {
 		t.Errorf("%+v", replicas)
 	}
@@ -165,7 +185,7 @@ func TestUpPayFaultDownUp(t *testing.T) {
 	o.run("status", 3, "is stopped; `meridian up` resumes it")
 	o.run("pay earth:1 mars:1 1 --timeout 100ms", 3, "is stopped; `meridian up` resumes it")
 	o.run("up --detach", 0, "earth>mars is blacked out")
-	curl(`"replayed":true`)
+	curl(true)
 	if resumed := o.awaitFinal("")[0]; resumed.FinalHash != earth.FinalHash {
 		t.Errorf("the hash was %s and is %s", earth.FinalHash, resumed.FinalHash)
 	}
@@ -259,7 +279,7 @@ func TestSeparateMachines(t *testing.T) {
 			o.check(err)
 			o.awaitFinal("--dir laptop")
 			remote := "status --dir nowhere --token-file laptop/mars.token --api " + l.Replica(1, 0).API
-			o.run(remote+" --ca laptop/ca.crt", 0, "leader")
+			o.awaitOutput(remote+" --ca laptop/ca.crt", 0, "leader")
 			if mode == "emulated" {
 				o.run("fault loss mars 5 --dir laptop", 0, "earth>mars, mars>earth")
 				o.run("fault kill mars/1 --dir laptop", 1, "only link faults apply")

@@ -292,7 +292,9 @@ func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {
 			ids = append(ids, answer.Id)
 		}
 	})
-	follower := 3 - o.status("")[mars].Leader
+	leader, err := o.lab().Leader(t.Context(), mars)
+	o.check(err)
+	follower := 2 - leader.Slot
 	o.run("fault kill mars", 0, "")
 	stop()
 	paying.Wait()

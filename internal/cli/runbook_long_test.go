@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -57,10 +59,7 @@ func newRunbook(t *testing.T) *operator {
 // awaitStatus waits for `status` to show the wanted text.
 func (o *operator) awaitStatus(want string) {
 	o.t.Helper()
-	labtest.Await(o.t, fmt.Sprintf("the status to show %q", want), func() bool {
-		out, err := o.command("status").CombinedOutput()
-		return err == nil && strings.Contains(string(out), want)
-	})
+	o.awaitOutput("status", 0, want)
 }
 
 // awaitHealth waits until every replica votes, and every outpost has one history of the given length.
@@ -77,6 +76,18 @@ func (o *operator) awaitHealth(entries int) {
 		})
 	})
 	o.run("verify", 0, "")
+}
+
+// awaitCaughtUp waits until a replica has all that its outpost has acknowledged, as it must to answer a read.
+func (o *operator) awaitCaughtUp(r lab.Replica) {
+	o.t.Helper()
+	c, err := o.lab().Pinned(r)
+	o.check(err)
+	defer c.Close()
+	labtest.Await(o.t, r.Name+" to catch up", func() bool {
+		_, err := c.GetHash(o.t.Context(), &api.GetHashRequest{})
+		return err == nil
+	})
 }
 
 // loseDisks is the death of machines. Each comes back with an empty disk.
@@ -123,12 +134,15 @@ func TestRunbookOneDeadDiskAndAPowerCut(t *testing.T) {
 func TestRunbookTwoDeadDisks(t *testing.T) {
 	o := newRunbook(t)
 	o.run(payBefore+" --wait final", 0, "accepted")
+	o.awaitCaughtUp(o.lab().Replica(mars, 1))
 	o.loseDisks("mars/1", "mars/3")
 	o.run("fault stop mars/2", 0, "")
 	o.run("backup create survivor --replica mars/2", 0, "Backed mars up")
 	o.run("backup restore survivor --replica mars/2 --yes", 0, "old data")
+	o.run("fault blackout mars", 0, "") // so that it can't finish before the alarm is seen
 	o.run("fault restart mars", 0, "")
 	o.awaitStatus("ALARM at mars: recovering")
+	o.run("fault restore mars", 0, "")
 	o.awaitStatus("mars recovered from a backup")
 	o.run(payBefore, 0, `"replayed":true`)
 	o.run(payAfter, 0, "mars-3")
@@ -155,13 +169,13 @@ func TestRunbookThreeDeadDisks(t *testing.T) {
 	o.run("fault blackout mars", 0, "")
 	o.run("pay mars:1 earth:1 30.00 --key lost", 0, "")
 	o.loseDisks("mars/2", "mars/3")
-	o.run("fault restore mars", 0, "")
 
 	o.run("backup restore monday --replica mars/1", 1, "come back without their keys")
 	o.run("backup restore monday --replica mars/1 --yes --revoke "+leaked.ID, 0, "Restored mars/1")
 	o.run("fault restart mars", 0, "")
 	o.awaitStatus("ALARM at mars: recovering")
 	o.run("pay mars:1 earth:1 1.00 --timeout 1s", 3, "")
+	o.run("fault restore mars", 0, "") // only now can it finish
 	o.awaitStatus(fmt.Sprintf("to %d came back without their keys", 3+paid))
 	o.run("balance mars:1 --token-file leaked.token", 1, "revoked")
 	o.run(payBefore, 0, `"replayed":true`)

@@ -275,8 +275,13 @@ func TestUpgradeDuringAVersion1Restore(t *testing.T) {
 			u.pay("mars:1 earth:1 20.00 --key after")
 			u.awaitHealth(u.entries)
 			u.restoreMarsAsInstalled()
-			labtest.Await(t, "the restore to reach "+c.reached, func() bool { return strings.Contains(string(u.runInstalled("status")), c.reached) })
-			u.run("fault blackout mars", 0, "")
+			// A step lasts only until the links have drained, which leaves no time to start a command.
+			l := u.lab()
+			labtest.Await(t, "the restore to reach "+c.reached, func() bool {
+				s, _ := l.Status(t.Context(), l.Replica(mars, 0))
+				return strings.Contains(s.String(), c.reached)
+			})
+			labtest.Fault(t, l, "blackout", "mars", "")
 			u.awaitVoters()
 
 			u.upgradeAll("ceres", "mars", "earth")

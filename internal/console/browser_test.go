@@ -172,9 +172,19 @@ func TestPressingKillTwiceKillsOneReplica(t *testing.T) {
 }
 
 func TestThePageOutlivesTheReplicaThatServedIt(t *testing.T) {
-	l, p := start(t, lab.Options{Outposts: 1})
-	served := rig.Must(l.Leader(t.Context(), network.Earth1))(t)
-	p.fault("kill", "earth-1")
+	l := labtest.Start(t, lab.Options{Outposts: 1})
+	var p *page
+	var served lab.Replica
+	// The button kills whichever replica leads by then.
+	labtest.Await(t, "the page's own replica to be killed", func() bool {
+		labtest.Fault(t, l, "restart", "earth-1", "")
+		served = rig.Must(l.Leader(t.Context(), network.Earth1))(t)
+		p = newPage(t)
+		p.open(served.API, rig.Must(l.Admin.Token(network.Earth1))(t))
+		p.await("#attention", "Nothing.")
+		p.fault("kill", "earth-1")
+		return served.PID() == 0
+	})
 	p.await("#attention", served.Name+" is down.")
 	rig.Must(l.Leader(t.Context(), network.Earth1))(t)
 	p.submit("#pay", "from", "earth-1:2", "to", "earth-1:3", "amount", "1")

@@ -55,12 +55,17 @@ func try(t *testing.T, c *connect.Client, method protoreflect.MethodDescriptor, 
 	ctx, cancel := context.WithCancel(bearing(rig.Context(t), secret))
 	defer cancel()
 	spec := connect.Spec{Procedure: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), StreamType: connect.StreamTypeServer}
-	stream, err := c.CallServerStream(ctx, spec, in) // in gRPC a unary call is a stream of one
-	if err == nil {
-		defer stream.Close()
-		err = stream.Receive(out)
-	}
-	return reasonOf(err)
+	var reason string
+	eventually(t, spec.Procedure+" to be settled", func() bool {
+		stream, err := c.CallServerStream(ctx, spec, in) // in gRPC a unary call is a stream of one
+		if err == nil {
+			defer stream.Close()
+			err = stream.Receive(out)
+		}
+		reason = reasonOf(err)
+		return reason != api.ReasonNoMajority && reason != api.ReasonUnknown
+	})
+	return reason
 }
 
 func reasonOf(err error) string {

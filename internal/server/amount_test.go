@@ -34,7 +34,7 @@ func callJSON(t *testing.T, n *rig.Network, slot int, method, body string, heade
 
 func TestAnAmountInJSONIsPlainDigitsOrRefused(t *testing.T) {
 	t.Parallel()
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	c := n.Client(0, 0, client.Config{})
 	available(t, c, "earth-1:1") // waits for a leader
 	const payment = `"from":"earth-1:1","to":"earth-1:2",`

@@ -138,7 +138,8 @@ func TestFeedsResume(t *testing.T) {
 			pay := func() { want = append(want, rig.Must(payer.Pay(rig.Context(t), payment(fmt.Sprint(len(want)))))(t).Id) }
 			pay()
 			// The followers' APIs die, and the leader's goes on.
-			leader := slices.Index([]string{n.Address(0, 0), n.Address(0, 1), n.Address(0, 2)}, rig.Must(payer.Locate(rig.Context(t), &api.LocateRequest{}))(t).Leader)
+			led := awaitStatus(t, payer, func(s *api.Status) bool { return s.Location.Leader != "" })
+			leader := slices.Index([]string{n.Address(0, 0), n.Address(0, 1), n.Address(0, 2)}, led.Location.Leader)
 			first, second := (leader+1)%3, (leader+2)%3
 			reader := n.Client(0, leader, client.Config{Pinned: true, Addresses: []string{n.Address(0, first), n.Address(0, second)}})
 			follow(t, reader, func(entries []*api.Entry) bool {

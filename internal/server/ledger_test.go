@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,7 +76,18 @@ func verdicts(answers ...*api.Answer) string {
 
 func TestWrites(t *testing.T) {
 	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
-	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
+	var inDoubt atomic.Bool
+	watch := func(a client.Attempt) { inDoubt.CompareAndSwap(false, a.InDoubt()) }
+	c, ctx := n.Client(0, 0, client.Config{OnAttempt: watch}), rig.Context(t)
+	// wantVerdicts lets an answer be a replay only if an attempt since the last check may have acted.
+	wantVerdicts := func(t *testing.T, want string, answers ...*api.Answer) {
+		t.Helper()
+		got := verdicts(answers...)
+		if inDoubt.Swap(false) {
+			got, want = strings.ReplaceAll(got, ":again", ""), strings.ReplaceAll(want, ":again", "")
+		}
+		equal(t, "answers", got, want)
+	}
 	pay := func(key, from, to string, amount int64) *api.Payment {
 		return &api.Payment{Key: key, From: from, To: to, AmountMinor: amount}
 	}
@@ -99,26 +111,26 @@ func TestWrites(t *testing.T) {
 			pay("c", "earth-2:3", "earth-1:4", 1), pay("d", "earth-1:3", "earth-1:4", rig.Balance), pay("", "earth-1:3", "earth-1:4", 1),
 			pay("e", "earth-1:3", "earth-1:4", -1), badMemo, badName, pay("h", "earth-1:3", "earth-2:99", 1), pay("i", "earth-1:3", "earth-2:4", 1),
 		}}))(t)
-		equal(t, "answers", verdicts(out.Answers...), "accepted accepted:again invalid:invalid_account invalid:wrong_outpost "+
-			"refused:insufficient_funds invalid:invalid_key invalid:invalid_amount invalid:invalid_memo refused:payee_name_mismatch refused:unknown_payee accepted")
+		wantVerdicts(t, "accepted accepted:again invalid:invalid_account invalid:wrong_outpost "+
+			"refused:insufficient_funds invalid:invalid_key invalid:invalid_amount invalid:invalid_memo refused:payee_name_mismatch refused:unknown_payee accepted", out.Answers...)
 		equal(t, "the balance", available(t, c, "earth-1:3"), rig.Balance-2)
 		found := rig.Must(c.GetPayment(ctx, &api.GetPaymentRequest{Payer: "earth-1:3", Key: "d", WaitFor: api.StateFinal}))(t)
 		equal(t, "the refusal", found.Outcome+":"+found.Reason, "refused:insufficient_funds")
 	})
 	t.Run("a holder cannot slip another's payment into a batch", func(t *testing.T) {
-		holder := n.Client(0, 1, client.Config{Token: n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 5)})})
+		holder := n.Client(0, 1, client.Config{Token: holderToken(n, 5), OnAttempt: watch})
 		rows := []*api.Payment{pay("a", "earth-1:5", "earth-1:1", 1), pay("b", "earth-1:6", "earth-1:5", 1)}
 		out := rig.Must(holder.PayBatch(ctx, &api.PayBatchRequest{Atomic: true, Key: "all", Payments: rows}))(t)
-		equal(t, "atomic", verdicts(out.Answers...), "invalid:invalid_batch invalid:forbidden")
+		wantVerdicts(t, "invalid:invalid_batch invalid:forbidden", out.Answers...)
 		out = rig.Must(holder.PayBatch(ctx, &api.PayBatchRequest{Payments: rows}))(t)
-		equal(t, "plain", verdicts(out.Answers...), "accepted invalid:forbidden")
+		wantVerdicts(t, "accepted invalid:forbidden", out.Answers...)
 		equal(t, "the other balance", available(t, c, "earth-1:6"), rig.Balance)
 	})
 	t.Run("an atomic batch is refused whole", func(t *testing.T) {
 		out := rig.Must(c.PayBatch(ctx, &api.PayBatchRequest{Atomic: true, Key: "all", Payments: []*api.Payment{
 			pay("", "earth-1:7", "earth-1:8", 1), pay("", "earth-1:7", "earth-1:8", rig.Balance),
 		}}))(t)
-		equal(t, "answers", verdicts(out.Answers...), "refused:batch_refused refused:insufficient_funds")
+		wantVerdicts(t, "refused:batch_refused refused:insufficient_funds", out.Answers...)
 		equal(t, "the balance", available(t, c, "earth-1:7"), rig.Balance)
 	})
 	t.Run("the largest batch", func(t *testing.T) {
@@ -134,14 +146,14 @@ func TestWrites(t *testing.T) {
 	t.Run("an account's life", func(t *testing.T) {
 		opened := rig.Must(c.OpenAccount(ctx, &api.OpenAccountRequest{Key: "open", Name: "Depot", BalanceMinor: 7}))(t)
 		account := opened.Account
-		equal(t, "answers", verdicts(opened,
+		wantVerdicts(t, "accepted accepted accepted refused:frozen accepted accepted refused:account_exists", opened,
 			rig.Must(c.Deposit(ctx, &api.CashRequest{Key: "in", Account: account, AmountMinor: 1 << 55}))(t),
 			rig.Must(c.Freeze(ctx, &api.FreezeRequest{Key: "freeze", Account: account}))(t),
 			rig.Must(c.Pay(ctx, pay("p", account, "earth-1:1", 1)))(t),
 			rig.Must(c.Unfreeze(ctx, &api.FreezeRequest{Key: "unfreeze", Account: account}))(t),
 			rig.Must(c.Withdraw(ctx, &api.CashRequest{Key: "out", Account: account, AmountMinor: 2}))(t),
 			rig.Must(c.OpenAccount(ctx, &api.OpenAccountRequest{Key: "again", Account: account}))(t),
-		), "accepted accepted accepted refused:frozen accepted accepted refused:account_exists")
+		)
 		equal(t, "the balance", available(t, c, account), 1<<55+5)
 	})
 	t.Run("a repeated request for a token makes one", func(t *testing.T) {
@@ -196,9 +208,7 @@ func TestWhileAnOutpostIsDown(t *testing.T) {
 	// Until its first watermark arrives, earth-2 holds finality back as much as luna does.
 	status := awaitStatus(t, home, func(s *api.Status) bool { return s.Outposts[0].HeldBackBy == "luna" })
 	equal(t, "heard from luna", status.Outposts[2].Heard, false)
-	if !slices.Contains(status.Location.Outposts[0].Replicas, status.Location.Leader) {
-		t.Errorf("the location is %v", status.Location)
-	}
+	awaitStatus(t, home, func(s *api.Status) bool { return slices.Contains(s.Location.Outposts[0].Replicas, s.Location.Leader) })
 	code, metrics := request(t, n, http.MethodGet, "/metrics", "", nil)
 	equal(t, "status of /metrics", code, http.StatusOK)
 	for _, want := range []string{

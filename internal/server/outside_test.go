@@ -4,7 +4,6 @@ package server_test
 
 import (
 	"encoding/json"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -13,12 +12,9 @@ import (
 	"meridian.example/meridian/internal/server/rig"
 )
 
-func run(t *testing.T, program string, args ...string) string {
+func run(t *testing.T, command ...string) string {
 	t.Helper()
-	out, err := exec.CommandContext(rig.Context(t), program, args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", program, err, out)
-	}
+	out, _ := labtest.Settle(t, command...)
 	return string(out)
 }
 
@@ -28,12 +24,12 @@ func TestOutsideClients(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 2})
 	header := "Authorization: Bearer " + rig.Must(l.Admin.Token(0))(t)
 	replicas := l.Network.Outposts[0].Replicas
-	for name, call := range map[string]func(t *testing.T, address, method, body string) string{
-		"curl": func(t *testing.T, address, method, body string) string {
-			return run(t, "curl", "-sS", "--noproxy", "*", "--fail-with-body", "-H", header, "--json", body, "http://"+address+"/meridian.v1.Ledger/"+method)
+	for name, call := range map[string]func(t *testing.T, address, method, body string) (out []byte, inDoubt bool){
+		"curl": func(t *testing.T, address, method, body string) ([]byte, bool) {
+			return labtest.Settle(t, "curl", "-sS", "--noproxy", "*", "--fail-with-body", "-H", header, "--json", body, "http://"+address+"/meridian.v1.Ledger/"+method)
 		},
-		"grpcurl": func(t *testing.T, address, method, body string) string {
-			return run(t, "grpcurl", "-plaintext", "-H", header, "-d", body, address, "meridian.v1.Ledger/"+method)
+		"grpcurl": func(t *testing.T, address, method, body string) ([]byte, bool) {
+			return labtest.Settle(t, "grpcurl", "-plaintext", "-H", header, "-d", body, address, "meridian.v1.Ledger/"+method)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -46,15 +42,19 @@ func TestOutsideClients(t *testing.T) {
 					State string
 					Entry struct{ To, Memo string }
 				}
-				decode := func(text string, into any) {
-					if err := json.Unmarshal([]byte(text), into); err != nil {
+				decode := func(text []byte, into any) {
+					if err := json.Unmarshal(text, into); err != nil {
 						t.Fatalf("%v in %s", err, text)
 					}
 				}
-				decode(call(t, replica.API, "Pay", `{"key":"`+name+`","from":"earth-1:1","to":"earth-2:2","amount_minor":"1250","memo":"水"}`), &answer)
+				text, inDoubt := call(t, replica.API, "Pay", `{"key":"`+name+`","from":"earth-1:1","to":"earth-2:2","amount_minor":"1250","memo":"水"}`)
+				decode(text, &answer)
 				equal(t, "outcome", answer.Outcome, "accepted")
-				equal(t, "replayed", answer.Replayed, i > 0)
-				decode(call(t, replica.API, "GetPayment", `{"id":"`+answer.ID+`","wait_for":"final"}`), &found)
+				if i > 0 || !inDoubt {
+					equal(t, "replayed", answer.Replayed, i > 0)
+				}
+				text, _ = call(t, replica.API, "GetPayment", `{"id":"`+answer.ID+`","wait_for":"final"}`)
+				decode(text, &found)
 				equal(t, "read back", found.State+" "+found.Entry.To+" "+found.Entry.Memo, "final earth-2:2 水")
 			}
 		})
@@ -67,10 +67,9 @@ func TestOutsideClients(t *testing.T) {
 	})
 	t.Run("grpcurl asks for health", func(t *testing.T) {
 		// Only reflection, which finds the schema, needs the token.
-		out := run(t, "grpcurl", "-plaintext", "-reflect-header", header, replicas[0].API, "grpc.health.v1.Health/Check")
-		if !strings.Contains(out, `"status": "SERVING"`) {
-			t.Error(out)
-		}
+		labtest.Await(t, "it to say that it serves", func() bool {
+			return strings.Contains(run(t, "grpcurl", "-plaintext", "-reflect-header", header, replicas[0].API, "grpc.health.v1.Health/Check"), `"status": "SERVING"`)
+		})
 	})
 	t.Run("example", func(t *testing.T) {
 		out := run(t, "go", "run", "../../examples/pay", "-api", replicas[1].API, "-token-file", l.Admin.TokenPath(0), "earth-1:1", "earth-2:2", "5")

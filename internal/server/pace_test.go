@@ -42,7 +42,7 @@ func post(t *testing.T, n *rig.Network, secret, procedure string, body []byte, e
 }
 
 func TestAHoldersLargestCallsAllGetTheirTurn(t *testing.T) {
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
 	search := &api.FindPaymentsRequest{Outpost: "earth-1", Within: durationpb.New(time.Hour)}
 	for i := range uint32(api.MaxSearchBytes/len("4294967295, ") - 100) {

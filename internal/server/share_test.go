@@ -183,7 +183,7 @@ func awaitHeld(t *testing.T, n *rig.Network, calls int) {
 }
 
 func TestUnreadFeedsBlockOnlyTheirToken(t *testing.T) {
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	operator := n.Client(0, 0, client.Config{})
 	for i := range 3 {
 		batch := batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)
@@ -414,7 +414,7 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 
 func TestOnlyRecordedAnswersUseAShare(t *testing.T) {
 	t.Parallel()
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	c := n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Gateway, Share: token.Share{Burst: 2000, PerSecond: 1}})})
 	for range 5 {
 		rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", "replayed", 1000, 1)))(t)
@@ -447,7 +447,7 @@ func TestAHoldersWorkIsPaced(t *testing.T) {
 
 func TestAnOperatorSetsAShare(t *testing.T) {
 	t.Parallel()
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	operator := n.Client(0, 0, client.Config{})
 	issue := func(share *api.Share) (*api.IssueTokenResponse, error) {
 		return operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1", Key: "same", Share: share})

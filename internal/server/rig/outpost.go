@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,9 +28,11 @@ const (
 	Balance  = 100_000
 )
 
-// Options shape a network of outposts that have three replicas each.
+// Options shape a network of outposts.
 type Options struct {
 	Outposts int // the first so many of the reference network; 1 by default
+	// Replicas is 3 by default. With one, the leader never changes, and a client never leaves it for another.
+	Replicas int
 	TLS      bool
 	// Node makes the node behind a replica, or returns nil to leave that replica down.
 	Node func(testing.TB, *folder.Replica) server.Node
@@ -47,7 +50,7 @@ type Network struct {
 // Start founds a network and serves its API.
 func Start(t testing.TB, o Options) *Network {
 	t.Helper()
-	plan := network.Scaled(max(o.Outposts, 1), 3)
+	plan := network.Scaled(max(o.Outposts, 1), cmp.Or(o.Replicas, 3))
 	plan.Speed = 1 // there is no emulator
 	for i := range plan.Links {
 		plan.Links[i].Delay, plan.Links[i].Jitter = time.Millisecond, 0
