@@ -9,7 +9,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/network"
@@ -100,17 +102,13 @@ func (c *replaceCommand) retire(ctx context.Context, env *Env, l *lab.Lab, old l
 	if !l.Supervised() && (old.PID() != 0 || askReplica(ctx, l, old) != nil) {
 		return fmt.Errorf("%s is still running at %s; stop it for good first", old.Name, old.API)
 	}
-	replicas, voters := l.ReplicasAt(old.Home), 0
-	for _, r := range replicas {
-		if r.Slot != old.Slot && votes(askReplica(ctx, l, r)) {
-			voters++
-		}
-	}
-	if voters <= len(replicas)/2 {
+	replicas := l.ReplicasAt(old.Home)
+	others, needed := slices.Delete(slices.Clone(replicas), old.Slot, old.Slot+1), len(replicas)/2+1
+	if voters := len(askVoters(ctx, others, needed, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })); voters < needed {
 		question := fmt.Sprintf(`Only %d of the other replicas answered as voters, and the new one needs %d to join.
 If the rest are gone for good, the old one's disk may hold the last copy of acknowledged
 payments: make a backup from it first, and see 'meridian backup restore'.
-Replace %s anyway?`, voters, len(replicas)/2+1, old.Name)
+Replace %s anyway?`, voters, needed, old.Name)
 		if err := c.confirm(ctx, env, question); err != nil {
 			return err
 		}

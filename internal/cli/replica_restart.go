@@ -10,14 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/rpc"
 )
-
-const restartPoll = 100 * time.Millisecond
 
 type restartCommand struct {
 	Outpost string `arg:"" help:"Such as mars."`
@@ -50,9 +47,9 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 		Restarted []string `json:"restarted"`
 	}{}
 	for todo := slices.Clone(all); len(todo) > 0; {
-		answers := map[int]*api.Status{}
+		answers := askVoters(ctx, all, len(all), func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })
 		for _, r := range all {
-			if answers[r.Slot] = askReplica(ctx, l, r); !votes(answers[r.Slot]) {
+			if answers[r.Slot] == nil {
 				return fmt.Errorf("%s is not voting, so restarting another could cost %s its majority; %d were restarted", r.Name, c.Outpost, len(result.Restarted))
 			}
 		}
@@ -97,7 +94,7 @@ func (c *restartCommand) awaitReturn(ctx context.Context, l *lab.Lab, r lab.Repl
 		if restarted && votes(s) && s.Replica.Applied > before.Commit {
 			return nil
 		}
-		if !rpc.Pause(ctx, restartPoll) {
+		if !rpc.Pause(ctx, upkeepPoll) {
 			return fmt.Errorf("%s has not come back as a new process that votes, so no other was restarted after it; see `meridian status`", r.Name)
 		}
 	}

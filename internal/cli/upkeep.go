@@ -8,12 +8,18 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/rpc"
 )
 
 // What the upkeep commands share.
 
-// askTimeout is how long a replica gets to say how it is.
-const askTimeout = 3 * time.Second
+const (
+	// askTimeout is how long a replica gets to say how it is.
+	askTimeout = 3 * time.Second
+	// electionPatience is how long a replica may be without a majority before it counts as not voting.
+	electionPatience = 10 * time.Second
+	upkeepPoll       = 100 * time.Millisecond
+)
 
 func findReplica(ctx context.Context, l *lab.Lab, name string) (lab.Replica, error) {
 	r, err := l.FindReplica(ctx, name)
@@ -32,6 +38,22 @@ func askReplica(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
 		return nil
 	}
 	return status
+}
+
+// askVoters gives, by slot, the answers of the replicas that vote. None does
+// during an election, so it asks again for a while if they are fewer than needed.
+func askVoters(ctx context.Context, replicas []lab.Replica, needed int, ask func(lab.Replica) *api.Status) map[int]*api.Status {
+	for start := time.Now(); ; {
+		voters := map[int]*api.Status{}
+		for _, r := range replicas {
+			if s := ask(r); votes(s) {
+				voters[r.Slot] = s
+			}
+		}
+		if len(voters) >= min(needed, len(replicas)) || time.Since(start) > electionPatience || !rpc.Pause(ctx, upkeepPoll) {
+			return voters
+		}
+	}
 }
 
 // votes reports whether a replica answered as part of a majority.
