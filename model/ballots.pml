@@ -174,6 +174,8 @@ inline invent(p) {
 	closings++;
 	n = closings;
 	closing[n].parent = at[p].lineage;
+	closing[n].length = LINEAGE(p).length + 1;
+	closing[n].root = (CUTS(p) == ALL -> n : LINEAGE(p).root);
 	closing[n].prefixes = LINEAGE(p).prefixes | BIT(n);
 	closing[n].cuts = CUTS(p);
 	closing[n].retired = LINEAGE(p).retired | PROMISED(p).retires;
@@ -289,6 +291,10 @@ inline learn(p, c) {
 	fi
 }
 
-/* Lineages diverge only after a whole quorum has lost a decision. Closings' numbers stand for their random IDs. */
+/* An outpost halts if a lineage of its own root is longer than it can have helped to make. Any may have been reported. */
+#define KNOWN(p) (LINEAGE(p).length + (RULE(COUNT_ACCEPTED) && at[p].accepted))
+#define MISSED(p, c) (at[p].up && !at[p].recovering && HAS(decided, c) && closing[c].length > KNOWN(p) && (closing[c].root == LINEAGE(p).root || !RULE(SAME_ROOT)))
+
+/* Lineages diverge only after a whole quorum has lost a decision. This allows all that branches.pml does with right clocks. */
 #define OUTRANKS(q, p) (at[q].up && DIVERGED(at[p].lineage, at[q].lineage) && (!at[q].recovering || at[q].lineage > at[p].lineage))
 #define MUST_GIVE_WAY(p) (RULE(GIVE_WAY) && at[p].recovering && ANY_PROCESS(OUTRANKS, p))

@@ -4,13 +4,12 @@
  *
  * This file has the processes and the properties that hold in every state.
  */
+#include "properties.pml"
 #include "state.pml"
 #include "streams.pml"
 #include "ballots.pml"
 
 #define me _pid
-/* The skip gives a loop at the end of the body somewhere to break to. */
-#define STEP(body) :: d_step { body; skip }
 #define EACH_ENTRY(OPTION) OPTION(0) OPTION(1) OPTION(2)
 #define EACH_ROW(OPTION) OPTION(1) OPTION(2) OPTION(3) OPTION(4) OPTION(5) OPTION(6) OPTION(7)
 
@@ -111,6 +110,7 @@ inline sweep() {
 }
 
 inline begin() {
+	readChecks();
 	readScenario();
 	closing[0].prefixes = 1;
 	for (i : 0 .. N - 1) {
@@ -136,6 +136,7 @@ end:	do
 	STEP(CAN_PROPOSE(me) && closings < ROWS -> propose(me))
 	STEP(CAN_ACCEPT(me) -> accept(me))
 	EACH_ROW(LEARN)
+	STEP(ANY_ROW(MISSED, me) -> halt(me))
 	STEP(MUST_GIVE_WAY(me) && !restarted -> restarted = true; restore(me, 0, 0))
 	od
 }

@@ -21,16 +21,13 @@
  * interleave freely, or as ORDER begins: "ppl" is two payments and then a loss. An event
  * with a capital letter waits until no closing is under way.
  */
-hidden byte payers[4], losable[12], retirable[4], order[12], checked, weakened;
+hidden byte payers[4], losable[12], retirable[4], order[12];
 c_code {
 	static void readSets(const char *name, uchar *sets) {
 		for (const char *c = getenv(name); c && *c; c++) {
 			if (*c == ' ') sets++;
 			else *sets |= 1 << (*c - 'A');
 		}
-	}
-	static int readNumber(const char *name, int otherwise) {
-		return getenv(name) ? atoi(getenv(name)) : otherwise;
 	}
 }
 inline readScenario() {
@@ -39,8 +36,6 @@ inline readScenario() {
 		readSets("LOSES", losable);
 		readSets("RETIRES", retirable);
 		strncpy((char *)order, getenv("ORDER") ? getenv("ORDER") : "", sizeof order);
-		checked = readNumber("CHECKED", 255);
-		weakened = readNumber("WEAKENED", 0);
 	}
 }
 
@@ -119,6 +114,8 @@ Answers answers[8];
 /* Closing is a proposed value, and the lineage that ends with it. Row 0 is the empty lineage. */
 typedef Closing {
 	byte parent;
+	byte length;
+	byte root;     /* the last closing that cut every stream */
 	byte prefixes; /* the lineages that this one extends, and itself */
 	byte cuts;     /* streams */
 	byte retired;  /* streams, by this closing or an earlier one */
@@ -174,7 +171,7 @@ hidden byte i, j, n, set, stamp, other;
 #define ANY_PROCESS(F, x) OUTPOSTS(||, F, x)
 #endif
 
-/* The properties. A run checks those in CHECKED. */
+/* The properties, besides CAN_FINISH. */
 #define UNIQUE_NAMES 1     /* no name, and no number at one outpost, stands for two entries */
 #define ONE_HISTORY 2      /* final histories are prefixes of one sequence, and a survivor's never shrinks */
 #define ONE_LINEAGE 4      /* so are the lineages of those not recovering, and a slot is decided again only if its whole quorum was lost */
@@ -182,11 +179,8 @@ hidden byte i, j, n, set, stamp, other;
 #define KEEPS_HELD 16      /* when one outpost is lost, what a survivor held unbroken at its freeze is kept */
 #define NO_STALE_READ 32   /* an outpost serves all that it ever showed and that was kept, and nothing new sorts before that */
 #define NO_FALSE_HALT 64   /* only a replaced process halts */
-#define CAN_FINISH 128     /* the running outposts can always finish closing without a lucky replay */
-#define check(property, holds) assert(!(checked & property) || (holds))
 
-/* WEAKENED names one rule to leave out, to show that the properties notice. */
-#define RULE(r) (weakened != r)
+/* The rules that can be left out. */
 #define FREEZE 1
 #define LABEL_PIECES 2
 #define LABEL_WATERMARKS 3
@@ -209,3 +203,5 @@ hidden byte i, j, n, set, stamp, other;
 #define RECUT_RETIRED 20
 #define OPEN_ONLY_IF_READY 21
 #define HOLD_NEEDS 22
+#define COUNT_ACCEPTED 23
+#define SAME_ROOT 24
