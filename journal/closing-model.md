@@ -8,8 +8,8 @@ It is now checked twice: the rules by Spin, in `model/`, and the code by `sim.Te
 
 ## The Spin model
 
-`model/check` runs what CI runs, in 200 s of CPU time. `model/check --full` adds the large scenarios, for
-122 million states in all. `model/scenarios` lists them, and `model/state.pml` lists the properties.
+`model/check` runs what CI runs, in about four minutes of CPU time. `model/check --full` adds the large scenarios, for
+about 140 million states in all. `model/scenarios` lists them, and `model/state.pml` lists the properties.
 
 | Choice | Why |
 |---|---|
@@ -35,7 +35,7 @@ It is now checked twice: the rules by Spin, in `model/`, and the code by `sim.Te
 | A retirement whose whole quorum is lost | 3 | 0 | 14,609,094 |
 
 Each search is complete within its bounds, which include seven ballots at a time. States are stored as hashes, so a
-collision could hide a few. Nineteen rules are left out one at a time, and each must break its property.
+collision could hide a few. Twenty-seven rules are left out one at a time, and each must break its property.
 
 ### What it changed
 
@@ -56,13 +56,28 @@ Retirement is modelled ahead of the code. It needs three more rules:
 - A life opens only if it accepted that closing and holds its Needs. Otherwise it draws a new life.
 - A retired stream is rehearsed in later closings, and may be cut again.
 
+### Ranks and branches
+
+Two parts of the protocol decide who is heard and whose backup stands, and never what is safe. Each has a small model
+of its own, since in the main one it would multiply every state.
+
+| Model | It shows | States |
+|---|---|---|
+| `ranks.pml` | Three restored outposts in a line come to hear each other, whatever reports of dead lives arrive, and through a restart | 1,758,718 |
+| `branches.pml` | From any three backups and any stale note, all agree on a survivor's lineage, or else on the newest. Nobody gives way twice | 963,728 |
+| The same, with the dates in each wrong order | A survivor's lineage still stands, and agreement stays within reach | up to 6,113,918 |
+
+With three closings dated in reverse, outposts can give way again and again, for as long as their notes keep crossing.
+Like rival closers, that costs only time.
+
 ### What it doesn't show
 
 - Three rules are there by argument alone: the last two above, and that a life holds Needs before it accepts. Their
   counterexamples need more losses than a search could reach, and none turned up in 10 million states each.
-- Leaving out two rules broke nothing in the scenarios tried. Holding a cut stream before accepting adds only
-  durability, and a floor above what was shown is implied by waiting to serve.
-- It has no balances, keys, account openings, report ranks or backups that contradict their peers. One ballot retires one outpost.
+- Leaving out three rules broke nothing in the scenarios tried. Holding a cut stream before accepting adds only
+  durability, a floor above what was shown is implied by waiting to serve, and passing on another's echo of a rank only saves time.
+- It has no balances, keys, account openings, or backups that contradict their peers, and so no use for `Answer.Relied`.
+  No disk is put back by hand either, so the halt at a missed closing is shown only to spare sound outposts. One ballot retires one outpost.
 - No promise covers an old copy, or a running outpost that was retired. If that retirement's whole quorum
   is then lost, it can go on under a lineage of its own.
 

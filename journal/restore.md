@@ -69,7 +69,7 @@ The first draft was sent to the model before any of it ran. These did not surviv
 Ordering reports by (closings known, life) looked neat, and would have hidden a restored outpost's
 report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
 Peers echo it, and an outpost that hears a higher one raises its own. It affects only who is heard.
-The model has no ranks, and random restores found what it missed. In 1% of seeds, two restored outposts each
+The model had no ranks at first, and random restores found what it missed. In 1% of seeds, two restored outposts each
 ignored the other's echo, having heard a dead life of higher rank. Echoes are now read from any report, and passed on.
 
 A reading of the finished code found four more, all outside what the model describes.
@@ -102,7 +102,7 @@ is decided until all have one lineage. Three more rules were needed.
 |---|---|
 | A late note from a dead life made an outpost give up its branch for one that no backup had | It waits until every peer has echoed its rank. That costs a round trip, in this case only |
 | An outpost on a survivor's branch could give way to a backup with a later date | It compares itself only with the best of all peers |
-| With that wait, two outposts that give a branch up in turn could teach it back to each other | A recovering outpost doesn't learn from a peer whose branch is outranked |
+| With that wait, two outposts that give a branch up in turn could teach it back to each other, as `model/branches.pml` shows | A recovering outpost doesn't learn from a peer whose branch is outranked |
 
 ## An opening that is cut after it was paid
 

@@ -145,7 +145,10 @@ func (s *state) forkEnding() bool {
 // answer is this outpost's part in a closing.
 func (l *Ledger) answer() closing.Answer {
 	s := &l.state
-	a := closing.Answer{State: s.Closing, Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Halted: s.Halted}
+	a := closing.Answer{
+		State: s.Closing, Halted: s.Halted,
+		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
+	}
 	if !a.HasPromised() {
 		return a
 	}

@@ -78,7 +78,6 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, known := s.Answer, len(s.Lineage)
-	a.Extended = s.Lineage.Extended()
 	for _, peer := range c.peers {
 		if peer != nil {
 			known = min(known, peer.Closings)
@@ -103,7 +102,7 @@ func (c *closer) move() {
 	}
 	config, s := &c.r.config, l.Summary()
 	peers[config.Home] = &closing.Peer{Answer: s.Answer}
-	peers[config.Home].Ranks, peers[config.Home].Extended = ranks, s.Lineage.Extended()
+	peers[config.Home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[config.Home].Holds = append(peers[config.Home].Holds, s.View.Ahead(stream))
 	}
