@@ -169,6 +169,19 @@ network and the command shared 12 cores of a host at a load average of 50 to 60.
 | A dry run of 1,000,000 rows in .xlsx | Operator | | 45 s |
 
 With the later rules on memos, just after a restart, the first four rows took 13.0, 14.5, 25.6 and 12.7 s.
+
+We had guessed that the search was most of that. A profile of the command showed each row's memo being case-folded three times and tried as a date, and two
+maps of a million entries. With those gone, and the search running beside the look-ups, a million new rows took these times in
+alternating runs, against 20 to 29 million recent payments at a load average of about 40:
+
+| Command | Wall time | Its own user time |
+|---|---|---|
+| The first release's, with no checks | 6.2 to 6.8 s | 3.1 to 3.8 s |
+| With the checks, before the profile | 16.6 to 18.3 s | 11.0 to 11.8 s |
+| Now | 9.4 to 11.1 s | 4.2 to 4.5 s |
+
+About 3 s of what is left is the wait for a million look-ups and the search.
+
 A holder with the default share needs over a minute to check a million rows, and hours to pay them.
 
 A dry run is slower for a very large sheet that was paid and then shuffled, as neighbouring rows are then in different blocks.

@@ -53,19 +53,28 @@ var monthNames = [12]string{
 	"november novembre noviembre novembro", "december dezember décembre diciembre dicembre dezembro",
 }
 
-// monthNamed gives the month that a word names, in full or cut to three letters or more, or else 0.
-func monthNamed(word string) int {
-	if len(word) < len("jan") {
-		return 0
+// monthNamed has the month that each word names, in full or cut to three letters or more.
+var monthNamed = func() map[string]int {
+	months := map[string]int{}
+	for i, names := range monthNames {
+		for name := range strings.FieldsSeq(names) {
+			for end := len("jan"); end <= len(name); end++ {
+				months[name[:end]] = i + 1
+			}
+		}
 	}
-	return 1 + slices.IndexFunc(monthNames[:], func(names string) bool { return strings.HasPrefix(names, word) || strings.Contains(names, " "+word) })
-}
+	return months
+}()
 
 var dateShape = regexp.MustCompile(`^(\pL{3,10}|\d{1,4})[-./ ]+(\pL{3,10}|\d{1,4})(?:[-./, ]+(\d{1,4}))?$`)
 
 // dates gives every date that a whole memo could be.
 func dates(memo string) (all []date) {
 	if memo == "" || len(memo) > len("28 septembre, 2027") || memo[len(memo)-1]-'0' > 9 {
+		return nil
+	}
+	// Most memos that end in a number, such as "invoice 17", are ruled out without the pattern.
+	if end := strings.IndexAny(memo, "-./ "); end < 0 || !words.Digits(memo[:end]) && monthNamed[memo[:end]] == 0 {
 		return nil
 	}
 	m := dateShape.FindStringSubmatch(memo)
@@ -81,7 +90,7 @@ func dates(memo string) (all []date) {
 		day, badDay := strconv.Atoi(parts[2])
 		month, badMonth := strconv.Atoi(parts[1])
 		if badMonth != nil {
-			month = monthNamed(parts[1])
+			month = monthNamed[parts[1]]
 		}
 		if badYear == nil && badDay == nil && year >= 20 && month >= 1 && month <= 12 && day <= 31 {
 			all = append(all, date{year % 100, month, day})

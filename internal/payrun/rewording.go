@@ -35,7 +35,7 @@ var (
 func terms(memo string) []string {
 	all := termShape.FindAllString(memo, -1)
 	for i, term := range all {
-		if month := monthNamed(term); month > 0 {
+		if month := monthNamed[term]; month > 0 {
 			term = strconv.Itoa(month)
 		} else if year.MatchString(term) {
 			term = term[len("20"):]

@@ -43,7 +43,10 @@ func (s *search) seek(row *Row) {
 	if sampled {
 		s.sample[row] = true
 	}
-	if sampled || rewritable(row.memo) {
+	if row.memo != s.lastMemo {
+		s.lastMemo, s.lastRewritable = row.memo, rewritable(row.memo)
+	}
+	if sampled || s.lastRewritable {
 		s.digests = append(s.digests, ledger.AnyMemoDigest(row.To, row.Amount))
 	} else {
 		s.digests = append(s.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
@@ -83,6 +86,9 @@ type search struct {
 	*Run
 	digests []uint32
 	sample  map[*Row]bool
+	// Most rows have the memo of the one before.
+	lastMemo       string
+	lastRewritable bool
 	// paying has the outposts that the rows' payers are at, and down those known not to answer.
 	paying, down [entry.MaxOutposts]bool
 	seesPayees   bool
