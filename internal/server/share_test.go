@@ -406,7 +406,7 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 	eventually(t, "the log to name the token", func() bool { return log.has(`share" token=` + issued.Token.Id) })
 
 	// A gateway has no such limit.
-	gateway := n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Gateway}), MaxAttempts: 1})
+	gateway := triesOnce(n, n.Mint(token.Claims{Role: token.Gateway}))
 	for i := range 12 {
 		rig.Must(gateway.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint("g", i), api.MaxBatch, 1)))(t)
 	}
