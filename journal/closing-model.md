@@ -112,6 +112,11 @@ The last had a sibling at survivors that heard of an opening after the cut. In a
 opening that a survivor has already paid. [That account is opened again](restore.md#an-opening-that-is-cut-after-it-was-paid), and the checker
 allows such an entry only where an acknowledged opening is lost and another outpost has paid it.
 
+Branches seldom meet in the usual mix, so 200 more seeds were run in which every loss takes every outpost. One got stuck,
+and that fault remains. Backups are compared only with survivors, so two restored outposts can each trust their own version
+of a stream, if one comes from a last disk with an uncommitted tail. The closing then waits, and the alarm asks for another restore.
+Making one give way to the proposal would end the wait, but could drop acknowledged payments in favour of that tail.
+
 ### Planted bugs
 
 | Bug | Seeds of 20 that failed | By |
@@ -125,5 +130,7 @@ allows such an entry only where an acknowledged opening is lost and another outp
 | A surviving disk is copied only to its commit index | 1 | Rule `loss` |
 | The closer doesn't wait for entries that peers hold | 0 | Only `closing.TestTheLeadersNextMove` |
 | No rehearsal | 0 | Only the two `sim.TestTwoRestoresKeepNoPayment…` tests |
+
+With every loss taking every outpost, letting the older branch win fails 2 seeds of 100, by rule `loss`.
 
 Random runs seldom part a payment from its credit, since whoever relays the one relays the other: about one seed in 500 does.
