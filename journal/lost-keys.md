@@ -18,7 +18,7 @@ every month. The answer therefore settles nothing, and the caller decides.
 The first plan was to write each guard as its entry came back. That fails twice. Records never change, so the oldest
 of several equal entries would win, and its 60 days end first. And a later cut can drop the entry that a guard names.
 Guards are now built when the recovery is over, from the newest entry backwards, and the build stops at the first
-block that is 60 days old. Any change to the set of keyless entries raises a generation that seeds the hash, and the
+block that is 60 days old. Any change to the set of keyless entries raises a generation that is part of each guard's key, and the
 build starts again. The same code serves entries that came back under format 1.
 
 The price is a pause. Each command guards 65,536 entries, and payments are turned away until all are done, since any
@@ -38,6 +38,21 @@ An outpost without guards pays one comparison for each batch.
 out of a format 1 command, which an old replica must be able to read.
 
 Freezes are not guarded. They move no money, and an urgent one must not fail because the account was frozen last week.
+
+## A refusal that was paid after all
+
+A backup can hold the refusal of a request whose payment comes back from peers. Random restores found three ways.
+
+| Rule for when a matching entry outranks the refusal | What broke it |
+|---|---|
+| Never | The backup was older than a restore that forgot the refusal and paid |
+| If a closing learned since the refusal lies before the entry | The refusal was made on a branch that was given up |
+| That, or the entry is past the point where the branches parted | A cut-off leader refused in a command that was never committed, the others paid, and its disk was salvaged. Both answers were of one incarnation |
+| **If the set of keyless entries has changed since the refusal** | Chosen. It assumes nothing about where the entry came from |
+
+The price is that a refusal also gives way to the same payment made under another key, which is what
+`possible_duplicate` means anyway. A look-up has only the key's fingerprint, so guards are kept under that same
+hash. Without this, every refusal in a backup would have to be reported as unknown.
 
 ## Ids
 

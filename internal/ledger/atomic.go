@@ -42,7 +42,7 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 		verdict = Answer{Outcome: Invalid, Reason: InvalidBatch}
 	} else if verdict.Outcome == 0 {
 		if verdict = l.decide(b, answers); verdict.Outcome != Invalid {
-			l.record(b.key, b.fields, verdict)
+			l.record(b.key, b.fields, b.rows, verdict)
 		}
 	}
 	for i := range answers {
@@ -92,7 +92,7 @@ func (l *Ledger) decide(b *orders, answers []Answer) Answer {
 		if o := &b.rows[i]; answers[i].Outcome == 0 {
 			answers[i] = l.accept(&o.Request)
 			if b.rowKeys {
-				l.record(o.key, o.fields, answers[i])
+				l.record(o.key, o.fields, b.rows[i:i+1], answers[i])
 			}
 		}
 	}

@@ -42,10 +42,7 @@ func (l *Ledger) forget(life entry.Incarnation) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s.Forgotten == 0 || keep[l.home] < s.ForgottenAfter {
-		s.ForgottenAfter = keep[l.home]
-	}
-	s.Lineage, s.Forgotten = nil, s.Forgotten+len(s.Lineage)
+	s.Lineage = nil
 	l.beginLife(life, 0)
 	return nil
 }

@@ -35,7 +35,7 @@ var ErrGuarding = errors.New("this outpost is indexing the entries whose keys we
 type keyless struct {
 	// Ranges are their numbers in the own stream, in order.
 	Ranges []entry.Range
-	// Generation seeds the guards' hash, so that raising it voids all guards.
+	// Generation is part of every guard's key, so that raising it voids all guards.
 	Generation uint64
 	// Next is the highest number that may still lack its guard, or 0 if the guards are complete.
 	Next entry.Number
@@ -86,15 +86,22 @@ func (k *keyless) guarding(now entry.Time) bool {
 	return k.Newest != 0 && now.Sub(k.Newest) < DuplicateWindow
 }
 
-// guardKey is where the guard for a request's fields is kept. Its first byte is not printable.
-func (k *keyless) guardKey(r *Request) keys.Key {
+// guardedFields is the fingerprint of the fields that a request shares with its entry.
+func (r *Request) guardedFields() uint64 {
 	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
 	var buf [entry.MaxMemoBytes + 32]byte
-	hash := xxh3.Hash128Seed(fields.appendFields(buf[:0]), k.Generation)
+	return xxh3.Hash(fields.appendFields(buf[:0]))
+}
+
+// guardKey is where the guard for a request's fields is kept.
+func (k *keyless) guardKey(r *Request) keys.Key { return k.guardKeyOf(r.scope(), r.guardedFields()) }
+
+// guardKeyOf is guardKey by a fingerprint. The key's first byte is not printable.
+func (k *keyless) guardKeyOf(scope entry.Account, fields uint64) keys.Key {
 	var text [16]byte
-	binary.BigEndian.PutUint64(text[:], hash.Hi>>8)
-	binary.BigEndian.PutUint64(text[8:], hash.Lo)
-	return keys.Make(r.scope(), string(text[:]))
+	binary.BigEndian.PutUint64(text[:], k.Generation)
+	binary.BigEndian.PutUint64(text[8:], fields)
+	return keys.Make(scope, string(text[:]))
 }
 
 // appendGuardKeys appends the keys of the requests that could have made an entry.
@@ -205,35 +212,6 @@ func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
 		return Answer{}, err
 	}
 	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: number}, nil
-}
-
-// A refusal's record holds its row, plus MaxBatch for each closing that had been learned by then.
-// A backup can be older than a restore that forgot the refusal and paid the request after all.
-
-// keptSince is how many own entries no restore has replaced since a refusal was recorded.
-func (l *Ledger) keptSince(refusal keys.Record) entry.Number {
-	lineage, known := l.state.Lineage, int(refusal.Number/MaxBatch)-l.state.Forgotten
-	kept := lineage[min(max(known, 0), len(lineage)):].Kept(l.home)
-	if l.state.Forgotten > 0 && known <= 0 { // it was recorded before a lineage was given up
-		return min(kept, l.state.ForgottenAfter)
-	}
-	return kept
-}
-
-// outdated reports whether a later incarnation made entries that lack their keys, so that one may belie the refusal.
-func (l *Ledger) outdated(refusal keys.Record) bool {
-	ranges := l.state.Keyless.Ranges
-	return len(ranges) > 0 && ranges[len(ranges)-1].Last > l.keptSince(refusal)
-}
-
-// replayRefusal gives the recorded refusal of some rows, unless a later incarnation seems to have paid one.
-func (l *Ledger) replayRefusal(refusal keys.Record, rows []order) (Answer, error) {
-	for i := 0; i < len(rows) && l.outdated(refusal); i++ {
-		if paid, err := l.checkDuplicate(&rows[i].Request); err != nil || paid.Number > l.keptSince(refusal) {
-			return paid, err
-		}
-	}
-	return Answer{Outcome: Refused, Reason: Reason(refusal.Code), Replayed: true, Number: entry.Number(refusal.Number % MaxBatch)}, nil
 }
 
 // checkDuplicateRows checks the unanswered rows of a new atomic batch.

@@ -214,3 +214,54 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 	must(t, err)
 	want(t, "a look-up", id, entry.ID{Stream: mars, Number: accountsEach + count})
 }
+
+// A leader that was cut off refuses a request in a command that is never committed, while the
+// others pay it. Its disk is then the backup, so no closing lies between the two answers.
+func TestARefusalOnASalvagedDiskGivesWayToAPayment(t *testing.T) {
+	for name, c := range map[string]struct {
+		payeeName string
+		atomic    bool
+	}{"alone": {}, "with a payee name": {payeeName: "Café 2"}, "in an atomic batch": {atomic: true}} {
+		t.Run(name, func(t *testing.T) {
+			payer := account(mars, 1)
+			request := ledger.Request{Key: "paid", From: payer, To: account(earth, 2), Amount: opening + 1, PayeeName: c.payeeName}
+			batch := &ledger.Batch{Requests: []ledger.Request{request}}
+			if c.atomic {
+				batch.Atomic, batch.Key = true, "batch"
+			}
+			neverPaid := ledger.Request{Key: "never", From: payer, To: account(earth, 2), Amount: 9 * opening}
+			lost, o := newOutpost(t, mars), newOutpost(t, mars)
+			want(t, "on the salvaged disk", o.submit(batch)[0].Reason, ledger.InsufficientFunds)
+			o.request(neverPaid)
+			lost.pay(account(mars, 2), payer, 1)
+			paid := lost.submit(batch)[0]
+			want(t, "at the others", paid.Outcome, ledger.Accepted)
+
+			o.takeBack(lost)
+			_, err := o.PaymentByKey(payer, "paid")
+			want(t, "no answer is found before the guards are built", errors.Is(err, ledger.ErrNotFound), true)
+			want(t, "a retry", o.submit(batch)[0], duplicateOf(paid.Number))
+			_, err = o.PaymentByKey(payer, "paid")
+			want(t, "no answer is found", errors.Is(err, ledger.ErrNotFound), true)
+
+			want(t, "a retry of what nobody paid", o.request(neverPaid), ledger.Answer{Outcome: ledger.Refused, Reason: ledger.InsufficientFunds, Replayed: true})
+			found, err := o.PaymentByKey(payer, "never")
+			must(t, err)
+			want(t, "its look-up", found.Refusal, ledger.InsufficientFunds)
+		})
+	}
+}
+
+func TestARefusalAfterTheRestoreStands(t *testing.T) {
+	lost := newOutpost(t, mars)
+	all := ledger.Request{Key: "first", From: account(mars, 1), To: account(mars, 2), Amount: opening}
+	lost.request(all)
+	o := restoredFrom(lost)
+	all.Key, all.AllowDuplicate = "second", true
+	want(t, "a second one", o.request(all).Reason, ledger.InsufficientFunds)
+	all.AllowDuplicate = false
+	want(t, "its retry", o.request(all), ledger.Answer{Outcome: ledger.Refused, Reason: ledger.InsufficientFunds, Replayed: true})
+	found, err := o.PaymentByKey(all.From, all.Key)
+	must(t, err)
+	want(t, "its look-up", found.Refusal, ledger.InsufficientFunds)
+}

@@ -58,8 +58,10 @@ func (l *Ledger) lookUp(payer entry.Account, key string) (Found, entry.Number, m
 	l.mu.RLock()
 	at := l.moment()
 	record, found, err := l.state.Drops.find(new(keys.Make(payer, key)), l.keys.Lookup)
-	if record.Code != 0 && l.outdated(record) {
-		record, found = keys.Record{}, false
+	if record.Code != 0 {
+		if found, err = l.refusalStands(payer, record); !found {
+			record = keys.Record{}
+		}
 	}
 	l.mu.RUnlock()
 	if err == nil && !found {

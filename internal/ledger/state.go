@@ -40,10 +40,6 @@ type state struct {
 
 	// Lineage is the closings that this outpost knows to be decided (R14).
 	Lineage closing.Lineage `json:",omitempty"`
-	// Forgotten counts the closings of lineages that it has given up.
-	Forgotten int `json:",omitempty"`
-	// ForgottenAfter is how many own entries those lineages shared with the one that stands.
-	ForgottenAfter entry.Number `json:",omitempty"`
 	recovery
 	// Eras holds each stream's latest restoration by format 1, or is nil if none is known.
 	Eras []Era `json:",omitempty"`

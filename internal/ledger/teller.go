@@ -134,7 +134,7 @@ func (l *Ledger) answerBatch(b *orders) (err error) {
 		} else {
 			t.answers[i] = l.accept(&o.Request)
 		}
-		l.record(o.key, o.fields, t.answers[i])
+		l.record(o.key, o.fields, b.rows[i:i+1], t.answers[i])
 	}
 	return nil
 }
@@ -154,12 +154,12 @@ func (l *Ledger) recall(key *keys.Key, fields uint64, rows []order) (Answer, err
 	return Answer{Outcome: Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
 }
 
-func (l *Ledger) record(key keys.Key, fields uint64, a Answer) {
-	record := keys.Record{Fields: fields, Code: uint8(a.Reason), Number: uint64(a.Number)}
+func (l *Ledger) record(key keys.Key, fields uint64, rows []order, a Answer) {
+	record := keys.Record{Fields: fields, Code: uint8(a.Reason)}
 	if a.Outcome == Accepted {
 		record.Number = l.state.Drops.serial(a.Number)
 	} else {
-		record.Number += MaxBatch * uint64(l.state.Forgotten+len(l.state.Lineage))
+		record.Number = l.state.newRefusal(a.Number, fields, rows).pack()
 	}
 	l.keys.Put(key, record)
 }
