@@ -66,3 +66,10 @@ and programs that read the first release's ten columns keep working.
 
 A refusal leaves no entry, so nothing can recognize it. `verify` sees a repeat, but not whether it was meant: the flag
 is in no entry, since the history hash must not change. It lists repeats and leaves the verdict to the reader.
+
+## Keys that are lost without need
+
+An outpost that gives up a branch drops all that it made since its first restore, because peers name only the end
+of their lineage and it can't tell where the two part. The shared entries come back without the keys that its backup had.
+A retry gets `possible_duplicate` with the right id, so nothing is paid twice. The checker still counts that as a
+broken promise, and it is one: keeping the keys needs the closing protocol to find the last shared closing first.
