@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
 )
 
@@ -25,10 +27,12 @@ func TestACommandDoesNotCallItsOwnPaymentAnEarlierOne(t *testing.T) {
 	var lose atomic.Bool
 	proxy.ModifyResponse = func(r *http.Response) error {
 		writes := strings.Contains(r.Request.URL.Path, "/Pay") || strings.HasSuffix(r.Request.URL.Path, "/Deposit")
-		if writes && r.StatusCode == http.StatusOK && lose.Swap(false) {
+		body, err := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if writes && bytes.Contains(body, []byte(api.OutcomeAccepted)) && lose.Swap(false) {
 			return io.ErrUnexpectedEOF
 		}
-		return nil
+		return err
 	}
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	server := httptest.NewServer(http.StripPrefix("/mars", proxy))
