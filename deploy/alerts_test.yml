@@ -39,3 +39,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "A replica at mars can't use its certificate file; `meridian status` says why"}
+
+  - name: one outpost holds unclaimed money, until it is paid on
+    interval: 10s
+    input_series:
+      - {series: 'meridian_alarm{instance="m1", outpost="mars", kind="unclaimed"}', values: 0x5 1x11 0x12}
+      - {series: 'meridian_alarm{instance="m2", outpost="mars", kind="unclaimed"}', values: 0x5 1x11 0x12}
+      - {series: 'meridian_alarm{instance="e1", outpost="earth", kind="unclaimed"}', values: 0x30}
+      - {series: 'meridian_alarm{instance="e1", outpost="earth", kind="clock"}', values: 1x30}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: MeridianUnclaimedMoney, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MeridianUnclaimedMoney
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: mars}
+            exp_annotations: {summary: "mars holds money in an account whose opening was lost in a restore"}
+      - {eval_time: 4m, alertname: MeridianUnclaimedMoney, exp_alerts: []}

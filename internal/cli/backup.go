@@ -99,7 +99,8 @@ type restoreBackupCommand struct {
 	From      string `arg:"" optional:"" help:"A folder that 'backup create' wrote, or a stopped replica's data folder."`
 	FromPeers bool   `help:"Use no backup. The other outposts give back all that they received."`
 	localReplica
-	Revoke []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
+	KeepTokens bool     `help:"Leave the backup's tokens working. Safe only if --revoke names all that were revoked since."`
+	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
 	consent
 }
 
@@ -108,7 +109,7 @@ func (*restoreBackupCommand) Help() string {
 
 Examples:
 
-	meridian backup restore /backups/mars-monday --dir /var/lib/meridian --revoke 3f9c2a71d04be815
+	meridian backup restore /backups/mars-monday --dir /var/lib/meridian --keep-tokens --revoke 3f9c2a71d04be815
 	meridian backup restore /var/lib/meridian/data --dir /var/lib/meridian
 	meridian backup restore --from-peers --dir /var/lib/meridian`
 }
@@ -118,7 +119,8 @@ const restoreWarning = `This starts %s again from %s. Of what it did after that:
   - The others come back without their keys. For 60 days, a request that repeats
     one is answered with possible_duplicate, and moves no money.
   - Refusals are forgotten, so a retry of one is decided afresh.
-  - Tokens that were revoked work again, except those given with --revoke.
+  - Revocations are forgotten. So every token but the admin folder's is ended,
+    unless it is in the backup and you give --keep-tokens.
 Conjunction plans that are not yet promised are dropped. No outpost makes anything
 new final until all of them have agreed where the old stream ends.
 Restore %[1]s?`
@@ -137,6 +139,9 @@ func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, what 
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if c.FromPeers == (c.From != "") {
 		return usagef("give either a backup's folder or --from-peers")
+	}
+	if c.FromPeers && c.KeepTokens {
+		return usagef("--keep-tokens needs a backup, since peers have no record of this outpost's tokens")
 	}
 	command, err := c.firstCommand()
 	if err != nil {
@@ -167,6 +172,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	}
 	return env.Print(backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
+		c.printTokenSteps(w, b.Outpost)
 		if aside != "" {
 			fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", aside)
 			fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(aside), shellQuote(r.Dir))
@@ -174,8 +180,19 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
+func (c *restoreBackupCommand) printTokenSteps(w io.Writer, outpost string) {
+	ended := "Every token that " + outpost + " has issued is ended."
+	if c.KeepTokens {
+		ended = "Tokens issued after the backup are ended, and so are those of lost accounts."
+	}
+	fmt.Fprintln(w, ended, "Replace them with `meridian token issue`.")
+	fmt.Fprintln(w, "The admin folder's tokens still work. If you ever revoked one, do so again as soon as the replicas are up:")
+	fmt.Fprintf(w, "  meridian token revoke admin/%s.token\n", outpost)
+	fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
+}
+
 func (c *restoreBackupCommand) firstCommand() ([]byte, error) {
-	restore := &ledger.Restore{Life: closing.NewLife(rand.Uint64()), Rank: uint64(max(time.Now().UnixNano(), 0))}
+	restore := &ledger.Restore{Life: closing.NewLife(rand.Uint64()), Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))
 		if err != nil {

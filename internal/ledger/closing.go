@@ -94,6 +94,7 @@ func (l *Ledger) learn(c *closing.Closing) error {
 	if s.Closing.Opens(c, l.home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
 		l.reopenUnclaimed()
+		s.skipLostNumbers()
 	}
 	s.Closing.Learn(c, l.home)
 	s.Lineage, s.Pinned, s.LinkCursor = append(slices.Clone(s.Lineage), *c), 0, nil

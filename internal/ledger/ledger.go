@@ -84,6 +84,9 @@ type Ledger struct {
 	arrivals history.Flows
 	upkeep   upkeep
 
+	// tokenLife is state.TokenLife, for readers that take no lock.
+	tokenLife atomic.Uint64
+
 	// mu guards what readers see. Only Apply changes it.
 	mu       sync.RWMutex
 	state    state
@@ -119,6 +122,7 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 		if saved, err = l.load(snapshot.State); err != nil {
 			return nil, err
 		}
+		l.tokenLife.Store(uint64(l.state.TokenLife))
 	}
 	if err := l.openParts(saved); err != nil {
 		return nil, errors.Join(err, l.closeParts())

@@ -17,6 +17,8 @@ type Restore struct {
 	Life entry.Incarnation `json:",omitempty"`
 	// Rank should exceed that of every earlier restore. If a peer knows better, the leader raises it.
 	Rank uint64 `json:",omitempty"`
+	// KeepTokens leaves the backup's tokens working. The operator vouches that Revoke is complete.
+	KeepTokens bool `json:",omitempty"`
 	// Revoke lists tokens that were revoked after the backup was made.
 	Revoke []TokenID `json:",omitempty"`
 	// Era is set in place of Life by format 1.
@@ -49,6 +51,10 @@ type recovery struct {
 	Doubts    int            `json:",omitempty"`
 	// Suspects has a bit for each outpost that a fork has been laid to.
 	Suspects uint64 `json:",omitempty"`
+	// TokenLife is the Life of the latest restore.
+	TokenLife entry.Incarnation `json:",omitempty"`
+	// SkippedTo is the highest account number that a lost opening is taken to have had.
+	SkippedTo uint32 `json:",omitempty"`
 }
 
 // recovering reports whether the outpost's own stream is closed to it, and open to what its peers send back.
@@ -101,6 +107,7 @@ func (l *Ledger) restore(r *Restore) error {
 		s.beginEra(l.home, r.Era)
 	} else {
 		l.beginLife(r.Life, r.Rank)
+		l.restoreTokens(r)
 	}
 	return nil
 }

@@ -49,6 +49,7 @@ func (l *Ledger) rewind(to rewindTo) error {
 		}
 	}
 	l.view = l.store.View()
+	l.state.dropHoldersOf(r.suffixes[l.home].opened)
 	// A peer may have paid an account whose opening is lost. Its number must not go to someone else.
 	ids, _ := l.accounts.Slices()
 	for _, id := range ids {

@@ -225,17 +225,23 @@ func (ts *tokenTable) replace(place *atomic.Pointer[tokenBucket], records []byte
 // dropExpired forgets the tokens that expired before now. A revoked one stays, in case a clock was wrong.
 func (ts *tokenTable) dropExpired(now time.Time) {
 	for i := range ts.buckets {
-		b := ts.buckets[i].Load()
-		if b == nil || !b.expiring || !b.expires.Before(now) {
-			continue
+		if b := ts.buckets[i].Load(); b != nil && b.expiring && b.expires.Before(now) {
+			ts.drop(i, func(r tokenRecord) bool { return r.expires().Before(now) })
 		}
-		var kept []byte
-		for r := range b.all {
-			if r.revoked() || !r.expires().Before(now) {
-				kept = append(kept, r...)
-			}
+	}
+}
+
+// drop forgets the tokens of one bucket that match and aren't revoked.
+func (ts *tokenTable) drop(bucket int, matches func(tokenRecord) bool) {
+	b := ts.buckets[bucket].Load()
+	var kept []byte
+	for r := range b.all {
+		if r.revoked() || !matches(r) {
+			kept = append(kept, r...)
 		}
-		ts.replace(&ts.buckets[i], kept)
+	}
+	if len(kept) < len(b.data()) {
+		ts.replace(&ts.buckets[bucket], kept)
 	}
 }
 

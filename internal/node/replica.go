@@ -259,6 +259,20 @@ func (r *Replica) Revoked(id ledger.TokenID) bool {
 	return l != nil && l.Revoked(id)
 }
 
+// EndedByRestore is Ledger.EndedByRestore, as far as this replica has applied its log.
+func (r *Replica) EndedByRestore(id ledger.TokenID, issuedIn entry.Incarnation) bool {
+	l := r.ledger.Load()
+	return l != nil && l.EndedByRestore(id, issuedIn)
+}
+
+// TokenLife is Ledger.TokenLife, as far as this replica has applied its log.
+func (r *Replica) TokenLife() entry.Incarnation {
+	if l := r.ledger.Load(); l != nil {
+		return l.TokenLife()
+	}
+	return 0
+}
+
 // Changed gives a channel that is closed when the ledger next changes.
 func (r *Replica) Changed() <-chan struct{} {
 	for {

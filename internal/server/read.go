@@ -52,6 +52,9 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 	if l.Revoked(who.tokenID()) {
 		return nil, errRevoked
 	}
+	if who.NeedsRecord() && l.EndedByRestore(who.tokenID(), who.Life) {
+		return nil, errEndedByRestore
+	}
 	return l, nil
 }
 

@@ -44,6 +44,8 @@ type Node interface {
 	Check(error) error
 	Changed() <-chan struct{}
 	Revoked(ledger.TokenID) bool
+	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
+	TokenLife() entry.Incarnation
 	Overloaded() bool
 	LogPaused() bool
 	Leader() int

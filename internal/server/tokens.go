@@ -20,6 +20,8 @@ const (
 	maxLifetime     = 3653 * 24 * time.Hour
 )
 
+var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one")
+
 func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 	lifetime := durationOr(in.Lifetime, defaultLifetime)
 	switch {
@@ -30,6 +32,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
+	claims.Recorded, claims.Life = true, s.node.TokenLife()
 	if in.Share != nil {
 		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
 	}
@@ -43,6 +46,9 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
 		if in.Share != nil {
 			request = fmt.Append(request, " ", claims.Share)
+		}
+		if claims.Life != 0 { // or a repeat would record again a token that a restore has ended
+			request = fmt.Appendf(request, " life %d", claims.Life)
 		}
 		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, request)
 	}

@@ -54,13 +54,15 @@ func NewAuthority(net *network.Network, home entry.Outpost, key []byte) (*Author
 // payload is a token's JSON. The issuer is the network, and the audience the outpost.
 type payload struct {
 	jwt.RegisteredClaims
-	Version  int   `json:"v"`
-	Role     Role  `json:"role"`
-	ReadOnly bool  `json:"ro,omitempty"`
-	Share    Share `json:"share,omitzero"`
+	Version  int               `json:"v"`
+	Role     Role              `json:"role"`
+	ReadOnly bool              `json:"ro,omitempty"`
+	Share    Share             `json:"share,omitzero"`
+	Recorded bool              `json:"rec,omitempty"`
+	Life     entry.Incarnation `json:"life,omitempty"`
 }
 
-// Issue signs a token with c's Role, Account, ReadOnly, Share and Expires, and returns
+// Issue signs a token with all of c but its Home, and returns
 // its text and its full claims. Its ID is random unless c has one.
 func (a *Authority) Issue(c Claims) (string, Claims, error) {
 	if c.ID == 0 {
@@ -82,6 +84,8 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 		Role:     c.Role,
 		ReadOnly: c.ReadOnly,
 		Share:    c.Share,
+		Recorded: c.Recorded,
+		Life:     c.Life,
 	}).SignedString(a.key)
 	return text, c, err
 }
@@ -143,7 +147,7 @@ func (a *Authority) parse(text string) (*Claims, error) {
 	case p.ExpiresAt == nil:
 		return nil, errors.New("it has no expiry")
 	}
-	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Share: p.Share, Expires: p.ExpiresAt.Time}
+	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Share: p.Share, Expires: p.ExpiresAt.Time, Recorded: p.Recorded, Life: p.Life}
 	if c.ID, err = ParseID(p.ID); err != nil {
 		return nil, err
 	}

@@ -60,7 +60,15 @@ type Claims struct {
 	ReadOnly bool          // a holder who may not pay
 	Expires  time.Time     // a whole second
 	Share    Share         // zero unless an operator set one
+	// Recorded says that the outpost issued it, and so made a record of it.
+	// Life names the outpost's latest restore at the time, if there was one.
+	Recorded bool
+	Life     entry.Incarnation
 }
+
+// NeedsRecord reports whether the token ends if a restore loses its record. The
+// admin folder's never had one. The first release marked no token as Recorded, so its roles must tell.
+func (c *Claims) NeedsRecord() bool { return c.Recorded || !c.Audits() }
 
 // Share limits how many answers a token may have recorded: Burst at once, and then PerSecond.
 type Share struct {

@@ -54,6 +54,8 @@ func (n *scripted) Revoked(ledger.TokenID) bool { return false }
 func (n *scripted) LogPaused() bool             { return false }
 func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
 
+func (n *scripted) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
+
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
 
 func (n *scripted) Leader() int {
