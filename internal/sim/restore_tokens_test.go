@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -22,16 +23,18 @@ func (w *world) issueAtFar(id ledger.TokenID, account entry.Account) (works func
 
 func TestARestoreKeepsTokensOnlyIfAskedTo(t *testing.T) {
 	for _, keep := range []bool{false, true} {
-		w := calmWorld(t)
-		holder, gateway, leaked := w.issueAtFar(1, w.richAccount(far)), w.issueAtFar(2, 0), w.issueAtFar(3, w.richAccount(far))
-		backup := w.backUp(far)
-		later := w.issueAtFar(4, w.richAccount(far))
-		w.destroy(far)
-		w.restore(far, backup, ledger.Restore{KeepTokens: keep, Revoke: []ledger.TokenID{3}})
-		w.recovered(far)
-		w.require(holder() == keep && gateway() == keep, "with keep %t, the holder's works: %t, and the gateway's: %t", keep, holder(), gateway())
-		w.require(!leaked() && !later(), "with keep %t, the revoked one works: %t, and the unrecorded one: %t", keep, leaked(), later())
-		w.require(w.issueAtFar(5, w.richAccount(far))(), "a new token doesn't work")
+		t.Run(fmt.Sprint("keep=", keep), func(t *testing.T) {
+			w := calmWorld(t)
+			holder, gateway, leaked := w.issueAtFar(1, w.richAccount(far)), w.issueAtFar(2, 0), w.issueAtFar(3, w.richAccount(far))
+			backup := w.backUp(far)
+			later := w.issueAtFar(4, w.richAccount(far))
+			w.destroy(far)
+			w.restore(far, backup, ledger.Restore{KeepTokens: keep, Revoke: []ledger.TokenID{3}})
+			w.recovered(far)
+			w.require(holder() == keep && gateway() == keep, "with keep %t, the holder's works: %t, and the gateway's: %t", keep, holder(), gateway())
+			w.require(!leaked() && !later(), "with keep %t, the revoked one works: %t, and the unrecorded one: %t", keep, leaked(), later())
+			w.require(w.issueAtFar(5, w.richAccount(far))(), "a new token doesn't work")
+		})
 	}
 }
 
