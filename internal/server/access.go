@@ -101,6 +101,16 @@ func accessOf(pattern string) access {
 	return operatorRead
 }
 
+// watches reports whether calls to a pattern ask about the replica, and not about money.
+func watches(pattern string) bool {
+	switch pattern {
+	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerLocateProcedure, apiconnect.LedgerListConjunctionsProcedure:
+		return true
+	}
+	_, ofLedger := accessByProcedure[pattern]
+	return !ofLedger
+}
+
 // authenticate checks a request's token, and says who bears it.
 func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {
 	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")

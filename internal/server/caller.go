@@ -33,6 +33,10 @@ type caller struct {
 	waste waste
 	// indebted says that the token was past its allowance when the call began.
 	indebted bool
+	// watching says that the call asks about the replica, and not about money. Nobody yields to it, or a monitor would slow a gateway for good.
+	watching bool
+	// yielding says that a light token had just called when this call last took a turn.
+	yielding bool
 	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int
 	readTime time.Duration
@@ -67,6 +71,10 @@ func (c *caller) enter() {
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
 	ss.recent.note(c.share.id, now)
+	if !c.watching && now >= c.share.heavyUntil {
+		ss.light.note(c.share.id, now)
+	}
+	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
 	c.connection.beginCall()
 	ss.mu.Unlock()
@@ -103,7 +111,9 @@ const busyRetry = 250 * time.Millisecond
 
 var (
 	errOverloaded = rpc.Problemf(api.ReasonOverloaded, "this replica has too much to do; try again shortly, with the same key")
-	errBusy       = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
+	// errStaffBusy reads the same to the caller, but is the token's own doing.
+	errStaffBusy = new(*errOverloaded)
+	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
 )
 
 func rateLimited(wait time.Duration, why string) *rpc.Problem {
@@ -117,7 +127,7 @@ func (c *caller) overShare() *rpc.Problem {
 	if c.share.limits.public {
 		return errBusy
 	}
-	return errOverloaded
+	return errStaffBusy
 }
 
 // take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.

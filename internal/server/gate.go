@@ -38,19 +38,20 @@ func (g gatedMux) Handle(pattern string, h http.Handler) {
 // gate makes every check of one procedure's calls that needs no body, and holds each call to its token's share.
 type gate struct {
 	access
-	s       *service
-	pattern string
-	timer   func() prometheus.Observer
-	next    http.Handler
+	s        *service
+	pattern  string
+	timer    func() prometheus.Observer
+	next     http.Handler
+	watching bool
 }
 
 func (s *service) gate(pattern string, a access, next http.Handler) *gate {
-	return &gate{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next}
+	return &gate{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern)}
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{response: w.Header(), writer: w, class: g.class, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	who := &caller{response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
@@ -95,7 +96,13 @@ func (g *gate) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Pro
 	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
 		return problem
 	}
-	return who.awaitAdmission(ctx)
+	if problem := who.awaitAdmission(ctx); problem != nil {
+		return problem
+	}
+	if g.class != classUrgent || !who.Operates() {
+		who.takeTurn(ctx, turnCallCost)
+	}
+	return who.ended.Load()
 }
 
 // noteFailures tells the gate of the problems that a call meets after it.
@@ -125,6 +132,9 @@ func (c *caller) note(problem *rpc.Problem) {
 		fallthrough
 	case api.ReasonOverloaded, api.ReasonTooLarge:
 		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
+		if c.overloaded && problem != errStaffBusy {
+			return // the whole replica is full, which may be any token's doing
+		}
 		c.shares.mu.Lock()
 		defer c.shares.mu.Unlock()
 		c.share.trouble.turnedAway++
@@ -136,7 +146,7 @@ func (c *caller) note(problem *rpc.Problem) {
 // It holds back a caller that is turned away too often, since a client that
 // retries at once would otherwise take whole cores. And it discards the rest of an
 // HTTP/1 request, which would reset the connection and leave the caller with no answer.
-// Overload is how a busy gateway finds the outpost's speed, so staff hear of it at once.
+// Overload is how a busy gateway finds the outpost's speed, so staff hear of it at once, unless they are yielding to others.
 func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	c.releaseMemory()
 	c.shares.mu.Lock()
@@ -147,7 +157,7 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	if r.ProtoMajor > 1 {
 		r.Body.Close() // frees what has been buffered
 	}
-	if c.share.limits.public || !c.overloaded || c.indebted {
+	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
 		size := int64(0)
 		if unread {
 			size = r.ContentLength - wire.bytes

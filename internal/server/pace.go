@@ -66,12 +66,13 @@ func (r *recentCallers) note(id token.ID, now float64) {
 	r.latestAt = now
 }
 
-func (r *recentCallers) besides(id token.ID, now float64) bool {
+// within reports whether a token other than id has called in the last span of seconds.
+func (r *recentCallers) within(span float64, id token.ID, now float64) bool {
 	at := r.latestAt
 	if id == r.latest {
 		at = r.otherAt
 	}
-	return at != 0 && now-at < companySeconds
+	return at != 0 && now-at < span
 }
 
 // scanMeter is the meter that the token's scans are charged to, and wait for.
@@ -151,7 +152,7 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 	case sh.limits.public:
 		c.cost += scanCostFactor*took.Seconds() + float64(rows)*pageRowCost
 		c.spend(now)
-	case ss.recent.besides(sh.id, now):
+	case ss.recent.within(companySeconds, sh.id, now):
 		took, rows = max(took-shortScan, 0), max(rows-shortPage, 0)
 		sh.scanning.charge(now, scanCostFactor*took.Seconds()/sh.speed+float64(rows)*staffPageRowCost)
 	}
@@ -162,7 +163,7 @@ func (c *caller) spend(now float64) {
 	cost := c.cost
 	if !c.share.limits.public {
 		cost = c.waste.cost() - float64(c.waste.prepaidBytes)*bodyByteCost
-		if c.shares.recent.besides(c.share.id, now) {
+		if c.shares.recent.within(companySeconds, c.share.id, now) {
 			cost += float64(c.waste.replayedRows) * staffReplayCost
 		}
 	}

@@ -78,12 +78,18 @@ type share struct {
 	memory usage
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
+	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
+	turns        meter
+	firstInQueue chan struct{}
 
 	// The rest is guarded by shares.mu.
 	calls                      map[*caller]struct{}
 	idle                       list.List // of *connection, the oldest first
 	work, rejections, recorded meter
 	scanning                   meter // for staff, whose scans must not hold up their payments
+	// demand tells whether the token is heavy, which it then is until heavyUntil.
+	demand     meter
+	heavyUntil float64
 	// promised is when a batch of so many rows, which found no room for its answers, was told to come back.
 	promised       map[int]float64
 	heldRejections int
@@ -102,7 +108,8 @@ type shares struct {
 	connections int
 	// held counts the calls that are waiting for news, and holding the tokens that have any.
 	held, holding int
-	recent        recentCallers
+	// recent has every call, and light those that heavy tokens yield to.
+	recent, light recentCallers
 }
 
 // of finds or starts a token's share, or with nil the strangers'. The caller has the lock.
@@ -119,7 +126,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 				sh.limits = holderLimits
 			}
 			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
-			sh.promised = map[int]float64{}
+			sh.promised, sh.firstInQueue = map[int]float64{}, make(chan struct{}, 1)
 			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
 			sh.submissions, sh.lateScan = make(chan struct{}, int(pacedSubmissions*sh.speed)), make(chan struct{}, 1)
 			if !sh.limits.public {
@@ -133,8 +140,8 @@ func (ss *shares) of(claims *token.Claims) *share {
 
 // unused reports whether forgetting the share would change nothing. The caller has the lock.
 func (sh *share) unused(now float64) bool {
-	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} &&
-		sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
+	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
+		sh.demand.owed(now)+sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
 }
 
 // holdRejection says how long to hold back a rejection that discards so many bytes. If that is above

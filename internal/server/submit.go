@@ -37,7 +37,7 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 
 // submitInParts submits a batch a part at a time, unless it is atomic. Every payment
 // of the outpost waits behind the commands ahead of it, so none should be long.
-// Staff that are past their allowance get parts as small and as few as a holder's.
+// Staff that are past their allowance get parts as small and as few as a holder's, and those that yield get them as small.
 func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
 	sh, limits := who.share, who.share.limits
 	if limits.public || who.indebted {
@@ -47,12 +47,21 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 		}
 		defer func() { <-sh.submissions }()
 	}
-	if batch.Atomic || len(limits.firstPart(batch.Requests)) == len(batch.Requests) {
-		return s.node.Submit(ctx, batch)
-	}
 	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
-		part.Requests = limits.firstPart(rest)
+		switch {
+		case batch.Atomic:
+		case who.yielding:
+			part.Requests = holderLimits.firstPart(rest)
+		default:
+			part.Requests = limits.firstPart(rest)
+		}
+		if len(batch.Requests) > 1 { // the turn that the call took covers one payment
+			who.takeTurn(ctx, turnCost(part.Requests))
+		}
 		receipt, err := s.node.Submit(ctx, &part)
+		if len(part.Requests) == len(batch.Requests) {
+			return receipt, err
+		}
 		switch {
 		case err != nil && whole.Answers == nil:
 			return whole, err
@@ -77,10 +86,12 @@ func (partlySettled) Unwrap() error { return node.ErrUnknown }
 func (l *limits) firstPart(requests []ledger.Request) []ledger.Request {
 	n := 0
 	for text := 0; n < min(len(requests), l.partRows) && text < l.partText; n++ {
-		text += len(requests[n].Memo) + len(requests[n].PayeeName)
+		text += textBytes(&requests[n])
 	}
 	return requests[:n]
 }
+
+func textBytes(r *ledger.Request) int { return len(r.Memo) + len(r.PayeeName) }
 
 // takeRows charges for the rows of a batch, which can cost far more than their bytes suggest.
 func (c *caller) takeRows(rows int) error {

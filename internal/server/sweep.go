@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/token"
 )
 
 const (
@@ -89,19 +90,30 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 		socket.Close()
 	}
 	if due {
-		name := sh.id.String()
-		if sh.id == 0 {
-			name = "none"
-		}
-		s.log.Warn("a token is taking more than its share", "token", name, "calls_turned_away", report.turnedAway,
-			"calls_stalled", report.stalled, "requests_refused", report.refused, "connections_closed", report.closed)
+		s.logTrouble(sh.id, report)
 	}
 }
+
+func (s *service) logTrouble(id token.ID, t trouble) {
+	name := id.String()
+	if id == 0 {
+		name = "none"
+	}
+	if !t.metLimit() {
+		s.log.Info("the ledger refused many of a token's requests", "token", name, "requests_refused", t.refused)
+		return
+	}
+	s.log.Warn("a token is taking more than its share", "token", name, "calls_turned_away", t.turnedAway,
+		"calls_stalled", t.stalled, "requests_refused", t.refused, "connections_closed", t.closed)
+}
+
+// metLimit reports whether the token ran into a limit. A refusal, such as for lack of funds, is an ordinary answer.
+func (t *trouble) metLimit() bool { return t.turnedAway+t.stalled+t.closed > 0 }
 
 // take gives the counts if they are due for the log, and starts afresh. The first trouble is reported at once.
 func (t *trouble) take(now float64) (report trouble, due bool) {
 	report = *t
-	switch due = t.turnedAway+t.stalled+t.closed > 0 || t.refused >= manyRefusals; {
+	switch due = t.metLimit() || t.refused >= manyRefusals; {
 	case now < t.nextLog:
 		return report, false
 	case due:

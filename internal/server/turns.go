@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+
+	"meridian.example/meridian/internal/ledger"
+)
+
+// A token that sends as fast as it is answered keeps the cores and the log busy, and then every step of
+// another's call waits behind its work. So while a light token is calling, a heavy one's work is spread
+// evenly over time. Heavy tokens don't slow each other.
+//
+// The costs are in seconds. They trade a heavy token's speed for the others' latency, as journal/shares.md measures.
+const (
+	turnCallCost     = 100e-6
+	turnRowCost      = 10e-6
+	turnTextByteCost = 100e-9
+	// turnSlack is the work that may go at once, since timers are no finer.
+	turnSlack = 1e-3
+	// A token is heavy once it has asked for heavyBurst more than heavyPart of what the costs allow.
+	// The part is well under one, so that a token that is being held back still counts as heavy.
+	heavyPart  = 0.25
+	heavyBurst = 0.1
+	// heavySeconds is how long a token stays heavy.
+	heavySeconds = 1.0
+	// yieldSeconds is how long heavy tokens yield after a light one's call. It is short, so that a stray call costs them little.
+	yieldSeconds = 0.25
+)
+
+// yields reports whether a token's work is being spread out. The caller has the lock.
+func (ss *shares) yields(sh *share, now float64) bool {
+	return ss.light.within(yieldSeconds, sh.id, now)
+}
+
+// takeTurn holds work until its token's earlier work has had its time, if the token yields.
+// The wait is a few seconds at most, since the token's memory bounds the work that can be waiting.
+func (c *caller) takeTurn(ctx context.Context, cost float64) {
+	ss, sh, now := c.shares, c.share, uptime()
+	ss.mu.Lock()
+	if sh.demand.owed(now) <= heavyBurst/heavyPart {
+		sh.demand.charge(now, cost/heavyPart)
+	}
+	if sh.demand.owed(now) > heavyBurst/heavyPart {
+		sh.heavyUntil = now + heavySeconds
+	}
+	c.yielding = ss.yields(sh, now)
+	ss.mu.Unlock()
+	// Only the first in the queue watches the time. If each had a timer, all that fell due during a stall would go together.
+	if !c.yielding || !acquire(ctx, sh.firstInQueue) {
+		return
+	}
+	defer func() { <-sh.firstInQueue }()
+	if c.ended.Load() == nil {
+		c.pause(ctx, seconds(sh.turns.owed(uptime())-turnSlack))
+		sh.turns.charge(uptime(), cost)
+	}
+}
+
+// turnCost is the cost of submitting requests.
+func turnCost(requests []ledger.Request) float64 {
+	text := 0
+	for i := range requests {
+		text += textBytes(&requests[i])
+	}
+	return float64(len(requests))*turnRowCost + float64(text)*turnTextByteCost
+}
