@@ -35,7 +35,7 @@ type caller struct {
 	indebted bool
 	// watching says that the call asks about the replica, and not about money. Nobody yields to it, or a monitor would slow a gateway for good.
 	watching bool
-	// yielding says that a light token had just called when this call last took a turn.
+	// yielding says that the token was heavy, and a light one had just called, when this call last looked.
 	yielding bool
 	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int

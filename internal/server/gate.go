@@ -99,8 +99,8 @@ func (g *gate) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Pro
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
 	}
-	if g.class != classUrgent || !who.Operates() {
-		who.takeTurn(ctx, turnCallCost)
+	if (g.class != classUrgent || !who.Operates()) && who.mustYield(turnCallCost) {
+		who.queue(ctx, turnCallCost)
 	}
 	return who.ended.Load()
 }

@@ -48,15 +48,10 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 		defer func() { <-sh.submissions }()
 	}
 	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
-		switch {
-		case batch.Atomic:
-		case who.yielding:
-			part.Requests = holderLimits.firstPart(rest)
-		default:
-			part.Requests = limits.firstPart(rest)
-		}
-		if len(batch.Requests) > 1 { // the turn that the call took covers one payment
-			who.takeTurn(ctx, turnCost(part.Requests))
+		part.Requests = limits.nextPart(batch, rest)
+		if len(batch.Requests) > 1 && who.mustYield(turnCost(part.Requests)) { // the call's own turn covers one payment
+			part.Requests = holderLimits.nextPart(batch, rest)
+			who.queue(ctx, turnCost(part.Requests))
 		}
 		receipt, err := s.node.Submit(ctx, &part)
 		if len(part.Requests) == len(batch.Requests) {
@@ -83,7 +78,11 @@ func (e partlySettled) Error() string {
 
 func (partlySettled) Unwrap() error { return node.ErrUnknown }
 
-func (l *limits) firstPart(requests []ledger.Request) []ledger.Request {
+// nextPart gives the first of a batch's remaining requests that may go into the log together.
+func (l *limits) nextPart(batch *ledger.Batch, requests []ledger.Request) []ledger.Request {
+	if batch.Atomic {
+		return requests
+	}
 	n := 0
 	for text := 0; n < min(len(requests), l.partRows) && text < l.partText; n++ {
 		text += textBytes(&requests[n])

@@ -20,7 +20,7 @@ const (
 	// A token is heavy once it has asked for heavyBurst more than heavyPart of what the costs allow.
 	// The part is well under one, so that a token that is being held back still counts as heavy.
 	heavyPart  = 0.25
-	heavyBurst = 0.1
+	heavyBurst = 0.03
 	// heavySeconds is how long a token stays heavy.
 	heavySeconds = 1.0
 	// yieldSeconds is how long heavy tokens yield after a light one's call. It is short, so that a stray call costs them little.
@@ -29,24 +29,28 @@ const (
 
 // yields reports whether a token's work is being spread out. The caller has the lock.
 func (ss *shares) yields(sh *share, now float64) bool {
-	return ss.light.within(yieldSeconds, sh.id, now)
+	return now < sh.heavyUntil && ss.light.within(yieldSeconds, sh.id, now)
 }
 
-// takeTurn holds work until its token's earlier work has had its time, if the token yields.
-// The wait is a few seconds at most, since the token's memory bounds the work that can be waiting.
-func (c *caller) takeTurn(ctx context.Context, cost float64) {
+// mustYield counts work towards the token's demand, and reports whether the work must wait in its queue.
+func (c *caller) mustYield(cost float64) bool {
+	const most = heavyBurst / heavyPart
 	ss, sh, now := c.shares, c.share, uptime()
 	ss.mu.Lock()
-	if sh.demand.owed(now) <= heavyBurst/heavyPart {
-		sh.demand.charge(now, cost/heavyPart)
-	}
-	if sh.demand.owed(now) > heavyBurst/heavyPart {
-		sh.heavyUntil = now + heavySeconds
+	defer ss.mu.Unlock()
+	if sh.demand.charge(now, cost/heavyPart); sh.demand.owed(now) > most {
+		sh.demand.paidAt, sh.heavyUntil = now+most, now+heavySeconds
 	}
 	c.yielding = ss.yields(sh, now)
-	ss.mu.Unlock()
+	return c.yielding
+}
+
+// queue holds work until its token's earlier work has had its time.
+// That is a few seconds at most, since the token's memory bounds the work that can be waiting.
+func (c *caller) queue(ctx context.Context, cost float64) {
+	sh := c.share
 	// Only the first in the queue watches the time. If each had a timer, all that fell due during a stall would go together.
-	if !c.yielding || !acquire(ctx, sh.firstInQueue) {
+	if !acquire(ctx, sh.firstInQueue) {
 		return
 	}
 	defer func() { <-sh.firstInQueue }()

@@ -9,6 +9,12 @@ import (
 	"meridian.example/meridian/internal/token"
 )
 
+func takeTurn(t *testing.T, who *caller) {
+	if who.mustYield(turnCallCost) {
+		who.queue(t.Context(), turnCallCost)
+	}
+}
+
 // flood makes calls of a gateway's token, a hundred at a time, that each take a millisecond. It gives how many it made in a second.
 func flood(t *testing.T, ss *shares, id token.ID) (made int) {
 	var mu sync.Mutex
@@ -19,7 +25,7 @@ func flood(t *testing.T, ss *shares, id token.ID) (made int) {
 		callers.Go(func() {
 			for time.Now().Before(until) {
 				who := enterAs(ss, id, token.Gateway)
-				who.takeTurn(t.Context(), turnCallCost)
+				takeTurn(t, who)
 				time.Sleep(time.Millisecond)
 				who.leave()
 				mu.Lock()
@@ -40,7 +46,7 @@ func trickle(t *testing.T, ss *shares, watching bool) {
 		start := time.Now()
 		who := &caller{Claims: &token.Claims{ID: 2, Role: token.Holder}, shares: ss, watching: watching, connection: &connection{closed: true}}
 		who.enter()
-		who.takeTurn(t.Context(), turnCallCost)
+		takeTurn(t, who)
 		who.leave()
 		if waited := time.Since(start); waited > 0 {
 			t.Errorf("a light token waited %v", waited)
