@@ -41,6 +41,8 @@ type Batch struct {
 	Atomic   bool
 	Key      string
 	Requests []Request
+	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
+	Prompt bool
 }
 
 // Outcome is what became of a request.

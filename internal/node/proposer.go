@@ -46,6 +46,8 @@ type proposer struct {
 	inFlight int
 	// crowded says that the last command was shared, or that a batch has since come while another was under way.
 	crowded bool
+	// prompt says that a queued batch is not to be held for others.
+	prompt bool
 	// holdUntil is when the next command may leave without having enough. holding says that a timer is set for then.
 	holdUntil time.Duration
 	holding   bool
@@ -78,15 +80,15 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 		proposal.Receipt.FinalPosition = r.news.summary().Final.Position
 		done(proposal.Receipt, nil)
 	default:
-		r.propose(proposal, done)
+		r.propose(proposal, b.Prompt, done)
 	}
 }
 
-func (r *Replica) propose(proposal *ledger.Proposal, done func(ledger.Receipt, error)) {
+func (r *Replica) propose(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
 	if l := r.ledger.Load(); l != nil {
 		l.JudgeNames(proposal)
 	}
-	r.proposer.add(proposal, done)
+	r.proposer.add(proposal, prompt, done)
 }
 
 func (r *Replica) admit(urgent bool) error {
@@ -107,7 +109,7 @@ func (r *Replica) admit(urgent bool) error {
 	return nil
 }
 
-func (p *proposer) add(proposal *ledger.Proposal, done func(ledger.Receipt, error)) {
+func (p *proposer) add(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
 	rows := int64(len(proposal.Receipt.Answers))
 	p.rows.Add(rows)
 	alone := p.batches.Add(1) == 1
@@ -118,7 +120,7 @@ func (p *proposer) add(proposal *ledger.Proposal, done func(ledger.Receipt, erro
 		case err == nil:
 			done(proposal.Receipt, nil)
 		case errors.Is(err, ledger.ErrStaleVerdict):
-			p.r.chores.Post(func() { p.r.propose(proposal, done) })
+			p.r.chores.Post(func() { p.r.propose(proposal, prompt, done) })
 		default:
 			done(ledger.Receipt{}, err)
 		}
@@ -126,14 +128,17 @@ func (p *proposer) add(proposal *ledger.Proposal, done func(ledger.Receipt, erro
 	proposal.Err, proposal.Done = nil, func() { p.r.confirmOutcome(proposal.Err, answer) }
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
-	p.crowded = p.crowded || !alone
+	p.crowded, p.prompt = p.crowded || !alone, p.prompt || prompt
 	due := proposal.Size() >= enoughBytes ||
-		p.inFlight < smallCommandsInFlight && (!p.holding || len(p.queue) >= enoughBatches)
+		p.inFlight < smallCommandsInFlight && p.mayLeave()
 	p.mu.Unlock()
 	if due {
 		p.flush()
 	}
 }
+
+// mayLeave reports whether the queue need not wait for the timer. The caller has the lock.
+func (p *proposer) mayLeave() bool { return !p.holding || p.prompt || len(p.queue) >= enoughBatches }
 
 // take removes the next command's batches from the queue, if one is due.
 func (p *proposer) take() ledger.Proposals {
@@ -147,13 +152,14 @@ func (p *proposer) take() ledger.Proposals {
 		return nil
 	}
 	now := p.r.config.Runtime.Now()
-	if p.crowded && now < p.holdUntil && n < enoughBatches && size < enoughBytes {
+	if p.crowded && !p.prompt && now < p.holdUntil && n < enoughBatches && size < enoughBytes {
 		p.hold(p.holdUntil - now)
 		return nil
 	}
 	p.holdUntil, p.crowded = now+min(gatherFactor*(p.commitTime-quickCommit), maxGather), n > 1
 	taken := p.queue[:n:n]
 	p.queue = append(ledger.Proposals(nil), p.queue[n:]...)
+	p.prompt = p.prompt && len(p.queue) > 0
 	p.inFlight++
 	return taken
 }
@@ -180,7 +186,7 @@ func (p *proposer) send() {
 			p.mu.Lock()
 			p.inFlight--
 			p.commitTime += (min(p.r.config.Runtime.Now()-sent, maxGather) - p.commitTime) / 16
-			due := len(p.queue) > 0 && (!p.holding || len(p.queue) >= enoughBatches)
+			due := len(p.queue) > 0 && p.mayLeave()
 			p.mu.Unlock()
 			if due {
 				p.flush()

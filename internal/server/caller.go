@@ -37,6 +37,8 @@ type caller struct {
 	watching bool
 	// yielding says that the token was heavy, and a light one had just called, when this call last looked.
 	yielding bool
+	// favoured says that the token was light, and a heavy one was yielding.
+	favoured bool
 	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int
 	readTime time.Duration

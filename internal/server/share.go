@@ -110,6 +110,8 @@ type shares struct {
 	held, holding int
 	// recent has every call, and light those that heavy tokens yield to.
 	recent, light recentCallers
+	// yieldingUntil is a moment after a heavy token last had to yield.
+	yieldingUntil float64
 }
 
 // of finds or starts a token's share, or with nil the strangers'. The caller has the lock.

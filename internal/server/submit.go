@@ -53,6 +53,7 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 			part.Requests = holderLimits.nextPart(batch, rest)
 			who.queue(ctx, turnCost(part.Requests))
 		}
+		part.Prompt = who.favoured
 		receipt, err := s.node.Submit(ctx, &part)
 		if len(part.Requests) == len(batch.Requests) {
 			return receipt, err

@@ -12,8 +12,8 @@ import (
 //
 // The costs are in seconds. They trade a heavy token's speed for the others' latency, as journal/shares.md measures.
 const (
-	turnCallCost     = 100e-6
-	turnRowCost      = 10e-6
+	turnCallCost     = 160e-6
+	turnRowCost      = 20e-6
 	turnTextByteCost = 100e-9
 	// turnSlack is the work that may go at once, since timers are no finer.
 	turnSlack = 1e-3
@@ -41,7 +41,10 @@ func (c *caller) mustYield(cost float64) bool {
 	if sh.demand.charge(now, cost/heavyPart); sh.demand.owed(now) > most {
 		sh.demand.paidAt, sh.heavyUntil = now+most, now+heavySeconds
 	}
-	c.yielding = ss.yields(sh, now)
+	if c.yielding = ss.yields(sh, now); c.yielding {
+		ss.yieldingUntil = now + yieldSeconds
+	}
+	c.favoured = now >= sh.heavyUntil && now < ss.yieldingUntil
 	return c.yielding
 }
 
