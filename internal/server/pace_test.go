@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/rpc"
 	"meridian.example/meridian/internal/server/rig"
 	"meridian.example/meridian/internal/token"
@@ -139,4 +141,31 @@ func TestAGatewaysReplaysArePacedBesideOthers(t *testing.T) {
 	if most := burst + perSecond*time.Since(start).Seconds(); float64(rows) > most {
 		t.Errorf("%d rows were replayed, want at most %.0f", rows, most)
 	}
+}
+
+func TestAGatewaysBatchesMakeWayForAHoldersPayments(t *testing.T) {
+	var split, prompt atomic.Bool
+	script := &rig.Script{OnSubmit: func(_ int, batch *ledger.Batch) error {
+		switch rows := len(batch.Requests); {
+		case batch.Atomic && rows != 1000:
+			t.Errorf("an atomic batch was cut to %d rows", rows)
+		case rows == 256:
+			split.Store(true)
+		case rows == 1 && batch.Prompt:
+			prompt.Store(true)
+		}
+		return nil
+	}}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	holder, gateway := triesOnce(n, holderToken(n, 1)), triesOnce(n, n.Mint(token.Claims{Role: token.Gateway}))
+	batch, whole := batchFrom("earth-1:1", "k", 3000, 1), batchFrom("earth-1:1", "a", 1000, 1)
+	whole.Atomic, whole.Key = true, "whole"
+	rig.Must(gateway.PayBatch(rig.Context(t), batch))(t)
+	equal(t, "a lone gateway's batch is split", split.Load(), false)
+	eventually(t, "the gateway to yield, and the holder to go promptly", func() bool {
+		rig.Must(holder.Pay(rig.Context(t), payment(client.NewKey())))(t)
+		equal(t, "the answers", len(rig.Must(gateway.PayBatch(rig.Context(t), batch))(t).Answers), len(batch.Payments))
+		rig.Must(gateway.PayBatch(rig.Context(t), whole))(t)
+		return split.Load() && prompt.Load()
+	})
 }
