@@ -37,7 +37,7 @@ Scans have a meter of their own, so that a gateway's statements never hold up it
 
 These are others' payment p99 in ms, alone and beside a gateway, on 6 cores at load averages of 10 to 65. Each is one run.
 
-| Habit | Not paced | First attempt | Now |
+| Habit | Not paced | First attempt | With waste paced |
 |---|---|---|---|
 | gzip bodies | 7.3, 30 (and 2.6, 95 on 8 cores) | Charged at the call's end: 8.2, 11 and 4.6, 63, since 200 calls were let in together whenever the debt was paid | Charged while inflating: 3.4, 6.5 |
 | Bodies of unknown length | 6.4, 16 | | 8.5, 8.1 |
@@ -47,10 +47,42 @@ These are others' payment p99 in ms, alone and beside a gateway, on 6 cores at l
 | 1,000 balances at a time | | | Not paced: 4.9, 103 |
 
 The last three miss the target of twice the p99 alone, and so did others' statements beside full statements, at 2.7 and 6.6.
-The last two can't be told from an honest gateway at full speed, so they need a queue that takes tokens in turn.
+The last two can't be told from an honest gateway at full speed, which the next section deals with.
 
 With waste and scans paced, `bench capacity --outposts 1 --payments 3000000` made 726,000, 617,000 and 712,000 a second,
 against 608,000, 734,000 and 652,000 without.
+
+## Heavy tokens yield to light ones
+
+A client that sends as fast as it is answered fills whatever it is given, so the others wait wherever its work piles up.
+Traces of the leader, taken once the queue below was in place, still showed 31 to 36 s of goroutines waiting to be scheduled
+in 2 s, mostly calls that one read barrier or commit had woken together, against 1 to 6 s on mutexes. Beside single payments, others'
+median payment rose by 8 ms and their median statement by 2, which pointed at the proposer's gathering delay.
+
+These are others' payment p99 in ms, alone and beside a gateway, each from one run. The first four rows had 6 fixed cores, which other
+work shared. The last two had any core, with `GOMAXPROCS=6`, and ran one after the other.
+
+| Attempt | Load average | 1,000 balances | 1,000 payments | Long memos | Replays | New batches |
+|---|---|---|---|---|---|---|
+| 10,000 calls or 100,000 rows a second, and a timer for each call | 56 and rising | 43, 4,211 | 23, 10,029 | 14, 30 | 37, 208 | |
+| One queue for the token, whose head alone watches the time | 108 to 184 | 11, 17 | 8.2, 20 | 7.7, 21 | | |
+| Only heavy tokens queue | 71 to 86 | 9.2, 22 | 24, 29 | 9.4, 19 | 12, 18 | |
+| 6,250 calls or 50,000 rows, and light payments skip the gathering | 41 to 72 | 12, 20 | 11, 28 | 12, 11 | 7.0, 7.4 | |
+| The same, which is what was kept | 45 to 54 | 7.8, 13 | 4.5, 7.6 | 19, 10 | 5.3, 5.1 | 4.2, 5.8 |
+| No yielding | 54 | 4.3, 47 | 7.3, 36 | 3.8, 32 | 3.7, 14 | 6.9, 108 |
+
+The host was too noisy to settle the target: one more run of the fourth row gave 9.3 and 52 beside long memos. Against the usual 4 ms
+alone, balances and long memos would still miss it. Medians are steadier. Beside single payments and long memos, others'
+median was 2.8 and 2.4 times that alone in the third row, and about the same as alone in the fourth.
+
+- With a timer for each call, all that fall due during a stall go together. The host's load rose steeply during that run, so how much this cost is not known.
+- A bound on a token's calls in progress was not built. It would tie an honest gateway's speed to the disk's latency, and held calls would use up its slots.
+- A queue that only orders tokens was not built either. It would leave the cores and the log as full as before.
+- The price is a gateway's speed while others call. The rates are above the 4,000 payments a second that are the target for a whole network in production.
+- An atomic batch waits its turn but can't be cut, so others still wait behind a large one.
+
+A lone token never yields. `bench capacity --outposts 1` made 880,000 and 821,000 a second, against 904,000 and 871,000 before.
+With `--batch 1` it made 31,000 and 41,200, against 39,200 and 32,100.
 
 ## Decisions
 
