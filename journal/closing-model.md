@@ -113,9 +113,8 @@ opening that a survivor has already paid. [That account is opened again](restore
 allows such an entry only where an acknowledged opening is lost and another outpost has paid it.
 
 Branches seldom meet in the usual mix, so 200 more seeds were run in which every loss takes every outpost. One got stuck,
-and that fault remains. Backups are compared only with survivors, so two restored outposts can each trust their own version
-of a stream, if one comes from a last disk with an uncommitted tail. The closing then waits, and the alarm asks for another restore.
-Making one give way to the proposal would end the wait, but could drop acknowledged payments in favour of that tail.
+since two restored outposts each trusted their own version of a stream, and one came from a last disk with an uncommitted tail.
+In another such run, late datagrams contradicted a tail and raised a false fork. [restore.md](restore.md#when-backups-contradict-each-other) has both fixes.
 
 ### Planted bugs
 

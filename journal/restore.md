@@ -47,8 +47,8 @@ These choices were weighed on paper, and only the last of each group was built.
 
 Names can't tell two branches of one incarnation apart. Those come from disks that were put back by
 hand, from the uncommitted tail of a last disk, and from backups older than a restore by format 1.
-For them a recovering outpost compares chains with the survivors, and sends nothing from its backup
-until one bears it out. A chain says that two streams differ, but not where. A ladder of chains in
+For them a recovering outpost compares chains with [its witnesses](#when-backups-contradict-each-other), and sends nothing from its backup
+until they bear it out. A chain says that two streams differ, but not where. A ladder of chains in
 every answer would find the place at once, at about 180 bytes a stream in every note. Going back 16
 times as far after each contradiction costs nothing in the usual case, and a round trip a try in the rare one.
 At first any refused piece counted as a contradiction, and cost 16 sound entries with their keys. Now it must
@@ -103,6 +103,30 @@ is decided until all have one lineage. Three more rules were needed.
 | A late note from a dead life made an outpost give up its branch for one that no backup had | It waits until every peer has echoed its rank. That costs a round trip, in this case only |
 | An outpost on a survivor's branch could give way to a backup with a later date | It compares itself only with the best of all peers |
 | With that wait, two outposts that give a branch up in turn could teach it back to each other, as `model/branches.pml` shows | A recovering outpost doesn't learn from a peer whose branch is outranked |
+
+## When backups contradict each other
+
+At first only survivors were witnesses. With none left, a last disk's tail and another outpost's copy of what was
+committed in its place were both trusted, and the closing waited for ever. One of 200 random runs that lost every outpost did that.
+
+| Who gives way | Verdict |
+|---|---|
+| Whoever differs from the proposal | The closer may hold the tail, and acknowledged payments would be dropped for it |
+| The shorter stream | A tail can be the longer |
+| Always the stream's home | An earlier closing may have kept the tail, with acknowledged payments on top. An older backup would undo them |
+| **The worse claim, in one order that all share** | Survivors come first, then those that hold all that the last closing kept, then copies away from the home, then the longer, then the first outpost |
+
+A copy beats the home's own because an outpost sends only what it has committed. A witness that is still checking its own
+backup may be the wrong one, so its note says so, and nothing is dropped on its word until it is done.
+`TestAnotherOutpostsBackupBeatsAnUncommittedTail` and `TestATailThatAClosingKeptBeatsAnOlderBackup` hold the two sides.
+
+Two cases are left. Each stream is checked once in a life, so a contradiction that turns up later, as when a peer is restored again
+from another backup in mid-closing, can still stop the closing with an alarm. And a backup made in mid-closing can hold a copy
+of a tail, which then counts as committed.
+
+A tail that nobody contradicts is sent out, and late datagrams of the lost life may contradict it then. That used to raise a fork, which
+the alarm hid until the cut lifted it. Now a conflict in a stream that is being closed, or at a recovering outpost, only marks a suspect.
+Ignoring it would be wrong, since the closing that is decided may be an earlier one that doesn't cut that stream. The fork is raised then.
 
 ## An opening that is cut after it was paid
 

@@ -18,6 +18,8 @@ type Answer struct {
 	Extended entry.Time
 	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
 	Halted bool
+	// Checking has a bit for each stream in which a recovering outpost has yet to check its backup.
+	Checking uint64
 
 	// These are set while it has promised a ballot. Final and Heard are by stream:
 	// the entries that are final, and the highest number and watermark heard of.
@@ -38,6 +40,9 @@ type Answer struct {
 func (a *Answer) Append(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Root), a.Life)
 	dst = a.Promised.append(wire.Bool(wire.Bool(wire.Int(dst, a.Extended), a.Recovering), a.Halted))
+	if a.Recovering {
+		dst = wire.Uint(dst, a.Checking)
+	}
 	if a.HasPromised() {
 		dst = wire.Int(appendWatermark(dst, a.AtPromise), a.FinalStamp)
 		for s := range a.Final {
@@ -63,6 +68,9 @@ func (a *Answer) Append(dst []byte) []byte {
 func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 	a.Closings, a.Lineage, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
 	a.Extended, a.Recovering, a.Halted, a.Promised.Ballot = entry.Time(r.Int()), r.Bool(), r.Bool(), readBallot(r, outposts)
+	if a.Recovering {
+		a.Checking = r.Uint()
+	}
 	if a.HasPromised() {
 		a.AtPromise, a.FinalStamp = readWatermark(r), entry.Stamp(r.Int())
 		for range outposts {

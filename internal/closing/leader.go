@@ -32,7 +32,7 @@ type Leader struct {
 	// Peers is by outpost, and nil where nothing has been heard. Peers[Home] needs only its Answer.
 	Peers   []*Peer
 	Streams Streams
-	// Unchecked is by stream, or nil. It marks those whose entries from the backup no survivor has borne out yet.
+	// Unchecked is by stream, or nil. It marks those whose entries from the backup no witness has borne out yet.
 	Unchecked []bool
 	Random    func() uint64
 	// Wall is the wall clock. It dates a closing, and decides nothing else.
@@ -216,40 +216,6 @@ func (l *Leader) awaitReaders() Wait {
 		return wait
 	}
 	return l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Outdated })
-}
-
-// checkBackup compares what came from the backup with what the survivors hold.
-// Names keep lost entries apart, so they differ only if the backup's outpost
-// had forked, or if it dates from before a restore by format version 1.
-func (l *Leader) checkBackup() (*Move, error) {
-	var trusted []entry.Outpost
-	for s, unchecked := range l.Unchecked {
-		borneOut := unchecked
-		for o, p := range l.Peers {
-			if !unchecked || entry.Outpost(o) == l.Home {
-				continue
-			}
-			if !l.survivor(p) {
-				borneOut = borneOut && l.level(p)
-				continue
-			}
-			held, same, err := l.compare(p.Prefixes[s])
-			if err != nil {
-				return nil, err
-			}
-			if held && !same {
-				return &Move{Doubt: &p.Prefixes[s]}, nil
-			}
-			borneOut = borneOut && held // or else its next piece will tell
-		}
-		if borneOut {
-			trusted = append(trusted, entry.Outpost(s))
-		}
-	}
-	if trusted == nil {
-		return nil, nil
-	}
-	return &Move{Trust: trusted}, nil
 }
 
 func (l *Leader) compare(e Evidence) (held, same bool, err error) { return e.Compare(l.Streams) }

@@ -15,7 +15,7 @@ func (l *Ledger) Rewind(index uint64, keep []entry.Number) error {
 	if err := l.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
 		return err
 	}
-	l.state.Fork, l.state.Marks = "", append([]marks(nil), l.state.Marks...)
+	l.state.Fork, l.state.Suspects, l.state.Marks = "", 0, append([]marks(nil), l.state.Marks...)
 	for s := range entry.Outpost(l.outposts) {
 		if keep[s] != closing.Uncut {
 			l.state.Marks[s] = marks{Usable: l.view.LastStamp(s)}

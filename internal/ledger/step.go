@@ -74,6 +74,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	l.mu.Lock()
 	if err = l.clearStreams(); err == nil {
+		l.forkIfSuspected()
 		l.tick(next)
 		err = l.buildGuards()
 	}
@@ -185,7 +186,7 @@ func (l *Ledger) takeEffect(in *intake, final *finality) error {
 	// Format 1 named only the last, and its replicas must agree with this one.
 	for _, c := range slices.Backward(in.conflicts) {
 		if l.state.unchecked(c.stream) == 0 {
-			l.state.fork(c.why, c.stream)
+			l.state.blame(c)
 		}
 		if l.state.Format >= Format2 { // the wrong piece may be a parked one, which would stop the stream for good
 			if err := l.store.DiscardParked(c.stream, l.accounts.unpend); err != nil {

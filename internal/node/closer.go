@@ -83,6 +83,11 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 			known = min(known, peer.Closings)
 		}
 	}
+	for stream, unchecked := range s.Unchecked {
+		if unchecked {
+			a.Checking |= 1 << stream
+		}
+	}
 	if known < len(s.Lineage) {
 		a.After, a.Teaches = s.Lineage[:known].ID(), s.Lineage[known:]
 	}

@@ -1,0 +1,51 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/closing"
+	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// Earth holds the tail of Mars's last disk, and then gets late datagrams with what Mars committed in its place.
+func TestAContradictionDuringAClosingIsAForkOnlyIfItsStreamIsNotCut(t *testing.T) {
+	for name, c := range map[string]struct{ recovering, cut bool }{
+		"at a survivor":                    {cut: true},
+		"at a restored outpost":            {recovering: true, cut: true},
+		"at a survivor, uncut":             {},
+		"at a restored outpost, and uncut": {recovering: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, salvaged, dead := newOutpost(t, earth), newOutpost(t, mars), newOutpost(t, mars)
+			salvaged.pay(account(mars, 1), account(earth, 1), 1)
+			dead.pay(account(mars, 1), account(earth, 1), 2)
+			salvaged.tick(time.Second)
+			dead.tick(time.Second)
+			move := func(m closing.Move) { must(t, e.control(ledger.Control{Move: &m})) }
+			outposts := len(e.Summary().Usable)
+			decided := closing.Closing{ID: 1, Needs: make([]closing.Prefix, outposts)}
+			if c.recovering {
+				must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
+				decided.Cuts = append(decided.Cuts, closing.Cut{Stream: earth, Count: accountsEach, Opens: 7})
+			} else {
+				lives := make([]entry.Incarnation, outposts)
+				lives[mars] = 8
+				move(closing.Move{Promise: &closing.Call{Ballot: closing.Ballot{Round: 1, Life: 8, Closer: mars}, Lives: lives}})
+			}
+			if c.cut {
+				decided.Cuts = append(decided.Cuts, closing.Cut{Stream: mars, Count: accountsEach + 1, Opens: 8})
+			}
+			e.step(salvaged.entries(accountsEach + 1))
+			e.step(dead.entries(accountsEach + 1))
+			want(t, "the fork during the closing", e.Summary().Fork, "")
+			e.crash()
+
+			move(closing.Move{Learn: &decided})
+			e.tick(time.Second)
+			want(t, "whether a fork is laid to Mars", strings.Contains(e.Summary().Fork, "mars"), !c.cut)
+		})
+	}
+}
