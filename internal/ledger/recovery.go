@@ -45,7 +45,7 @@ type recovery struct {
 	Pinned entry.Stamp `json:",omitempty"`
 	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
 	Shown entry.Stamp `json:",omitempty"`
-	// Unchecked is by stream: the entries from the backup that no survivor has borne
+	// Unchecked is by stream: the entries from the backup that no witness has borne
 	// out yet. Doubts counts the times that one has contradicted them.
 	Unchecked []entry.Number `json:",omitempty"`
 	Doubts    int            `json:",omitempty"`
