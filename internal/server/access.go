@@ -133,6 +133,8 @@ func (s *service) verify(secret string) (*token.Claims, *rpc.Problem) {
 		return nil, rpc.Problemf(api.ReasonBadToken, "%v", err)
 	case s.node.Revoked(ledger.TokenID(claims.ID)):
 		return nil, errRevoked
+	case claims.NeedsRecord() && s.node.EndedByRestore(ledger.TokenID(claims.ID), claims.Life):
+		return nil, errEndedByRestore
 	}
 	return claims, nil
 }
