@@ -147,6 +147,24 @@ restore of the payer was stuck, since its rehearsal cut a payment that was final
 
 That entry can be lost in its turn, so a rehearsal also leaves alone the payments that the last closing kept.
 
+## Tokens and numbers that outlive the disks
+
+The guess was that naming revoked tokens with `--revoke` is enough, and spares the holders. On real processes, a revoked
+token paid again after a plain restore. And a lost account's number went to the next customer, who got its payers'
+money, and whose balance the first holder's token could spend.
+
+| Option | Verdict |
+|---|---|
+| Send revocations to peers | One made in a blackout is still lost |
+| Change the signing key | It is in every replica's folder and the admin folder, and no holder could be spared |
+| End tokens by their time of issue | Safety would rest on clocks |
+| Ask for a record of every token | A follower that lags would refuse a new token |
+| **Put the latest restore's name in each token, and ask only older ones for a record** | The restore drops or revokes the records, unless told `--keep-tokens`. Dropping an opening drops its holders' too |
+
+The admin folder's tokens are signed with no outpost's help, and are needed to watch the restore, so they stay.
+Nobody knows how many openings were lost, so numbering skips a million. It does so once for each restore so far,
+or two restores from one backup would skip to the same number.
+
 ## How long it takes
 
 Mars was restored from its peers on the reference network: `meridian up` at 60x, 15 processes, on 32
@@ -176,4 +194,3 @@ that the standing branch had paid. Both are fixed, so that batch must be run aga
 | When does it serve again? | Once its final history reaches the lowest survivor's watermark at the promise. No frontier that it ever had can be higher |
 | What is left of eras? | Their replay, since a log or backup of format 1 may hold one, and a constant number that old receivers expect in each parcel |
 | Links relay along the quickest paths *from* a stream's home | While the home recovers, every link offers all that its far end lacks |
-| Revoke every token from before the restore? | No: that locks out every holder. The operator names them with `--revoke` |
