@@ -67,9 +67,18 @@ and programs that read the first release's ten columns keep working.
 A refusal leaves no entry, so nothing can recognize it. `verify` sees a repeat, but not whether it was meant: the flag
 is in no entry, since the history hash must not change. It lists repeats and leaves the verdict to the reader.
 
-## Keys that are lost without need
+## Keys that two branches share
 
-An outpost that gives up a branch drops all that it made since its first restore, because peers name only the end
-of their lineage and it can't tell where the two part. The shared entries come back without the keys that its backup had.
-A retry gets `possible_duplicate` with the right id, so nothing is paid twice. The checker still counts that as a
-broken promise, and it is one: keeping the keys needs the closing protocol to find the last shared closing first.
+At first an outpost that gave up a branch dropped all that it had made since its first restore, because peers named only
+the end of their lineage. The entries that both branches shared came back without the keys that its backup had, so a retry got
+`possible_duplicate` where it should replay. About one random run in 1,400 found it, and
+`TestAnOutpostKeepsTheKeysThatBothBranchesShare` reproduces it. Only the last of these options was built.
+
+| Option | Verdict |
+|---|---|
+| Keep the keys of entries that come back the same | Records name entries by serials, which a drop retires. And a shared entry that no other backup has would still be lost |
+| Give up one closing at a time | Each is a new life, so each costs a round trip |
+| Put the ID of every closing in every note | Costs every link for ever |
+| **Teach the whole lineage to a recovering peer whose own is no prefix of it** | The peer finds the last shared closing, and drops only what follows. It needs no new field in a note, and the lesson travels with the echo that the peer already waits for |
+
+`model/branches.pml` doesn't cover this, since its branches share no closing. The simulator does.

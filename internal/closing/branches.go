@@ -22,14 +22,14 @@ func (a *Answer) outranks(b *Answer) bool {
 	return cmp.Or(cmp.Compare(a.Extended, b.Extended), cmp.Compare(a.Lineage, b.Lineage)) > 0
 }
 
-// overruled reports whether a recovering outpost must give its lineage up. That costs
-// the payments made under it, so the outpost first waits until every peer has echoed its
-// rank. An earlier answer may be a dead life's, of a branch that no backup has.
-func (l *Leader) overruled() bool {
+// overruled reports whether a recovering outpost must give its branch up, and how many closings
+// it keeps. That costs the payments made under the rest, so the outpost first waits until every
+// peer has echoed its rank. An earlier answer may be a dead life's, of a branch that no backup has.
+func (l *Leader) overruled() (shared int, _ bool) {
 	best := l.self()
 	for _, p := range l.Peers {
 		if p != l.self() && (p == nil || l.rankAt(p) != l.Rank) {
-			return false
+			return 0, false
 		}
 		if p.outranks(&best.Answer) {
 			best = p
@@ -38,12 +38,29 @@ func (l *Leader) overruled() bool {
 	return l.diverged(best)
 }
 
-// diverged reports whether p knows closings that are not this outpost's.
-func (l *Leader) diverged(p *Peer) bool {
-	if p.Closings > len(l.Lineage) {
-		return p.Closings-len(p.Teaches) <= len(l.Lineage) && l.taughtBy(p) == nil
+// diverged reports whether p has taught enough to show that its lineage parts
+// from this outpost's, and after how many closings.
+func (l *Leader) diverged(p *Peer) (shared int, _ bool) {
+	shared = p.Closings - len(p.Teaches)
+	if shared < 0 || shared > len(l.Lineage) || l.Lineage[:shared].ID() != p.After {
+		return 0, false
 	}
-	return l.Lineage[:p.Closings].ID() != p.Lineage
+	for i := 0; i < len(p.Teaches) && shared < len(l.Lineage); i++ {
+		if l.Lineage[shared].ID != p.Teaches[i].ID {
+			return shared, true
+		}
+		shared++
+	}
+	return 0, false
+}
+
+// Knows is how many of a lineage's closings need not be taught to the outpost that gave this answer.
+// A recovering one that may be on another branch needs them all, to find where the two part.
+func (a *Answer) Knows(lineage Lineage) int {
+	if _, prefix := lineage.Since(a.Lineage); a.Recovering && !prefix {
+		return 0
+	}
+	return a.Closings
 }
 
 // mayBeOverruled reports whether p's lineage may have to give way to another peer's.

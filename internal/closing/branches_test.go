@@ -80,3 +80,29 @@ func TestAClosingIsDatedByItsCloser(t *testing.T) {
 		t.Fatalf("it is dated %d", got)
 	}
 }
+
+func TestOnlyWhatFollowsTheSharedClosingsIsGivenUp(t *testing.T) {
+	own := Lineage{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	for name, test := range map[string]struct {
+		earths Lineage
+		shared int
+	}{
+		"nothing is shared":  {Lineage{{ID: 7}, {ID: 8}}, 0},
+		"Earth's is shorter": {Lineage{{ID: 1}, {ID: 2}, {ID: 7}}, 2},
+		"Earth's is longer":  {Lineage{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 7}, {ID: 8}}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := allRestored()
+			l.Lineage, l.Peers[mars].Closings, l.Peers[mars].Lineage = own, len(own), own.ID()
+			p := l.Peers[earth]
+			p.Recovering, p.Closings, p.Lineage = false, len(test.earths), test.earths.ID()
+			if move, _, err := l.Next(); err != nil || move != nil && move.Forget != 0 {
+				t.Fatalf("before it was taught, got %+v, %v", move, err)
+			}
+			p.Teaches = test.earths[l.self().Knows(test.earths):]
+			if move, _, err := l.Next(); err != nil || move == nil || move.Forget == 0 || move.Shared != test.shared {
+				t.Fatalf("got %+v, %v", move, err)
+			}
+		})
+	}
+}

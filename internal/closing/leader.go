@@ -106,8 +106,8 @@ func (l *Leader) next() (*Move, Wait, error) {
 	if named != 0 && !self.Recovering {
 		return &Move{Superseded: true}, Wait{}, nil
 	}
-	if self.Recovering && l.overruled() {
-		return &Move{Forget: NewLife(l.Random())}, Wait{}, nil
+	if shared, overruled := l.overruled(); self.Recovering && overruled {
+		return &Move{Forget: NewLife(l.Random()), Shared: shared}, Wait{}, nil
 	}
 	if rank := l.highestRank(); rank > l.Rank {
 		// The margin is random, so that no other life can have chosen the same.

@@ -118,7 +118,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 		}, nil, waitFor(Unaccepted, ceres)},
 		{"a backup's lineage gives way to a survivor's", atRest(mars), func(l *Leader) {
 			l.Lineage, l.Peers[mars].Closings, l.Peers[mars].Lineage = Lineage{decided}, 1, decided.ID
-			l.Peers[earth].Closings, l.Peers[earth].Lineage = 1, 3
+			l.Peers[earth].Closings, l.Peers[earth].Lineage, l.Peers[earth].Teaches = 1, 3, Lineage{marsClosing(3)}
 		}, &Move{Lineage: decided.ID, Forget: NewLife(1000)}, Wait{}},
 
 		{"a backup is trusted once all survivors bear it out", atRest(mars), func(l *Leader) {

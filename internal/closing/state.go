@@ -55,7 +55,7 @@ func (s *State) Frozen() bool { return s.Recovering || s.HasPromised() }
 // HasPromised reports whether the outpost has promised any ballot for the next closing.
 func (s *State) HasPromised() bool { return s.Promised.Round > 0 }
 
-// Move is a step of the protocol at one outpost. One field besides Lineage is set.
+// Move is a step of the protocol at one outpost. One field is set, besides Lineage and Shared.
 type Move struct {
 	// Lineage is the ID of the lineage that the leader knew.
 	Lineage uint64 `json:",omitempty"`
@@ -72,9 +72,10 @@ type Move struct {
 	// Trust says that survivors bear out what the backup has of these streams, and Doubt that one contradicts it.
 	Trust []entry.Outpost `json:",omitempty"`
 	Doubt *Evidence       `json:",omitempty"`
-	// Forget is the life under which a recovering outpost begins again, without its
-	// lineage. Its backup knew of closings that were lost along with every outpost.
+	// Forget is the life under which a recovering outpost begins again, with only the first
+	// Shared closings of its lineage. The rest were lost along with every outpost.
 	Forget entry.Incarnation `json:",omitempty"`
+	Shared int               `json:",omitempty"`
 	// Rank is the outpost's new place among its own lives, by which peers tell the newest report.
 	Rank uint64 `json:",omitempty"`
 }
@@ -95,6 +96,8 @@ func (s *State) Allows(m *Move, lineage Lineage) bool {
 		return m.Promise.Above(s.Promised.Ballot)
 	case m.Accept != nil:
 		return m.Accept.Ballot == s.Promised.Ballot && !s.hasAccepted(m.Accept.Ballot) // a ballot proposes only once
+	case m.Forget != 0:
+		return s.Recovering && 0 <= m.Shared && m.Shared < len(lineage)
 	case m.Missed != 0:
 		return s.missed(m.Missed, lineage)
 	}

@@ -27,22 +27,19 @@ func (l *Ledger) doubt(stream entry.Outpost, wrongAt entry.Number) error {
 	return l.distrust(keep)
 }
 
-// forget gives up a lineage that the other outposts don't share, and all that was stamped under it.
-func (l *Ledger) forget(life entry.Incarnation) error {
+// forget gives up the closings that follow the shared ones, and all that was stamped under them.
+func (l *Ledger) forget(life entry.Incarnation, shared int) error {
 	s := &l.state
-	if !s.Closing.Recovering {
-		return nil
-	}
 	keep := l.uncut()
 	for stream := range keep {
-		keep[stream] = s.Lineage.Kept(entry.Outpost(stream))
+		keep[stream] = s.Lineage[shared:].Kept(entry.Outpost(stream))
 	}
 	if err := l.distrust(keep); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s.Lineage = nil
+	s.Lineage = append(closing.Lineage(nil), s.Lineage[:shared]...)
 	l.beginLife(life, 0)
 	return nil
 }

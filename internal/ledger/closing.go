@@ -24,7 +24,7 @@ func (l *Ledger) move(m *closing.Move) error {
 		}
 		return l.doubt(m.Doubt.Stream, m.Doubt.Count)
 	case m.Forget != 0:
-		return l.forget(m.Forget)
+		return l.forget(m.Forget, m.Shared)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

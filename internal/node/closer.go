@@ -80,7 +80,7 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	a, known := s.Answer, len(s.Lineage)
 	for _, peer := range c.peers {
 		if peer != nil {
-			known = min(known, peer.Closings)
+			known = min(known, peer.Knows(s.Lineage))
 		}
 	}
 	for stream, unchecked := range s.Unchecked {

@@ -139,3 +139,33 @@ func TestWrongClocksCannotForkTwoBranches(t *testing.T) {
 		})
 	}
 }
+
+// Both branches follow one restore. The payments made between that and their parting are on both.
+func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
+	t.Parallel()
+	for name, restores := range map[string]struct{ older, newer int }{
+		"of one length":       {1, 1},
+		"the older is longer": {3, 1},
+		"the newer is longer": {1, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			shared := w.newBranch(w.backUpAll())
+			older, newer := shared, shared
+			for range restores.older {
+				older = w.newBranch(older.backups)
+			}
+			for range restores.newer {
+				newer = w.newBranch(newer.backups)
+			}
+			mixed := slices.Clone(older.backups)
+			mixed[far] = newer.backups[far]
+			w.rebuildAll(mixed)
+			w.requireKept(newer, far)
+			for home := range entry.Outpost(len(mixed)) {
+				w.requireKept(shared, home)
+			}
+		})
+	}
+}
