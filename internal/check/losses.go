@@ -54,6 +54,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 		in.checkRetries(q)
 	}
 	in.checkLosses()
+	in.checkPayees()
 	for _, lives := range r.lives {
 		for _, l := range lives {
 			in.checkKeys(l)
@@ -251,6 +252,20 @@ func (in *inquest) checkLosses() {
 			if p.names() && !p.kept {
 				in.checker.Fail(RuleLoss, "%s is lost, though its outpost never was", in.format(p.ID))
 			}
+		}
+	}
+}
+
+// checkPayees requires that no money is left in an account that was never opened. Histories
+// excuses that after a cut, since in a running network the reopening may be yet to come.
+func (in *inquest) checkPayees() {
+	all, open := slices.Concat(in.streams...), map[entry.Account]bool{}
+	for _, f := range all {
+		open[f.To] = open[f.To] || f.Kind == entry.Open
+	}
+	for _, f := range all {
+		if !f.To.None() && !open[f.To] {
+			in.checker.Fail(RuleAuthority, "%q was paid, and is not open at the end", in.checker.network.FormatAccount(f.To))
 		}
 	}
 }

@@ -61,3 +61,13 @@ func TestAReopeningNeedsALostOpeningThatWasPaid(t *testing.T) {
 		})
 	}
 }
+
+func TestAPaidAccountMustBeOpenOnceTheRunHasSettled(t *testing.T) {
+	r := newLossRun(3)
+	r.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Stream: 0, Count: 3, Opens: reborn}}}}
+	r.Sent(r.Life(1), "pay", Fields{From: cy, To: bob, Amount: 5}, 3)
+	r.Answered(r.Life(1), "pay", Reply{ID: entry.ID{Stream: 1, Number: 2}, Final: 4, Called: 3, Returned: 4})
+	r.rows = append(r.rows, row{1, entry.Entry{Stamp: 20, From: cy, To: bob, Amount: 5}})
+	r.judge(t)
+	wantFinding(t, r.Checker, RuleAuthority, "is not open")
+}
