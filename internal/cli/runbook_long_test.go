@@ -131,7 +131,17 @@ func TestRunbookOneDeadDiskAndAPowerCut(t *testing.T) {
 	o.awaitHealth(4)
 }
 
-func TestRunbookTwoDeadDisks(t *testing.T) {
+// litAndDark runs a restore twice. With its links up, Mars meets what its peers were sending to its
+// lost life, and may recover at any moment. Only in the dark is there time to see it recovering.
+func litAndDark(t *testing.T, test func(t *testing.T, dark bool)) {
+	t.Parallel()
+	t.Run("links up", func(t *testing.T) { test(t, false) })
+	t.Run("dark", func(t *testing.T) { test(t, true) })
+}
+
+func TestRunbookTwoDeadDisks(t *testing.T) { litAndDark(t, twoDeadDisks) }
+
+func twoDeadDisks(t *testing.T, dark bool) {
 	o := newRunbook(t)
 	o.run(payBefore+" --wait final", 0, "accepted")
 	o.awaitCaughtUp(o.lab().Replica(mars, 1))
@@ -139,17 +149,23 @@ func TestRunbookTwoDeadDisks(t *testing.T) {
 	o.run("fault stop mars/2", 0, "")
 	o.run("backup create survivor --replica mars/2", 0, "Backed mars up")
 	o.run("backup restore survivor --replica mars/2 --yes", 0, "old data")
-	o.run("fault blackout mars", 0, "") // so that it can't finish before the alarm is seen
+	if dark {
+		o.run("fault blackout mars", 0, "")
+	}
 	o.run("fault restart mars", 0, "")
-	o.awaitStatus("ALARM at mars: recovering")
-	o.run("fault restore mars", 0, "")
+	if dark {
+		o.awaitStatus("ALARM at mars: recovering")
+		o.run("fault restore mars", 0, "")
+	}
 	o.awaitStatus("mars recovered from a backup")
 	o.run(payBefore, 0, `"replayed":true`)
 	o.run(payAfter, 0, "mars-3")
 	o.awaitHealth(5)
 }
 
-func TestRunbookThreeDeadDisks(t *testing.T) {
+func TestRunbookThreeDeadDisks(t *testing.T) { litAndDark(t, threeDeadDisks) }
+
+func threeDeadDisks(t *testing.T, dark bool) {
 	o := newRunbook(t)
 	o.run(payBefore, 0, "accepted")
 	var leaked struct{ ID string }
@@ -169,13 +185,18 @@ func TestRunbookThreeDeadDisks(t *testing.T) {
 	o.run("fault blackout mars", 0, "")
 	o.run("pay mars:1 earth:1 30.00 --key lost", 0, "")
 	o.loseDisks("mars/2", "mars/3")
+	if !dark {
+		o.run("fault restore mars", 0, "")
+	}
 
 	o.run("backup restore monday --replica mars/1", 1, "come back without their keys")
 	o.run("backup restore monday --replica mars/1 --yes --revoke "+leaked.ID, 0, "Restored mars/1")
 	o.run("fault restart mars", 0, "")
-	o.awaitStatus("ALARM at mars: recovering")
-	o.run("pay mars:1 earth:1 1.00 --timeout 1s", 3, "")
-	o.run("fault restore mars", 0, "") // only now can it finish
+	if dark {
+		o.awaitStatus("ALARM at mars: recovering")
+		o.run("pay mars:1 earth:1 1.00 --timeout 1s", 3, "")
+		o.run("fault restore mars", 0, "")
+	}
 	o.awaitStatus(fmt.Sprintf("to %d came back without their keys", 3+paid))
 	o.run("balance mars:1 --token-file leaked.token", 1, "revoked")
 	o.run(payBefore, 0, `"replayed":true`)

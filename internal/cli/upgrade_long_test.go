@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab/labtest"
@@ -266,22 +267,58 @@ func TestUpgradeAfterAVersion1Restore(t *testing.T) {
 	u.requireAgreement()
 }
 
+// openBriefly ends the blackout of one link for a few light times.
+func (u *upgrade) openBriefly(link string) {
+	u.run("fault restore "+link, 0, "")
+	time.Sleep(time.Second)
+	u.run("fault blackout "+link, 0, "")
+}
+
+// advanceRestoreTo brings a dark Mars to a step of its restore, and leaves it dark. A step ends only after
+// a round trip. Mars is looked at each time between speaking and hearing, so it can't pass one unseen.
+func (u *upgrade) advanceRestoreTo(step string) {
+	l := u.lab()
+	reached := func() (found bool) {
+		for _, r := range l.ReplicasAt(mars) {
+			labtest.Await(u.t, r.Name+" to show its restore", func() bool {
+				s, _ := l.Status(u.t.Context(), r)
+				found = found || strings.Contains(s.String(), step)
+				return strings.Contains(s.String(), "restored from backup")
+			})
+		}
+		return found
+	}
+	links := []string{"mars>earth", "earth>mars"}
+	labtest.Await(u.t, "the restore to reach "+step, func() bool {
+		if reached() {
+			return true
+		}
+		u.openBriefly(links[0])
+		slices.Reverse(links)
+		return false
+	})
+}
+
 func TestUpgradeDuringAVersion1Restore(t *testing.T) {
-	for _, c := range []struct{ name, reached string }{{"gathering", "step 1 of 2"}, {"sealed", "step 2 of 2"}} {
-		t.Run(c.name, func(t *testing.T) {
+	for name, c := range map[string]struct {
+		reached   string
+		announced bool // to Earth
+	}{
+		"gathering": {"step 1 of 2", false}, "gathering and announced": {"step 1 of 2", true},
+		"sealed": {"step 2 of 2", false}, "sealed and announced": {"step 2 of 2", true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			u := newUpgrade(t)
 			u.pay("mars:1 earth:1 10.00 --key before")
 			u.runInstalled("backup create monday --replica mars/leader")
 			u.pay("mars:1 earth:1 20.00 --key after")
 			u.awaitHealth(u.entries)
+			u.run("fault blackout mars", 0, "")
 			u.restoreMarsAsInstalled()
-			// A step lasts only until the links have drained, which leaves no time to start a command.
-			l := u.lab()
-			labtest.Await(t, "the restore to reach "+c.reached, func() bool {
-				s, _ := l.Status(t.Context(), l.Replica(mars, 0))
-				return strings.Contains(s.String(), c.reached)
-			})
-			labtest.Fault(t, l, "blackout", "mars", "")
+			u.advanceRestoreTo(c.reached)
+			if c.announced {
+				u.openBriefly("mars>earth")
+			}
 			u.awaitVoters()
 
 			u.upgradeAll("ceres", "mars", "earth")

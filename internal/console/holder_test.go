@@ -20,15 +20,25 @@ import (
 	"meridian.example/meridian/internal/token"
 )
 
+// At the speed of real time, Mars holds the payment back for longer than any test runs.
+func TestAHolderIsToldWhenMoneyCanBeSpent(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 1})
+	h := signIn(t, l, "earth-1:1")
+	pay(t, l, &api.Payment{From: "luna:2", To: h.account, AmountMinor: 310_50, Memo: "wages"})
+	h.await("#incoming", "310.50 from luna:2: wagesYou should be able to spend it in about")
+}
+
 func TestAHolderSeesMoneyArrive(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 150})
 	h := signIn(t, l, "earth-1:1")
 	h.await("#balance", "Holder 1 earth-1:11,000.00available to spend now")
+	labtest.Fault(t, l, "blackout", "mars", "") // so that the money can't arrive before it is seen on its way
 	pay(t, l, &api.Payment{From: "earth-1:2", To: h.account, AmountMinor: 1_00})
 	pay(t, l, &api.Payment{From: "luna:2", To: h.account, AmountMinor: 310_50, Memo: "wages"})
 	h.await("#balance", "1,001.00available to spend now, with 310.50 more on its way")
-	h.await("#incoming", "310.50 from luna:2: wagesYou should be able to spend it in about")
+	h.await("#incoming", "310.50 from luna:2: wages")
 	h.await("#statement", "From luna:2 can't be spent yet")
+	labtest.Fault(t, l, "restore", "mars", "")
 	h.await("#balance", "1,311.50")
 	h.await("#incoming", "None is known here.")
 

@@ -82,11 +82,11 @@ func TestWrites(t *testing.T) {
 	// wantVerdicts lets an answer be a replay only if an attempt since the last check may have acted.
 	wantVerdicts := func(t *testing.T, want string, answers ...*api.Answer) {
 		t.Helper()
-		got := verdicts(answers...)
-		if inDoubt.Swap(false) {
-			got, want = strings.ReplaceAll(got, ":again", ""), strings.ReplaceAll(want, ":again", "")
+		got, resent := verdicts(answers...), inDoubt.Swap(false)
+		same := func(got, want string) bool { return got == want || resent && got == want+":again" }
+		if !slices.EqualFunc(strings.Fields(got), strings.Fields(want), same) {
+			t.Errorf("the answers are %s, want %s", got, want)
 		}
-		equal(t, "answers", got, want)
 	}
 	pay := func(key, from, to string, amount int64) *api.Payment {
 		return &api.Payment{Key: key, From: from, To: to, AmountMinor: amount}

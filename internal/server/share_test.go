@@ -384,15 +384,15 @@ func TestBadGzipIsMalformed(t *testing.T) {
 
 func TestAHoldersAnswersAreLimited(t *testing.T) {
 	var log logText
-	n := rig.Start(t, rig.Options{Node: rig.Real, Configure: func(c *server.Config) { c.Log = slog.New(slog.NewTextHandler(&log, nil)) }})
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *server.Config) { c.Log = slog.New(slog.NewTextHandler(&log, nil)) }})
 	operator := n.Client(0, 0, client.Config{})
 	rig.Must(operator.Freeze(rig.Context(t), &api.FreezeRequest{Account: "earth-1:1", Key: "f"}))(t)
 	issued := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:1"}))(t)
 
-	// Refusals count, and so do calls to any replica.
+	// Refusals count.
 	start := time.Now()
 	for i := range 10 {
-		c := n.Client(0, i%3, client.Config{Token: issued.Secret, Pinned: true})
+		c := n.Client(0, 0, client.Config{Token: issued.Secret, Pinned: true})
 		equal(t, "the reason", rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t).Answers[0].Reason, api.ReasonFrozen)
 	}
 	_, err := triesOnce(n, issued.Secret).PayBatch(rig.Context(t), batchFrom("earth-1:1", "more", api.MaxBatch, 1))
@@ -410,6 +410,44 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 	for i := range 12 {
 		rig.Must(gateway.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint("g", i), api.MaxBatch, 1)))(t)
 	}
+}
+
+// Only the leader remembers a share, so a round with an election in it shows nothing, and is made again.
+func TestCallsToAnyReplicaUseOneShare(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Node: rig.Real})
+	term := func() (newest uint64) {
+		for slot := range 3 {
+			c := n.Client(0, slot, client.Config{Pinned: true})
+			newest = max(newest, rig.Must(c.Locate(rig.Context(t), &api.LocateRequest{}))(t).Term)
+		}
+		return newest
+	}
+	eventually(t, "a round under one leader", func() bool {
+		const rows = 200
+		secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Share: token.Share{Burst: 3 * rows, PerSecond: 1}})
+		pay := func(slot int) error {
+			config := once
+			config.Token = secret
+			_, err := n.Client(0, slot, config).PayBatch(rig.Context(t), batchFrom("earth-1:1", client.NewKey(), rows, rig.Balance+1))
+			return err
+		}
+		before := term()
+		if pay(0) != nil || pay(1) != nil || pay(2) != nil {
+			return false
+		}
+		limited := 0
+		for slot := range 3 {
+			err := pay(slot)
+			if err == nil && term() == before {
+				t.Fatalf("replica %d answered beyond the share", slot)
+			}
+			if failed, ok := errors.AsType[*client.Error](err); ok && failed.Reason == api.ReasonRateLimited {
+				limited++
+			}
+		}
+		return limited == 3
+	})
 }
 
 func TestOnlyRecordedAnswersUseAShare(t *testing.T) {

@@ -158,6 +158,7 @@ func TestCentsThatRunIntoTheMemo(t *testing.T) {
 		"310,50 March salary", "310,5 salary", "310,50March salary", "310,50;March salary", "310,50 - salary", "310,50€ salary", "310,50 三月",
 		"1,250 March salary", "1,250.50 March salary", "1.310,50 March salary",
 		"310,50 March salary / 290,75 March salary",
+		"310,12 pipes / 310,3 Jan",
 		"310,50 March salary / 200.00,Rent",
 		"310,50 March salary / 200,Rent",
 		"310,50 salary Ada / 200.00,Salary Bo",
