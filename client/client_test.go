@@ -14,10 +14,10 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/rpc"
-	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 func payment(key string) *api.Payment {
@@ -92,17 +92,17 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 		errs            []error
 		outcome, reason string
 	}{
-		{[]error{node.ErrOverloaded, node.ErrDiskFull}, api.OutcomeUnavailable, api.ReasonDiskFull},
-		{[]error{node.ErrUnknown, node.ErrNoMajority}, api.OutcomeUnknown, api.ReasonNoMajority},
-		{[]error{node.ErrUnknown, ledger.ErrRevoked}, api.OutcomeUnknown, api.ReasonTokenRevoked},
+		{[]error{replica.ErrOverloaded, replica.ErrDiskFull}, api.OutcomeUnavailable, api.ReasonDiskFull},
+		{[]error{replica.ErrUnknown, replica.ErrNoMajority}, api.OutcomeUnknown, api.ReasonNoMajority},
+		{[]error{replica.ErrUnknown, ledger.ErrRevoked}, api.OutcomeUnknown, api.ReasonTokenRevoked},
 		{[]error{ledger.ErrRevoked, nil}, api.OutcomeInvalid, api.ReasonTokenRevoked},
-		{[]error{errors.New("a bug"), node.ErrOverloaded}, api.OutcomeUnknown, api.ReasonOverloaded},
+		{[]error{errors.New("a bug"), replica.ErrOverloaded}, api.OutcomeUnknown, api.ReasonOverloaded},
 	} {
 		var next atomic.Int64
 		script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
 			n := int(next.Add(1))
 			err := c.errs[min(n, len(c.errs))-1]
-			if n > len(c.errs) && !errors.Is(err, node.ErrNoMajority) { // a replica itself tries again only for that
+			if n > len(c.errs) && !errors.Is(err, replica.ErrNoMajority) { // a replica itself tries again only for that
 				t.Errorf("%v: the payment was submitted %d times", c.errs, n)
 			}
 			return err
@@ -140,7 +140,7 @@ func TestNoLeaderIsUnavailableAndNotUnknown(t *testing.T) {
 func TestASlowRefusalIsNotTriedAgainWithTooLittleTime(t *testing.T) {
 	script, seen := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
 		time.Sleep(rpc.ElectionWait)
-		return node.ErrDiskFull
+		return replica.ErrDiskFull
 	}}, &attempts{}
 	config := client.Config{Timeout: 19 * rpc.ElectionWait / 10, NoBatching: true, OnAttempt: seen.add}
 	if _, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, config).Pay(t.Context(), payment("k")); len(seen.list) != 1 || !client.Unsettled(err) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // Error is a call that got no answer. A refusal is an answer, not an Error.

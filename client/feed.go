@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // feedWait is how long each request of a feed asks to be held.

@@ -18,9 +18,9 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/server/rig"
-	"meridian.example/meridian/internal/token"
 )
 
 // proxyTo passes calls to a follower, so that responses name another replica as the leader.

@@ -8,9 +8,9 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/rpc"
-	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 func TestWaitsAsLongAsARateLimitSays(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 const (

@@ -6,7 +6,7 @@ Three replicas and the load share 16 cores. At 100,000 single payments a second 
 CPU for each, for everything. The first version, stock Connect over net/http on both sides, took
 245 µs before the ledger had done anything.
 
-Figures are from `BenchmarkPay` and `BenchmarkPayBatch` in `internal/server`: client and server in
+Figures are from `BenchmarkPay` and `BenchmarkPayBatch` in `internal/service`: client and server in
 one process on 12 threads, over a scripted node that takes 1 ms, with 512 callers or batches of
 8,000. CPU is that of both sides. The 32-core machine was shared, so the load average is noted, and
 CPU time is steadier than rates. Each figure is one run unless a range is given.

@@ -19,7 +19,7 @@ Bytes an entry, over all five streams, after 512 blocks of training:
 
 Rows were the first codec, in 7bf49bf; the rows measured here are a tighter form, without kind and
 stamp, that the tests keep as their yardstick. The other losers are in
-`internal/block/rivals_test.go` at 1c2ee2f. With a moving hot set the encoder finds the model stale
+`internal/storage/block/rivals_test.go` at 1c2ee2f. With a moving hot set the encoder finds the model stale
 and writes plain blocks, which is why the last three agree.
 
 4.7 is out of reach. We priced a million payments of each stream with the generator's true
@@ -99,7 +99,7 @@ a model, as in the live lane:
 A reference model takes 0.11 s and 18 MB to train (decoding its blocks is extra), 267 kB to store,
 and 2 ms to load. To repeat these figures:
 
-    go test -run '^$' -bench . ./internal/block
+    go test -run '^$' -bench . ./internal/storage/block
 
 ## Not tried
 

@@ -57,7 +57,7 @@ therefore saves its heap on SIGTERM.
 
 With all six slow links full, on a busy 32-core AMD EPYC virtual machine:
 
-| `go test ./internal/emulator -run '^$' -bench FullLinks -benchtime 35000x` | |
+| `go test ./internal/lab/emulator -run '^$' -bench FullLinks -benchtime 35000x` | |
 |---|---|
 | Datagrams in, each delivered three times | 63,000 a wall second |
 | In flight | 1.9 GB |

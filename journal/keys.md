@@ -125,7 +125,7 @@ Disk and memory:
 | UUIDv4 | 100 million | 28.7 | 83 | 1,867 | 64 MB |
 | 16 random letters | 10 million | 27.9 | 52 | 891 | 43 MB |
 
-These are from `go test ./internal/keys -run - -bench 'Apply$/timed' -benchtime 170000000x` and the
+These are from `go test ./internal/storage/keys -run - -bench 'Apply$/timed' -benchtime 170000000x` and the
 like, once each, on a 32-core AMD EPYC that was busy with other work. Batches have 4,096 keys, 1% of
 them retries, and random keys are looked up on four threads. The tables were in the page cache.
 Opening 170 million keys took 3 ms.

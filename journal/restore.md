@@ -25,7 +25,7 @@ is in the backup. So the data itself needs a name that goes stale.
 ## The design
 
 An entry is (stream, incarnation, number). An incarnation is a random number drawn at the restore.
-Where the old one ends is decided by Paxos, with every outpost as the quorum. `internal/closing` is
+Where the old one ends is decided by Paxos, with every outpost as the quorum. `internal/ledger/closing` is
 the protocol, and [closing-model.md](closing-model.md) says what Spin made of it.
 
 These choices were weighed on paper, and only the last of each group was built.

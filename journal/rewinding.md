@@ -58,7 +58,7 @@ elsewhere, so they stay. A retry replays them and decides the rest together.
 
 A backup used to stop at the commit index that its disk knew. But a disk learns of a commit only after the
 leader has answered, so the last acknowledged payments are always beyond it
-(`group.TestTheLastDiskKeepsAllThatWasAnswered`). The disk can't tell those from the leftovers of a deposed
+(`raftgroup.TestTheLastDiskKeepsAllThatWasAnswered`). The disk can't tell those from the leftovers of a deposed
 leader, in whose place the other two committed something else.
 
 | Option | Outcome |

@@ -3,7 +3,7 @@
 ## The problem
 
 Memory, connections and scans were budgeted for a replica as a whole, by declared size, so one token
-could take a whole budget or step round it. `BenchmarkCarelessToken` in `internal/trial` shows this. A
+could take a whole budget or step round it. `BenchmarkCarelessToken` in `internal/lab/trial` shows this. A
 process with one holder's token keeps up a bad habit for 15 s and retries at once, while another holder
 makes 200 payments and reads 50 statements a second.
 

@@ -1,6 +1,6 @@
 /*
  * A model of which branch stands when backups know of different lineages, which
- * internal/closing/branches.go implements. closing.pml shows that any choice is safe.
+ * internal/ledger/closing/branches.go implements. closing.pml shows that any choice is safe.
  *
  * Lineage 0 is empty, 1 and 2 each follow it, and 3 follows 1. Each of these closings
  * cut every stream. Three outposts start with any lineages, and A may be a survivor.

@@ -1,6 +1,6 @@
 /*
  * A model of how outposts close the lost incarnations of their streams (R14),
- * which internal/closing implements. Run model/check.
+ * which internal/ledger/closing implements. Run model/check.
  *
  * This file has the processes and the properties that hold in every state.
  */

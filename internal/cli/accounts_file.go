@@ -5,8 +5,8 @@ import (
 	"iter"
 	"os"
 
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 )
 
 // span is a flag for a length of time, which may have days.

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/token"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type backupCommand struct {

@@ -12,13 +12,13 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/export"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/token"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 type compareBackupCommand struct {
@@ -63,7 +63,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	}
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
 	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: b.Outpost}
-	err = node.Inspect(ctx, r, b, func(old *ledger.Ledger) (err error) {
+	err = replica.Inspect(ctx, r, b, func(old *ledger.Ledger) (err error) {
 		if result.Shared, err = sharedEntries(ctx, r, old, outpost); err != nil {
 			return err
 		}

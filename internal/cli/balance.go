@@ -6,7 +6,7 @@ import (
 	"io"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 type balanceCommand struct {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/bench"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/trace"
-	"meridian.example/meridian/internal/workload"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/bench"
+	"meridian.example/meridian/internal/lab/trace"
+	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type benchCommand struct {

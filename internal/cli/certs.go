@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type certsCommand struct {

@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 
-	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // childFlags belong to the commands that `up` runs.

@@ -23,8 +23,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/words"
 )
 
 type commands struct {

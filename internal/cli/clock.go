@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 type clockCommand struct {

@@ -8,11 +8,11 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // How --dir, --api, --token-file and --ca become clients.

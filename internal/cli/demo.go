@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"meridian.example/meridian/internal/bench"
+	"meridian.example/meridian/internal/lab/bench"
 )
 
 type demoCommand struct {

@@ -6,8 +6,8 @@ import (
 	"os"
 	"runtime/debug"
 
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type emulatorCommand struct {

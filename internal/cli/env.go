@@ -13,9 +13,9 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 const defaultDir = ".meridian"

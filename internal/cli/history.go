@@ -7,7 +7,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/export"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 type historyCommand struct {

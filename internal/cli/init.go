@@ -5,9 +5,9 @@ import (
 	"io"
 	"slices"
 
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type initCommand struct {

@@ -10,8 +10,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 type leadCommand struct {

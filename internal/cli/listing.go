@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"meridian.example/meridian/internal/export"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 // listing streams rows to standard output. With --json they go inside one

@@ -13,12 +13,12 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/cli"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/group/witness"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 const twoOutposts = `

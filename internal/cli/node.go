@@ -12,12 +12,12 @@ import (
 	"syscall"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/node"
-	"meridian.example/meridian/internal/rpc"
-	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 type nodeCommand struct{ childFlags }
@@ -31,23 +31,23 @@ Example:
 }
 
 func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
-	replica, err := folder.Load(env.Dir)
+	self, err := folder.Load(env.Dir)
 	if err != nil {
 		return err
 	}
-	log := env.Logger().With("replica", replica.Name())
-	return c.claim(ctx, replica.Dir, func(ctx context.Context) error { return runNode(ctx, replica, log) })
+	log := env.Logger().With("replica", self.Name())
+	return c.claim(ctx, self.Dir, func(ctx context.Context) error { return runNode(ctx, self, log) })
 }
 
-func runNode(ctx context.Context, replica *folder.Replica, log *slog.Logger) error {
-	go node.GovernMemory(ctx)
+func runNode(ctx context.Context, self *folder.Replica, log *slog.Logger) error {
+	go replica.GovernMemory(ctx)
 	go rpc.ExpectConnections(4096)
-	n, err := node.Open(replica, version(), log)
+	n, err := replica.Open(self, version(), log)
 	if err != nil {
 		return err
 	}
 	// Only now, so that a client that comes early is refused and tries another replica.
-	listener, err := net.Listen("tcp", network.ListenAddress(replica.Self().API))
+	listener, err := net.Listen("tcp", network.ListenAddress(self.Self().API))
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for clients: %w", err), n.Close())
 	}
@@ -55,20 +55,20 @@ func runNode(ctx context.Context, replica *folder.Replica, log *slog.Logger) err
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	served, moves := make(chan error, 1), make(chan *network.Network)
-	go followAddresses(serving, replica, n, moves, log)
+	go followAddresses(serving, self, n, moves, log)
 	go func() {
-		served <- server.Serve(serving, server.Config{
-			Replica: replica, Node: n, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(replica, log),
+		served <- service.Serve(serving, service.Config{
+			Replica: self, Node: n, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(self, log),
 		})
 	}()
-	if replica.Network.Emulator != nil {
-		go followFaults(serving, replica, n, log)
+	if self.Network.Emulator != nil {
+		go followFaults(serving, self, n, log)
 	}
-	log.Info("started", "api", replica.Self().API, "network", replica.Network.ID, "version", version(), "pid", os.Getpid())
+	log.Info("started", "api", self.Self().API, "network", self.Network.ID, "version", version(), "pid", os.Getpid())
 	select {
 	case err := <-n.Done():
 		// Nothing is closed: after a failed write, only the disk as it stands can be trusted.
-		return fmt.Errorf("%s has halted: %w", replica.Name(), err)
+		return fmt.Errorf("%s has halted: %w", self.Name(), err)
 	case err = <-served:
 	case <-ctx.Done():
 		n.HandOver()
@@ -83,10 +83,10 @@ func runNode(ctx context.Context, replica *folder.Replica, log *slog.Logger) err
 const rereadEvery = time.Second
 
 // followAddresses passes the network file on to the node and to moves whenever it changes.
-func followAddresses(ctx context.Context, replica *folder.Replica, n *node.Node, moves chan<- *network.Network, log *slog.Logger) {
-	current, complaint := replica.Network, ""
+func followAddresses(ctx context.Context, self *folder.Replica, n *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
+	current, complaint := self.Network, ""
 	for rpc.Pause(ctx, rereadEvery) {
-		next, err := replica.RereadNetwork()
+		next, err := self.RereadNetwork()
 		if err == nil && reflect.DeepEqual(next, current) {
 			continue
 		}
@@ -110,15 +110,15 @@ func followAddresses(ctx context.Context, replica *folder.Replica, n *node.Node,
 }
 
 // followFaults passes the faults in a replica's folder on to it, now and on every SIGUSR1.
-func followFaults(ctx context.Context, replica *folder.Replica, n *node.Node, log *slog.Logger) {
+func followFaults(ctx context.Context, self *folder.Replica, n *replica.Node, log *slog.Logger) {
 	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, syscall.SIGUSR1)
 	defer signal.Stop(changed)
 	for {
-		faults, err := replica.Faults()
+		faults, err := self.Faults()
 		if err == nil {
 			n.SetFaults(faults)
-			err = folder.ConfirmFaults(replica.Dir, faults)
+			err = folder.ConfirmFaults(self.Dir, faults)
 		}
 		if err != nil {
 			log.Error("can't take up the emulated faults", "err", err)

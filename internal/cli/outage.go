@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/rpc"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // A command that has lasted probeEvery starts to probe its outposts. A probe gets

@@ -8,9 +8,9 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // ownToken is what the token in --token-file says of itself, or nil if there is no such flag.

@@ -12,10 +12,10 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/payrun"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 type sheetFlags struct {

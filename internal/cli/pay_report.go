@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/payrun"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 // Refused rows beyond these are only counted, and listed by --results.

@@ -13,9 +13,9 @@ import (
 	"strings"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/export"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/payrun"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/sheet/export"
+	"meridian.example/meridian/internal/sheet/payrun"
 )
 
 const resultsHeader = "row,reference,status,outcome,id,key,from,to,amount_minor,reason,message\n"

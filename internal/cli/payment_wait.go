@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 // point is a flag for a position or a time. Its bound is nil if it was not

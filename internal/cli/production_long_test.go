@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 const mars = 1

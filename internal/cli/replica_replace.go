@@ -12,9 +12,9 @@ import (
 	"slices"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type replaceCommand struct {

@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 type restartCommand struct {

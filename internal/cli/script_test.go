@@ -11,10 +11,10 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // TestScripts runs each script of testdata/scripts against a network of its own:

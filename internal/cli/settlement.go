@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 type settlementCommand struct {

@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/export"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/export"
 )
 
 const statementPage = 50

@@ -12,7 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 type statusCommand struct {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/emulator"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/lab/emulator"
 )
 
 // The roles that status tells apart, besides those that replicas report.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/lab/emulator"
 )
 
 func (r *statusReport) write(w io.Writer) {

@@ -16,10 +16,10 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/token"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type tokenCommand struct {

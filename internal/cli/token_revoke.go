@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type revokeCommand struct {

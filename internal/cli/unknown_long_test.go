@@ -21,16 +21,16 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/group/raftlog"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // These tests give real processes what only a later release could have written.

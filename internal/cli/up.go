@@ -10,10 +10,10 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
-	"meridian.example/meridian/internal/entry"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
 )
 
 // defaultBasePort is below the ports that any system hands out by itself.

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/rpc"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // What the upkeep commands share.

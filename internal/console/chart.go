@@ -2,9 +2,9 @@ package console
 
 import (
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
 )
 
 // chart is what the page needs from the network file. Times are mission seconds.
@@ -27,7 +27,7 @@ type chartLink struct {
 
 func chartOf(replica *folder.Replica) chart {
 	n := replica.Network
-	c := chart{Origins: server.Origins(replica), Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
+	c := chart{Origins: service.Origins(replica), Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
 	for i, o := range n.Outposts {
 		c.Light[o.Name] = n.LightTime(entry.Outpost(i), replica.Home).Seconds()
 	}

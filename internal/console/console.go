@@ -13,8 +13,8 @@ import (
 	"net/http"
 	"strings"
 
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/server"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
 )
 
 // Path is where the page is served.
@@ -30,12 +30,12 @@ func New(replica *folder.Replica, log *slog.Logger) http.Handler {
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
 	chart := chartOf(replica)
-	mux.HandleFunc("GET "+server.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, chart)
 	})
 	if s := findSwitches(replica, log); s != nil {
-		mux.HandleFunc("GET "+server.ConsoleOperatorPath+"faults", s.list)
-		mux.HandleFunc("POST "+server.ConsoleOperatorPath+"faults", s.throw)
+		mux.HandleFunc("GET "+service.ConsoleOperatorPath+"faults", s.list)
+		mux.HandleFunc("POST "+service.ConsoleOperatorPath+"faults", s.throw)
 	}
 	policy := policyOf(replica)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -53,7 +53,7 @@ func New(replica *folder.Replica, log *slog.Logger) http.Handler {
 // string as markup, so users' text stays text even if a script slips.
 func policyOf(replica *folder.Replica) string {
 	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
-		"connect-src 'self' " + strings.Join(server.Origins(replica), " ") + "; " +
+		"connect-src 'self' " + strings.Join(service.Origins(replica), " ") + "; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 		"require-trusted-types-for 'script'; trusted-types 'none'"
 }

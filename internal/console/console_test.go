@@ -7,15 +7,15 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/console"
-	"meridian.example/meridian/internal/server"
-	"meridian.example/meridian/internal/server/rig"
-	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/service"
 )
 
 // startScripted serves the console on a network that lab does not run.
 func startScripted(t *testing.T) *rig.Network {
-	return rig.Start(t, rig.Options{Node: new(rig.Script).Node, Configure: func(c *server.Config) {
+	return rig.Start(t, rig.Options{Node: new(rig.Script).Node, Configure: func(c *service.Config) {
 		c.Console = console.New(c.Replica, slog.New(slog.DiscardHandler))
 	}})
 }

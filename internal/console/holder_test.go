@@ -11,13 +11,13 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/server/rig"
-	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // At the speed of real time, Mars holds the payment back for longer than any test runs.

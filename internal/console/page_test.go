@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/lab/rig"
 )
 
 // page is a tab of headless Chromium. An uncaught exception or a breach of the

@@ -11,11 +11,11 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/lab/rig"
 )
 
 // Scripts for page.intercept. After the first two, no answer comes to the page's look-ups either.

@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/server/rig"
+	"meridian.example/meridian/internal/lab/rig"
 )
 
 func TestAHolderAfterARestore(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/meridian/internal/folder"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 const maxFaultBytes = 1 << 10

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // heldClock is the mission time at which a stopped network stands.

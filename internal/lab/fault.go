@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // ErrBadFault marks a fault that is written wrongly, as against one that could not be done.

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/group/witness"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // confirmWait is how long a running replica gets to take up a change of faults.

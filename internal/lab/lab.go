@@ -19,10 +19,10 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // Lab is a handle on a network. It is safe for concurrent use.

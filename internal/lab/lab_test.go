@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 func must[T any](v T, err error) T {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"reflect"
 	"slices"
 
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/workload"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // Options say what Start runs. Only Dir is required. On a network that is

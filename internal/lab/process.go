@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 const (

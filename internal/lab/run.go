@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // How no process outlives its network: a run file exists from Start to Stop.

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/meridian/internal/folder"
-	"meridian.example/meridian/internal/group/witness"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // stopWait is how long a process gets to stop by itself before it is killed.

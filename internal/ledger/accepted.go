@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sort"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Acceptance times never fall within a stream, so what was accepted by some
@@ -19,7 +19,7 @@ import (
 const maxStampAhead = MaxPromise + network.MaxLead
 
 // countAccepted is how many held entries of a stream were accepted at or before t.
-func countAccepted(view *store.View, s entry.Outpost, t entry.Time) (entry.Number, error) {
+func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry.Number, error) {
 	// No entry is stamped before it is accepted, and most are stamped just then,
 	// so the first block that is tried usually has the answer.
 	low, err := view.CountAt(s, entry.Stamp(t))

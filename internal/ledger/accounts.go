@@ -3,9 +3,9 @@ package ledger
 import (
 	"strings"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/table"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // account holds running totals, so that a balance costs the same however many

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // prepare judges a batch of one request now, for it to be committed later.
@@ -93,7 +93,7 @@ func withKind9(t *testing.T, from *outpost, first entry.Number) block.Piece {
 	must(t, err)
 	entries = slices.Clone(entries)
 	entries[len(entries)-1].Kind = 9
-	s, err := store.Open(from.fs, "/later", store.Options{Streams: 3, Home: from.home}, nil)
+	s, err := streamstore.Open(from.fs, "/later", streamstore.Options{Streams: 3, Home: from.home}, nil)
 	must(t, err)
 	defer s.Close()
 	s.Append(from.home, entries)

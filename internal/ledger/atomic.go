@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // answerAtomic accepts a batch whole or not at all. The batch's key records

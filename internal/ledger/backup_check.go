@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // firstDoubt is how far a stream is taken back when a survivor first contradicts the backup.

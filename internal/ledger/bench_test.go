@@ -11,13 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/workload"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 var (
@@ -69,7 +69,7 @@ func (c *catchingUp) run(pieces []block.Piece, clock entry.Time) {
 // backlog is the other outposts' streams as they would cross a link: in coded blocks, level in stamp.
 func backlog(b *testing.B, people *workload.Population) (pieces []block.Piece) {
 	openings := startCatchingUp(b, people).Summary().View
-	streams, err := store.Open(vfs.NewMem(), "/streams", store.Options{Streams: people.Outposts()}, nil)
+	streams, err := streamstore.Open(vfs.NewMem(), "/streams", streamstore.Options{Streams: people.Outposts()}, nil)
 	must(b, err)
 	for s := range entry.Outpost(people.Outposts()) {
 		for n := entry.Number(1); s != benchHome && n <= openings.Count(s); n += block.Size {

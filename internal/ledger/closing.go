@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // move applies a step of the closing protocol, unless it is out of date.

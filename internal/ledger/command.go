@@ -6,10 +6,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // ErrControl is the error of an operator's command that the ledger turned down.

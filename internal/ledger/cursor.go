@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // A cursor is a tag, a number for each stream or two, and a stamp. Entries reach

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // command is a command as read from the log. It is read whole before any of it

@@ -7,9 +7,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).

@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // changeEachField calls check with each number or flag of *v changed in turn.

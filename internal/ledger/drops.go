@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // drops lists the rewinds of the outpost's own stream, oldest first.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // Own entries that come back from peers after a restore have no keys, so a

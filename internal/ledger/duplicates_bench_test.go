@@ -7,15 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/store"
-	"meridian.example/meridian/internal/workload"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // takeBack gives the ledger so many entries of its own stream, without their keys.
 func (c *catchingUp) takeBack(people *workload.Population, count int) {
-	lost, err := store.Open(vfs.NewMem(), "/streams", store.Options{Streams: people.Outposts()}, nil)
+	lost, err := streamstore.Open(vfs.NewMem(), "/streams", streamstore.Options{Streams: people.Outposts()}, nil)
 	must(c.b, err)
 	own := c.Summary().View
 	must(c.b, own.Scan(benchHome, entry.Range{First: 1, Last: own.Count(benchHome)}, func(entries []entry.Entry) { lost.Append(benchHome, entries) }))

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // restoredFrom gives an outpost that starts from the genesis, and gets the stream of a lost one back.

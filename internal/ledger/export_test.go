@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // Rewind is rewind after the command at index, with its caller's duties: it

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // FeedCursor starts a feed at a position or time, or with what is pending now if since is open.

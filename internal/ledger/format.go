@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"meridian.example/meridian/internal/disk"
+	"meridian.example/meridian/internal/base/disk"
 )
 
 // Format is the version of the commands and snapshots that an outpost writes,

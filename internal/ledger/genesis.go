@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // genesis makes the opening balances the first entries of every stream, and

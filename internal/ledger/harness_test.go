@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 const (

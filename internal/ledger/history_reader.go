@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // maxPackedBytes ends a page of long memos early. A full page of ordinary entries takes half of it.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // ErrLost is the kind of ErrNotFound that lasts: a restore cut the stream before that entry.

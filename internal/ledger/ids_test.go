@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // cutMars ends Mars's incarnation after count entries, as a closing would.

@@ -10,13 +10,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/keys"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // The ledger's folders.
@@ -62,7 +62,7 @@ func NewLoops(rt loop.Runtime) Loops {
 type Options struct {
 	// SnapshotWork is the work between snapshots, in entries. It bounds a restart's replay.
 	SnapshotWork int
-	Store        store.Options
+	Store        streamstore.Options
 	Keys         keys.Options
 	History      history.Options
 }
@@ -76,7 +76,7 @@ type Ledger struct {
 	outposts int
 
 	fs        *disk.Recorder
-	store     *store.Store
+	store     *streamstore.Store
 	keys      keyStore
 	archive   *history.Archive
 	finalizer *history.Finalizer
@@ -91,7 +91,7 @@ type Ledger struct {
 	mu       sync.RWMutex
 	state    state
 	accounts accounts
-	view     *store.View
+	view     *streamstore.View
 	tip      history.Tip
 
 	// format mirrors state.Format, so that reading it never waits for Apply.
@@ -99,7 +99,7 @@ type Ledger struct {
 
 	digest     uint64
 	applying   atomic.Uint64
-	unreadable []store.Unreadable
+	unreadable []streamstore.Unreadable
 
 	teller      teller
 	step        atomic.Pointer[step]
@@ -145,7 +145,7 @@ func (l *Ledger) openParts(saved *savedState) (err error) {
 	streams, keyOptions := l.options.Store, l.options.Keys
 	streams.Streams, streams.Home, streams.Parallel = l.outposts, l.home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
-	if l.store, err = store.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
+	if l.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
 		return err
 	}
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {

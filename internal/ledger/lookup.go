@@ -3,9 +3,9 @@ package ledger
 import (
 	"cmp"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // KeyReader looks up many keys in turn. Unlike PaymentByKey it leaves out

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // maxWaitingMarks bounds the watermarks kept for entries that are not held yet.
@@ -63,7 +63,7 @@ func (l *Ledger) heard(stream entry.Outpost, least entry.Watermark) entry.Waterm
 // use makes the watermarks usable whose entries are now held, and counts the
 // last held entry as a watermark for itself. A watermark is broken if a held
 // entry beyond its count is not above its time.
-func (m marks) use(view *store.View, s entry.Outpost) (_ marks, broken bool, err error) {
+func (m marks) use(view *streamstore.View, s entry.Outpost) (_ marks, broken bool, err error) {
 	held := view.Count(s)
 	for ; len(m.Waiting) > 0 && m.Waiting[0].Count <= held; m.Waiting = m.Waiting[1:] {
 		w := m.Waiting[0]

@@ -1,6 +1,6 @@
 package ledger
 
-import "meridian.example/meridian/internal/entry"
+import "meridian.example/meridian/internal/base/entry"
 
 // numbersSkipped is how many lost openings a restore allows for.
 const numbersSkipped = 1_000_000

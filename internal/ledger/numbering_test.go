@@ -3,7 +3,7 @@ package ledger_test
 import (
 	"testing"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 )
 

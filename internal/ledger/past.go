@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // before gives the bound just before a period's start, which ends the period before it.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // Plan is a planned conjunction of this outpost.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"errors"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // Errors of reads.

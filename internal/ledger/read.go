@@ -5,16 +5,16 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // moment is one consistent state, which a read can use without a lock.
 type moment struct {
 	home    entry.Outpost
-	view    *store.View
+	view    *streamstore.View
 	tip     history.Tip
 	archive *history.Archive
 	lineage closing.Lineage

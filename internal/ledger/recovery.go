@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // A refusal in a backup may have been paid where that backup never looked: after

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // MaxBatch is the most requests that one batch may hold.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // Format 1 restored an outpost by eras and phases. Nothing proposes those any

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // rewindTo says how far to go back.
@@ -152,7 +152,7 @@ func (l *Ledger) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, err 
 
 // frozenAfter reports whether an account was frozen after entry n of its home's
 // stream. A dropped freeze doesn't tell, since an account can be frozen twice.
-func frozenAfter(view *store.View, id entry.Account, n entry.Number) (bool, error) {
+func frozenAfter(view *streamstore.View, id entry.Account, n entry.Number) (bool, error) {
 	for m, err := range view.Mentions(id.Home(), id, entry.Range{First: 1, Last: n}, true) {
 		if kind := m.Entry.Kind; err != nil || kind == entry.Freeze || kind == entry.Unfreeze {
 			return kind == entry.Freeze, err

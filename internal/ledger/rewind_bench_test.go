@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/workload"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // BenchmarkRewind drops the ends of a backlog's streams, once all of it is final.

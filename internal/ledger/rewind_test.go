@@ -14,11 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // rewindable is an outpost whose log has rewinds between its commands.

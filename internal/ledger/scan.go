@@ -1,6 +1,6 @@
 package ledger
 
-import "meridian.example/meridian/internal/entry"
+import "meridian.example/meridian/internal/base/entry"
 
 // Count is how many entries of a stream are held without a gap.
 func (l *Ledger) Count(s entry.Outpost) entry.Number { return l.current().view.Count(s) }

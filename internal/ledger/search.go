@@ -10,9 +10,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/unicode/norm"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 const (
@@ -145,7 +145,7 @@ func (f *finder) wants(digest uint32) bool {
 
 // inAccount gives take the matches among one account's entries in a span, until take
 // has enough or a page's blocks have been read. It says up to which entry it has looked.
-func (f *finder) inAccount(view *store.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (entry.Number, error) {
+func (f *finder) inAccount(view *streamstore.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (entry.Number, error) {
 	blocks, next := 0, uint64(0)
 	for m, err := range view.Mentions(f.Stream, f.Only, span, false) {
 		if err != nil {
@@ -162,7 +162,7 @@ func (f *finder) inAccount(view *store.View, span entry.Range, take func(entry.N
 }
 
 // inAll is inAccount for every entry. It leaves the cache of blocks to finality.
-func (f *finder) inAll(view *store.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (_ entry.Number, err error) {
+func (f *finder) inAll(view *streamstore.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (_ entry.Number, err error) {
 	space, money := make([]entry.Entry, 0, block.Size), make([]uint32, block.Size)
 	n := span.First
 	for blocks := 0; n <= span.Last && blocks < searchBlocks; blocks++ {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 func TestFindPaymentsGivesRecentMatchesThatTheCallerSees(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"path"
 	"slices"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // What things cost to replay, in units of one entry taken in or made final.

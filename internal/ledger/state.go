@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // state is the small part of the replicated state: all but accounts, streams,

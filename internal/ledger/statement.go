@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // The times by which rows can be sorted. Neither falls within a stream.
@@ -17,7 +17,7 @@ func acceptanceOf(r *Row) int64 { return int64(r.AcceptedAt) }
 // time and outpost, or its reverse. By stamp, that is the final order.
 func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Row) int64, newestFirst bool) iter.Seq2[Row, error] {
 	type source struct {
-		next func() (store.Mention, error, bool)
+		next func() (streamstore.Mention, error, bool)
 		head Row
 	}
 	return func(yield func(Row, error) bool) {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // step is the background work of the last Step command. Both halves are pure
@@ -25,7 +25,7 @@ type step struct {
 
 // intake is the result of taking in what the links brought.
 type intake struct {
-	store.Intake
+	streamstore.Intake
 	// flows sums the entries that were seen. openings are those of other outposts that are now held.
 	flows     []history.Flow
 	seen      int

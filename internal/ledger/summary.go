@@ -3,10 +3,10 @@ package ledger
 import (
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Summary is the committed state as of a Step, a Restore or a Move. It is never changed,
@@ -16,7 +16,7 @@ type Summary struct {
 	Index   uint64
 	Format  Format
 	Reading entry.Time
-	View    *store.View
+	View    *streamstore.View
 	// Watermark is the outpost's own. Promise is zero unless one is out.
 	Watermark, Promise entry.Watermark
 	// Usable is the usable watermark of each stream, and Frontier the lowest,

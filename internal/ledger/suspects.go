@@ -1,6 +1,6 @@
 package ledger
 
-import "meridian.example/meridian/internal/entry"
+import "meridian.example/meridian/internal/base/entry"
 
 // While a stream is being closed, its entries come both from its home's last disk
 // and from late datagrams of the lost life. Those may differ, and the cut settles it.

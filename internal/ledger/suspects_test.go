@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // Earth holds the tail of Mars's last disk, and then gets late datagrams with what Mars committed in its place.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // teller is scratch space for applying batches.

@@ -14,14 +14,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/history"
-	"meridian.example/meridian/internal/keys"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/keys"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // threaded is an outpost whose background work runs on goroutines, as in production.
@@ -55,7 +55,7 @@ func (o *threaded) start() {
 		Options: ledger.Options{
 			SnapshotWork: 50_000,
 			// With so small a cache, a merge decodes nearly every block into a space of its own.
-			Store:   store.Options{RunBlocks: 2, SegmentRuns: 2, CacheBlocks: 1},
+			Store:   streamstore.Options{RunBlocks: 2, SegmentRuns: 2, CacheBlocks: 1},
 			Keys:    keys.Options{MemtableKeys: 4096},
 			History: history.Options{PointEvery: 10_000, BalancesEvery: 30_000},
 		},

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // Limits on an outpost's tokens that are revoked or have not expired.

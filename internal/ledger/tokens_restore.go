@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/token"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 )
 
 // A signed token outlives the disks, but its revocation and its account may not.

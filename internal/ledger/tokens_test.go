@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // The table is held to a plain map, which is also how a version 1 snapshot has its tokens.

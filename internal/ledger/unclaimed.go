@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // A cut can drop an account's opening after a survivor has paid that account.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/store"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // lastKind is the last kind of entry that an outpost of this format knows. It
@@ -13,20 +13,20 @@ import (
 func (Format) lastKind() entry.Kind { return entry.Unfreeze }
 
 // readable is what an outpost of this format takes in from the links. Format1 had no such rule.
-func (f Format) readable() *store.Readable {
+func (f Format) readable() *streamstore.Readable {
 	if f < Format2 {
 		return nil
 	}
-	return &store.Readable{BlockVersion: 1, LastKind: f.lastKind()}
+	return &streamstore.Readable{BlockVersion: 1, LastKind: f.lastKind()}
 }
 
 // noteUnreadable keeps each stream's latest unreadable piece until a readable
 // one has taken its place. It only serves an alarm, so it is no replicated state.
-func (l *Ledger) noteUnreadable(found []store.Unreadable) {
-	l.unreadable = append(slices.DeleteFunc(l.unreadable, func(old store.Unreadable) bool {
-		return slices.ContainsFunc(found, func(u store.Unreadable) bool { return u.Stream == old.Stream })
+func (l *Ledger) noteUnreadable(found []streamstore.Unreadable) {
+	l.unreadable = append(slices.DeleteFunc(l.unreadable, func(old streamstore.Unreadable) bool {
+		return slices.ContainsFunc(found, func(u streamstore.Unreadable) bool { return u.Stream == old.Stream })
 	}), found...)
-	l.unreadable = slices.DeleteFunc(l.unreadable, func(u store.Unreadable) bool { return u.Number <= l.view.Count(u.Stream) })
+	l.unreadable = slices.DeleteFunc(l.unreadable, func(u streamstore.Unreadable) bool { return u.Number <= l.view.Count(u.Stream) })
 }
 
 func (l *Ledger) describeUnreadable() string {

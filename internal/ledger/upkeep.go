@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/loop"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
 )
 
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // ErrStaleVerdict is the error of a batch whose payee was opened after JudgeNames

@@ -3,11 +3,11 @@ package link
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // order asks the build loop for one backlog group.

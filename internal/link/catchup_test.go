@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // small is the reference conjunction at a size that takes a second or two. Its

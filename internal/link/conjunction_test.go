@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // conjunction is a blackout of Mars and the catch-up after it.

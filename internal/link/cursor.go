@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"time"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/wire"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/emulator"
 )
 
 // The tests here run at full size, and log the figures that the journal quotes.

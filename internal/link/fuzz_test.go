@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/network"
 )
 
 // FuzzParcel goes past the decoder: what a peer can say must not crash a

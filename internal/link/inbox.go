@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/network"
 )
 
 func TestAPieceIsLentEverLessOften(t *testing.T) {

@@ -23,12 +23,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // Format is the newest format that this release reads on links. It stands for

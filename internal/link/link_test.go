@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/network"
 )
 
 // nearby is the reference network at full rate, with light times of a few minutes.

@@ -3,10 +3,10 @@ package link
 import (
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 const (

@@ -3,10 +3,10 @@ package link
 import (
 	"slices"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/closing"
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // Names says which incarnation of each stream an outpost takes in and sends (R14).

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/network"
 )
 
 // Options are sizes. Zero means the production default.

@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
 )
 
 const (

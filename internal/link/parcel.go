@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // A parcel is what a group carries: tagged records, then zeros.

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/disk"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/network"
 )
 
 // Bounds on one link's groups.

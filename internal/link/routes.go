@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // belief is what is known of a link, in terms of when datagrams are sent on it.

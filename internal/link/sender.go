@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/network"
 )
 
 // sender decides what goes out on one link. It belongs to the control loop.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/network"
 )
 
 // Status is a replica's view of its links, some ten mission seconds old at

@@ -3,9 +3,9 @@ package link
 import (
 	"errors"
 
-	"meridian.example/meridian/internal/block"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 func fakePiece(s entry.Outpost, first, last entry.Number) block.Piece {

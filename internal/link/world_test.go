@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/emulator"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/loop"
-	"meridian.example/meridian/internal/network"
 )
 
 // The reference network's outposts and their shares of the traffic.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, account: 0, amount: 2}

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 )
 
 var (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Payment is one row of a sheet of payments.

@@ -9,7 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 const currencyWords = `eur|usd|gbp|chf|kr|fr|zł|kč|rs|(euro|dollar|pound|franc|rupee|credit)s?`

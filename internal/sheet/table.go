@@ -14,7 +14,7 @@ import (
 	"strings"
 	"unicode"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 )
 
 // layout names a sheet's columns. Cells are handed on in this order.

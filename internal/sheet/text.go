@@ -10,7 +10,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 // textTable is a table in a CSV file, whatever its separator.

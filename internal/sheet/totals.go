@@ -8,8 +8,8 @@ import (
 	"strings"
 	"unicode"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
 )
 
 var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\b|gesamt|totaal|razem|итог|всего|合計|合计|总计|小計|小计|합계`)

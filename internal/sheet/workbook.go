@@ -13,7 +13,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
-	"meridian.example/meridian/internal/words"
+	"meridian.example/meridian/internal/base/words"
 )
 
 // maxWorkbookBytes is the most that a workbook may unpack to. A full worksheet of payments takes about 400 MB.

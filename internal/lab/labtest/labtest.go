@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/folder"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // `go tool -n` leaves the program in Go's build cache, so it is linked once for

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"sync"
 
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 )
 

@@ -19,11 +19,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/entry"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/network"
-	"meridian.example/meridian/internal/wire"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/disk"
-	"meridian.example/meridian/internal/emulator"
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/link/erasure"
-	"meridian.example/meridian/internal/network"
 )
 
 var (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 // Set is ranges in rising order that neither overlap nor touch. No operation

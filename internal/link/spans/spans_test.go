@@ -6,8 +6,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/wire"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
 )
 
 func TestSetsActLikeBitmaps(t *testing.T) {

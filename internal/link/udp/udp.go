@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/net/ipv4"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/entry"
-	"meridian.example/meridian/internal/network"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // listen opens a replica's socket on a free port, which it writes into n.

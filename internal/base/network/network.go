@@ -1,0 +1,192 @@
+// Package network describes a network: its outposts, their replicas and the
+// one-way links between them. It reads and writes the network file, and the
+// names that people use for accounts and payments.
+//
+// A Network is shared between goroutines, so callers change only a Clone. All
+// durations and rates are in mission time.
+package network
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// MaxDatagram is the most that a datagram on a link may carry.
+const MaxDatagram = 1400
+
+// HeaderBytes is the IP and UDP header, which counts against a link's rate.
+const HeaderBytes = 28
+
+// MaxBurst is the longest mean run of losses that a link may have.
+const MaxBurst = 1_000_000
+
+// Network is the content of a network file.
+type Network struct {
+	ID       string    // tells this network from every other; made by init
+	Speed    float64   // mission seconds in a wall second
+	Genesis  time.Time // the stamp of the opening balances; set by init
+	Outposts []Outpost // an index here is an entry.Outpost
+	Links    []Link
+	Emulator *Emulator // nil in production
+}
+
+// Outpost is one Raft group.
+type Outpost struct {
+	Name     string
+	Lead     time.Duration // how far ahead of its clock it stamps
+	Replicas []Replica     // an index here is a slot
+}
+
+// Replica is where one process listens, each as host:port.
+type Replica struct {
+	API  string // TCP, for clients
+	Raft string // TCP, for fellow replicas
+	Link string // UDP, for other outposts
+}
+
+// Emulator is the process that stands in for space.
+type Emulator struct {
+	Control string // host:port of its control endpoint
+}
+
+// LinkID names one direction between two outposts.
+type LinkID struct{ From, To entry.Outpost }
+
+// Link is a one-way stream of datagrams. Nodes take Delay, Jitter, Rate and
+// Loss as what to expect, and the emulator makes all of it so.
+type Link struct {
+	From, To entry.Outpost
+	Delay    time.Duration // light time
+	Jitter   time.Duration // each datagram takes up to this much longer
+	Rate     int64         // bit/s, headers included
+	Loss     float64       // fraction of datagrams lost
+	Burst    float64       // mean length of a run of losses; up to 1 means independent
+	Reorder  float64       // fraction held back so that others overtake them
+	Repeat   float64       // fraction delivered twice
+	Corrupt  float64       // fraction delivered with a flipped bit
+	Via      string        // the emulator's UDP address for this link, if any
+}
+
+// ID names the link.
+func (l Link) ID() LinkID { return LinkID{l.From, l.To} }
+
+// Opening is an account that exists from genesis.
+type Opening struct {
+	Account entry.Account
+	Name    string
+	Balance entry.Amount
+}
+
+// Clone returns a copy that shares nothing with n.
+func (n *Network) Clone() *Network {
+	c := *n
+	c.Links = slices.Clone(n.Links)
+	c.Outposts = slices.Clone(n.Outposts)
+	for i := range c.Outposts {
+		c.Outposts[i].Replicas = slices.Clone(c.Outposts[i].Replicas)
+	}
+	if n.Emulator != nil {
+		c.Emulator = &Emulator{Control: n.Emulator.Control}
+	}
+	return &c
+}
+
+// Outpost finds an outpost by name.
+func (n *Network) Outpost(name string) (entry.Outpost, error) {
+	for i := range n.Outposts {
+		if n.Outposts[i].Name == name {
+			return entry.Outpost(i), nil
+		}
+	}
+	return 0, fmt.Errorf("there is no outpost %q; the network has %s", name, strings.Join(n.Names(), ", "))
+}
+
+// Name is an outpost's name, or a placeholder if the network has no such outpost.
+func (n *Network) Name(o entry.Outpost) string {
+	if int(o) >= len(n.Outposts) {
+		return fmt.Sprintf("outpost#%d", o)
+	}
+	return n.Outposts[o].Name
+}
+
+// Names lists the outposts in order.
+func (n *Network) Names() []string {
+	names := make([]string, len(n.Outposts))
+	for i := range n.Outposts {
+		names[i] = n.Outposts[i].Name
+	}
+	return names
+}
+
+// Slots yields every replica, as its outpost and slot.
+func (n *Network) Slots() iter.Seq2[entry.Outpost, int] {
+	return func(yield func(entry.Outpost, int) bool) {
+		for i, o := range n.Outposts {
+			for slot := range o.Replicas {
+				if !yield(entry.Outpost(i), slot) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReplicaName is how people refer to a replica, such as "mars/2" for slot 1.
+func (n *Network) ReplicaName(home entry.Outpost, slot int) string {
+	return fmt.Sprintf("%s/%d", n.Name(home), slot+1)
+}
+
+// Link finds a link.
+func (n *Network) Link(id LinkID) (Link, bool) {
+	i := slices.IndexFunc(n.Links, func(l Link) bool { return l.ID() == id })
+	if i < 0 {
+		return Link{}, false
+	}
+	return n.Links[i], true
+}
+
+// Unreachable is the light time between outposts that no path joins.
+const Unreachable = time.Duration(1<<63 - 1)
+
+// LightTime is the delay of the quickest path from a to b.
+func (n *Network) LightTime(a, b entry.Outpost) time.Duration {
+	var best [entry.MaxOutposts]time.Duration
+	for i := range best {
+		best[i] = Unreachable
+	}
+	best[a] = 0
+	for improved := true; improved; {
+		improved = false
+		for i := range n.Links {
+			l := &n.Links[i]
+			if best[l.From] != Unreachable && best[l.From]+l.Delay < best[l.To] {
+				best[l.To], improved = best[l.From]+l.Delay, true
+			}
+		}
+	}
+	return best[b]
+}
+
+// FinalityFloor is the least time from a payment at payer to its being final at
+// an outpost: every outpost's watermark has to pass its stamp, and then get there.
+func (n *Network) FinalityFloor(payer, at entry.Outpost) (floor time.Duration) {
+	for i, other := range n.Outposts {
+		floor = max(floor, n.Outposts[payer].Lead-other.Lead+n.LightTime(entry.Outpost(i), at))
+	}
+	return floor
+}
+
+// Wall converts a mission duration to wall time.
+func (n *Network) Wall(mission time.Duration) time.Duration {
+	return time.Duration(float64(mission) / n.Speed)
+}
+
+// Mission converts a wall duration to mission time.
+func (n *Network) Mission(wall time.Duration) time.Duration {
+	return time.Duration(float64(wall) * n.Speed)
+}

@@ -1,0 +1,160 @@
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// Why a token is not accepted.
+var (
+	ErrInvalid = errors.New("the token is not valid here")
+	ErrExpired = errors.New("the token has expired")
+)
+
+const (
+	version     = 1
+	minKeyBytes = 32
+	maxBytes    = 1024    // of a token
+	maxCached   = 1 << 15 // about 15 MB
+)
+
+// Authority issues and verifies the tokens of one outpost. It is safe for concurrent use.
+type Authority struct {
+	net  *network.Network
+	home entry.Outpost
+	key  []byte
+
+	// Parsing a JWT costs about as much as the rest of a call. Only tokens with
+	// a good signature get in, so strangers cannot fill the cache.
+	cache  sync.Map // text -> *Claims
+	cached atomic.Int64
+}
+
+// NewAuthority needs the outpost's token key, of at least 32 random bytes.
+func NewAuthority(net *network.Network, home entry.Outpost, key []byte) (*Authority, error) {
+	if len(key) < minKeyBytes {
+		return nil, fmt.Errorf("the token key has %d bytes, and needs at least %d", len(key), minKeyBytes)
+	}
+	return &Authority{net: net, home: home, key: slices.Clone(key)}, nil
+}
+
+// payload is a token's JSON. The issuer is the network, and the audience the outpost.
+type payload struct {
+	jwt.RegisteredClaims
+	Version  int               `json:"v"`
+	Role     Role              `json:"role"`
+	ReadOnly bool              `json:"ro,omitempty"`
+	Share    Share             `json:"share,omitzero"`
+	Recorded bool              `json:"rec,omitempty"`
+	Life     entry.Incarnation `json:"life,omitempty"`
+}
+
+// Issue signs a token with all of c but its Home, and returns
+// its text and its full claims. Its ID is random unless c has one.
+func (a *Authority) Issue(c Claims) (string, Claims, error) {
+	if c.ID == 0 {
+		c.ID = newID()
+	}
+	c.Home, c.Expires = a.home, c.Expires.Truncate(time.Second)
+	if err := c.check(); err != nil {
+		return "", Claims{}, err
+	}
+	text, err := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+		RegisteredClaims: jwt.RegisteredClaims{
+			ID:        c.ID.String(),
+			Issuer:    a.net.ID,
+			Audience:  jwt.ClaimStrings{a.net.Name(a.home)},
+			Subject:   a.net.FormatAccount(c.Account),
+			ExpiresAt: jwt.NewNumericDate(c.Expires),
+		},
+		Version:  version,
+		Role:     c.Role,
+		ReadOnly: c.ReadOnly,
+		Share:    c.Share,
+		Recorded: c.Recorded,
+		Life:     c.Life,
+	}).SignedString(a.key)
+	return text, c, err
+}
+
+// IDFor is the ID of the token that a request asks for. Every replica gives the
+// same, and no caller can aim it at another token's.
+func (a *Authority) IDFor(by ID, request []byte) ID {
+	mac := hmac.New(sha256.New, a.key)
+	fmt.Fprintf(mac, "token id %s %s", by, request) // no JWT starts like this
+	return ID(binary.LittleEndian.Uint64(mac.Sum(nil)) | 1)
+}
+
+// Verify checks a token's signature and expiry. The claims are shared and read-only.
+func (a *Authority) Verify(text string, now time.Time) (*Claims, error) {
+	var c *Claims
+	if hit, ok := a.cache.Load(text); ok {
+		c = hit.(*Claims)
+	} else {
+		var err error
+		if c, err = a.parse(text); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		if a.cached.Add(1) > maxCached {
+			a.cached.Store(0)
+			a.cache.Clear()
+		}
+		a.cache.Store(strings.Clone(text), c)
+	}
+	if !now.Before(c.Expires) {
+		return nil, fmt.Errorf("%w, at %s; ask an operator for a new one", ErrExpired, c.Expires.UTC().Format(time.RFC3339))
+	}
+	return c, nil
+}
+
+var parser = jwt.NewParser(
+	jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+	jwt.WithStrictDecoding(),
+	jwt.WithoutClaimsValidation(), // Verify checks expiry, for cached tokens too
+)
+
+func (a *Authority) parse(text string) (*Claims, error) {
+	if len(text) > maxBytes {
+		return nil, errors.New("it is too long")
+	}
+	var p payload
+	_, err := parser.ParseWithClaims(text, &p, func(*jwt.Token) (any, error) { return a.key, nil })
+	here := a.net.Name(a.home)
+	switch {
+	case errors.Is(err, jwt.ErrTokenMalformed):
+		return nil, errors.New("it is malformed, perhaps cut short")
+	case p.Issuer != a.net.ID:
+		return nil, errors.New("it is for another network")
+	case !slices.Equal(p.Audience, jwt.ClaimStrings{here}):
+		return nil, fmt.Errorf("it is for %q, and this is %s", strings.Join(p.Audience, ","), here)
+	case err != nil:
+		return nil, errors.New("its signature is wrong")
+	case p.Version != version:
+		return nil, fmt.Errorf("it has version %d, and this release reads version %d", p.Version, version)
+	case p.ExpiresAt == nil:
+		return nil, errors.New("it has no expiry")
+	}
+	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Share: p.Share, Expires: p.ExpiresAt.Time, Recorded: p.Recorded, Life: p.Life}
+	if c.ID, err = ParseID(p.ID); err != nil {
+		return nil, err
+	}
+	if p.Subject != "" {
+		if c.Account, err = a.net.ParseAccount(p.Subject); err != nil {
+			return nil, err
+		}
+	}
+	return c, c.check()
+}

@@ -1,0 +1,136 @@
+// Package token makes and checks the bearer tokens of one outpost.
+//
+// A token is a JWT signed with the outpost's own key, so checking one needs no
+// state and no other outpost. Revocation is replicated state: the caller must
+// ask the ledger about each token's ID as well. Times here are wall time.
+package token
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Role says what a token may do.
+type Role string
+
+// The roles.
+const (
+	Holder   Role = api.RoleHolder   // pays from one account, and reads it
+	Gateway  Role = api.RoleGateway  // does so for every account of the outpost
+	Auditor  Role = api.RoleAuditor  // reads everything
+	Operator Role = api.RoleOperator // does everything
+)
+
+// AdminLabel is the label under which a token that the admin folder signed is listed.
+const AdminLabel = "made by the admin folder"
+
+// ID names a token in the ledger's records. It is not a secret, and never 0.
+type ID uint64
+
+func newID() ID {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // never fails
+	return ID(binary.LittleEndian.Uint64(b[:]) | 1)
+}
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseID reads what ID.String wrote.
+func ParseID(text string) (ID, error) {
+	n, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) != 16 || n == 0 {
+		return 0, fmt.Errorf("%q is not a token id, which is 16 hexadecimal digits", text)
+	}
+	return ID(n), nil
+}
+
+// Claims is what a token says.
+type Claims struct {
+	ID       ID
+	Role     Role
+	Home     entry.Outpost // where it is good
+	Account  entry.Account // a holder's
+	ReadOnly bool          // a holder who may not pay
+	Expires  time.Time     // a whole second
+	Share    Share         // zero unless an operator set one
+	// Recorded says that the outpost issued it, and so made a record of it.
+	// Life names the outpost's latest restore at the time, if there was one.
+	Recorded bool
+	Life     entry.Incarnation
+}
+
+// NeedsRecord reports whether the token ends if a restore loses its record. The
+// admin folder's never had one. The first release marked no token as Recorded, so its roles must tell.
+func (c *Claims) NeedsRecord() bool { return c.Recorded || !c.Audits() }
+
+// Share limits how many answers a token may have recorded: Burst at once, and then PerSecond.
+type Share struct {
+	Burst     uint64 `json:"burst"`
+	PerSecond uint64 `json:"per_second"`
+}
+
+// MaxShare is the most that either part of a share can be.
+const MaxShare = 1_000_000_000
+
+// HolderShare is a holder's unless an operator sets another. It takes a large payroll at once.
+var HolderShare = Share{Burst: 100_000, PerSecond: 100}
+
+// Answers is the share that applies to the token, or zero if it has no limit.
+func (c *Claims) Answers() Share {
+	if c.Role == Holder && c.Share == (Share{}) {
+		return HolderShare
+	}
+	return c.Share
+}
+
+func (c *Claims) check() error {
+	if s := c.Share; s != (Share{}) && (min(s.Burst, s.PerSecond) == 0 || max(s.Burst, s.PerSecond) > MaxShare) {
+		return fmt.Errorf("a share's burst and its payments a second are each from 1 to %d", MaxShare)
+	}
+	switch c.Role {
+	case Holder:
+		if c.Account.None() || c.Account.Home() != c.Home {
+			return errors.New("a holder's token needs an account at this outpost")
+		}
+	case Gateway, Auditor, Operator:
+		if !c.Account.None() || c.ReadOnly {
+			return errors.New("only a holder's token names an account or is read-only")
+		}
+	default:
+		return fmt.Errorf("there is no role %q; choose holder, gateway, auditor or operator", c.Role)
+	}
+	return nil
+}
+
+// Pays reports whether the token may pay from any account at all.
+func (c *Claims) Pays() bool { return c.Role != Auditor && !c.ReadOnly }
+
+// PaysFrom reports whether the token may pay from an account of its outpost.
+func (c *Claims) PaysFrom(a entry.Account) bool {
+	return c.Pays() && (c.Role != Holder || a == c.Account)
+}
+
+// Audits reports whether the token may read the whole history.
+func (c *Claims) Audits() bool { return c.Role == Auditor || c.Role == Operator }
+
+// Operates reports whether the token may change accounts, tokens and the outpost itself.
+func (c *Claims) Operates() bool { return c.Role == Operator }
+
+// Reads reports whether the token may see an account's balance and entries.
+func (c *Claims) Reads(a entry.Account) bool {
+	switch c.Role {
+	case Holder:
+		return a == c.Account
+	case Gateway:
+		return !a.None() && a.Home() == c.Home
+	default:
+		return c.Audits()
+	}
+}

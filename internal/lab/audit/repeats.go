@@ -1,0 +1,140 @@
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"io"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+const (
+	// maxListed bounds the repeats that are named for one restore.
+	maxListed = 1000
+	// keylessPerPass bounds the memory of a search for repeats to 256 MiB. More entries take more passes over the history.
+	keylessPerPass = 16 << 20
+)
+
+// Restore is what a history can show of one restore of an outpost. Nothing
+// shows whether a request whose refusal was lost has since been accepted.
+type Restore struct {
+	Outpost string    `json:"outpost"`
+	EndedAt time.Time `json:"ended_at"`
+	// Keyless entries came back without their keys.
+	Keyless uint64 `json:"keyless"`
+	// LostAtLeast entries are known to be lost. Later ones may be too.
+	LostAtLeast uint64 `json:"lost_at_least"`
+	// PossibleDuplicates counts the later final entries that have the fields of a
+	// keyless one. Each is a retry that was paid again, or else was meant. Listed has the first of them.
+	PossibleDuplicates uint64   `json:"possible_duplicates"`
+	Listed             []Repeat `json:"listed"`
+}
+
+// Repeat is an entry that has the fields of an earlier, keyless one.
+type Repeat struct {
+	ID          string `json:"id"`
+	DuplicateOf string `json:"duplicate_of"`
+}
+
+// restores reports on the restores of one outpost, from the history that open gives.
+func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closing.Lineage, open func(context.Context) (io.ReadCloser, error)) (all []Restore, _ error) {
+	status, err := a.Clients[home].GetStatus(ctx, &api.GetStatusRequest{})
+	if err != nil || int(home) >= len(status.Outposts) {
+		return nil, cmp.Or(err, errors.New("its status is of another network"))
+	}
+	for _, r := range status.Outposts[home].Restorations {
+		keyless := entry.Range{First: entry.Number(r.Backup + 1), Last: entry.Number(r.Recovered)}
+		report := Restore{
+			Outpost: a.Network.Name(home), EndedAt: r.EndedAt.AsTime(), Listed: []Repeat{},
+			Keyless: max(r.Recovered, r.Backup) - r.Backup, LostAtLeast: max(r.Issued, r.Recovered) - r.Recovered,
+		}
+		passes := (report.Keyless + keylessPerPass - 1) / keylessPerPass
+		err := findRepeats(ctx, open, home, keyless, passes, func(repeat, original entry.Number) {
+			if report.PossibleDuplicates++; len(report.Listed) < maxListed {
+				report.Listed = append(report.Listed, Repeat{a.Network.FormatID(lineage.Name(home, repeat)), a.Network.FormatID(lineage.Name(home, original))})
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, report)
+	}
+	return all, nil
+}
+
+// findRepeats reports the entries of a stream that follow the keyless ones and have the
+// fields of one. Each pass over the history takes its share of the fields' hashes.
+func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser, error), home entry.Outpost, keyless entry.Range, passes uint64, found func(repeat, original entry.Number)) error {
+	type original struct {
+		hash   uint64
+		number entry.Number
+	}
+	var originals []original
+	byHash := func(a, b original) int { return cmp.Compare(a.hash, b.hash) }
+	seed := maphash.MakeSeed()
+	for pass := range passes {
+		history, err := open(ctx)
+		if err != nil {
+			return err
+		}
+		originals = originals[:0]
+		sorted := false
+		err = eachRequest(history, home, func(n entry.Number, fields []byte) {
+			e := original{maphash.Bytes(seed, fields), n}
+			switch {
+			case n < keyless.First || e.hash%passes != pass:
+			case n <= keyless.Last:
+				originals = append(originals, e)
+			default:
+				if !sorted {
+					slices.SortFunc(originals, func(a, b original) int { return cmp.Or(byHash(a, b), cmp.Compare(b.number, a.number)) })
+					sorted = true
+				}
+				if i, ok := slices.BinarySearchFunc(originals, e, byHash); ok {
+					found(n, originals[i].number)
+				}
+			}
+		})
+		if err = errors.Join(err, history.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachRequest visits the entries of one stream that move money, with the part of their
+// packed form that the caller chose. Entry.AppendCanonical has the layout.
+func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Number, fields []byte)) error {
+	const amountAt, toAt, outpostAt, kindAt, memoBytesAt = 16, 28, 32, 33, 34
+	source, record := bufio.NewReaderSize(history, 1<<20), make([]byte, entry.CanonicalHeader+1<<16)
+	for n := entry.Number(0); ; {
+		if _, err := io.ReadFull(source, record[:entry.CanonicalHeader]); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		size := entry.CanonicalHeader + int(binary.LittleEndian.Uint16(record[memoBytesAt:]))
+		if _, err := io.ReadFull(source, record[entry.CanonicalHeader:size]); err != nil {
+			return err
+		}
+		if entry.Outpost(record[outpostAt]) != stream {
+			continue
+		}
+		n++
+		switch entry.Kind(record[kindAt]) {
+		case entry.Freeze, entry.Unfreeze:
+			continue
+		case entry.Open: // a repeat takes the next free number
+			clear(record[toAt:outpostAt])
+		}
+		visit(n, record[amountAt:size])
+	}
+}

@@ -1,0 +1,35 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+func TestFindRepeats(t *testing.T) {
+	const home entry.Outpost = 1
+	a, b := entry.NewAccount(home, 1), entry.NewAccount(home, 2)
+	rent, fee := entry.Entry{From: a, To: b, Amount: 7, Memo: "Rent"}, entry.Entry{From: a, To: b, Amount: 7}
+	freeze := entry.Entry{Kind: entry.Freeze, From: a}
+	var packed []byte
+	for i, e := range []entry.Entry{
+		fee, // has its key
+		rent, rent, {Kind: entry.Open, To: a, Memo: "Bakery"}, freeze,
+		fee, rent, {Kind: entry.Open, To: b, Memo: "Bakery"}, freeze, {From: a, To: b, Amount: 8, Memo: "Rent"},
+	} {
+		e.Stamp, e.AcceptedAt = entry.Stamp(i), entry.Time(i)
+		packed = rent.AppendCanonical(e.AppendCanonical(packed, home), home+1)
+	}
+	open := func(context.Context) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(packed)), nil }
+	for _, passes := range []uint64{1, 3} {
+		got := map[entry.Number]entry.Number{}
+		err := findRepeats(t.Context(), open, home, entry.Range{First: 2, Last: 5}, passes, func(repeat, original entry.Number) { got[repeat] += original })
+		if err != nil || !maps.Equal(got, map[entry.Number]entry.Number{7: 3, 8: 4}) {
+			t.Errorf("%d passes found %v, %v", passes, got, err)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/workload"
+)
+
+const (
+	// peakCores is what 16 processes and the load need for the peak rate.
+	peakCores = 12
+	// The demo's acts, in wall time.
+	demoLit  = 5 * time.Second
+	demoDark = 20 * time.Second
+	// demoDrain is the mission time that a plan leaves for the backlog.
+	demoDrain = 10 * time.Minute
+)
+
+// Demo drives peak load through a Mars blackout and a leader's crash, waits for
+// the catch-up, and checks the run. With planned, Mars announces the blackout.
+func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
+	cores := runtime.GOMAXPROCS(0)
+	reduced := o.Rate == 0 && cores < peakCores
+	if reduced {
+		// The replicas' own ticking takes the first core.
+		o.Rate = workload.PeakRate * max(0.25, float64(cores-1)) / 2 / (peakCores - 1)
+	}
+	o.setDefaults()
+	dark := cmp.Or(o.Duration, demoDark)
+	expected := func(n *network.Network) int64 {
+		return int64(o.Rate * n.Mission(2*demoLit+dark).Seconds())
+	}
+	return run(ctx, o, scenario{name: "demo", payments: expected, drive: func(r *rig) error {
+		if reduced {
+			r.note("with %d cores the load is %s payments a wall second; from %d cores it is the peak of %s",
+				cores, grouped(uint64(r.wallRate())), peakCores, grouped(uint64(workload.PeakRate*r.network.Speed)))
+		}
+		r.enter("load", "sending %s payments a wall second, one a request", grouped(uint64(r.wallRate())))
+		samples := newSampler(expected(r.network))
+		l := r.startLoad(traffic{rate: r.wallRate(), batch: 1, accepted: samples.offer})
+		returned, err := r.demoBlackout(l, dark, planned)
+		r.abortOn(err)
+		earlier := r.highestAcknowledged()
+		r.sleep(demoLit)
+		if err := l.stop(); err != nil {
+			return err
+		}
+		l.reportAnswers(&r.report.Figures)
+		if err := r.drain(); err != nil {
+			return err
+		}
+		_, caughtUp, err := r.awaitFinal(earlier)
+		if err != nil {
+			return err
+		}
+		times, err := r.timeFinality(samples.samples)
+		if err != nil {
+			return err
+		}
+		r.report.Figures.add("earth_floor_s", r.network.FinalityFloor(network.Earth1, network.Earth1).Seconds())
+		r.report.Figures.add("earth_final_p99_s", times.between[network.Earth1][network.Earth1].seconds(99))
+		r.report.Figures.add("dark_s", r.network.Mission(dark).Seconds())
+		r.report.Figures.add("catchup_s", r.network.Mission(caughtUp.Sub(returned)).Seconds())
+		return nil
+	}})
+}
+
+// demoBlackout returns when Mars's links came back.
+func (r *rig) demoBlackout(l *load, dark time.Duration, planned bool) (returned time.Time, err error) {
+	mars := r.network.Name(network.Mars)
+	effect := "It still takes payments, but once its last word has arrived, nothing more becomes final"
+	if planned {
+		effect = "It still takes payments, and the others keep finalizing theirs"
+		err = r.planConjunction(network.Mars, dark, demoDrain)
+	} else {
+		r.sleep(demoLit)
+	}
+	if err == nil {
+		err = r.faults("blackout", mars)
+	}
+	if err != nil {
+		return returned, err
+	}
+	end := time.Now().Add(dark)
+	r.enter("dark", "Mars goes dark for %v of mission time. %s", r.network.Mission(dark), effect)
+	r.sleep(dark / 4)
+	l.outposts[network.Earth1].takeGap()
+	if err := r.interrupt(network.Earth1, "kill", "restart", dark/4); err != nil {
+		return returned, err
+	}
+	gap := l.outposts[network.Earth1].takeGap()
+	r.report.Figures.add("kill_gap_ms", milliseconds(gap))
+	r.say("earth-1 was silent for %v, and its old leader is back as a follower", gap.Round(time.Millisecond))
+	r.sleep(time.Until(end))
+	r.enter("catch-up", "Mars's links return. Light takes %v of mission time to get there", r.network.LightTime(network.Earth1, network.Mars))
+	return time.Now(), r.faults("restore", mars)
+}

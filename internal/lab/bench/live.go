@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/check"
+)
+
+const (
+	liveSampleEvery = 50 * time.Millisecond
+	livePoll        = 15 * time.Millisecond
+)
+
+// liveLane times how long new payments take to show at their payee's outpost,
+// beyond the light time over the links that are up.
+type liveLane struct {
+	rig     *rig
+	at      entry.Outpost
+	paths   *network.Network
+	watches sync.WaitGroup
+
+	mu     sync.Mutex
+	next   time.Time
+	excess durations
+}
+
+func (l *liveLane) offer(due time.Time, r *check.Receipt) {
+	home, number := r.From.Home(), r.Number
+	if r.To.Home() != l.at || home == l.at {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if due.After(l.next) {
+		l.next = due.Add(liveSampleEvery)
+		l.watches.Go(func() { l.watch(due, home, number) })
+	}
+}
+
+func (l *liveLane) watch(due time.Time, home entry.Outpost, number entry.Number) {
+	r := l.rig
+	earliest := due.Add(r.network.Wall(l.paths.LightTime(home, l.at)))
+	request := &api.GetPaymentRequest{Id: r.id(home, number)}
+	// Polls thin out as a payment gets late, which adds at most a tenth to its excess.
+	for wait := time.Until(earliest) + livePoll; r.sleep(wait); wait = max(livePoll, time.Since(earliest)/10) {
+		if _, err := r.clients[l.at].GetPayment(r.ctx, request); err == nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.excess.add(r.network.Mission(time.Since(earliest)), 1)
+			return
+		}
+	}
+}
+
+// report waits for the payments that are still on their way.
+func (l *liveLane) report(f *Figures) {
+	l.watches.Wait()
+	f.add("live_excess_p50_s", l.excess.seconds(50))
+	f.add("live_excess_p99_s", l.excess.seconds(99))
+}

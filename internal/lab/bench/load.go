@@ -1,0 +1,223 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
+)
+
+// Requests in flight. An open loop needs enough to ride out a hiccup, at each
+// outpost. A closed loop needs enough to keep all of them busy.
+const (
+	singleClients      = 512
+	openBatchClients   = 64
+	closedBatchClients = 8
+)
+
+// traffic describes one phase of load. With neither payments nor duration, it
+// lasts until it is stopped.
+type traffic struct {
+	rate     float64 // payments a wall second; 0 for as fast as they are answered
+	batch    int
+	clients  int
+	payments int64
+	duration time.Duration
+	// shed drops a request that is turned away as overloaded, in place of retrying it.
+	shed bool
+	// accepted, if set, is shown each accepted payment, from many goroutines.
+	accepted func(due time.Time, r *check.Receipt)
+}
+
+// load is traffic that is running or has run.
+type load struct {
+	traffic
+	rig      *rig
+	began    time.Time
+	ended    time.Time
+	sending  context.Context // ends when the load is stopped, or the run is
+	end      context.CancelFunc
+	workers  sync.WaitGroup
+	outposts []outpostLoad
+}
+
+// outpostLoad is what a load has measured at one outpost.
+type outpostLoad struct {
+	mu                                sync.Mutex
+	accepted, refused, repeated, shed int64
+	latency, shedLatency              durations
+	lastAnswer                        time.Time
+	longestGap, recentGap             time.Duration
+}
+
+// site is what all loads of a run know of one outpost.
+type site struct {
+	requests atomic.Uint64 // numbers the generators, so that no two requests share one
+	highest  atomic.Uint64 // the highest number acknowledged
+	latest   atomic.Pointer[check.Receipt]
+	// incarnation is that of the ids in its answers.
+	incarnation atomic.Uint64
+}
+
+// id names an entry that this run has had acknowledged.
+func (r *rig) id(home entry.Outpost, n entry.Number) string {
+	return r.network.FormatID(entry.ID{Stream: home, Number: n, Incarnation: entry.Incarnation(r.sites[home].incarnation.Load())})
+}
+
+func (s *site) acknowledged(r check.Receipt) {
+	s.latest.Store(&r)
+	s.raise(r.Number)
+}
+
+func (s *site) raise(n entry.Number) {
+	for old := s.highest.Load(); uint64(n) > old && !s.highest.CompareAndSwap(old, uint64(n)); {
+		old = s.highest.Load()
+	}
+}
+
+func (r *rig) startLoad(t traffic) *load {
+	outposts := len(r.sites)
+	l := &load{traffic: t, rig: r, outposts: make([]outpostLoad, outposts)}
+	for i := range l.outposts {
+		l.outposts[i].latency, l.outposts[i].shedLatency = newDurations(), newDurations()
+	}
+	l.sending, l.end = context.WithCancel(r.ctx)
+	l.began = time.Now()
+	for i := range l.outposts {
+		l.outposts[i].lastAnswer = l.began
+	}
+	newSchedule := func(payments int64) *schedule {
+		s := &schedule{batch: t.batch, left: payments, due: l.began}
+		if t.payments == 0 {
+			s.left = math.MaxInt64
+		}
+		if t.duration > 0 {
+			s.end = l.began.Add(t.duration)
+		}
+		return s
+	}
+	if t.rate == 0 {
+		s := newSchedule(t.payments)
+		s.population, s.sent = r.population, make([]float64, outposts)
+		l.startWorkers(s, closedBatchClients*outposts)
+		return l
+	}
+	var shares float64
+	var scheduled int64
+	for home := range r.outposts() {
+		shares += r.population.Share(home)
+		s := newSchedule(int64(math.Round(shares*float64(t.payments))) - scheduled)
+		scheduled += s.left
+		s.home, s.rate = home, t.rate*r.population.Share(home)/float64(t.batch)
+		s.arrivals = r.population.Generator(home, r.sites[home].requests.Add(1))
+		l.startWorkers(s, openBatchClients)
+	}
+	return l
+}
+
+func (l *load) startWorkers(s *schedule, batchClients int) {
+	n := l.clients
+	switch {
+	case n > 0:
+	case l.batch == 1:
+		n = singleClients
+	default:
+		n = batchClients
+	}
+	for range n {
+		l.workers.Go(func() { l.rig.abortOn((&sender{load: l}).run(s)) })
+	}
+}
+
+// wait returns once the load has run its course and all of it is answered.
+func (l *load) wait() error {
+	l.workers.Wait()
+	l.ended = time.Now()
+	l.end()
+	return l.rig.err()
+}
+
+// stop ends the load early, and waits for the answers to what was sent.
+func (l *load) stop() error {
+	l.end()
+	return l.wait()
+}
+
+// answered records a request that was due at some time.
+func (o *outpostLoad) answered(due time.Time, accepted, refused, repeated int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := time.Now()
+	o.accepted, o.refused, o.repeated = o.accepted+int64(accepted), o.refused+int64(refused), o.repeated+int64(repeated)
+	o.latency.add(now.Sub(due), accepted+refused+repeated)
+	o.longestGap, o.recentGap = max(o.longestGap, now.Sub(o.lastAnswer)), max(o.recentGap, now.Sub(o.lastAnswer))
+	o.lastAnswer = now
+}
+
+func (o *outpostLoad) turnedAway(sent time.Time, payments int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.shed += int64(payments)
+	o.shedLatency.add(time.Since(sent), payments)
+}
+
+// takeGap returns the longest time with no answer since the last call. That
+// includes a silence that has not ended yet.
+func (o *outpostLoad) takeGap() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	gap := max(o.recentGap, time.Since(o.lastAnswer))
+	o.recentGap = 0
+	return gap
+}
+
+// total adds up the outposts. Call it after wait.
+func (l *load) total() *outpostLoad {
+	sum := &outpostLoad{latency: newDurations(), shedLatency: newDurations()}
+	for i := range l.outposts {
+		o := &l.outposts[i]
+		sum.accepted, sum.refused = sum.accepted+o.accepted, sum.refused+o.refused
+		sum.repeated, sum.shed = sum.repeated+o.repeated, sum.shed+o.shed
+		sum.longestGap = max(sum.longestGap, o.longestGap)
+		sum.latency.micros.Merge(o.latency.micros)
+		sum.shedLatency.micros.Merge(o.shedLatency.micros)
+	}
+	return sum
+}
+
+// perSecond is a count over the wall time that the load took.
+func (l *load) perSecond(count int64) float64 {
+	return math.Round(float64(count) / l.ended.Sub(l.began).Seconds())
+}
+
+func (l *load) reportAnswers(f *Figures) {
+	total := l.total()
+	f.add("accepted_per_s", l.perSecond(total.accepted))
+	f.add("refused", total.refused)
+	f.add("sent_twice", total.repeated)
+	f.add("ack_p50_ms", total.latency.ms(50))
+	f.add("ack_p99_ms", total.latency.ms(99))
+	f.add("ack_p999_ms", total.latency.ms(99.9))
+	f.add("ack_max_ms", total.latency.ms(100))
+	f.add("longest_gap_ms", milliseconds(total.longestGap))
+}
+
+// accountNames spares the load generator from formatting an account for each payment.
+type accountNames [][]string
+
+func (r *rig) nameAccounts() accountNames {
+	names := make(accountNames, len(r.network.Outposts))
+	for home := range r.outposts() {
+		names[home] = make([]string, len(r.population.Accounts(home))+1)
+		for number := range names[home] {
+			names[home][number] = r.network.FormatAccount(entry.NewAccount(home, uint32(number)))
+		}
+	}
+	return names
+}
+
+func (n accountNames) of(a entry.Account) string { return n[a.Home()][a.Number()] }

@@ -1,0 +1,297 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// What a replica needs on disk: each payment's history, its key at home, and the log and snapshots.
+const (
+	historyBytes = 8
+	keyBytes     = 32
+	replicaBytes = 64 << 20
+)
+
+// ErrUsage marks options that don't go together.
+var ErrUsage = errors.New("bad options")
+
+func (r *rig) open(s scenario) (err error) {
+	o := &r.options
+	r.enter("start", "seed %d", o.Seed)
+	if err := r.findNetwork(s); err != nil {
+		return err
+	}
+	if s.prepare != nil {
+		if err := s.prepare(r.network); err != nil {
+			return err
+		}
+	}
+	payments, outposts := s.payments(r.network), len(r.network.Outposts)
+	if o.Shares != nil && len(o.Shares) != outposts {
+		return fmt.Errorf("%w: --shares needs one number for each of the %d outposts", ErrUsage, outposts)
+	}
+	// Live traffic goes on for as long as a scenario takes, so funds go well beyond what it plans.
+	r.population = workload.NewPopulation(workload.Config{
+		Seed: o.Seed, Accounts: o.Accounts, Outposts: outposts, Shares: o.Shares,
+		Payments: payments + workload.ConjunctionPayments,
+	})
+	r.names, r.accountsAt, r.checker = r.nameAccounts(), r.population.Accounts, check.New(r.network)
+	r.sites, r.growth = make([]site, outposts), make([]growth, outposts)
+	if o.Attach == "" {
+		err = r.startFresh(s, payments)
+	} else {
+		err = r.join(payments)
+	}
+	if err != nil {
+		return err
+	}
+	f := &r.report.Figures
+	f.add("seed", o.Seed)
+	f.add("speed", r.network.Speed)
+	f.add("outposts", outposts)
+	f.add("replicas", len(r.lab.Replicas()))
+	return nil
+}
+
+func (r *rig) findNetwork(s scenario) (err error) {
+	o := &r.options
+	switch {
+	case o.Attach == "":
+		r.network = o.freshNetwork()
+		return nil
+	case s.openings != nil:
+		return fmt.Errorf("%w: %s needs a fresh network, and %s holds one already", ErrUsage, s.name, o.Attach)
+	case o.shapesNetwork():
+		return fmt.Errorf("%w: the network in %s has its outposts, links, speed and ports already; leave those flags out", ErrUsage, o.Attach)
+	}
+	if r.lab, err = lab.Attach(o.Attach); err != nil {
+		return err
+	}
+	if r.network = r.lab.Network; r.network.Emulator == nil {
+		return fmt.Errorf("the network in %s is not emulated, and a benchmark would move its money", o.Attach)
+	}
+	openings, err := r.lab.Admin.Openings()
+	o.Accounts = cmp.Or(o.Accounts, len(openings))
+	return err
+}
+
+func (r *rig) startFresh(s scenario, payments int64) (err error) {
+	o := &r.options
+	dir := o.Dir
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "meridian-"); err != nil {
+			return err
+		}
+		r.closers = append(r.closers, func() { _ = os.RemoveAll(dir) }) // what a failed start leaves
+	} else if _, err := folder.LoadAdmin(dir); err == nil {
+		return fmt.Errorf("%s holds a network already; choose another --dir, or run `meridian down` and delete it", dir)
+	}
+	var need int64
+	for home := range r.outposts() {
+		need += r.diskNeed(home, payments) * int64(len(r.network.Outposts[home].Replicas))
+	}
+	if err := checkRoom(dir, need, freeBytes(dir)); err != nil {
+		return err
+	}
+	opened := make([]entry.Number, len(r.sites))
+	openings := folder.Listed(r.population.Openings())
+	if s.openings != nil {
+		openings = s.openings(r.network)
+	}
+	r.say("starting %d outposts at %gx in %s", len(r.sites), r.network.Speed, dir)
+	r.lab, err = lab.Start(r.ctx, lab.Options{
+		Dir: dir, Network: r.network, BasePort: o.BasePort, Seed: o.Seed, Binary: o.Binary, Detach: o.Keep,
+		Openings: counted(openings, opened),
+	})
+	if err != nil {
+		return err
+	}
+	r.network = r.lab.Network
+	for home := range r.outposts() {
+		r.checker.SoleClient(home, opened[home]+1)
+	}
+	return r.connect()
+}
+
+// counted passes openings on, and counts them by outpost.
+func counted(openings iter.Seq2[network.Opening, error], counts []entry.Number) iter.Seq2[network.Opening, error] {
+	return func(yield func(network.Opening, error) bool) {
+		clear(counts)
+		for opening, err := range openings {
+			if err == nil {
+				counts[opening.Account.Home()]++
+			}
+			if !yield(opening, err) {
+				return
+			}
+		}
+	}
+}
+
+// join prepares a running network. Its accounts were funded for another seed,
+// or have been spent from, so each gets a deposit.
+func (r *rig) join(payments int64) error {
+	if err := r.connect(); err != nil {
+		return err
+	}
+	var shared int64
+	for home := range r.outposts() {
+		for _, replica := range r.replicas[home] {
+			status, err := replica.client.GetStatus(r.ctx, &api.GetStatusRequest{})
+			if err != nil {
+				return fmt.Errorf("%s doesn't answer; start the whole network first: %w", replica.Name, err)
+			}
+			need := r.diskNeed(home, payments)
+			if r.local() {
+				shared += need
+				need = shared
+			}
+			if err := checkRoom(replica.Name, need, status.Replica.GetDiskFreeBytes()); err != nil {
+				return err
+			}
+		}
+	}
+	r.say("depositing funds for %d accounts", r.options.Accounts)
+	var deposits errgroup.Group
+	deposits.SetLimit(singleClients)
+	var failed atomic.Bool
+	for _, opening := range r.population.Openings() {
+		if failed.Load() {
+			break
+		}
+		deposits.Go(func() error {
+			err := r.deposit(opening)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+	}
+	if err := deposits.Wait(); err != nil {
+		return err
+	}
+	for home, last := range r.highestAcknowledged() {
+		r.checker.SoleClient(entry.Outpost(home), last+1)
+		// The same seed must not give the keys of an earlier run again.
+		r.sites[home].requests.Store(uint64(last) << 8)
+	}
+	return nil
+}
+
+func (r *rig) deposit(funds network.Opening) error {
+	home := funds.Account.Home()
+	request := &api.CashRequest{Key: client.NewKey(), Account: r.names.of(funds.Account), AmountMinor: int64(funds.Balance)}
+	return r.persist(func() error {
+		message, err := r.clients[home].Deposit(r.ctx, request)
+		if err != nil {
+			return fmt.Errorf("deposit to %s: %w", request.Account, err)
+		}
+		answer, err := r.readAnswer(home, message)
+		if err == nil && !answer.Accepted() {
+			return fmt.Errorf("the deposit to %s was %v; the network needs the workload's accounts, as `meridian up` opens by default", request.Account, answer)
+		}
+		r.sites[home].raise(answer.Number)
+		return err
+	})
+}
+
+// local reports whether the replicas are processes that the rig can kill and restart.
+func (r *rig) local() bool { return r.lab.Supervised() }
+
+func (r *rig) newClient(home entry.Outpost, adjust func(*client.Config)) (*client.Client, error) {
+	config, err := r.lab.ClientConfig(home)
+	if err != nil {
+		return nil, err
+	}
+	config.NoBatching = true
+	adjust(&config)
+	c, err := client.New(config)
+	if err == nil {
+		r.closers = append(r.closers, c.Close)
+	}
+	return c, err
+}
+
+func (r *rig) connect() error {
+	r.replicas = make([][]*process, len(r.sites))
+	for home := range r.outposts() {
+		patient, err := r.newClient(home, func(*client.Config) {})
+		if err != nil {
+			return err
+		}
+		oneShot, err := r.newClient(home, func(c *client.Config) { c.MaxAttempts = 1 })
+		if err != nil {
+			return err
+		}
+		r.clients, r.oneShot = append(r.clients, patient), append(r.oneShot, oneShot)
+		for _, described := range r.lab.ReplicasAt(home) {
+			pinned, err := r.newClient(home, func(c *client.Config) {
+				c.Addresses, c.Pinned, c.MaxAttempts, c.Timeout = []string{described.API}, true, 1, 3*time.Second
+			})
+			if err != nil {
+				return err
+			}
+			r.replicas[home] = append(r.replicas[home], &process{Replica: described, client: pinned})
+		}
+	}
+	return nil
+}
+
+func (r *rig) diskNeed(home entry.Outpost, payments int64) int64 {
+	return replicaBytes + int64(float64(payments)*(historyBytes+keyBytes*r.population.Share(home)))
+}
+
+func checkRoom(where string, need, free int64) error {
+	if need > free {
+		return fmt.Errorf("this run needs about %.1f GB of disk, and %s has %.1f GB free; lower --payments, or choose another disk with --dir",
+			float64(need)/1e9, where, float64(free)/1e9)
+	}
+	return nil
+}
+
+// freeBytes is the room on the disk that dir is on, or will be on.
+func freeBytes(dir string) int64 {
+	var stat unix.Statfs_t
+	for unix.Statfs(dir, &stat) != nil && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize) //nolint:unconvert // the types differ between systems
+}
+
+// close stops the probes, and deals with a network that the run started.
+// After a failure, one in a folder of the caller's choice is kept for its logs.
+func (r *rig) close(passed bool) error {
+	interrupted := errors.Is(r.err(), context.Canceled)
+	r.cancel(nil)
+	r.stopProbes()
+	var err error
+	switch o := &r.options; {
+	case r.lab == nil, o.Attach != "", o.Keep && !interrupted:
+	case o.Dir != "" && !passed && !interrupted:
+		r.say("the stopped network and its logs are in %s", o.Dir)
+		err = r.lab.Stop()
+	default:
+		err = r.lab.Destroy()
+	}
+	for _, release := range r.closers {
+		release()
+	}
+	return err
+}

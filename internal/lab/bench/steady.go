@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+// steadyDuration is well over the longest light time at 60x, so that most of
+// the load runs beside the finalizing of earlier load.
+const steadyDuration = time.Minute
+
+// settleFor lets a fresh network seal its opening balances before anything is timed.
+const settleFor = time.Second
+
+// shortestFailover has room for one kill and one pause, and for undoing each.
+const shortestFailover = 5 * time.Second
+
+// Steady drives peak load, one payment a request, and times acknowledgements and finality.
+func Steady(ctx context.Context, o Options) (*Report, error) {
+	return openLoop(ctx, o, "steady", 0, func(*rig, *load, time.Duration) error { return nil })
+}
+
+// Failover is Steady while each outpost's leader is killed, and later paused.
+func Failover(ctx context.Context, o Options) (*Report, error) {
+	return openLoop(ctx, o, "failover", shortestFailover, (*rig).failLeaders)
+}
+
+// openLoop runs load at a fixed rate for no less than shortest, and calls meanwhile with how long it will last.
+func openLoop(ctx context.Context, o Options, name string, shortest time.Duration, meanwhile func(*rig, *load, time.Duration) error) (*Report, error) {
+	o.setDefaults()
+	if o.Payments == 0 && o.Duration == 0 {
+		o.Duration = steadyDuration
+	}
+	expected := func(n *network.Network) int64 {
+		inTime := int64(o.Rate * n.Mission(o.Duration).Seconds())
+		return min(cmp.Or(o.Payments, inTime), cmp.Or(inTime, o.Payments))
+	}
+	return run(ctx, o, scenario{name: name, payments: expected, drive: func(r *rig) error {
+		payments := expected(r.network)
+		lasting := time.Duration(float64(payments) / r.wallRate() * float64(time.Second))
+		if lasting < shortest {
+			r.note("the load was lengthened to %v, the least that %s needs", shortest, name)
+			o.Payments, o.Duration, lasting = 0, shortest, shortest
+			payments = expected(r.network)
+		}
+		samples := newSampler(payments)
+		runtime.GC() // of the set-up's garbage
+		r.sleep(settleFor)
+		r.enter("load", "sending %s payments a wall second for %v", grouped(uint64(r.wallRate())), lasting.Round(time.Second))
+		l := r.startLoad(traffic{
+			rate: r.wallRate(), batch: cmp.Or(o.Batch, 1), clients: o.Clients,
+			payments: o.Payments, duration: o.Duration, accepted: samples.offer,
+		})
+		r.abortOn(meanwhile(r, l, lasting))
+		if err := l.wait(); err != nil {
+			return err
+		}
+		r.report.Figures.add("offered_per_s", r.wallRate())
+		l.reportAnswers(&r.report.Figures)
+		if err := r.drain(); err != nil {
+			return err
+		}
+		r.reportFootprint()
+		return r.reportFinality(samples.samples)
+	}})
+}
+
+// failLeaders spreads its faults over the load. Each is undone halfway to the
+// next, so a gap also covers the old leader's return.
+func (r *rig) failLeaders(l *load, lasting time.Duration) error {
+	if !r.local() {
+		r.note("kill_gap_ms and pause_gap_ms are skipped, as the replicas are not this machine's to stop; longest_gap_ms covers any that you stop")
+		return nil
+	}
+	const shortestTurn = 3 * time.Second
+	// A short run has time for only the first outposts.
+	victims := min(len(r.sites), max(1, int(lasting/shortestTurn-1)/2))
+	turn := lasting / time.Duration(2*victims+1)
+	due := l.began.Add(turn / 2)
+	for _, f := range []struct{ action, undo string }{{"kill", "restart"}, {"pause", "resume"}} {
+		var worst time.Duration
+		var each Figures
+		for home := range r.outposts() {
+			if int(home) >= victims {
+				break
+			}
+			r.sleep(time.Until(due))
+			l.outposts[home].takeGap()
+			if err := r.interrupt(home, f.action, f.undo, turn/2); err != nil {
+				return err
+			}
+			due = due.Add(turn)
+			r.sleep(time.Until(due))
+			gap := l.outposts[home].takeGap()
+			worst = max(worst, gap)
+			each.add(r.network.Name(home), milliseconds(gap))
+		}
+		r.report.Figures.add(f.action+"_gap_ms", milliseconds(worst))
+		r.report.Figures.add(f.action+"_gap_by_outpost_ms", each)
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package check
+
+import "meridian.example/meridian/internal/base/entry"
+
+// account is what a replay knows of one account.
+type account struct {
+	balance entry.Amount
+	// unripe is the part of balance that came from other outposts, and is not
+	// yet known to have been final. It wraps round harmlessly on huge turnover.
+	unripe       entry.Amount
+	open, frozen bool
+	watched      bool
+}
+
+const pageBits = 12
+
+// accounts is a table in pages, which is faster than a map and stays small
+// when account numbers are sparse.
+type accounts [1 << (32 - pageBits)]*[1 << pageBits]account
+
+func (t *accounts) at(a entry.Account) *account {
+	page := &t[a>>pageBits]
+	if *page == nil {
+		*page = new([1 << pageBits]account)
+	}
+	return &(*page)[a&(1<<pageBits-1)]
+}
+
+func (t *accounts) total() entry.Amount {
+	var sum entry.Amount
+	for _, page := range t {
+		if page != nil {
+			for i := range page {
+				sum += page[i].balance
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,154 @@
+package check
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// Attempt is one sending of a payment, repeated until it had an answer.
+type Attempt struct {
+	Key string
+	Fields
+	Answer
+	// Called and Returned are readings of one monotonic clock.
+	Called, Returned int64
+	// Floor is the Checker's Floor when it was called.
+	Floor entry.Position
+}
+
+// attemptsPerPart is how many attempts Settle holds in memory at once.
+const attemptsPerPart = 1 << 20
+
+// Attempts brings together the sendings of each key, for clients that don't
+// know which of their requests are retries. It spreads them over files by
+// key, so they need not fit in memory. It is safe for concurrent use.
+type Attempts struct {
+	checker *Checker
+	parts   []attemptPart
+}
+
+type attemptPart struct {
+	mu     sync.Mutex
+	file   *os.File
+	writer *bufio.Writer
+}
+
+// NewAttempts makes room in dir for about expected attempts.
+func (c *Checker) NewAttempts(dir string, expected int64) (*Attempts, error) {
+	a := &Attempts{checker: c, parts: make([]attemptPart, expected/attemptsPerPart+1)}
+	for i := range a.parts {
+		file, err := os.CreateTemp(dir, "attempts-*")
+		if err != nil {
+			return nil, errors.Join(err, a.Close())
+		}
+		a.parts[i].file, a.parts[i].writer = file, bufio.NewWriter(file)
+	}
+	return a, nil
+}
+
+// Close deletes the files.
+func (a *Attempts) Close() error {
+	var err error
+	for i := range a.parts {
+		if file := a.parts[i].file; file != nil {
+			err = errors.Join(err, file.Close(), os.Remove(file.Name()))
+		}
+	}
+	return err
+}
+
+// Add records an attempt.
+func (a *Attempts) Add(t *Attempt) error {
+	part := &a.parts[xxh3.HashString(t.Key)%uint64(len(a.parts))]
+	part.mu.Lock()
+	defer part.mu.Unlock()
+	_, err := part.writer.Write(t.appendTo(part.writer.AvailableBuffer()))
+	return err
+}
+
+func (t *Attempt) appendTo(b []byte) []byte {
+	b = wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Memo), t.Reason)
+	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
+	b = wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor)
+	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
+}
+
+func readAttempt(r *wire.Reader) (t Attempt) {
+	t.Key, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
+	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
+	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
+	t.Called, t.Returned, t.Replayed = r.Int(), r.Int(), r.Bool()
+	return t
+}
+
+// Settle compares the answers to each key, and passes each payment to the
+// Checker once. Call it after the last Add.
+func (a *Attempts) Settle() error {
+	type scopedKey struct {
+		payer entry.Account
+		key   string
+	}
+	for i := range a.parts {
+		if err := a.parts[i].writer.Flush(); err != nil {
+			return err
+		}
+		data, err := os.ReadFile(a.parts[i].file.Name())
+		if err != nil {
+			return err
+		}
+		byKey := map[scopedKey][]Attempt{}
+		r := wire.Reader{Rest: data}
+		for len(r.Rest) > 0 {
+			t := readAttempt(&r)
+			key := scopedKey{t.From, t.Key}
+			byKey[key] = append(byKey[key], t)
+		}
+		if err := r.Close(); err != nil {
+			return fmt.Errorf("%s: %w", a.parts[i].file.Name(), err)
+		}
+		for _, attempts := range byKey {
+			a.checker.settle(attempts)
+		}
+	}
+	return nil
+}
+
+// settle merges the attempts with one key into the one payment that they are.
+func (c *Checker) settle(attempts []Attempt) {
+	var merged *Attempt
+	for _, t := range attempts {
+		switch {
+		case t.Reason == reasonKeyReused:
+		case merged == nil:
+			merged = &t
+		case t.Fields != merged.Fields:
+			c.Fail(RuleRetry, "key %s was answered both for a %s and for a %s", t.Key, c.describe(merged.Fields), c.describe(t.Fields))
+		case t.Number != merged.Number || t.Reason != merged.Reason || !t.Replayed && !merged.Replayed:
+			c.Fail(RuleRetry, "key %s was %v, and also %v (replayed: %t)", t.Key, merged.Answer, t.Answer, t.Replayed)
+		default:
+			merged.Called, merged.Returned = min(merged.Called, t.Called), min(merged.Returned, t.Returned)
+			merged.Floor, merged.Final = min(merged.Floor, t.Floor), min(merged.Final, t.Final)
+			merged.Replayed = merged.Replayed && t.Replayed
+		}
+	}
+	for _, t := range attempts {
+		if t.Reason == reasonKeyReused && (merged == nil || t.Fields == merged.Fields) {
+			c.Fail(RuleRetry, "key %s was said to be reused, but no other request was recorded under it", t.Key)
+		}
+	}
+	if merged == nil {
+		return
+	}
+	if merged.Accepted() {
+		c.Acknowledged(merged.From.Home(), merged.Final, Receipt{merged.Number, merged.Fields})
+	}
+	c.recordPayment(merged)
+}

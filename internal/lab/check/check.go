@@ -1,0 +1,94 @@
+// Package check tests the ledger's promises from the outside. It knows only
+// what clients sent and got back, and the histories that outposts export. It
+// shares the basic types with the ledger, and none of its logic.
+//
+// Callers first tell a Checker what they saw, from any goroutine. When no more
+// is to come they call Histories, and then read Findings. Memory grows with
+// accounts, and by a tenth of a byte for each payment.
+package check
+
+import (
+	"fmt"
+	"sync"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+// Rule names a promise that can be broken.
+type Rule string
+
+// The rules that a Checker tests.
+const (
+	RuleFormat       Rule = "format"       // a history holds whole, valid entries, as many as its outpost said
+	RuleOrder        Rule = "order"        // entries rise by (stamp, outpost)
+	RuleAuthority    Rule = "authority"    // only open accounts take part, and only its home debits one that isn't frozen
+	RuleOverdraft    Rule = "overdraft"    // no balance goes negative
+	RuleConservation Rule = "conservation" // balances are what the history adds up to
+	RulePrefix       Rule = "prefix"       // every hash that was ever shown is of a prefix of every history
+	RuleExactlyOnce  Rule = "exactly-once" // histories hold what was acknowledged, under its id, and nothing else
+	RuleRetry        Rule = "retry"        // a key always gets the same answer
+	RuleGrowth       Rule = "growth"       // an outpost's final position never shrinks
+	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
+	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final
+	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
+	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
+	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time
+)
+
+// Finding is one broken promise.
+type Finding struct {
+	Rule   Rule   `json:"rule"`
+	Detail string `json:"detail"`
+}
+
+func (f Finding) String() string { return fmt.Sprintf("%s: %s", f.Rule, f.Detail) }
+
+// findingsPerRule bounds the list, since one fault can spoil every later entry.
+const findingsPerRule = 10
+
+// Checker gathers evidence about one network, and judges it.
+type Checker struct {
+	// Lineage gives the ids in findings their incarnations, and says where a restore may have lost an account's opening.
+	Lineage closing.Lineage
+
+	network  *network.Network
+	outposts []outpost
+
+	mu        sync.Mutex
+	sightings []sighting
+	watched   map[entry.Account]*watchedAccount
+	findings  []Finding
+	broken    map[Rule]int
+}
+
+// New returns a Checker that has seen nothing.
+func New(n *network.Network) *Checker {
+	return &Checker{
+		network:  n,
+		outposts: make([]outpost, len(n.Outposts)),
+		watched:  map[entry.Account]*watchedAccount{},
+		broken:   map[Rule]int{},
+	}
+}
+
+func (c *Checker) id(stream entry.Outpost, n entry.Number) string {
+	return c.network.FormatID(c.Lineage.Name(stream, n))
+}
+
+// Findings lists the first few breaches of each rule. None means that all is well.
+func (c *Checker) Findings() []Finding {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return append([]Finding{}, c.findings...)
+}
+
+// Fail records a breach.
+func (c *Checker) Fail(rule Rule, format string, args ...any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.broken[rule]++; c.broken[rule] <= findingsPerRule {
+		c.findings = append(c.findings, Finding{rule, fmt.Sprintf(format, args...)})
+	}
+}

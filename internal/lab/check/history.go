@@ -1,0 +1,212 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// History is one outpost's final history, up to a position.
+type History struct {
+	Outpost entry.Outpost
+	Length  entry.Position
+	// Open streams the first Length entries in packed form. It may be called
+	// again while the first stream is open.
+	Open func(ctx context.Context) (io.ReadCloser, error)
+}
+
+// Summary is what a history adds up to.
+type Summary struct {
+	Length   entry.Position
+	Hash     entry.Hash
+	Payments uint64
+	Accounts uint64
+	Money    entry.Amount
+	Receipts int                             // how many of those given to Holds it reaches
+	Counts   [entry.MaxOutposts]entry.Number // of each stream
+	// Err says why the history could not be read. Nothing else is then set.
+	Err error
+}
+
+// Histories replays the histories side by side, against the rules and all that
+// was seen. An error means that one could not be read, and so was not checked.
+func (c *Checker) Histories(ctx context.Context, histories []History) ([]Summary, error) {
+	c.sortEvidence()
+	summaries := make([]Summary, len(histories))
+	var group errgroup.Group
+	for i, h := range histories {
+		group.Go(func() error {
+			r := c.newReplay(h)
+			if err := r.run(ctx); err != nil {
+				r.summary = Summary{Err: fmt.Errorf("read the history of %s: %w", c.network.Name(h.Outpost), err)}
+			}
+			summaries[i] = r.summary
+			return r.summary.Err
+		})
+	}
+	return summaries, group.Wait()
+}
+
+// replay is one pass over one history.
+type replay struct {
+	*Checker
+	history   History
+	reader    *packedReader
+	accounts  *accounts
+	streams   []streamReplay
+	spending  spending
+	unreached []sighting
+	summary   Summary
+
+	lastStamp  entry.Stamp
+	lastStream entry.Outpost
+}
+
+type streamReplay struct {
+	count     entry.Number
+	firstOwn  entry.Number
+	held      bucket
+	unreached []Receipt
+}
+
+func (c *Checker) newReplay(h History) *replay {
+	r := &replay{
+		Checker:   c,
+		history:   h,
+		accounts:  new(accounts),
+		streams:   make([]streamReplay, len(c.outposts)),
+		spending:  newSpending(c.outposts[h.Outpost].acceptedBy),
+		unreached: c.sightings,
+		lastStamp: math.MinInt64,
+	}
+	for i := range r.streams {
+		r.streams[i].firstOwn, r.streams[i].unreached = c.outposts[i].firstOwn, c.outposts[i].receipts
+	}
+	for a := range c.watched {
+		r.accounts.at(a).watched = a.Home() == h.Outpost
+	}
+	return r
+}
+
+func (r *replay) run(ctx context.Context) error {
+	source, err := r.history.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	defer r.spending.close()
+	r.reader = newPackedReader(source)
+	var e record
+	for {
+		for len(r.unreached) > 0 && r.unreached[0].position <= r.reader.position {
+			r.compareSighting(&r.unreached[0])
+			r.unreached = r.unreached[1:]
+		}
+		if r.reader.position%warmAhead == 0 {
+			r.reader.warm(r.accounts)
+		}
+		if err := r.reader.next(&e); err != nil {
+			return r.finish(err)
+		}
+		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.amount > entry.MaxAmount {
+			r.fail(RuleFormat, "a %s comes from %s", r.describe(e.fields()), r.network.Name(e.stream))
+			continue
+		}
+		r.checkOrder(&e)
+		r.matchAnswers(&e)
+		if err := r.apply(ctx, &e); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *replay) fail(rule Rule, format string, args ...any) {
+	r.Fail(rule, "history of %s, position %d: %s", r.network.Name(r.history.Outpost), r.reader.position, fmt.Sprintf(format, args...))
+}
+
+// id names the entry that was read last.
+func (r *replay) id(e *record) string { return r.Checker.id(e.stream, r.streams[e.stream].count) }
+
+func (r *replay) checkOrder(e *record) {
+	r.streams[e.stream].count++
+	if e.stamp < r.lastStamp || e.stamp == r.lastStamp && e.stream <= r.lastStream {
+		r.fail(RuleOrder, "%s has stamp %d, after stamp %d from %s", r.id(e), e.stamp, r.lastStamp, r.network.Name(r.lastStream))
+	}
+	r.lastStamp, r.lastStream = e.stamp, e.stream
+}
+
+func (r *replay) matchAnswers(e *record) {
+	s := &r.streams[e.stream]
+	if s.firstOwn != 0 && s.count >= s.firstOwn {
+		s.held.add(s.count, e.fingerprint())
+		if s.count%bucketSize == 0 {
+			r.closeBucket(e.stream, bucketOf(s.count))
+		}
+	}
+	for len(s.unreached) > 0 && s.unreached[0].Number == s.count {
+		if want, got := s.unreached[0].Fields, e.fields(); !want.admits(got) {
+			r.fail(RuleExactlyOnce, "%s is a %s, but its receipt has a %s", r.id(e), r.describe(got), r.describe(want))
+		}
+		s.unreached = s.unreached[1:]
+		r.summary.Receipts++
+	}
+}
+
+// admits reports whether got agrees with those of f's fields that are known.
+func (f Fields) admits(got Fields) bool {
+	return f.Kind == got.Kind && (f.From.None() || f.From == got.From) && (f.To.None() || f.To == got.To) &&
+		(f.Amount == 0 || f.Amount == got.Amount) && (f.Memo == "" || f.Memo == got.Memo)
+}
+
+func (r *replay) closeBucket(stream entry.Outpost, index int) {
+	var acknowledged bucket
+	if tally := r.outposts[stream].tally; index < len(tally) {
+		acknowledged = tally[index]
+	}
+	s := &r.streams[stream]
+	if s.held != acknowledged {
+		r.fail(RuleExactlyOnce, "%s", r.explain(stream, index, s.held, acknowledged))
+	}
+	s.held = bucket{}
+}
+
+func (r *replay) compareSighting(s *sighting) {
+	if s.account.None() {
+		if hash := r.reader.hash(); hash != s.hash {
+			r.fail(RulePrefix, "the hash is %v, but %s showed %v", hash, s.who, s.hash)
+		}
+	} else if balance := r.accounts.at(s.account).balance; balance != s.balance {
+		r.fail(RuleConservation, "%s has %d, but %s showed %d", r.network.FormatAccount(s.account), balance, s.who, s.balance)
+	}
+}
+
+// finish makes the checks that need the whole history, if end says that it was read.
+func (r *replay) finish(end error) error {
+	if !errors.Is(end, io.EOF) && !errors.Is(end, errCutShort) {
+		return end
+	}
+	r.summary.Length, r.summary.Hash = r.reader.position, r.reader.hash()
+	if errors.Is(end, errCutShort) || r.summary.Length != r.history.Length {
+		r.fail(RuleFormat, "the export should end cleanly at position %d", r.history.Length)
+	}
+	if floor := r.Floor(r.history.Outpost); r.summary.Length < floor {
+		r.fail(RuleGrowth, "the history ends, but its outpost had shown final position %d", floor)
+	}
+	if total := r.accounts.total(); total != r.summary.Money {
+		r.fail(RuleConservation, "balances sum to %d, but %d came in and stayed", total, r.summary.Money)
+	}
+	for i := range r.streams {
+		r.summary.Counts[i] = r.streams[i].count
+		unfinished := bucketOf(r.streams[i].count + 1)
+		for index := unfinished; index == unfinished || index < len(r.outposts[i].tally); index++ {
+			r.closeBucket(entry.Outpost(i), index)
+		}
+	}
+	return nil
+}

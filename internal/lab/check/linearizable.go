@@ -1,0 +1,211 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// watchedAccount is the calls that touched one account at its home. Each is
+// searched apart from the others, since the search is exponential.
+type watchedAccount struct {
+	opening entry.Amount
+	calls   []porcupine.Operation
+	credits []remoteCredit // from its home's history
+}
+
+// remoteCredit is the sum of an account's credits from other outposts, up to a position.
+type remoteCredit struct {
+	position entry.Position
+	sum      entry.Amount
+}
+
+func (w *watchedAccount) credit(position entry.Position, amount entry.Amount) {
+	w.credits = append(w.credits, remoteCredit{position, w.creditsAt(position) + amount})
+}
+
+func (w *watchedAccount) creditsAt(final entry.Position) entry.Amount {
+	n := sort.Search(len(w.credits), func(i int) bool { return w.credits[i].position > final })
+	if n == 0 {
+		return 0
+	}
+	return w.credits[n-1].sum
+}
+
+// BalanceRead is one read of an account's available balance at its home.
+type BalanceRead struct {
+	Available        entry.Amount
+	Final            entry.Position
+	Called, Returned int64 // on the clock of Attempt
+}
+
+// Watch has the calls on an account kept in memory for Linearizable. Every
+// payment of the account must go through Attempts, from its opening on.
+func (c *Checker) Watch(account entry.Account, opening entry.Amount) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watched[account] = &watchedAccount{opening: opening}
+}
+
+// ReadBalance records a read. It is ignored unless the account is watched.
+func (c *Checker) ReadBalance(account entry.Account, read BalanceRead) {
+	c.recordCall(account, read, read.Called, read.Returned)
+}
+
+func (c *Checker) recordPayment(t *Attempt) {
+	if t.Accepted() || t.Reason == reasonNoFunds {
+		c.recordCall(t.From, t, t.Called, t.Returned)
+	}
+	if t.Accepted() && t.To != t.From && t.To.Home() == t.From.Home() {
+		c.recordCall(t.To, t, t.Called, t.Returned)
+	}
+}
+
+func (c *Checker) recordCall(account entry.Account, call any, called, returned int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if w := c.watched[account]; w != nil {
+		w.calls = append(w.calls, porcupine.Operation{Input: call, Call: called, Return: returned})
+	}
+}
+
+// Linearizable tests, for each watched account, that its reads and payments
+// could have happened one at a time, each between its call and its answer. A
+// search that outlasts patience is a finding too. Call it after Histories. It
+// returns how many calls it tested.
+func (c *Checker) Linearizable(patience time.Duration) (calls int) {
+	for _, account := range slices.Sorted(maps.Keys(c.watched)) {
+		w := c.watched[account]
+		calls += len(w.calls)
+		result := porcupine.Ok
+		for searched := range inLayers(withoutImpliedReads(w.calls)) {
+			if result = porcupine.CheckOperationsTimeout(w.model(account), searched, patience); result != porcupine.Ok {
+				break
+			}
+		}
+		switch result {
+		case porcupine.Ok:
+		case porcupine.Illegal:
+			c.Fail(RuleLinearizable, "no order explains the %d calls on %s", len(w.calls), c.network.FormatAccount(account))
+		default:
+			c.Fail(RuleLinearizable, "found no order for the %d calls on %s within %v", len(w.calls), c.network.FormatAccount(account), patience)
+		}
+	}
+	return calls
+}
+
+// concurrentRefusals bounds the search, which may try every subset of calls
+// that overlap and change nothing. An outage makes hundreds overlap.
+const concurrentRefusals = 4
+
+// inLayers gives the histories to search. Each has all reads and accepted
+// payments, and a layer of the refusals within that bound. No other call
+// depends on a refusal, and each is in one layer.
+func inLayers(calls []porcupine.Operation) iter.Seq[[]porcupine.Operation] {
+	var always, refusals []porcupine.Operation
+	for _, call := range calls {
+		if t, ok := call.Input.(*Attempt); ok && !t.Accepted() {
+			refusals = append(refusals, call)
+		} else {
+			always = append(always, call)
+		}
+	}
+	slices.SortFunc(refusals, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	return func(yield func([]porcupine.Operation) bool) {
+		for more := true; more; {
+			layer := slices.Clone(always)
+			var returns []int64
+			refusals = slices.DeleteFunc(refusals, func(call porcupine.Operation) bool {
+				returns = slices.DeleteFunc(returns, func(returned int64) bool { return returned < call.Call })
+				if len(returns) == concurrentRefusals {
+					return false
+				}
+				layer, returns = append(layer, call), append(returns, call.Return)
+				return true
+			})
+			more = yield(layer) && len(refusals) > 0
+		}
+	}
+}
+
+// withoutImpliedReads drops each read whose span holds that of another with the
+// same result: any order of the rest has a place for it, beside that one. A
+// replica that was paused answers hundreds of reads at once, and the search
+// would otherwise try every subset of them.
+func withoutImpliedReads(calls []porcupine.Operation) []porcupine.Operation {
+	type result struct {
+		available entry.Amount
+		final     entry.Position
+	}
+	calls = slices.Clone(calls)
+	slices.SortFunc(calls, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	// An answer matters only by the calls that come after it, so a span ends at the first of those.
+	earliestEnd := map[result]int{}
+	var kept []porcupine.Operation
+	for _, call := range slices.Backward(calls) {
+		if read, ok := call.Input.(BalanceRead); ok {
+			end := sort.Search(len(calls), func(i int) bool { return calls[i].Call > call.Return })
+			r := result{read.Available, read.Final}
+			if inner, found := earliestEnd[r]; found && inner <= end {
+				continue
+			}
+			earliestEnd[r] = end
+		}
+		kept = append(kept, call)
+	}
+	return kept
+}
+
+// accountState is the specification's state: what the account has from its own
+// outpost, the lowest that the final position can be, and how many of its
+// entries have been applied.
+type accountState struct {
+	local   entry.Amount
+	final   entry.Position
+	applied int
+}
+
+func (w *watchedAccount) model(account entry.Account) porcupine.Model {
+	// Entries take effect in the order of their numbers, which prunes the search.
+	var numbers []entry.Number
+	for _, call := range w.calls {
+		if t, ok := call.Input.(*Attempt); ok && t.Accepted() {
+			numbers = append(numbers, t.Number)
+		}
+	}
+	slices.Sort(numbers)
+	return porcupine.Model{
+		Init: func() any { return accountState{local: w.opening} },
+		Step: func(state, call, _ any) (bool, any) {
+			s := state.(accountState)
+			if read, ok := call.(BalanceRead); ok {
+				legal := read.Final >= s.final && read.Available == s.local+w.creditsAt(read.Final)
+				s.final = read.Final
+				return legal, s
+			}
+			// A replayed answer shows a later final position than the one that the
+			// payment met, so each side gets the bound that favours it.
+			t := call.(*Attempt)
+			if !t.Accepted() {
+				return s.local+w.creditsAt(max(s.final, t.Floor)) < t.Amount, s
+			}
+			legal := t.Number == numbers[s.applied]
+			s.applied++
+			if t.From == account {
+				s.local -= t.Amount
+				legal = legal && s.local+w.creditsAt(t.Final) >= 0
+			}
+			if t.To == account {
+				s.local += t.Amount
+			}
+			return legal, s
+		},
+	}
+}

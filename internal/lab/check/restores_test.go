@@ -1,0 +1,205 @@
+package check
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// lossRun is a small correct run with one restore, which each test spoils in one way.
+// Ann pays three times. Her outpost's backup has the first, a peer has the second, and the third is lost.
+type lossRun struct {
+	*Checker
+	*Restores
+	clock int64
+	rows  []row
+	// before is the life that was lost.
+	before *Life
+}
+
+const reborn entry.Incarnation = 0xabc
+
+func annPays(key string) Fields { return Fields{From: ann, To: cy, Amount: 10, Memo: key} }
+
+func firstID(n entry.Number) entry.ID { return entry.ID{Number: n} }
+
+func laterID(n entry.Number) entry.ID { return entry.ID{Number: n, Incarnation: reborn} }
+
+func (r *lossRun) tick() int64 {
+	r.clock++
+	return r.clock
+}
+
+func (r *lossRun) ask(key string, answer Reply) {
+	answer.Called = r.tick()
+	r.Sent(r.Life(0), key, annPays(key), answer.Called)
+	answer.Returned = r.tick()
+	r.Answered(r.Life(0), key, answer)
+}
+
+func (r *lossRun) keep(keys ...string) {
+	for _, key := range keys {
+		r.rows = append(r.rows, row{0, entry.Entry{Stamp: entry.Stamp(10 + len(r.rows)), From: ann, To: cy, Amount: 10, Memo: key}})
+	}
+}
+
+// view is a correct read of Ann's account with that many entries final and that many payments made.
+func (r *lossRun) view(final, paid int) View {
+	read := BalanceRead{Available: entry.Amount(100 - 10*paid), Final: entry.Position(final), Called: r.tick(), Returned: r.tick()}
+	return View{BalanceRead: read, Account: ann, Balance: entry.Amount(120 - 10*final), Hash: sha256.Sum256(pack(r.rows[:final]))}
+}
+
+// newLossRun gives the run just after its restore, in which the peer holds that many of Ann's outpost's entries.
+func newLossRun(peerHolds entry.Number) *lossRun {
+	c := New(network.Scaled(2, 3))
+	r := &lossRun{Checker: c, Restores: c.NewRestores(), rows: []row{
+		{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: 100}},
+		{1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
+	}}
+	r.before = r.Life(0)
+	r.ask("refused", Reply{Reason: "frozen", Final: 2})
+	r.ask("backed up", Reply{ID: firstID(2), Final: 2})
+	r.ask("sent", Reply{ID: firstID(3), Final: 2})
+	r.keep("backed up", "sent")
+	r.before.Showed(r.view(4, 2))
+	r.ask("lost", Reply{ID: firstID(4), Final: 4})
+	doomed := r.view(4, 3)
+	doomed.Final, doomed.Balance, doomed.Hash = 5, 70, entry.Hash{1}
+	r.before.Showed(doomed)
+	r.Lose(0, r.tick(), []Copy{{r.Life(1), peerHolds}})
+	r.Life(0).RestoredFrom(Backup{Of: r.before, Count: 2})
+	r.Life(0).Serves(r.tick())
+	return r
+}
+
+func (r *lossRun) judge(t *testing.T) Outcome {
+	t.Helper()
+	r.SoleClient(0, 2)
+	r.SoleClient(1, 2)
+	r.Watch(ann, 100)
+	packed := pack(r.rows)
+	outcome, err := r.Settle(packed, func(stream entry.Outpost, n entry.Number) entry.ID {
+		if stream == 0 && n > 3 {
+			return laterID(n)
+		}
+		return entry.ID{Stream: stream, Number: n}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.Histories(t.Context(), []History{historyOf(0, len(r.rows), packed)}); err != nil {
+		t.Fatal(err)
+	}
+	r.Linearizable(time.Minute)
+	return outcome
+}
+
+func TestARestoreMayLoseWhatNobodyHeld(t *testing.T) {
+	r := newLossRun(3)
+	r.Life(0).Showed(r.view(4, 2))
+	r.ask("refused", Reply{Reason: "frozen", Replayed: true, Final: 4})
+	r.ask("backed up", Reply{ID: firstID(2), Replayed: true, Final: 4})
+	r.ask("sent", Reply{ID: firstID(3), Reason: "possible_duplicate", Invalid: true, Final: 4})
+	r.ask("lost", Reply{ID: laterID(4), Final: 4})
+	r.keep("lost")
+	want := Outcome{Lost: 1, Duplicates: 1, Views: 3, Excused: 1}
+	if got := r.judge(t); got != want || len(r.Findings()) > 0 {
+		t.Errorf("got %+v and %v, want %+v", got, r.Findings(), want)
+	}
+}
+
+func TestAnEntryIsNotSafeAtAPeerThatIsLostToo(t *testing.T) {
+	r := newLossRun(4)
+	r.Life(0).served = never
+	r.Lose(1, r.tick(), nil)
+	r.Life(0).Serves(r.tick())
+	if r.judge(t); len(r.Findings()) > 0 {
+		t.Error(r.Findings())
+	}
+}
+
+// givesWay has the restored life open on another branch than its backup's.
+func (r *lossRun) givesWay(had, stands Branch) {
+	r.Life(0).backup.Branch = had
+	r.Life(0).Opened(stands)
+}
+
+func TestWhenABranchMayGiveWay(t *testing.T) {
+	had := Branch{{Seen: 2}}
+	for name, given := range map[string]func(*lossRun){
+		"to a newer one":                func(r *lossRun) { r.givesWay(had, Branch{{Seen: 3}}) },
+		"to one that was resumed since": func(r *lossRun) { r.givesWay(had, Branch{{Seen: 1}, {Seen: 3}}) },
+		"under a wrong clock":           func(r *lossRun) { r.givesWay(had, Branch{{Seen: 1, Misdated: true}}) },
+		"to a newer one that is then lost": func(r *lossRun) {
+			r.Life(0).served = never
+			r.Life(1).Knows(Branch{{Seen: 3}})
+			r.Lose(1, r.tick(), nil)
+			r.Life(0).Serves(r.tick())
+			r.givesWay(had, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newLossRun(3)
+			given(r)
+			if r.judge(t); len(r.Findings()) > 0 {
+				t.Error(r.Findings())
+			}
+		})
+	}
+}
+
+func TestARestoreMayCostNothingElse(t *testing.T) {
+	for name, c := range map[string]struct {
+		peerHolds entry.Number
+		spoil     func(*lossRun)
+		rule      Rule
+		text      string
+	}{
+		"an entry that a peer held":         {4, func(*lossRun) {}, RuleLoss, "first 4 entries were safe"},
+		"an entry in the backup":            {3, func(r *lossRun) { r.Life(0).RestoredFrom(Backup{Count: 4}) }, RuleLoss, "first 4 entries were safe"},
+		"an entry of the new life":          {3, func(r *lossRun) { r.ask("new", Reply{ID: laterID(4), Final: 4}) }, RuleLoss, "never was"},
+		"a restore that a survivor knew of": {3, func(r *lossRun) { r.Life(0).Overruled() }, RuleLoss, "survived"},
+		"a branch, for an older one":        {3, func(r *lossRun) { r.givesWay(Branch{{Seen: 2}}, Branch{{Seen: 1}}) }, RuleLoss, "for older ones"},
+		"a branch, for none":                {3, func(r *lossRun) { r.givesWay(Branch{{Seen: 2}}, nil) }, RuleLoss, "no other contradicted"},
+		"an id": {3, func(r *lossRun) {
+			r.ask("new", Reply{ID: firstID(4), Final: 4})
+			r.keep("new")
+		}, RuleUniqueID, "to key lost and to key new"},
+		"a second payment": {3, func(r *lossRun) {
+			r.ask("sent", Reply{ID: laterID(4), Final: 4})
+			r.keep("sent")
+		}, RuleRetry, "paid twice"},
+		"a refusal of what is paid": {3, func(r *lossRun) { r.ask("sent", Reply{Reason: "frozen", Final: 4}) }, RuleRetry, "is paid as"},
+		"a key in the backup": {3, func(r *lossRun) {
+			r.ask("refused", Reply{ID: laterID(4), Final: 4})
+			r.keep("refused")
+		}, RuleRetry, "before its backup"},
+		"an entry that nobody asked for": {3, func(r *lossRun) { r.keep("stray") }, RuleExactlyOnce, "never acknowledged"},
+		"a balance from the past": {3, func(r *lossRun) {
+			v := r.view(4, 2)
+			v.Available += 10
+			r.Life(0).Showed(v)
+		}, RuleLinearizable, "no order"},
+		"a payment that a read can't find": {3, func(r *lossRun) {
+			v := r.view(4, 2)
+			v.Asked = firstID(3)
+			r.Life(0).Showed(v)
+		}, RuleRead, "did not find"},
+		"a final position": {3, func(r *lossRun) { r.Life(0).Showed(r.view(3, 2)) }, RuleGrowth, "had shown 4"},
+		"the order of what was final": {3, func(r *lossRun) {
+			r.rows = slices.Clone(r.rows)
+			r.rows[3].Stamp++
+		}, RulePrefix, "showed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newLossRun(c.peerHolds)
+			c.spoil(r)
+			r.judge(t)
+			wantFinding(t, r.Checker, c.rule, c.text)
+		})
+	}
+}

@@ -1,0 +1,169 @@
+// Package emulator stands in for the space between outposts.
+//
+// Model is the physics of one link. It is pure and seeded, so the simulator
+// runs it too: the caller supplies the time, holds the datagrams and delivers
+// them when told. Run puts a Model between real sockets for every link of a
+// network, and Control is the client of its control endpoint.
+package emulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+const (
+	// queueWall is how long a link's queue is. It is measured in wall time,
+	// because what it has to absorb is a sender's timers and scheduling.
+	queueWall = 100 * time.Millisecond
+	// queueDatagrams is the least that the queue of a slow link holds.
+	queueDatagrams = 32
+	// reorderHold is the longest extra wait of a reordered or repeated datagram, beyond jitter.
+	reorderHold = 2 * time.Second
+)
+
+// Weather is the part of a link that faults change. The fields other than
+// Dark are those of network.Link.
+type Weather struct {
+	Dark    bool    `json:"dark"`
+	Loss    float64 `json:"loss"`
+	Burst   float64 `json:"burst"`
+	Reorder float64 `json:"reorder"`
+	Repeat  float64 `json:"repeat"`
+	Corrupt float64 `json:"corrupt"`
+}
+
+// Usual is a link's weather as the network file gives it.
+func Usual(l network.Link) Weather {
+	return Weather{Loss: l.Loss, Burst: l.Burst, Reorder: l.Reorder, Repeat: l.Repeat, Corrupt: l.Corrupt}
+}
+
+// Count is an amount of traffic. Bytes include the IP and UDP headers.
+type Count struct {
+	Datagrams uint64 `json:"datagrams"`
+	Bytes     uint64 `json:"bytes"`
+}
+
+func (c *Count) add(size int) {
+	c.Datagrams++
+	c.Bytes += uint64(size + network.HeaderBytes)
+}
+
+// Counters say what became of a link's datagrams. Each one Sent is also in
+// exactly one of Oversize, Dark, Overflow, Lost and Carried.
+type Counters struct {
+	Sent      Count `json:"sent"`
+	Oversize  Count `json:"oversize"`
+	Dark      Count `json:"dark"`
+	Overflow  Count `json:"overflow"`
+	Lost      Count `json:"lost"`
+	Carried   Count `json:"carried"`
+	Repeated  Count `json:"repeated"`
+	Corrupted Count `json:"corrupted"`
+}
+
+// Arrival is one copy of a datagram reaching the far outpost.
+type Arrival struct {
+	At  time.Duration // on the clock given to Send
+	Bit int           // the bit that is flipped on the way, or -1
+}
+
+// Copy returns the datagram as it arrives, in memory of its own.
+func (a Arrival) Copy(datagram []byte) []byte {
+	arrived := append([]byte(nil), datagram...)
+	if a.Bit >= 0 {
+		arrived[a.Bit/8] ^= 1 << (a.Bit % 8)
+	}
+	return arrived
+}
+
+// Model is one link. It is not safe for concurrent use.
+type Model struct {
+	Weather  Weather // may be changed between calls
+	Counters Counters
+
+	link    network.Link
+	queue   time.Duration
+	random  *rand.Rand
+	idleAt  time.Duration // when all that is queued will have left
+	inBurst bool
+}
+
+// NewModel makes a link in a network that runs at the given speed. The same
+// seed and calls give the same answers, and different links differ under one seed.
+func NewModel(link network.Link, speed float64, seed uint64) *Model {
+	m := &Model{Weather: Usual(link), link: link, random: rand.New(rand.NewPCG(seed, uint64(link.From)<<8|uint64(link.To)))}
+	m.queue = max(time.Duration(float64(queueWall)*speed), queueDatagrams*m.airtime(network.MaxDatagram))
+	return m
+}
+
+func (m *Model) airtime(size int) time.Duration {
+	bits := int64(size+network.HeaderBytes) * 8
+	return time.Duration((bits*int64(time.Second) + m.link.Rate - 1) / m.link.Rate)
+}
+
+// Send puts a datagram of size bytes on the link, and appends its arrivals:
+// none, one or two. now is mission time from any origin, and not negative.
+func (m *Model) Send(dst []Arrival, now time.Duration, size int) []Arrival {
+	m.Counters.Sent.add(size)
+	switch {
+	case size > network.MaxDatagram:
+		m.Counters.Oversize.add(size)
+		return dst
+	case m.Weather.Dark:
+		m.Counters.Dark.add(size)
+		return dst
+	case m.idleAt-now > m.queue:
+		m.Counters.Overflow.add(size)
+		return dst
+	}
+	// A datagram that is then lost has used its share of the rate all the same.
+	m.idleAt = max(m.idleAt, now) + m.airtime(size)
+	if m.loses() {
+		m.Counters.Lost.add(size)
+		return dst
+	}
+	m.Counters.Carried.add(size)
+	dst = append(dst, m.arrival(size, m.chance(m.Weather.Reorder)))
+	if m.chance(m.Weather.Repeat) {
+		m.Counters.Repeated.add(size)
+		dst = append(dst, m.arrival(size, true))
+	}
+	return dst
+}
+
+func (m *Model) arrival(size int, late bool) Arrival {
+	a := Arrival{At: m.idleAt + m.link.Delay + m.upTo(m.link.Jitter), Bit: -1}
+	if late {
+		a.At += m.link.Jitter + m.upTo(reorderHold)
+	}
+	if size > 0 && m.chance(m.Weather.Corrupt) {
+		m.Counters.Corrupted.add(size)
+		a.Bit = m.random.IntN(size * 8)
+	}
+	return a
+}
+
+// loses is Gilbert's two-state channel: everything is lost during a burst and
+// nothing outside one, with the odds set to give the mean length and the loss.
+func (m *Model) loses() bool {
+	w := m.Weather
+	if w.Burst <= 1 || w.Loss <= 0 || w.Loss >= 1 {
+		return m.chance(w.Loss)
+	}
+	odds := w.Loss / (1 - w.Loss)
+	length := max(w.Burst, odds) // heavy loss can't be made of short bursts
+	if m.inBurst {
+		m.inBurst = !m.chance(1 / length)
+	} else {
+		m.inBurst = m.chance(odds / length)
+	}
+	return m.inBurst
+}
+
+func (m *Model) chance(p float64) bool { return p > 0 && m.random.Float64() < p }
+
+func (m *Model) upTo(limit time.Duration) time.Duration {
+	return time.Duration(m.random.Int64N(int64(limit) + 1))
+}

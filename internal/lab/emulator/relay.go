@@ -1,0 +1,191 @@
+package emulator
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/ipv4"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+const (
+	batchSize = 64
+	// tick is the shortest sleep between deliveries, which lets them go in batches.
+	tick = time.Millisecond
+	// catchUp is how many times its rate a link may deliver at after the
+	// emulator was held up. All at once would overflow the receivers' sockets.
+	catchUp = 4
+	// maxInFlight bounds one link's memory. A reference link holds 360 MB.
+	maxInFlight = 4 << 30
+)
+
+// flight is a datagram on its way.
+type flight struct {
+	due  time.Duration // mission time since the emulator started
+	data []byte
+}
+
+// flights is a heap with the next arrival on top.
+type flights []flight
+
+func (f flights) Len() int           { return len(f) }
+func (f flights) Less(i, j int) bool { return f[i].due < f[j].due }
+func (f flights) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
+func (f *flights) Push(x any)        { *f = append(*f, x.(flight)) }
+func (f *flights) Pop() any {
+	last := len(*f) - 1
+	x := (*f)[last]
+	(*f)[last], *f = flight{}, (*f)[:last]
+	return x
+}
+
+// relay is one link: a Model between a socket and the far outpost's replicas.
+type relay struct {
+	sender
+	name    string
+	network *network.Network
+	link    network.Link
+	started time.Time
+	targets atomic.Pointer[[]*net.UDPAddr]
+	sooner  chan struct{} // the next arrival has changed
+
+	mu       sync.Mutex
+	model    *Model
+	flights  flights
+	inFlight int64 // bytes
+}
+
+func newRelay(n *network.Network, link network.Link, seed uint64) (*relay, error) {
+	out, err := listen(link.Via)
+	if err != nil {
+		return nil, err
+	}
+	return &relay{
+		name: n.FormatLink(link.ID()), network: n, link: link, started: time.Now(), sender: out,
+		sooner: make(chan struct{}, 1), model: NewModel(link, n.Speed, seed),
+	}, nil
+}
+
+func (r *relay) now() time.Duration { return r.network.Mission(time.Since(r.started)) }
+
+// receive takes datagrams in until the socket is closed.
+func (r *relay) receive() error {
+	batch := make([]ipv4.Message, batchSize)
+	for i := range batch {
+		// One byte more than is allowed, so that an oversize datagram shows as such.
+		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, network.MaxDatagram+1)}, OOB: make([]byte, timestampSpace)}
+	}
+	for {
+		count, err := r.socket.ReadBatch(batch, 0)
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		r.launch(batch[:count])
+	}
+}
+
+func (r *relay) launch(batch []ipv4.Message) {
+	wall, now := time.Now(), r.now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var arrivals [2]Arrival
+	for _, m := range batch {
+		// Going by the kernel's time of arrival means that a stall in this
+		// process doesn't look like a burst from the sender.
+		sent := max(0, now-r.network.Mission(waited(m.OOB[:m.NN], wall)))
+		if r.inFlight > maxInFlight {
+			r.model.Counters.Sent.add(m.N)
+			r.model.Counters.Overflow.add(m.N)
+			continue
+		}
+		for _, a := range r.model.Send(arrivals[:0], sent, m.N) {
+			r.hold(flight{a.At, a.Copy(m.Buffers[0][:m.N])})
+		}
+	}
+}
+
+func (r *relay) hold(f flight) {
+	if len(r.flights) == 0 || f.due < r.flights[0].due {
+		select {
+		case r.sooner <- struct{}{}:
+		default:
+		}
+	}
+	heap.Push(&r.flights, f)
+	r.inFlight += int64(len(f.data))
+}
+
+// deliver hands datagrams to the far outpost as they fall due.
+func (r *relay) deliver(ctx context.Context) {
+	perTick := float64(r.link.Rate) / 8 * r.network.Mission(tick).Seconds()
+	budget := int(min(max(catchUp*perTick, batchSize*network.MaxDatagram), 1<<20))
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var due [][]byte
+	for ctx.Err() == nil {
+		var wait time.Duration
+		due, wait = r.takeDue(due[:0], budget)
+		if len(due) > 0 {
+			began := time.Now()
+			r.send(due, *r.targets.Load())
+			time.Sleep(tick - time.Since(began))
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-ctx.Done():
+		case <-r.sooner:
+		case <-timer.C:
+		}
+	}
+}
+
+// takeDue appends up to budget bytes that have arrived, and gives the wall time until the next.
+func (r *relay) takeDue(due [][]byte, budget int) ([][]byte, time.Duration) {
+	now := r.now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.flights) > 0 && r.flights[0].due <= now && budget > 0 {
+		data := heap.Pop(&r.flights).(flight).data
+		r.inFlight -= int64(len(data))
+		budget -= len(data) + network.HeaderBytes
+		due = append(due, data)
+	}
+	if len(r.flights) == 0 {
+		return due, time.Hour
+	}
+	return due, r.network.Wall(r.flights[0].due - now)
+}
+
+// resolve looks up the far outpost's replicas. One whose name doesn't resolve
+// for now keeps the address that it had.
+func (r *relay) resolve(replicas []network.Replica) error {
+	targets := make([]*net.UDPAddr, len(replicas))
+	if old := r.targets.Load(); old != nil {
+		copy(targets, *old)
+	}
+	var failures error
+	for slot, replica := range replicas {
+		address, err := net.ResolveUDPAddr("udp", replica.Link)
+		if failures = errors.Join(failures, err); err == nil {
+			targets[slot] = address
+		}
+	}
+	r.targets.Store(&targets)
+	return failures
+}
+
+func (r *relay) state() LinkState {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return LinkState{Link: r.name, Weather: r.model.Weather, Counters: r.model.Counters, InFlightBytes: r.inFlight}
+}

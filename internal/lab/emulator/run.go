@@ -1,0 +1,121 @@
+package emulator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// resolveEvery is how soon a replica that has moved gets its datagrams again.
+const resolveEvery = 5 * time.Second
+
+type emulator struct {
+	folder *folder.Emulator
+	log    *slog.Logger
+	relays []*relay
+
+	changing sync.Mutex // orders changes of weather and their saving
+}
+
+// Run emulates every link of a network until ctx ends. It then saves what is
+// in flight in its folder, and the next Run carries on with it.
+func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger) error {
+	e := &emulator{folder: f, log: log}
+	defer e.closeSockets()
+	control, err := e.open(seed)
+	if err != nil {
+		return err
+	}
+	log.Info("emulating", "links", len(e.relays), "speed", f.Network.Speed, "seed", seed, "control", f.Network.Emulator.Control)
+
+	server := &http.Server{Handler: e.handler(), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error {
+		if err := server.Serve(control); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	for _, r := range e.relays {
+		workers.Go(r.receive)
+		workers.Go(func() error { r.deliver(ctx); return nil })
+	}
+	e.followReplicas(ctx)
+	server.Close()
+	e.closeSockets()
+	err = workers.Wait()
+	for _, r := range e.relays {
+		err = errors.Join(err, r.saveFlights(f.Dir))
+	}
+	return err
+}
+
+func (e *emulator) open(seed uint64) (net.Listener, error) {
+	n := e.folder.Network
+	for _, link := range n.Links {
+		r, err := newRelay(n, link, seed)
+		if err != nil {
+			return nil, fmt.Errorf("link %s: %w", n.FormatLink(link.ID()), err)
+		}
+		e.relays = append(e.relays, r)
+	}
+	if err := e.loadWeather(); err != nil {
+		return nil, err
+	}
+	control, err := net.Listen("tcp", network.ListenAddress(n.Emulator.Control))
+	if err != nil {
+		return nil, fmt.Errorf("control endpoint: %w", err)
+	}
+	if !network.IsLoopback(n.Emulator.Control) {
+		control = tls.NewListener(control, e.folder.TLS.Server())
+	}
+	e.resolve(n)
+	for _, r := range e.relays {
+		if err := r.loadFlights(e.folder.Dir); err != nil {
+			e.log.Warn("the datagrams that were in flight are lost", "link", r.name, "err", err)
+		}
+	}
+	return control, nil
+}
+
+func (e *emulator) closeSockets() {
+	for _, r := range e.relays {
+		r.socket.Close()
+	}
+}
+
+// followReplicas rereads the replicas' addresses until ctx ends, so that one
+// can move without the loss of all that is in flight.
+func (e *emulator) followReplicas(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(resolveEvery):
+		}
+		if fresh, err := folder.LoadEmulator(e.folder.Dir); err != nil {
+			e.log.Warn("keeping the replicas' addresses", "err", err)
+		} else {
+			e.resolve(fresh.Network)
+		}
+	}
+}
+
+func (e *emulator) resolve(n *network.Network) {
+	for _, r := range e.relays {
+		if err := r.resolve(n.Outposts[r.link.To].Replicas); err != nil {
+			e.log.Warn("can't look up a replica", "link", r.name, "err", err)
+		}
+	}
+}

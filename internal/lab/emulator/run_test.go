@@ -1,0 +1,242 @@
+package emulator_test
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// rig is an emulator in this process, with sockets in place of replicas.
+type rig struct {
+	t        testing.TB
+	admin    *folder.Admin
+	control  *emulator.Control
+	replicas [][]*net.UDPConn // by outpost
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newRig(t testing.TB, n *network.Network) *rig {
+	n.Emulator = &network.Emulator{}
+	if err := lab.Place(n, 0); err != nil {
+		t.Fatal(err)
+	}
+	r := &rig{t: t, replicas: make([][]*net.UDPConn, len(n.Outposts))}
+	for home, slot := range n.Slots() {
+		conn := must(net.ListenPacket("udp", n.Outposts[home].Replicas[slot].Link)).(*net.UDPConn)
+		t.Cleanup(func() { conn.Close() })
+		r.replicas[home] = append(r.replicas[home], conn)
+	}
+	r.admin = must(folder.Create(t.TempDir(), n, folder.Listed(nil)))
+	r.control = must(emulator.Dial(r.admin))
+	return r
+}
+
+// lossless is two outposts with the given light time between them, at 60x.
+func lossless(delay time.Duration) *network.Network {
+	n := network.Scaled(2, 3)
+	for i := range n.Links {
+		n.Links[i].Delay, n.Links[i].Jitter, n.Links[i].Loss = delay, 0, 0
+	}
+	return n
+}
+
+func (r *rig) start() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	f := must(folder.LoadEmulator(folder.EmulatorDir(r.admin.Root())))
+	go func() { done <- emulator.Run(ctx, f, 1, slog.New(slog.DiscardHandler)) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			r.t.Error(err)
+		}
+	})
+	r.t.Cleanup(stop)
+	r.awaitSent(0)
+	return stop
+}
+
+func (r *rig) awaitSent(datagrams uint64) emulator.LinkState {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+		links, err := r.control.Links(r.t.Context())
+		if err == nil && links[0].Counters.Sent.Datagrams >= datagrams {
+			return links[0]
+		}
+		if time.Now().After(deadline) {
+			r.t.Fatalf("the emulator has not seen %d datagrams: %v %v", datagrams, links, err)
+		}
+	}
+}
+
+func (r *rig) send(text string) {
+	conn := must(net.Dial("udp", r.admin.Network.Links[0].Via))
+	defer conn.Close()
+	must(conn.Write([]byte(text)))
+}
+
+// expect checks the next datagram at every replica of the far outpost.
+func (r *rig) expect(text string) {
+	r.t.Helper()
+	buf := make([]byte, 2000)
+	for slot, conn := range r.replicas[1] {
+		_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
+		if size, err := conn.Read(buf); err != nil || string(buf[:size]) != text {
+			r.t.Fatalf("replica %d got %q, %v; want %q", slot+1, buf[:size], err, text)
+		}
+	}
+}
+
+func (r *rig) setDark(dark bool) {
+	if err := r.control.Change(r.t.Context(), emulator.Change{Target: "earth-1>earth-2", Dark: &dark}); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestBlackoutLosesOnlyWhatIsSentDuringIt(t *testing.T) {
+	r := newRig(t, lossless(20*time.Second))
+	r.start()
+	r.send("before")
+	r.awaitSent(1)
+	r.setDark(true)
+	r.send("during")
+	r.awaitSent(2)
+	r.expect("before")
+	r.setDark(false)
+	r.send(strings.Repeat("x", 3000))
+	r.send("after")
+	r.expect("after")
+	if c := r.awaitSent(4).Counters; c.Dark != (emulator.Count{Datagrams: 1, Bytes: 6 + 28}) || c.Oversize.Datagrams != 1 || c.Carried.Datagrams != 2 {
+		t.Errorf("%+v", c)
+	}
+}
+
+func TestDatagramsSentTogetherArriveApart(t *testing.T) {
+	r := newRig(t, lossless(time.Second))
+	r.start()
+	var sent []string
+	conn := must(net.Dial("udp", r.admin.Network.Links[0].Via))
+	defer conn.Close()
+	for i, size := range []int{1400, 1400, 1400, 7, 1400, 7, 7, 0, 0, 300, 300} {
+		sent = append(sent, strings.Repeat(string(rune('a'+i)), size))
+		must(conn.Write([]byte(sent[i])))
+	}
+	for _, text := range sent {
+		r.expect(text)
+	}
+}
+
+func TestFlightsAndWeatherOutlastAStop(t *testing.T) {
+	r := newRig(t, lossless(time.Minute))
+	stop := r.start()
+	r.send("in flight")
+	r.awaitSent(1)
+	r.setDark(true)
+	stop()
+	r.start()
+	if link := r.awaitSent(0); !link.Dark {
+		t.Errorf("after a restart: %+v", link)
+	}
+	r.expect("in flight")
+}
+
+func TestControlRefusesStrangersAndNonsense(t *testing.T) {
+	r := newRig(t, lossless(0))
+	r.start()
+	for _, token := range []string{"", must(r.admin.Token(0))} {
+		request := must(http.NewRequest(http.MethodPost, "http://"+r.admin.Network.Emulator.Control+"/v1/links", strings.NewReader(`{"target":"earth-1","dark":true}`)))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if response.StatusCode != http.StatusUnauthorized {
+			t.Errorf("with the token %q: %s", token, response.Status)
+		}
+	}
+	for _, c := range []emulator.Change{{Target: "pluto", Dark: new(true)}, {Target: "earth-1", Dark: new(true), Loss: new(1.5)}} {
+		if err := r.control.Change(t.Context(), c); err == nil {
+			t.Errorf("%+v was accepted", c)
+		}
+	}
+	if link := r.awaitSent(0); link.Dark {
+		t.Error("a refused change took effect")
+	}
+}
+
+// BenchmarkFullLinks fills the six slow links of the reference network for b.N
+// wall milliseconds. Give it 30000x or more to have a whole light time in flight.
+func BenchmarkFullLinks(b *testing.B) {
+	r := newRig(b, network.Reference())
+	r.start()
+	n := r.admin.Network
+	var received atomic.Uint64
+	var mu sync.Mutex
+	var delays []time.Duration // of earth-1>mars beyond light time, at one replica
+	start := time.Now()
+	for home, slot := range n.Slots() {
+		conn := r.replicas[home][slot]
+		_ = conn.SetReadBuffer(4 << 20)
+		go func() {
+			for buf := make([]byte, 2000); ; received.Add(1) {
+				if _, err := conn.Read(buf); err != nil {
+					return
+				}
+				if home == network.Mars && slot == 0 && buf[8] == byte(network.Earth1) {
+					mu.Lock()
+					delays = append(delays, n.Mission(time.Since(start)-time.Duration(binary.BigEndian.Uint64(buf)))-22*time.Minute)
+					mu.Unlock()
+				}
+			}
+		}()
+	}
+	var senders sync.WaitGroup
+	for _, link := range n.Links[6:] {
+		senders.Go(func() {
+			conn := must(net.Dial("udp", link.Via))
+			defer conn.Close()
+			datagram := make([]byte, network.MaxDatagram)
+			datagram[8] = byte(link.From)
+			for sent := 0.0; time.Since(start) < time.Duration(b.N)*time.Millisecond; time.Sleep(5 * time.Millisecond) {
+				for ; sent*1428*8 < n.Mission(time.Since(start)).Seconds()*float64(link.Rate); sent++ {
+					binary.BigEndian.PutUint64(datagram, uint64(time.Since(start)))
+					must(conn.Write(datagram))
+				}
+			}
+		})
+	}
+	senders.Wait()
+	var sent, carried, overflow, inFlight float64
+	for _, l := range must(r.control.Links(b.Context())) {
+		c := l.Counters
+		sent, carried, overflow, inFlight = sent+float64(c.Sent.Datagrams), carried+float64(c.Carried.Datagrams), overflow+float64(c.Overflow.Datagrams), inFlight+float64(l.InFlightBytes)
+	}
+	b.ReportMetric(sent/time.Since(start).Seconds(), "in/s")
+	b.ReportMetric(100*overflow/sent, "%overflow")
+	b.ReportMetric(inFlight/1e6, "MB-in-flight")
+	mu.Lock()
+	defer mu.Unlock()
+	if slices.Sort(delays); len(delays) > 0 {
+		b.ReportMetric(100*float64(received.Load())/3/(carried-inFlight/network.MaxDatagram), "%delivered")
+		b.ReportMetric(delays[len(delays)*99/100].Seconds(), "p99-excess-mission-s")
+	}
+}

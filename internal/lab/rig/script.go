@@ -1,0 +1,87 @@
+package rig
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
+)
+
+// Script stands in for the nodes of one outpost, so that a test decides who leads
+// and what becomes of each batch. It serves payments and Locate only. Slot 0 leads at first.
+type Script struct {
+	// OnSubmit, if set, sees each batch that reaches the leader, and can hold or fail it.
+	OnSubmit func(slot int, batch *ledger.Batch) error
+	// Believes, if set, gives the slot that each replica takes for the leader.
+	Believes func(slot int) int
+	// Overloaded is what every node says of itself.
+	Overloaded atomic.Bool
+	// Ahead is how far the nodes' time is ahead of this machine's.
+	Ahead time.Duration
+
+	leader   atomic.Int64
+	term     atomic.Uint64
+	accepted atomic.Uint64
+}
+
+// Elect starts a new term under a leader, or under none if slot is -1.
+func (s *Script) Elect(slot int) {
+	s.leader.Store(int64(slot))
+	s.term.Add(1)
+}
+
+// Accepted counts the requests accepted, a repeated one each time.
+func (s *Script) Accepted() uint64 { return s.accepted.Load() }
+
+// Node is for Options.Node.
+func (s *Script) Node(_ testing.TB, r *folder.Replica) service.Node {
+	return &scripted{script: s, slot: r.Slot}
+}
+
+type scripted struct {
+	service.Node
+	script *Script
+	slot   int
+}
+
+func (n *scripted) Revoked(ledger.TokenID) bool { return false }
+func (n *scripted) LogPaused() bool             { return false }
+func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
+
+func (n *scripted) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
+
+func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
+
+func (n *scripted) Leader() int {
+	if n.script.Believes != nil {
+		return n.script.Believes(n.slot)
+	}
+	return int(n.script.leader.Load())
+}
+
+func (n *scripted) Status() replica.Status {
+	return replica.Status{Self: replica.ReplicaStatus{Slot: n.slot, Term: n.script.term.Load()}}
+}
+
+func (n *scripted) Submit(_ context.Context, batch *ledger.Batch) (ledger.Receipt, error) {
+	if n.Leader() != n.slot {
+		return ledger.Receipt{}, replica.ErrNotLeader
+	}
+	if n.script.OnSubmit != nil {
+		if err := n.script.OnSubmit(n.slot, batch); err != nil {
+			return ledger.Receipt{}, err
+		}
+	}
+	answers := make([]ledger.Answer, len(batch.Requests))
+	first := n.script.accepted.Add(uint64(len(answers))) - uint64(len(answers)) + 1
+	for i := range answers {
+		answers[i] = ledger.Answer{Outcome: ledger.Accepted, Number: entry.Number(first) + entry.Number(i)}
+	}
+	return ledger.Receipt{Answers: answers}, nil
+}

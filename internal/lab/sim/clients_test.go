@@ -1,0 +1,287 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// clients is the world's users. All that they send and get back goes to the checker.
+type clients struct {
+	checker  *check.Checker
+	attempts *check.Attempts
+	// clock orders calls and answers, even those at the same simulated instant.
+	clock int64
+	keys  int
+	// unsettled counts the calls that have no answer yet, and waiting does so by outpost.
+	unsettled int
+	waiting   [entry.MaxOutposts]int
+	// accepted holds each outpost's latest receipt, and count its highest number.
+	accepted []check.Receipt
+	count    []entry.Number
+	opened   []entry.Account
+	reads    int
+}
+
+const (
+	retryAfter  = 30 * ms
+	giveUpAfter = 700 * ms
+)
+
+func (w *world) startClients() {
+	var err error
+	w.attempts, err = w.checker.NewAttempts(w.t.TempDir(), 0)
+	w.must(err)
+	// A finished test keeps its cleanups, so this one lets go of the world, or a long run would fill memory.
+	held := w
+	w.t.Cleanup(func() {
+		held.must(held.attempts.Close())
+		held = nil
+	})
+	w.accepted, w.count = make([]check.Receipt, len(w.outposts)), make([]entry.Number, len(w.outposts))
+	for home := range w.count {
+		w.count[home] = accountsEach
+	}
+}
+
+func (w *world) tick() int64 {
+	w.clock++
+	return w.clock
+}
+
+func (w *world) newKey() string {
+	w.keys++
+	if w.keys%3 == 0 {
+		return fmt.Sprintf("key %x", w.rand.Uint64())
+	}
+	return fmt.Sprintf("0190%04x-%04x-7000-8000-%012x", w.keys>>16, w.keys&0xffff, w.rand.Uint64()>>16)
+}
+
+// anyReplica favours those that think that they lead, be they deposed or not.
+func (w *world) anyReplica(home entry.Outpost) *machine {
+	machines := w.outposts[home]
+	for range 4 {
+		if m := machines[w.rand.IntN(len(machines))]; m.process != nil && m.replica.Leader() == m.slot {
+			return m
+		}
+	}
+	return machines[w.rand.IntN(len(machines))]
+}
+
+// call is one batch, from its first sending to its first answer.
+type call struct {
+	batch   *ledger.Batch
+	called  int64
+	floor   entry.Position
+	answers []ledger.Answer
+	lastErr error
+}
+
+func (w *world) newCall(b *ledger.Batch) *call {
+	return &call{batch: b, called: w.tick(), floor: w.checker.Floor(homeOf(b))}
+}
+
+func homeOf(b *ledger.Batch) entry.Outpost {
+	if r := b.Requests[0]; r.Kind == entry.Open {
+		return r.To.Home()
+	}
+	return b.Requests[0].From.Home()
+}
+
+// send makes one attempt at a call, and records any answer.
+func (w *world) send(m *machine, c *call, done func()) {
+	floor := w.checker.Floor(m.home)
+	m.receive(w.upTo(ms), func(r *replica.Replica) {
+		process := m.process
+		r.SubmitAsync(c.batch, func(receipt ledger.Receipt, err error) {
+			if m.process != process {
+				return
+			}
+			if c.lastErr = err; err == nil {
+				w.checker.Reflected(m.home, floor, receipt.FinalPosition)
+				w.record(m.home, c, receipt)
+			}
+			w.require(!errors.Is(err, replica.ErrHalted) && !errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
+			done()
+		})
+	})
+}
+
+func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
+	returned, first := w.tick(), c.answers == nil
+	c.answers = receipt.Answers
+	for i, a := range receipt.Answers {
+		r := &c.batch.Requests[i]
+		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition}
+		if r.Kind == entry.Open {
+			fields.To = a.Account
+		}
+		if a.Outcome == ledger.Accepted {
+			answer.Number = a.Number
+			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: fields}, max(w.count[home], a.Number)
+		}
+		if r.Kind == entry.Payment {
+			w.must(w.attempts.Add(&check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}))
+		} else if first {
+			w.checker.Acknowledged(home, receipt.FinalPosition, w.accepted[home])
+			w.opened = append(w.opened, a.Account)
+		}
+	}
+}
+
+// submit sends a batch until it is settled.
+func (w *world) submit(b *ledger.Batch) *call {
+	c := w.newCall(b)
+	w.persist(homeOf(b), func() bool { return c.answers != nil }, func(m *machine, done func()) { w.send(m, c, done) })
+	return c
+}
+
+// persist makes attempts at an outpost until one is answered. An attempt that it gives up on may still race the next.
+func (w *world) persist(home entry.Outpost, answered func() bool, attempt func(m *machine, done func())) {
+	w.unsettled++
+	w.waiting[home]++
+	var try func()
+	try = func() {
+		if answered() {
+			w.unsettled--
+			w.waiting[home]--
+			return
+		}
+		moved := false
+		next := func(after time.Duration) {
+			w.sim.After(after, func() {
+				if !moved {
+					moved = true
+					try()
+				}
+			})
+		}
+		m := w.anyReplica(home)
+		attempt(m, func() { next(w.upTo(2 * retryAfter)) })
+		if m.process == nil {
+			next(retryAfter)
+		}
+		next(giveUpAfter)
+	}
+	try()
+}
+
+func (w *world) payment(from, to entry.Account, amount entry.Amount) ledger.Request {
+	r := ledger.Request{From: from, To: to, Amount: amount, Key: w.newKey()}
+	if w.rand.IntN(8) == 0 {
+		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
+	}
+	return r
+}
+
+// pay starts one payment.
+func (w *world) pay(from, to entry.Account, amount entry.Amount) *call {
+	return w.submit(&ledger.Batch{Requests: []ledger.Request{w.payment(from, to, amount)}})
+}
+
+func (w *world) anyOutpost() entry.Outpost { return entry.Outpost(w.rand.IntN(len(w.outposts))) }
+
+func (w *world) poorAccount(home entry.Outpost) entry.Account {
+	return entry.NewAccount(home, 1+w.rand.Uint32N(watchedAccounts))
+}
+
+func (w *world) richAccount(home entry.Outpost) entry.Account {
+	return entry.NewAccount(home, 1+watchedAccounts+w.rand.Uint32N(accountsEach-watchedAccounts))
+}
+
+// bulk is a batch between rich accounts, and to those that were opened on the way.
+func (w *world) bulk(home entry.Outpost, rows int) *ledger.Batch {
+	b := &ledger.Batch{}
+	for range rows {
+		to := w.richAccount(w.anyOutpost())
+		if len(w.opened) > 0 && w.rand.IntN(8) == 0 {
+			to = w.opened[w.rand.IntN(len(w.opened))]
+		}
+		b.Requests = append(b.Requests, w.payment(w.richAccount(home), to, 1+entry.Amount(w.rand.IntN(50))))
+	}
+	return b
+}
+
+// read asks one replica once, and checks what it shows. done gets its error.
+func (w *world) read(m *machine, done func(error)) {
+	called, floor, receipt := w.tick(), w.checker.Floor(m.home), w.accepted[m.home]
+	own, other := w.poorAccount(m.home), w.richAccount(w.anyOutpost())
+	look := func(l *ledger.Ledger) error {
+		b, err := l.Balance(own)
+		if err != nil {
+			return err
+		}
+		w.checker.Reflected(m.home, floor, b.FinalPosition)
+		w.checker.ReadBalance(own, check.BalanceRead{Available: b.Available, Final: b.FinalPosition, Called: called, Returned: w.tick()})
+		w.checker.SawBalance(m.home, b.FinalPosition, own, b.Final)
+		if w.reads++; w.reads%8 == 0 {
+			past, err := l.BalanceAt(other, ledger.Bound{Position: 1 + entry.Position(w.rand.Uint64N(uint64(b.FinalPosition)))})
+			if err != nil {
+				return err
+			}
+			w.checker.SawBalance(m.home, past.Position, other, past.Final)
+		}
+		if receipt.Number == 0 {
+			return nil
+		}
+		found, err := l.Payment(m.home, receipt.Number)
+		if row := found.Row; err == nil {
+			w.checker.Read(m.home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo})
+		} else if errors.Is(err, ledger.ErrNotFound) {
+			w.checker.Read(m.home, receipt, nil)
+		}
+		return err
+	}
+	m.receive(w.upTo(ms), func(r *replica.Replica) {
+		process := m.process
+		r.ReadAsync(func(l *ledger.Ledger, err error) {
+			if m.process != process {
+				return
+			}
+			if err == nil {
+				err = r.Check(look(l))
+			}
+			done(err)
+		})
+	})
+}
+
+// load makes calls of every kind until stop is called. bulkRows bounds the size of batches.
+func (w *world) load(bulkRows int) (stop func()) {
+	stopped := false
+	var next func()
+	next = func() {
+		if stopped {
+			return
+		}
+		home := w.anyOutpost()
+		switch dice := w.rand.IntN(100); {
+		case dice < 45 || w.unsettled > 24:
+			machines := w.outposts[home]
+			w.read(machines[w.rand.IntN(len(machines))], func(error) {})
+		case dice < 80:
+			c := w.pay(w.poorAccount(home), w.poorAccount(w.anyOutpost()), 1+entry.Amount(w.rand.IntN(poor)))
+			if w.rand.IntN(5) == 0 {
+				w.send(w.anyReplica(home), c, func() {}) // a retry that races its original
+			}
+		case dice < 94:
+			w.submit(w.bulk(home, 1+w.rand.IntN(bulkRows)))
+		case dice < 98:
+			b := w.bulk(home, 1+w.rand.IntN(5))
+			b.Atomic, b.Key = true, w.newKey()
+			b.Requests[0].Amount += entry.Amount(w.rand.IntN(2)) * 100 * rich
+			w.submit(b)
+		default:
+			w.submit(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
+		}
+		w.sim.After(w.upTo(20*ms), next)
+	}
+	next()
+	return func() { stopped = true }
+}

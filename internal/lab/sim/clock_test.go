@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica"
+)
+
+const decade = 10 * 365 * 24 * time.Hour
+
+// leadWithFastClock makes the outpost's clock leap on its leader alone, and
+// waits until the others hold a watermark from the future.
+func (w *world) leadWithFastClock() (leader *machine) {
+	leader, second, _ := w.roles(far)
+	// Only the leader hears the second replica's fast clock, so only it sees a majority ahead.
+	third := w.outposts[far][3-leader.slot-second.slot]
+	third.kill()
+	leader.clockOffset, second.clockOffset = 40*time.Minute, 40*time.Minute
+	w.await(5*time.Second, "the fast watermark to arrive", func() bool {
+		return w.leader(near).own().Watermarks[far] > entry.Stamp(w.missionTime().Add(30*time.Minute))
+	})
+	second.clockOffset, third.clockOffset = -40*time.Minute, -40*time.Minute
+	third.start()
+	return leader
+}
+
+func TestFastLeaderDiesAndSlowOneTakesOver(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	leader := w.leadWithFastClock()
+	defer w.finishLoad(w.load(5))
+	for _, m := range w.outposts[far] {
+		m.cutPower() // so that no clock survives but the one in the log
+	}
+	for _, m := range w.outposts[far] {
+		m.clockOffset = -40 * time.Minute
+		m.start()
+	}
+	w.settle(far)
+	leader.kill()
+	w.settle(far)
+}
+
+func TestLeaderAThenBThenAAgain(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	defer w.finishLoad(w.load(5))
+	a, _, _ := w.roles(far)
+	a.pause(true)
+	w.await(5*time.Second, "another leader", func() bool { return w.leader(far) != nil })
+	for _, m := range w.outposts[far] {
+		if m != a {
+			m.clockOffset = 30 * time.Minute
+		}
+	}
+	w.sim.Run(time.Second)
+	w.settle(far)
+	a.pause(false)
+	w.await(20*time.Second, "the first leader to lead again", func() bool {
+		if leader := w.leader(far); leader != nil && leader != a {
+			leader.kill()
+			w.sim.Run(200 * ms)
+			leader.start()
+			w.sim.Run(500 * ms)
+		}
+		return w.leader(far) == a
+	})
+	w.settle(far)
+}
+
+// timeToFinality is how long it takes for a payment made now to be final at home.
+func (w *world) timeToFinality(home entry.Outpost) time.Duration {
+	start := w.sim.Now()
+	w.settle(home)
+	w.await(time.Minute, "finality", func() bool { return w.leader(home).own().FinalPosition == w.total() })
+	return w.net.Mission(w.sim.Now() - start)
+}
+
+func TestClockCases(t *testing.T) {
+	t.Parallel()
+	const slack = 10 * time.Second
+	for name, c := range map[string]struct {
+		hurt  func(w *world, leader *machine)
+		wait  time.Duration
+		alarm bool
+	}{
+		"the leader is an hour ahead":   {func(_ *world, m *machine) { m.clockOffset = time.Hour }, lightTime, false},
+		"the leader is a decade behind": {func(_ *world, m *machine) { m.clockOffset = -decade }, lightTime, false},
+		"the outpost is frozen": {func(w *world, m *machine) {
+			m.everywhere(func(m *machine) { m.frozenAt = w.missionTime() })()
+			w.sim.Run(20 * time.Second)
+		}, 2 * lightTime, false},
+		"the outpost leaps a decade and restarts": {func(w *world, m *machine) {
+			m.everywhere(func(m *machine) { m.clockOffset = decade; m.kill() })()
+			w.sim.Run(time.Second)
+			w.revive(far)
+		}, lightTime, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.watch()
+			w.sim.Run(time.Second)
+			leader, _, _ := w.roles(far)
+			c.hurt(w, leader)
+			w.sim.Run(3 * time.Second)
+			wait := w.timeToFinality(near)
+			w.require(wait < c.wait+slack, "another outpost waited %v", wait)
+			w.require(w.leader(far).alarmed(replica.AlarmClock) == c.alarm, "the alarm is not %t", c.alarm)
+			for _, m := range w.machines() {
+				ahead := m.replica.Now().Sub(w.missionTime())
+				w.require(ahead < time.Second, "the clock of %v is %v ahead", m, ahead)
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestOperatorAcceptsALeap(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	leader, _, _ := w.roles(far)
+	leader.everywhere(func(m *machine) { m.clockOffset = 48 * time.Hour })()
+	w.await(2*time.Second, "the alarm", func() bool { return leader.alarmed(replica.AlarmClock) })
+	leader.replica.AcceptClockAsync(func(_ entry.Time, err error) { w.must(err) })
+	w.await(2*time.Second, "the alarm to end", func() bool { return !leader.alarmed(replica.AlarmClock) })
+	w.await(5*time.Second, "the others to follow", func() bool { return w.leader(near).replica.Now().Sub(w.missionTime()) > 47*time.Hour })
+	w.payEverywhere()
+	w.finish()
+}
+
+// Tokens expire by Wall. A leader that took them all for expired would stop its outpost's payments.
+func TestOneWrongClockDoesNotMoveTheTimeOfTokens(t *testing.T) {
+	w := calmWorld(t)
+	leader, second, last := w.roles(far)
+	check := func(when string, off time.Duration, machines ...*machine) {
+		for _, wait := range []time.Duration{0, 3 * time.Second} {
+			w.sim.Run(wait)
+			for _, m := range machines {
+				got := m.replica.Wall().Sub(w.missionTime())
+				w.require((got-off).Abs() < time.Second, "%s, %v is off by %v after %v", when, m, got, wait)
+			}
+		}
+	}
+	for _, offset := range []time.Duration{-decade, time.Minute, decade} {
+		leader.clockOffset = offset
+		check("with one wrong clock", 0, leader, second, last)
+	}
+	leader.isolate(true)
+	check("with that one cut off", 0, leader, second, last)
+
+	// After a long power cut it is the outpost's clock that is wrong.
+	w.heal()
+	leader.everywhere(func(m *machine) { m.clockOffset = 48 * time.Hour })()
+	w.sim.Run(time.Second)
+	check("when all agree", 48*time.Hour, leader, second, last)
+}

@@ -1,0 +1,9 @@
+// Package sim tests whole networks in one process, on one thread, with
+// simulated clocks, links and disks. The replicas are the production code. One
+// seed gives one run, and replays it.
+//
+// It has tests only. To run fresh seeds, or to look into one:
+//
+//	go test ./internal/lab/sim -run TestRandomFaults -first-seed 1000 -seeds 500
+//	go test ./internal/lab/sim -run TestRandomFaults -first-seed 1234 -seeds 1 -narrate
+package sim

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// lossClients is the users of a network whose outposts are lost and restored. They
+// send old requests again at any time, and each request's memo tells it from all others.
+type lossClients struct {
+	*world
+	evidence *check.Restores
+	// lives has the life that each machine's data is of.
+	lives   map[*machine]*check.Life
+	batches []*ledger.Batch
+	given   [][]entry.ID // by outpost, oldest first
+	// onReceipt hears of each answer.
+	onReceipt func(*machine, ledger.Receipt)
+}
+
+func fieldsOf(r *ledger.Request) check.Fields {
+	f := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
+	if r.Kind == entry.Open {
+		f.To = 0
+	}
+	return f
+}
+
+func (c *lossClients) begin(b *ledger.Batch) {
+	for i := range b.Requests {
+		b.Requests[i].Memo = fmt.Sprintf("Nr %d %d", len(c.batches), i)
+	}
+	c.batches = append(c.batches, b)
+	c.repeat(b)
+}
+
+// repeat sends a batch until some life answers it.
+func (c *lossClients) repeat(b *ledger.Batch) {
+	answered := false
+	c.persist(homeOf(b), func() bool { return answered }, func(m *machine, done func()) {
+		called := c.tick()
+		m.receive(c.upTo(ms), func(r *replica.Replica) {
+			process, life := m.process, c.lives[m]
+			for i := range b.Requests {
+				c.evidence.Sent(life, b.Requests[i].Key, fieldsOf(&b.Requests[i]), called)
+			}
+			r.SubmitAsync(b, func(receipt ledger.Receipt, err error) {
+				if m.process != process {
+					return
+				}
+				c.require(!errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
+				if err == nil {
+					answered = true
+					c.note(m, b, receipt, called)
+				}
+				done()
+			})
+		})
+	})
+}
+
+func (c *lossClients) note(m *machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
+	c.onReceipt(m, receipt)
+	returned := c.tick()
+	for i, a := range receipt.Answers {
+		reply := check.Reply{
+			Opened: a.Account, Reason: a.Reason.String(), Replayed: a.Replayed, Invalid: a.Outcome == ledger.Invalid,
+			Final: receipt.FinalPosition, Called: called, Returned: returned,
+		}
+		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
+			reply.ID = receipt.Lineage.Name(m.home, a.Number)
+			c.given[m.home] = append(c.given[m.home], reply.ID)
+		}
+		if a.Outcome == ledger.Accepted && !a.Replayed && b.Requests[i].Kind == entry.Open {
+			c.opened = append(c.opened, a.Account)
+		}
+		c.evidence.Answered(c.lives[m], b.Requests[i].Key, reply)
+	}
+}
+
+// look reads a balance, the history's hash and an earlier payment at one replica.
+func (c *lossClients) look(m *machine) {
+	v := check.View{BalanceRead: check.BalanceRead{Called: c.tick()}, Account: c.poorAccount(m.home)}
+	if given := c.given[m.home]; len(given) > 0 {
+		v.Asked = given[len(given)-1-c.rand.IntN(min(len(given), pick(c.sim, 1, 30, len(given))))]
+	}
+	m.receive(c.upTo(ms), func(r *replica.Replica) {
+		process := m.process
+		r.ReadAsync(func(l *ledger.Ledger, err error) {
+			if m.process == process && err == nil && r.Check(fill(&v, l)) == nil {
+				v.Returned = c.tick()
+				c.lives[m].Showed(v)
+			}
+		})
+	})
+}
+
+func fill(v *check.View, l *ledger.Ledger) error {
+	b, err := l.Balance(v.Account)
+	if err != nil {
+		return err
+	}
+	v.Available, v.Balance, v.Final = b.Available, b.Final, b.FinalPosition
+	if v.Hash, _, err = l.HashAt(v.Final); err != nil || v.Asked.Number == 0 {
+		return err
+	}
+	found, err := l.PaymentByID(v.Asked)
+	if row := found.Row; err == nil {
+		v.Found = &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo}
+	} else if errors.Is(err, ledger.ErrNotFound) || errors.Is(err, ledger.ErrLost) {
+		return nil
+	}
+	return err
+}
+
+// act makes one call, unless too many are waiting at the outpost that it picks.
+func (c *lossClients) act(bulkRows int) {
+	home := c.anyOutpost()
+	switch dice := c.rand.IntN(100); {
+	case dice < 35 || c.waiting[home] > 8:
+		c.look(pick(c.sim, c.outposts[home]...))
+	case dice < 75:
+		r := c.payment(c.poorAccount(home), c.poorAccount(c.anyOutpost()), 1+entry.Amount(c.rand.IntN(poor)))
+		c.begin(&ledger.Batch{Requests: []ledger.Request{r}})
+	case dice < 85:
+		c.begin(c.bulk(home, 1+c.rand.IntN(bulkRows)))
+	case dice < 87:
+		b := c.bulk(home, 1+c.rand.IntN(5))
+		b.Atomic, b.Key = true, c.newKey()
+		c.begin(b)
+	case dice < 90:
+		c.begin(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Key: c.newKey()}}})
+	case len(c.batches) > 0:
+		c.repeat(pick(c.sim, c.batches...))
+	}
+}
+
+// repeatAll sends every request once more, so that each entry that is left has an answer.
+func (c *lossClients) repeatAll() {
+	for _, b := range c.batches {
+		c.await(giveUpAfter*100, "calls to be answered", func() bool { return c.unsettled < 50 })
+		c.repeat(b)
+	}
+}

@@ -1,0 +1,513 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// TestRandomRestores adds to the random faults the loss of whole outposts, again
+// and again and several at once, and restores of every kind. With no operator but
+// for those restores the network must converge, and lose only what it had to.
+func TestRandomRestores(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, func(t *testing.T, seed uint64) { t.Logf("%+v", runLosses(t, seed)) })
+}
+
+// lossStorm is the state of the losses in one run.
+type lossStorm struct {
+	*storm
+	users *lossClients
+	sites []*site
+	ruins []*ruin
+	// ledgers has those of the running replicas, once they have caught up with their outpost's restore.
+	ledgers map[*machine]*ledger.Ledger
+	// answered is the last own entry that each machine has answered for.
+	answered map[*machine]entry.Number
+	// recorded is datagrams to replay.
+	recorded map[network.LinkID][][]byte
+	// closings has all that have been decided, by ID.
+	closings map[uint64]check.Closing
+	// misdating says that some clock has been wrong since the network was last at rest.
+	misdating bool
+}
+
+// site is what the run knows of one outpost.
+type site struct {
+	backups []*backup
+	// known is the newest committed state seen of its current life, or nil.
+	known *ledger.Summary
+	// lineage is the last that it answered with, and open says that its current life has answered.
+	lineage closing.Lineage
+	open    bool
+	// lost is the state of the outpost as it was lost, until it is restored.
+	lost *ruin
+	// salvaged says that it has been restored from a surviving disk.
+	salvaged bool
+	// frozen is the leader of an earlier life, which still has its memory and its disk.
+	frozen *machine
+}
+
+// ruin is a lost outpost.
+type ruin struct {
+	site
+	life *check.Life
+	// disk is the backup of a disk that survived, or nil.
+	disk *backup
+}
+
+type backup struct {
+	check.Backup
+	disk *vfs.MemFS
+	// has is a state that it holds at least, or nil.
+	has *ledger.Summary
+}
+
+func runLosses(t *testing.T, seed uint64) check.Outcome {
+	sim := loop.NewSim(seed)
+	w := newWorld(t, sim, smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
+		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
+	}))
+	w.options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
+	s := newLossStorm(w)
+	w.heal()
+	s.watch()
+	stopped, rows := false, pick(sim, 3, 3, 10, 10, 10, 30, 30, 300)
+	var act func()
+	act = func() {
+		if !stopped {
+			s.users.act(rows)
+			sim.After(w.upTo(20*ms), act)
+		}
+	}
+	act()
+	losing := pick(sim, 8, 15, 30)
+	for range 40 {
+		sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms, 2*time.Second)))
+		m := pick(sim, w.machines()...)
+		if leader := w.leader(m.home); leader != nil && w.rand.IntN(2) == 0 {
+			m = leader
+		}
+		if w.rand.IntN(100) < losing {
+			s.strike(m, s.losses(m))
+			if w.rand.IntN(2) == 0 { // or else the next loss is likely to overlap this one
+				s.strike(m, []fault{{"heal all until the recoveries end", s.recover}})
+			}
+			continue
+		}
+		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
+			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
+		s.misdating = s.misdating || s.someClockIsWrong()
+	}
+	stopped = true
+	return s.judge()
+}
+
+func newLossStorm(w *world) *lossStorm {
+	s := &lossStorm{
+		storm:   &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}},
+		ledgers: map[*machine]*ledger.Ledger{}, answered: map[*machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
+		closings: map[uint64]check.Closing{},
+	}
+	s.users = &lossClients{world: w, evidence: w.checker.NewRestores(), lives: map[*machine]*check.Life{}, given: make([][]entry.ID, len(w.outposts))}
+	s.users.onReceipt = func(m *machine, receipt ledger.Receipt) {
+		if s.current(m) {
+			s.serves(m, receipt.Lineage)
+			for _, a := range receipt.Answers {
+				if a.Outcome == ledger.Accepted {
+					s.answered[m] = max(s.answered[m], a.Number)
+				}
+			}
+		}
+	}
+	for range w.outposts {
+		s.sites = append(s.sites, &site{})
+	}
+	for _, m := range w.machines() {
+		s.users.lives[m] = s.users.evidence.Life(m.home)
+		s.harmed[m] = harm{} // a restored outpost has no disk to spare, so single disks are left alone
+	}
+	w.tap = func(id network.LinkID, datagram []byte) {
+		s.recorded[id] = append(s.recorded[id], bytes.Clone(datagram))
+	}
+	return s
+}
+
+// current reports whether a machine belongs to its outpost's current life.
+func (s *lossStorm) current(m *machine) bool {
+	return s.users.lives[m] == s.users.evidence.Life(m.home)
+}
+
+// watch keeps up with each outpost's state. No restore may make a replica see a fork.
+func (s *lossStorm) watch() {
+	for _, m := range s.machines() {
+		if process := m.process; process != nil && s.current(m) {
+			m.receive(0, func(r *replica.Replica) {
+				r.InspectAsync(func(l *ledger.Ledger, err error) {
+					if m.process == process && err == nil && s.current(m) {
+						s.ledgers[m] = l
+					}
+				})
+			})
+		}
+	}
+	s.observe()
+	s.sim.After(100*ms, s.watch)
+}
+
+func (s *lossStorm) observe() {
+	for _, m := range s.machines() {
+		l, site := s.ledgers[m], s.sites[m.home]
+		if l == nil {
+			continue
+		}
+		now := l.Summary()
+		s.require(now.Fork == "", "%v sees a fork: %s", m, now.Fork)
+		if site.known == nil || now.Index > site.known.Index {
+			site.known = now
+		}
+		s.users.lives[m].Knows(s.branch(now.Lineage))
+		if now.Serves() {
+			s.users.lives[m].Serves(s.tick())
+			s.serves(m, now.Lineage)
+		}
+	}
+	s.misdating = s.someClockIsWrong() || s.misdating && !s.atRest()
+}
+
+func (s *lossStorm) someClockIsWrong() bool {
+	return slices.ContainsFunc(s.machines(), func(m *machine) bool { return m.clockOffset != 0 || m.frozenAt != 0 })
+}
+
+// atRest reports whether every outpost serves and makes entries final.
+func (s *lossStorm) atRest() bool {
+	return !slices.ContainsFunc(s.sites, func(site *site) bool {
+		return site.known == nil || !site.known.Serves() || site.known.Answer.Frozen()
+	})
+}
+
+// branch describes a lineage to the checker, by the run's own clock.
+func (s *lossStorm) branch(lineage closing.Lineage) (b check.Branch) {
+	for _, c := range lineage {
+		if _, seen := s.closings[c.ID]; !seen {
+			s.closings[c.ID] = check.Closing{Seen: s.tick(), Misdated: s.misdating}
+		}
+		b = append(b, s.closings[c.ID])
+	}
+	return b
+}
+
+// serves notes the lineage under which a machine of a current life has answered.
+func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
+	site, branch := s.sites[m.home], s.branch(lineage)
+	site.lineage, site.open = lineage, true
+	for i, c := range slices.Backward(lineage) {
+		if _, opens := c.Cut(m.home); opens {
+			s.users.lives[m].Opened(branch[:i])
+			return
+		}
+	}
+}
+
+// shared is how much of a lost outpost's stream another state holds under the same ids.
+func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Number {
+	if state == nil || state.Recovering {
+		return 0
+	}
+	n := state.View.Count(stream)
+	for n > 0 && state.Lineage.Name(stream, n) != site.lineage.Name(stream, n) {
+		n--
+	}
+	return n
+}
+
+// copyOut makes a backup of a machine, or gives nil if its disk holds no replica yet.
+func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
+	b := &backup{Backup: check.Backup{Of: s.users.lives[m], Salvaged: salvage}}
+	export := raftgroup.Export
+	if salvage {
+		export = raftgroup.Salvage
+	}
+	var index uint64
+	var err error
+	if b.disk, index, err = m.backUp(export); err != nil {
+		s.require(s.ledgers[m] == nil || !m.votes(), "%v can't be backed up: %v", m, err)
+		return nil
+	}
+	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {
+		if b.has = l.Summary(); !b.has.Recovering { // or else it may have given its lineage up since
+			b.Branch = s.branch(b.has.Lineage)
+		}
+	}
+	return b
+}
+
+func (s *lossStorm) backups(m *machine) []fault {
+	keep := func(m *machine) {
+		if b := s.copyOut(m, false); b != nil {
+			s.sites[m.home].backups = append(s.sites[m.home].backups, b)
+		}
+	}
+	return []fault{
+		{"back up", func() { keep(m) }},
+		{"back up every outpost", func() {
+			for _, machines := range s.outposts {
+				keep(pick(s.sim, machines...))
+			}
+		}},
+	}
+}
+
+func (s *lossStorm) losses(m *machine) []fault {
+	other := pick(s.sim, s.machines()...)
+	// inTheDark lets payments pile up that no other outpost has.
+	inTheDark := func(darken func(), lose ...*machine) func() {
+		return func() {
+			darken()
+			s.sim.Run(s.upTo(pick(s.sim, 300*ms, 3*time.Second)))
+			for _, m := range lose {
+				s.lose(m)
+			}
+		}
+	}
+	// Each of two outposts may then have spent credits that only the other knows.
+	isolatePair := func() {
+		for _, l := range s.net.Links {
+			if l.From == m.home && l.To != other.home || l.From == other.home && l.To != m.home && s.rand.IntN(2) == 0 {
+				s.links[l.ID()].Weather.Dark = true
+			}
+		}
+	}
+	var everyOutpost []*machine
+	for _, machines := range s.outposts {
+		everyOutpost = append(everyOutpost, machines[m.slot])
+	}
+	faults := []fault{
+		{"lose the outpost", func() { s.lose(m) }},
+		{"lose the outpost in the dark", inTheDark(func() { s.blackout(m.home, true) }, m)},
+		{"lose the outpost, back up and lose it again", func() {
+			s.lose(m)
+			s.sim.Run(s.upTo(pick(s.sim, time.Second, 6*time.Second)))
+			s.backups(m)[0].do()
+			s.lose(m)
+		}},
+		{fmt.Sprint("lose the outpost and ", other), inTheDark(isolatePair, m, other)},
+	}
+	return append(append(faults, faults...), fault{"lose every outpost", inTheDark(func() {}, everyOutpost...)})
+}
+
+// lose destroys m's outpost, and has it restored a little later. m's disk may
+// survive, and so may the leader, frozen.
+func (s *lossStorm) lose(m *machine) {
+	home, site := m.home, s.sites[m.home]
+	if site.lost != nil {
+		return
+	}
+	s.thaw(home)
+	s.observe()
+	lost := &ruin{site: *site, life: s.users.evidence.Life(home)}
+	if s.rand.IntN(3) == 0 {
+		if lost.disk = s.copyOut(m, true); lost.disk != nil {
+			lost.disk.Count = s.answered[m]
+		}
+	}
+	var copies []check.Copy
+	for peer, other := range s.sites {
+		if other != site {
+			copies = append(copies, check.Copy{Holder: s.users.evidence.Life(entry.Outpost(peer)), Count: site.shared(home, other.known)})
+		}
+	}
+	s.users.evidence.Lose(home, s.tick(), copies)
+	site.lost, site.known, site.open = lost, nil, false
+	s.ruins = append(s.ruins, lost)
+	// A leader that is its group's only voter would be a whole outpost by itself.
+	if leader := s.leader(home); leader != nil && s.allVote(home) && s.rand.IntN(2) == 0 {
+		site.frozen = leader
+		leader.pause(true)
+	}
+	for _, each := range s.outposts[home] {
+		delete(s.answered, each)
+		if delete(s.ledgers, each); each != site.frozen {
+			s.replace(each)
+		}
+	}
+	if s.rand.IntN(2) == 0 {
+		s.sendLastWords(home)
+	}
+	if len(s.outposts[home]) == 1 { // an only replica refuses to start with an empty disk
+		s.bringBack(home)
+		return
+	}
+	s.sim.After(s.upTo(pick(s.sim, ms, 300*ms, 2*time.Second)), func() { s.bringBack(home) })
+}
+
+func (s *lossStorm) allVote(home entry.Outpost) bool {
+	machines := s.outposts[home]
+	return len(machines) > 1 && !slices.ContainsFunc(machines, func(m *machine) bool { return !m.votes() })
+}
+
+// sendLastWords delivers the last datagrams of a lost outpost, even those that
+// were sent into the dark, just as one of its neighbours has accepted a cut.
+func (s *lossStorm) sendLastWords(home entry.Outpost) {
+	for _, l := range s.net.Links {
+		if l.From != home {
+			continue
+		}
+		sent := s.recorded[l.ID()]
+		var await func()
+		await = func() {
+			if known := s.sites[l.To].known; known == nil || known.Answer.Accepted == nil {
+				s.sim.After(20*ms, await)
+				return
+			}
+			for _, datagram := range sent[max(0, len(sent)-400):] {
+				s.inject(l.To, 0, datagram)
+			}
+		}
+		await()
+	}
+}
+
+// replace gives a machine an empty disk, for its outpost's current life.
+func (s *lossStorm) replace(m *machine) {
+	m.cutPower()
+	m.wipe()
+	s.users.lives[m] = s.users.evidence.Life(m.home)
+}
+
+// thaw replaces an outpost's frozen leader, if it has one.
+func (s *lossStorm) thaw(home entry.Outpost) {
+	if site := s.sites[home]; site.frozen != nil {
+		s.replace(site.frozen)
+		site.frozen.start()
+		site.frozen = nil
+	}
+}
+
+func (s *lossStorm) thawAll() {
+	for home := range entry.Outpost(len(s.sites)) {
+		s.thaw(home)
+	}
+}
+
+// bringBack restores a lost outpost from its surviving disk, from any of its backups, or from its peers.
+func (s *lossStorm) bringBack(home entry.Outpost) {
+	site := s.sites[home]
+	lost := site.lost
+	from := lost.disk
+	if from == nil {
+		from = &backup{}
+		if n := len(site.backups); n > 0 && s.rand.IntN(5) > 0 {
+			from = site.backups[pick(s.sim, n-1, s.rand.IntN(n))]
+		}
+	}
+	// Before a life has opened, an earlier restore may have settled the cut. After a
+	// salvage, another life's backup may have other entries under the same ids.
+	described := from.Backup
+	if lost.open && (from.Of == lost.life || !site.salvaged) {
+		described.Count = max(described.Count, lost.shared(home, from.has))
+	}
+	site.salvaged = site.salvaged || from.Salvaged
+	s.users.evidence.Life(home).RestoredFrom(described)
+	first := pick(s.sim, s.outposts[home]...)
+	if first == site.frozen {
+		first = s.outposts[home][(first.slot+1)%len(s.outposts[home])]
+	}
+	if *narrate {
+		fmt.Printf("at=%v RESTORE %v: backup %t, salvaged %t, sure of %d, frozen %v\n", s.sim.Now(), first, from.disk != nil, from.Salvaged, described.Count, site.frozen)
+	}
+	s.replace(first)
+	first.restore(from.disk, ledger.Restore{Rank: pick(s.sim, 0, uint64(s.sim.Now()), s.rand.Uint64N(1<<40))})
+	site.lost = nil
+	for _, m := range s.outposts[home] {
+		m.start()
+	}
+	if s.rand.IntN(2) == 0 {
+		s.blackout(home, false)
+	}
+}
+
+// ghosts brings back what earlier lives sent.
+func (s *lossStorm) ghosts(m *machine) []fault {
+	replay := func() {
+		for _, l := range s.net.Links {
+			sent := s.recorded[l.ID()]
+			if l.To != m.home || len(sent) == 0 {
+				continue
+			}
+			sent = sent[s.rand.IntN(len(sent)):]
+			for i, datagram := range sent[:min(len(sent), 300)] {
+				s.inject(l.To, 400*ms+time.Duration(i)*ms, datagram)
+			}
+		}
+	}
+	return []fault{
+		{"replay old datagrams", replay},
+		{"replay old datagrams to new processes", func() { m.everywhere(func(m *machine) { m.kill(); m.start() })(); replay() }},
+		{"wake the frozen leaders", func() {
+			for _, site := range s.sites {
+				if site.frozen != nil {
+					site.frozen.pause(false)
+				}
+			}
+		}},
+		{"replace its frozen leader", func() { s.thaw(m.home) }},
+	}
+}
+
+// recover keeps everything healed until every outpost serves and makes entries final again.
+func (s *lossStorm) recover() {
+	// A restored replica that has lost power waits for the operator while an old one is about.
+	thawAt := s.sim.Now() + s.upTo(5*time.Second)
+	// On a lossy link, word of what a peer holds can come well before the entries.
+	lossy, loss := s.anyOutpost(), pick(s.sim, 0, 0.5)
+	s.await(2*time.Minute, "every outpost to recover", func() bool {
+		if s.heal(); s.sim.Now() > thawAt {
+			s.thawAll()
+		} else {
+			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
+		}
+		return s.atRest()
+	})
+}
+
+// judge heals everything, repeats every request, and checks the outcome.
+func (s *lossStorm) judge() check.Outcome {
+	s.supervised = true
+	s.recover()
+	s.thawAll()
+	s.sim.Run(10 * time.Second) // planned blackouts end
+	s.heal()
+	s.users.repeatAll()
+	s.await(time.Minute, "every call to be answered", func() bool { return s.unsettled == 0 })
+	s.sim.Run(time.Second)
+	for home, site := range s.sites {
+		s.count[home] = site.known.Watermark.Count
+	}
+	s.converge()
+	lineage := s.sites[0].known.Lineage
+	for _, lost := range s.ruins {
+		if _, stands := lineage.Since(lost.lineage.ID()); lost.open && !stands {
+			lost.life.Overruled()
+		}
+	}
+	s.checker.Lineage = lineage
+	outcome, err := s.users.evidence.Settle(s.export(s.outposts[0][0]), lineage.Name)
+	s.must(err)
+	s.finish()
+	return outcome
+}

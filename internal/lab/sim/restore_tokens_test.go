@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// issueAtFar records a token, and gives a function that says whether it still works.
+func (w *world) issueAtFar(id ledger.TokenID, account entry.Account) (works func() bool) {
+	leader, _, _ := w.roles(far)
+	life := leader.replica.TokenLife()
+	leader.replica.ControlAsync(ledger.Control{IssueToken: &ledger.Token{ID: id, Account: account}}, w.must)
+	w.sim.Run(200 * ms)
+	return func() bool {
+		r := w.leader(far).replica
+		return !r.Revoked(id) && !r.EndedByRestore(id, life)
+	}
+}
+
+func TestARestoreKeepsTokensOnlyIfAskedTo(t *testing.T) {
+	for _, keep := range []bool{false, true} {
+		t.Run(fmt.Sprint("keep=", keep), func(t *testing.T) {
+			w := calmWorld(t)
+			holder, gateway, leaked := w.issueAtFar(1, w.richAccount(far)), w.issueAtFar(2, 0), w.issueAtFar(3, w.richAccount(far))
+			backup := w.backUp(far)
+			later := w.issueAtFar(4, w.richAccount(far))
+			w.destroy(far)
+			w.restore(far, backup, ledger.Restore{KeepTokens: keep, Revoke: []ledger.TokenID{3}})
+			w.recovered(far)
+			w.require(holder() == keep && gateway() == keep, "with keep %t, the holder's works: %t, and the gateway's: %t", keep, holder(), gateway())
+			w.require(!leaked() && !later(), "with keep %t, the revoked one works: %t, and the unrecorded one: %t", keep, leaked(), later())
+			w.require(w.issueAtFar(5, w.richAccount(far))(), "a new token doesn't work")
+		})
+	}
+}
+
+// The second backup has an account that the first restore went on without.
+func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
+	w := calmWorld(t)
+	open := func() entry.Account {
+		receipt, err := w.offer(far, &ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(far, 0), Key: "next"}}})
+		w.require(err == nil && receipt.Answers[0].Outcome == ledger.Accepted, "the opening got %+v, %v", receipt, err)
+		return receipt.Answers[0].Account
+	}
+	kept := w.issueAtFar(1, w.richAccount(far))
+	older := w.backUp(far)
+	w.blackout(far, true)
+	first := open()
+	lost := w.issueAtFar(2, first)
+	newer := w.backUp(far)
+	w.destroy(far)
+	w.blackout(far, false)
+	w.restore(far, older, ledger.Restore{Rank: 1, KeepTokens: true})
+	w.recovered(far)
+	w.sim.Run(5 * time.Second)
+
+	w.blackout(far, true)
+	second := open()
+	w.destroy(far)
+	w.blackout(far, false)
+	w.restore(far, newer, ledger.Restore{Rank: 2, KeepTokens: true})
+	w.recovered(far)
+	w.sim.Run(5 * time.Second)
+	next := open()
+	w.require(first < second && second < next, "the accounts were numbered %d, %d and %d", first.Number(), second.Number(), next.Number())
+	w.require(kept() && !lost(), "the kept account's token works: %t, and the lost one's: %t", kept(), lost())
+}

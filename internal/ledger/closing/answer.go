@@ -1,0 +1,144 @@
+package closing
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// Answer is what an outpost tells all others of its committed state. Any copy
+// of it is safe to act on, however late it comes.
+type Answer struct {
+	State
+	// Closings and Lineage are the length and the ID of its lineage.
+	Closings int
+	Lineage  uint64
+	// Root is the lineage's. Outposts with different roots may be on different branches, so neither can judge the other.
+	Root uint64
+	// Extended is the lineage's too.
+	Extended entry.Time
+	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
+	Halted bool
+	// Checking has a bit for each stream in which a recovering outpost has yet to check its backup.
+	Checking uint64
+
+	// These are set while it has promised a ballot. Final and Heard are by stream:
+	// the entries that are final, and the highest number and watermark heard of.
+	Final      []entry.Number
+	FinalStamp entry.Stamp
+	Heard      []entry.Watermark
+	// Relied is by stream too: the watermark that it relies on, or else the first that an entry has broken.
+	Relied []entry.Watermark
+
+	// Teaches is the end of its lineage, as far back as some peer lacks it. It follows the lineage After.
+	Teaches Lineage
+	After   uint64
+	// Ranks is by outpost: the highest rank that it has heard of.
+	Ranks []uint64
+}
+
+// Append encodes the answer.
+func (a *Answer) Append(dst []byte) []byte {
+	dst = wire.Uint(wire.Uint(wire.Uint(wire.Uint(dst, a.Closings), a.Lineage), a.Root), a.Life)
+	dst = a.Promised.append(wire.Bool(wire.Bool(wire.Int(dst, a.Extended), a.Recovering), a.Halted))
+	if a.Recovering {
+		dst = wire.Uint(dst, a.Checking)
+	}
+	if a.HasPromised() {
+		dst = wire.Int(appendWatermark(dst, a.AtPromise), a.FinalStamp)
+		for s := range a.Final {
+			dst = appendWatermark(wire.Uint(wire.Uint(dst, a.Promised.Lives[s]), a.Final[s]), a.Heard[s])
+			dst = appendWatermark(dst, a.Relied[s])
+		}
+		if dst = wire.Bool(dst, a.Accepted != nil); a.Accepted != nil {
+			dst = a.Accepted.append(a.Accepted.Ballot.append(dst))
+		}
+	}
+	dst = wire.Uint(wire.Uint(dst, a.After), len(a.Teaches))
+	for i := range a.Teaches {
+		dst = a.Teaches[i].append(dst)
+	}
+	dst = wire.Uint(dst, len(a.Ranks))
+	for _, rank := range a.Ranks {
+		dst = wire.Uint(dst, rank)
+	}
+	return dst
+}
+
+// ReadAnswer decodes an answer. The caller checks r for errors.
+func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
+	a.Closings, a.Lineage, a.Root, a.Life = int(r.Below(1<<31)), r.Uint(), r.Uint(), entry.Incarnation(r.Uint())
+	a.Extended, a.Recovering, a.Halted, a.Promised.Ballot = entry.Time(r.Int()), r.Bool(), r.Bool(), readBallot(r, outposts)
+	if a.Recovering {
+		a.Checking = r.Uint()
+	}
+	if a.HasPromised() {
+		a.AtPromise, a.FinalStamp = readWatermark(r), entry.Stamp(r.Int())
+		for range outposts {
+			a.Promised.Lives = append(a.Promised.Lives, entry.Incarnation(r.Uint()))
+			a.Final, a.Heard = append(a.Final, readCount(r)), append(a.Heard, readWatermark(r))
+			a.Relied = append(a.Relied, readWatermark(r))
+		}
+		if r.Bool() {
+			a.Accepted = &Proposal{readBallot(r, outposts), readClosing(r, outposts)}
+		}
+	}
+	a.After = r.Uint()
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		a.Teaches = append(a.Teaches, readClosing(r, outposts))
+	}
+	for range r.Below(uint64(outposts) + 1) {
+		a.Ranks = append(a.Ranks, r.Uint())
+	}
+	return a
+}
+
+func (b Ballot) append(dst []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(dst, b.Round), b.Life), b.Closer)
+}
+
+func readBallot(r *wire.Reader, outposts int) Ballot {
+	return Ballot{Round: r.Uint(), Life: entry.Incarnation(r.Uint()), Closer: entry.Outpost(r.Below(uint64(outposts)))}
+}
+
+func (c *Closing) append(dst []byte) []byte {
+	dst = wire.Uint(wire.Int(wire.Int(wire.Uint(dst, c.ID), c.Proposed), c.Shown), len(c.Cuts))
+	for _, cut := range c.Cuts {
+		dst = wire.Uint(wire.Uint(wire.Uint(dst, cut.Stream), cut.Count), cut.Opens)
+		dst = wire.Uint(wire.Int(dst, cut.Floor), cut.Issued)
+	}
+	for _, need := range c.Needs {
+		dst = append(wire.Uint(dst, need.Count), need.Chain[:]...)
+	}
+	return dst
+}
+
+func readClosing(r *wire.Reader, outposts int) Closing {
+	c := Closing{ID: r.Uint(), Proposed: entry.Time(r.Int()), Shown: entry.Stamp(r.Int()), Needs: make([]Prefix, outposts)}
+	for range r.Below(uint64(outposts) + 1) {
+		c.Cuts = append(c.Cuts, Cut{
+			Stream: entry.Outpost(r.Below(uint64(outposts))), Count: readCount(r), Opens: entry.Incarnation(r.Uint()),
+			Floor: entry.Stamp(r.Int()), Issued: readCount(r),
+		})
+	}
+	for s := range c.Needs {
+		c.Needs[s].Count = readCount(r)
+		copy(c.Needs[s].Chain[:], r.Fixed(len(c.Needs[s].Chain)))
+	}
+	return c
+}
+
+func readCount(r *wire.Reader) entry.Number { return entry.Number(r.Below(uint64(Uncut))) }
+
+func appendWatermark(dst []byte, w entry.Watermark) []byte {
+	return wire.Int(wire.Uint(dst, w.Count), w.Time)
+}
+
+func readWatermark(r *wire.Reader) entry.Watermark {
+	return entry.Watermark{Count: readCount(r), Time: entry.Stamp(r.Int())}
+}
+
+// Involved reports whether the outpost has had any part in a restore, past or present.
+// If not, there is nothing in its answer to tell.
+func (a *Answer) Involved() bool {
+	return a.Frozen() || a.Closings > 0 || a.Ranks != nil
+}

@@ -1,0 +1,43 @@
+package closing
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Name gives the id of the entry that has, or will have, a stream's number n.
+func (l Lineage) Name(stream entry.Outpost, n entry.Number) entry.ID {
+	return entry.ID{Stream: stream, Number: n, Incarnation: l.Incarnation(stream, n)}
+}
+
+// Lost reports whether an id lies beyond the cut that ended its incarnation.
+// An id of an incarnation that l doesn't know yet is not lost.
+func (l Lineage) Lost(id entry.ID) bool {
+	if l.Name(id.Stream, id.Number) == id {
+		return false
+	}
+	return id.Incarnation == 0 || slices.ContainsFunc(l, func(c Closing) bool {
+		cut, ok := c.Cut(id.Stream)
+		return ok && cut.Opens == id.Incarnation && cut.Count < id.Number
+	})
+}
+
+// FirstIDs gives the first id of each incarnation that l opens, oldest first.
+func (l Lineage) FirstIDs() (firsts []entry.ID) {
+	for _, c := range l {
+		for _, cut := range c.Cuts {
+			firsts = append(firsts, entry.ID{Stream: cut.Stream, Number: cut.Count + 1, Incarnation: cut.Opens})
+		}
+	}
+	return firsts
+}
+
+// FromFirstIDs gives a lineage that names entries as the one with those FirstIDs does.
+// It is for clients, and is good for nothing else.
+func FromFirstIDs(firsts []entry.ID) (l Lineage) {
+	for _, id := range firsts {
+		l = append(l, Closing{Cuts: []Cut{{Stream: id.Stream, Count: id.Number - 1, Opens: id.Incarnation}}})
+	}
+	return l
+}

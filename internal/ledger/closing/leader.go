@@ -1,0 +1,264 @@
+package closing
+
+import (
+	"bytes"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Streams is what an outpost holds, at one moment.
+type Streams interface {
+	Count(s entry.Outpost) entry.Number
+	Chain(s entry.Outpost, n entry.Number) ([16]byte, error)
+	Get(s entry.Outpost, n entry.Number) (_ entry.Entry, found bool, err error)
+}
+
+// Peer is the newest word from an outpost.
+type Peer struct {
+	Answer
+	// Outdated means that it runs a release that knows no closings.
+	Outdated bool
+	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.
+	Prefixes []Evidence
+	Holds    [][]entry.Range
+}
+
+// Leader is what an outpost's leader chooses its next move from.
+type Leader struct {
+	Home    entry.Outpost
+	Lineage Lineage
+	Rank    uint64
+	// Peers is by outpost, and nil where nothing has been heard. Peers[Home] needs only its Answer.
+	Peers   []*Peer
+	Streams Streams
+	// Unchecked is by stream, or nil. It marks those whose entries from the backup no witness has borne out yet.
+	Unchecked []bool
+	Random    func() uint64
+	// Wall is the wall clock. It dates a closing, and decides nothing else.
+	Wall entry.Time
+	// Rehearse merges the streams up to counts, and gives the counts that are left
+	// once each of the lost streams has been cut before its first overdraft.
+	Rehearse func(counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error)
+}
+
+// Reason says what a closing is waiting for.
+type Reason uint8
+
+// The reasons, roughly in the order that they come up.
+const (
+	Unheard    Reason = iota + 1 // no word has come from the outposts
+	Outdated                     // they must be upgraded
+	Halted                       // they must be restored
+	Unanswered                   // they have not promised the ballot
+	Gathering                    // entries of their streams are on their way here
+	Disputed                     // they have made entries final that no cut can keep, or hold other entries
+	Unaccepted                   // they have not accepted the proposal
+)
+
+// Wait is why there is no move. It is zero if no closing is under way.
+type Wait struct {
+	Reason   Reason
+	Outposts []entry.Outpost
+}
+
+func (l *Leader) self() *Peer { return l.Peers[l.Home] }
+
+// level reports whether p has been heard, and knows the same closings as this outpost.
+func (l *Leader) level(p *Peer) bool { return p != nil && p.Lineage == l.Lineage.ID() }
+
+func (l *Leader) survivor(p *Peer) bool { return l.level(p) && !p.Recovering && !p.Halted }
+
+// await names the outposts of which lacking is true.
+func (l *Leader) await(reason Reason, lacking func(o entry.Outpost, p *Peer) bool) (w Wait) {
+	for o, p := range l.Peers {
+		if lacking(entry.Outpost(o), p) {
+			w = Wait{reason, append(w.Outposts, entry.Outpost(o))}
+		}
+	}
+	return w
+}
+
+// Next gives the move to commit, or else what is awaited.
+func (l *Leader) Next() (*Move, Wait, error) {
+	if l.self().Halted {
+		return nil, Wait{}, nil
+	}
+	move, wait, err := l.next()
+	if move != nil {
+		move.Lineage = l.Lineage.ID()
+	}
+	return move, wait, err
+}
+
+func (l *Leader) next() (*Move, Wait, error) {
+	self := l.self()
+	if c := l.decided(); c != nil {
+		return &Move{Learn: c}, Wait{}, nil
+	}
+	for _, p := range l.Peers {
+		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Lineage) {
+			return &Move{Missed: p.Closings}, Wait{}, nil
+		}
+	}
+	call := l.highestCall()
+	highest, named := call.Ballot, call.Lives[l.Home]
+	if named != 0 && !self.Recovering {
+		return &Move{Superseded: true}, Wait{}, nil
+	}
+	if shared, overruled := l.overruled(); self.Recovering && overruled {
+		return &Move{Forget: NewLife(l.Random()), Shared: shared}, Wait{}, nil
+	}
+	if rank := l.highestRank(); rank > l.Rank {
+		// The margin is random, so that no other life can have chosen the same.
+		return &Move{Rank: rank + 1 + l.Random()%(1<<24)}, Wait{}, nil
+	}
+	if move, err := l.checkBackup(); move != nil || err != nil {
+		return move, Wait{}, err
+	}
+	switch {
+	case self.Recovering && named != self.Life:
+		if wait := l.awaitReaders(); wait.Reason != 0 {
+			return nil, wait, nil
+		}
+		return &Move{Promise: l.outbid(call)}, Wait{}, nil
+	case highest.Above(self.Promised.Ballot):
+		return &Move{Promise: &call}, Wait{}, nil
+	case highest == Ballot{}:
+		return nil, Wait{}, nil
+	case self.hasAccepted(highest):
+		return nil, l.await(Unaccepted, func(_ entry.Outpost, p *Peer) bool { return !l.level(p) || !p.hasAccepted(highest) }), nil
+	case highest.Closer == l.Home:
+		return l.propose()
+	}
+	for _, p := range l.Peers {
+		if l.level(p) && p.hasAccepted(highest) {
+			return l.accept(p.Accepted)
+		}
+	}
+	return nil, Wait{Unaccepted, []entry.Outpost{highest.Closer}}, nil
+}
+
+// decided gives the next closing, if a peer knows it or every outpost has accepted it.
+func (l *Leader) decided() *Closing {
+	accepted := l.self().Accepted
+	for _, p := range l.Peers {
+		if !l.level(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
+			accepted = nil
+		}
+		if p == nil || l.self().Recovering && l.mayBeOverruled(p) {
+			continue
+		}
+		if c := l.taughtBy(p); c != nil {
+			return c
+		}
+	}
+	if accepted == nil {
+		return nil
+	}
+	return &accepted.Closing
+}
+
+// taughtBy gives the closing that follows this outpost's lineage, if p has sent it.
+func (l *Leader) taughtBy(p *Peer) *Closing {
+	after := p.After
+	for i := range p.Teaches {
+		if after == l.Lineage.ID() {
+			return &p.Teaches[i]
+		}
+		after = p.Teaches[i].ID
+	}
+	return nil
+}
+
+func (l *Leader) highestCall() Call {
+	highest := Call{Lives: make([]entry.Incarnation, len(l.Peers))}
+	for _, p := range l.Peers {
+		if l.level(p) && p.Promised.Above(highest.Ballot) {
+			highest = p.Promised
+		}
+	}
+	return highest
+}
+
+// outbid opens a ballot that names this life, and every other that is known to be waiting.
+func (l *Leader) outbid(highest Call) *Call {
+	call := &Call{Ballot{Round: highest.Round + 1, Life: l.self().Life, Closer: l.Home}, slices.Clone(highest.Lives)}
+	for o, p := range l.Peers {
+		if l.level(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
+			call.Lives[o] = p.Life
+		}
+	}
+	return call
+}
+
+// highestRank is the highest under which any peer knows this outpost. A peer
+// ignores reports of a lower one.
+func (l *Leader) highestRank() (highest uint64) {
+	for _, p := range l.Peers {
+		highest = max(highest, l.rankAt(p))
+	}
+	return highest
+}
+
+// rankAt is the highest rank under which p has heard of this outpost, or 0.
+func (l *Leader) rankAt(p *Peer) uint64 {
+	if p == nil || int(l.Home) >= len(p.Ranks) {
+		return 0
+	}
+	return p.Ranks[l.Home]
+}
+
+// awaitReaders holds a ballot back until every outpost is known to understand
+// one. Until then the others lose nothing by this outpost's restore.
+func (l *Leader) awaitReaders() Wait {
+	if wait := l.await(Unheard, func(_ entry.Outpost, p *Peer) bool { return p == nil }); wait.Reason != 0 {
+		return wait
+	}
+	return l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Outdated })
+}
+
+func (l *Leader) compare(e Evidence) (held, same bool, err error) { return e.Compare(l.Streams) }
+
+// Compare reports whether streams hold the entries that e stands for, and if so whether they are the same.
+func (e Evidence) Compare(streams Streams) (held, same bool, err error) {
+	if e.Count > streams.Count(e.Stream) {
+		return false, false, nil
+	}
+	chain, err := streams.Chain(e.Stream, e.Count)
+	return true, bytes.HasPrefix(chain[:], e.Chain), err
+}
+
+// accept gives the move that accepts p, once this outpost holds what it must.
+func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
+	// An outpost that is about to serve again also needs every credit that its kept entries spend.
+	opening := l.self().Opens(&p.Closing, l.Home)
+	var lacking []entry.Outpost
+	for i, need := range p.Needs {
+		s := entry.Outpost(i)
+		if _, cut := p.Cut(s); !cut && !opening {
+			continue
+		}
+		evidence := Evidence{s, need.Count, need.Chain[:]}
+		switch held, same, err := l.compare(evidence); {
+		case err != nil:
+			return nil, Wait{}, err
+		case held && !same && l.unchecked(s):
+			return &Move{Doubt: &evidence}, Wait{}, nil
+		case held && !same:
+			return nil, Wait{Disputed, []entry.Outpost{p.Ballot.Closer}}, nil
+		case !held || l.unchecked(s):
+			lacking = append(lacking, s)
+		}
+	}
+	if lacking != nil {
+		return nil, Wait{Gathering, lacking}, nil
+	}
+	return &Move{Accept: p}, Wait{}, nil
+}
+
+func (l *Leader) unchecked(s entry.Outpost) bool { return l.Unchecked != nil && l.Unchecked[s] }
+
+func holdsEntry(ranges []entry.Range, n entry.Number) bool {
+	return slices.ContainsFunc(ranges, func(r entry.Range) bool { return r.First <= n && n <= r.Last })
+}

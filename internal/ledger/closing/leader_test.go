@@ -1,0 +1,252 @@
+package closing
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+const (
+	earth entry.Outpost = iota
+	mars
+	ceres
+)
+
+const marsLife entry.Incarnation = 77
+
+// counts is Streams in which entry n has the stamp 10n, and the chain that starts with n.
+type counts []entry.Number
+
+func (c counts) Count(s entry.Outpost) entry.Number { return c[s] }
+
+func (c counts) Chain(_ entry.Outpost, n entry.Number) ([16]byte, error) {
+	return [16]byte{byte(n)}, nil
+}
+
+func (c counts) Get(s entry.Outpost, n entry.Number) (entry.Entry, bool, error) {
+	return entry.Entry{Stamp: entry.Stamp(10 * n)}, 0 < n && n <= c[s], nil
+}
+
+func marsCall(round uint64) Call {
+	return Call{Ballot{round, marsLife, mars}, []entry.Incarnation{mars: marsLife, ceres: 0}}
+}
+
+func marsClosing(id uint64) Closing {
+	return Closing{ID: id, Cuts: []Cut{{Stream: mars, Count: 5, Opens: marsLife}}, Needs: slices.Repeat([]Prefix{{5, [16]byte{5}}}, 3)}
+}
+
+// atRest is a leader in a network where all hold five entries of each stream, and Mars has just been restored.
+func atRest(home entry.Outpost) *Leader {
+	l := &Leader{
+		Home: home, Streams: counts{5, 5, 5}, Random: func() uint64 { return 1000 },
+		Rehearse: func(counts []entry.Number, _ []entry.Outpost) ([]entry.Number, error) { return counts, nil },
+	}
+	for range 3 {
+		p := &Peer{}
+		for s := range entry.Outpost(3) {
+			p.Prefixes = append(p.Prefixes, Evidence{s, 5, []byte{5}})
+			p.Holds = append(p.Holds, []entry.Range{{First: 1, Last: 5}})
+		}
+		l.Peers = append(l.Peers, p)
+	}
+	l.Peers[mars].State = State{Life: marsLife, Recovering: true}
+	return l
+}
+
+// promised is atRest once all have promised Mars's second ballot, with three entries of each stream final.
+func promised(home entry.Outpost) *Leader {
+	l := atRest(home)
+	for _, p := range l.Peers {
+		p.Promised, p.AtPromise = marsCall(2), entry.Watermark{Count: 5, Time: 55}
+		p.Final, p.FinalStamp = []entry.Number{3, 3, 3}, 30
+		p.Heard = slices.Repeat([]entry.Watermark{{Count: 5, Time: 50}}, 3)
+		p.Relied = slices.Clone(p.Heard)
+	}
+	return l
+}
+
+func accepts(l *Leader, round uint64, outposts ...entry.Outpost) {
+	for _, o := range outposts {
+		l.Peers[o].Accepted = &Proposal{marsCall(round).Ballot, marsClosing(9)}
+	}
+}
+
+func waitFor(reason Reason, outposts ...entry.Outpost) Wait { return Wait{reason, outposts} }
+
+func TestTheLeadersNextMove(t *testing.T) {
+	first, second, decided := marsCall(1), marsCall(2), marsClosing(9)
+	proposal := &Proposal{second.Ballot, decided}
+	for _, test := range []struct {
+		name   string
+		leader *Leader
+		given  func(l *Leader)
+		move   *Move
+		wait   Wait
+	}{
+		{"a survivor does nothing until there is a ballot", atRest(earth), func(*Leader) {}, nil, Wait{}},
+		{"a restored outpost opens one", atRest(mars), func(*Leader) {}, &Move{Promise: &first}, Wait{}},
+		{"not before it has heard from all", atRest(mars), func(l *Leader) { l.Peers[ceres] = nil }, nil, waitFor(Unheard, ceres)},
+		{"nor before all are upgraded", atRest(mars), func(l *Leader) { l.Peers[earth].Outdated = true }, nil, waitFor(Outdated, earth)},
+		{"it outbids its predecessor, and names others that wait", atRest(mars), func(l *Leader) {
+			l.Peers[earth].Promised = Call{Ballot{4, 99, mars}, []entry.Incarnation{0, 99, 0}}
+			l.Peers[ceres].State = State{Life: 8, Recovering: true}
+		}, &Move{Promise: &Call{Ballot{5, marsLife, mars}, []entry.Incarnation{0, marsLife, 8}}}, Wait{}},
+		{"it raises its rank above a predecessor's", atRest(mars), func(l *Leader) {
+			l.Rank, l.Peers[earth].Ranks = 3, []uint64{0, 50, 0}
+		}, &Move{Rank: 1051}, Wait{}},
+		{"a survivor promises the highest ballot", atRest(earth), func(l *Leader) {
+			l.Peers[mars].Promised, l.Peers[ceres].Promised = first, second
+		}, &Move{Promise: &second}, Wait{}},
+		{"but none of an earlier closing", atRest(earth), func(l *Leader) {
+			l.Lineage, l.Peers[earth].Lineage, l.Peers[mars].Promised = Lineage{decided}, decided.ID, first
+		}, nil, Wait{}},
+		{"a halted outpost makes no move", atRest(earth), func(l *Leader) {
+			l.Peers[earth].Halted, l.Peers[mars].Promised = true, first
+		}, nil, Wait{}},
+
+		{"an old copy halts at a ballot that names another life", atRest(mars), func(l *Leader) {
+			l.Peers[mars].State, l.Peers[earth].Promised = State{}, first
+		}, &Move{Superseded: true}, Wait{}},
+		{"or at a closing that it never accepted", atRest(earth), func(l *Leader) {
+			l.Peers[ceres].Closings, l.Peers[ceres].Lineage = 1, decided.ID
+		}, &Move{Missed: 1}, Wait{}},
+		{"one that has accepted waits to be taught", promised(earth), func(l *Leader) {
+			accepts(l, 2, earth, mars)
+			l.Peers[ceres].Answer = Answer{Closings: 1, Lineage: decided.ID}
+		}, nil, waitFor(Unaccepted, ceres)},
+		{"a backup's lineage gives way to a survivor's", atRest(mars), func(l *Leader) {
+			l.Lineage, l.Peers[mars].Closings, l.Peers[mars].Lineage = Lineage{decided}, 1, decided.ID
+			l.Peers[earth].Closings, l.Peers[earth].Lineage, l.Peers[earth].Teaches = 1, 3, Lineage{marsClosing(3)}
+		}, &Move{Lineage: decided.ID, Forget: NewLife(1000)}, Wait{}},
+
+		{"a backup is trusted once all survivors bear it out", atRest(mars), func(l *Leader) {
+			l.Unchecked = []bool{true, true, false}
+			l.Peers[ceres].Prefixes[earth] = Evidence{earth, 6, []byte{6}}
+		}, &Move{Trust: []entry.Outpost{mars}}, Wait{}},
+		{"and doubted if one contradicts it", atRest(mars), func(l *Leader) {
+			l.Unchecked = []bool{true, true, true}
+			l.Peers[ceres].Prefixes[mars].Chain = []byte{0}
+		}, &Move{Doubt: &Evidence{mars, 5, []byte{0}}}, Wait{}},
+
+		{"the closer waits for every promise", promised(mars), func(l *Leader) { l.Peers[ceres].Promised = first }, nil, waitFor(Unanswered, ceres)},
+		{"and for a halted outpost's restore", promised(mars), func(l *Leader) { l.Peers[ceres].Halted = true }, nil, waitFor(Halted, ceres)},
+		{"and for its next entry, though that lies behind a gap", promised(mars), func(l *Leader) {
+			l.Peers[ceres].Holds[mars] = []entry.Range{{First: 1, Last: 3}, {First: 6, Last: 6}}
+		}, nil, waitFor(Gathering, mars)},
+		{"and for every credit that it can have spent", promised(mars), func(l *Leader) { l.Peers[earth].AtPromise.Count = 6 }, nil, waitFor(Gathering, earth)},
+		{"it cuts nothing that is final", promised(mars), func(l *Leader) {
+			l.Peers[ceres].Final[mars] = 5
+			l.Rehearse = func([]entry.Number, []entry.Outpost) ([]entry.Number, error) { return []entry.Number{5, 4, 5}, nil }
+		}, nil, waitFor(Disputed, ceres)},
+
+		{"a survivor accepts a cut that it holds", promised(earth), func(l *Leader) { accepts(l, 2, mars) }, &Move{Accept: proposal}, Wait{}},
+		{"though it lacks some of another survivor's stream", promised(earth), func(l *Leader) {
+			accepts(l, 2, mars)
+			l.Streams = counts{5, 5, 1}
+		}, &Move{Accept: proposal}, Wait{}},
+		{"but not before it holds it", promised(earth), func(l *Leader) {
+			accepts(l, 2, mars)
+			l.Streams = counts{5, 4, 5}
+		}, nil, waitFor(Gathering, mars)},
+		{"nor if its own entries differ", promised(earth), func(l *Leader) {
+			accepts(l, 2, mars)
+			l.Peers[mars].Accepted.Needs[mars].Chain[1] = 1
+		}, nil, waitFor(Disputed, mars)},
+		{"a majority decides nothing", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars) }, nil, waitFor(Unaccepted, ceres)},
+		{"a closing is learned from any peer", atRest(mars), func(l *Leader) {
+			l.Peers[earth].Answer = Answer{Closings: 2, Lineage: 11, Teaches: Lineage{decided, marsClosing(11)}}
+		}, &Move{Learn: &decided}, Wait{}},
+		{"all outposts decide it", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars, ceres) }, &Move{Learn: &decided}, Wait{}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			test.given(test.leader)
+			move, wait, err := test.leader.Next()
+			if err != nil || !reflect.DeepEqual(move, test.move) || !reflect.DeepEqual(wait, test.wait) {
+				t.Fatalf("got %+v, %+v, %v; want %+v, %+v", move, wait, err, test.move, test.wait)
+			}
+			if move != nil && !test.leader.self().Allows(move, test.leader.Lineage) {
+				t.Fatal("its own state doesn't allow the move")
+			}
+		})
+	}
+}
+
+func propose(t *testing.T, l *Leader) Closing {
+	t.Helper()
+	move, wait, err := l.Next()
+	if err != nil || move == nil || move.Accept == nil {
+		t.Fatalf("no proposal: %+v, %+v, %v", move, wait, err)
+	}
+	return move.Accept.Closing
+}
+
+func TestWhereTheCloserCuts(t *testing.T) {
+	for name, test := range map[string]struct {
+		given         func(l *Leader)
+		count, issued entry.Number
+		floor         entry.Stamp
+	}{
+		"after all that is held, above the lowest survivor's watermark": {func(l *Leader) { l.Peers[earth].AtPromise.Time = 900 }, 5, 5, 55},
+		"before a gap, above a promise that only one has heard": {func(l *Leader) {
+			l.Peers[ceres].Holds[mars] = []entry.Range{{First: 1, Last: 5}, {First: 7, Last: 8}}
+			l.Peers[ceres].Heard[mars] = entry.Watermark{Count: 8, Time: 7000}
+		}, 5, 8, 7000},
+		"before an overdraft": {func(l *Leader) {
+			l.Rehearse = func([]entry.Number, []entry.Outpost) ([]entry.Number, error) { return []entry.Number{5, 4, 5}, nil }
+		}, 4, 5, 55},
+		"before an entry that breaks a watermark":  {func(l *Leader) { l.Peers[ceres].Relied[mars] = entry.Watermark{Count: 4, Time: 50} }, 4, 5, 55},
+		"before an entry that a history passed by": {func(l *Leader) { l.Peers[ceres].FinalStamp = 60 }, 3, 5, 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := promised(mars)
+			test.given(l)
+			c, want := propose(t, l), []Cut{{mars, test.count, marsLife, test.floor, test.issued}}
+			if !slices.Equal(c.Cuts, want) || c.Shown != 55 || c.Needs[mars] != (Prefix{test.count, [16]byte{byte(test.count)}}) {
+				t.Fatalf("it proposes %+v; want the cuts %+v", c, want)
+			}
+		})
+	}
+}
+
+func TestAnEarlierProposalIsKeptOnlyIfItMayHaveBeenDecided(t *testing.T) {
+	for name, test := range map[string]struct {
+		accepted []entry.Outpost
+		opens    entry.Incarnation
+		kept     bool
+	}{
+		"all who remember accepted it":        {[]entry.Outpost{earth, ceres}, 99, true},
+		"a survivor did not":                  {[]entry.Outpost{earth}, 99, false},
+		"the life that it would open did not": {[]entry.Outpost{earth, ceres}, marsLife, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := promised(mars)
+			accepts(l, 1, test.accepted...)
+			for _, o := range test.accepted {
+				l.Peers[o].Accepted.Cuts[0].Opens = test.opens
+			}
+			if c := propose(t, l); (c.ID == 9) != test.kept {
+				t.Fatalf("it proposes %+v", c)
+			}
+		})
+	}
+}
+
+func TestAMoveFromAnOutdatedLeaderIsNotAllowed(t *testing.T) {
+	first, second := marsCall(1), marsCall(2)
+	proposal := &Proposal{second.Ballot, marsClosing(9)}
+	state := State{Promised: second, Accepted: proposal}
+	for name, move := range map[string]Move{
+		"of another lineage":              {Lineage: 3, Learn: &proposal.Closing},
+		"a lower promise":                 {Promise: &first},
+		"the same promise":                {Promise: &second},
+		"a lower ballot's proposal":       {Accept: &Proposal{first.Ballot, marsClosing(9)}},
+		"a ballot's second proposal":      {Accept: &Proposal{second.Ballot, marsClosing(11)}},
+		"a halt for the accepted closing": {Missed: 1},
+	} {
+		if state.Allows(&move, nil) {
+			t.Errorf("%s is allowed", name)
+		}
+	}
+}

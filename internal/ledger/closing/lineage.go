@@ -1,0 +1,113 @@
+package closing
+
+import (
+	"math"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Uncut is the count that is kept of a stream that no closing cuts.
+const Uncut entry.Number = math.MaxInt64
+
+// Cut ends one incarnation of a stream and opens the next.
+type Cut struct {
+	Stream entry.Outpost
+	// Count entries are kept. Later numbers belong to the incarnation Opens.
+	Count entry.Number
+	Opens entry.Incarnation
+	// Floor is at or above every kept stamp and every watermark that anyone used. Opens stamps above it.
+	Floor entry.Stamp
+	// Issued is the highest number that the old incarnation is known to have given out. It may have given out more.
+	Issued entry.Number
+}
+
+// Prefix names the start of a stream by its length and its chained hash.
+type Prefix struct {
+	Count entry.Number
+	Chain [16]byte
+}
+
+// Closing is one decision of the whole network: the cuts of the outposts that were lost together.
+type Closing struct {
+	// ID is random, and never 0.
+	ID uint64
+	// Proposed is the closer's wall clock, which may be wrong. It only ranks branches.
+	Proposed entry.Time
+	Cuts     []Cut
+	// Needs is by stream. A cut stream ends there. Of any other, it is all that a lost outpost can have seen.
+	Needs []Prefix
+	// Shown is at or above every frontier that a lost outpost can have had.
+	Shown entry.Stamp
+}
+
+// Cut gives the cut of a stream, if the closing has one.
+func (c *Closing) Cut(stream entry.Outpost) (Cut, bool) {
+	if i := slices.IndexFunc(c.Cuts, func(cut Cut) bool { return cut.Stream == stream }); i >= 0 {
+		return c.Cuts[i], true
+	}
+	return Cut{}, false
+}
+
+// Lineage is the closings that have been decided, oldest first. Every outpost
+// knows a prefix of the same one. It is never changed in place.
+type Lineage []Closing
+
+// ID names the lineage by its last closing. It is 0 if there is none.
+func (l Lineage) ID() uint64 {
+	if len(l) == 0 {
+		return 0
+	}
+	return l[len(l)-1].ID
+}
+
+// Extended is when the last closing was proposed. It is 0 if there is none.
+func (l Lineage) Extended() entry.Time {
+	if len(l) == 0 {
+		return 0
+	}
+	return l[len(l)-1].Proposed
+}
+
+// Root is the ID of the last closing that cut every stream, or 0. Only such a
+// closing, which no survivor took part in, can begin a second branch.
+func (l Lineage) Root() uint64 {
+	for _, c := range slices.Backward(l) {
+		if len(c.Cuts) == len(c.Needs) {
+			return c.ID
+		}
+	}
+	return 0
+}
+
+// Since gives the closings that follow the lineage with that ID, if it is a prefix of l.
+func (l Lineage) Since(id uint64) (Lineage, bool) {
+	i := slices.IndexFunc(l, func(c Closing) bool { return c.ID == id })
+	return l[i+1:], i >= 0 || id == 0
+}
+
+// Kept is how many of the entries that a stream had before these closings are left after them, or Uncut.
+func (l Lineage) Kept(stream entry.Outpost) entry.Number {
+	kept := Uncut
+	for i := range l {
+		if cut, ok := l[i].Cut(stream); ok {
+			kept = min(kept, cut.Count)
+		}
+	}
+	return kept
+}
+
+// Incarnation gives the incarnation that a stream's number n belongs to.
+func (l Lineage) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarnation {
+	for i := len(l) - 1; i >= 0; i-- {
+		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
+			return cut.Opens
+		}
+	}
+	return 0
+}
+
+// Current gives the incarnation that a stream's next entries belong to.
+func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
+	return l.Incarnation(stream, math.MaxUint64)
+}

@@ -1,0 +1,166 @@
+package closing
+
+import (
+	"math"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// propose is the closer's move, once every outpost has promised its ballot.
+func (l *Leader) propose() (*Move, Wait, error) {
+	ballot := l.self().Promised.Ballot
+	for _, wait := range []Wait{
+		l.await(Halted, func(_ entry.Outpost, p *Peer) bool { return p != nil && p.Halted }),
+		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.level(p) || p.Promised.Ballot != ballot }),
+	} {
+		if wait.Reason != 0 {
+			return nil, wait, nil
+		}
+	}
+	if c := l.mayBeDecided(); c != nil {
+		return l.accept(&Proposal{ballot, *c})
+	}
+	if wait := l.await(Gathering, l.incomplete); wait.Reason != 0 {
+		return nil, wait, nil
+	}
+	c, wait, err := l.choose()
+	if c == nil {
+		return nil, wait, err
+	}
+	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
+}
+
+// mayBeDecided gives the closing that an earlier ballot may have decided. That
+// took every outpost's acceptance, so one that has forgotten nothing since, and
+// has not accepted it, proves that it wasn't.
+func (l *Leader) mayBeDecided() *Closing {
+	var latest *Proposal
+	for _, p := range l.Peers {
+		if p.Accepted != nil && (latest == nil || p.Accepted.Ballot.Above(latest.Ballot)) {
+			latest = p.Accepted
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	for o, p := range l.Peers {
+		// An outpost that it cuts, and that isn't recovering, is an old copy that still runs.
+		_, cut := latest.Cut(entry.Outpost(o))
+		remembers := !p.Recovering && !cut || p.Opens(&latest.Closing, entry.Outpost(o))
+		if remembers && (p.Accepted == nil || p.Accepted.ID != latest.ID) {
+			return nil
+		}
+	}
+	return &latest.Closing
+}
+
+// seen is how much of a survivor's stream a lost outpost can have spent: what
+// there was at the promise, and whatever an old copy has made final since.
+func (l *Leader) seen(s entry.Outpost) entry.Number {
+	count := l.Peers[s].AtPromise.Count
+	for _, p := range l.Peers {
+		if !p.Recovering {
+			count = max(count, p.Final[s])
+		}
+	}
+	return count
+}
+
+// incomplete reports whether more of a stream is needed, or is to be had.
+func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
+	count := l.Streams.Count(s)
+	if l.unchecked(s) || !home.Recovering {
+		return l.unchecked(s) || count < l.seen(s)
+	}
+	for _, p := range l.Peers {
+		if p.Holds != nil && holdsEntry(p.Holds[s], count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// choose keeps all that can be kept of the lost streams.
+func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
+	var lost []entry.Outpost
+	counts := make([]entry.Number, len(l.Peers))
+	c := &Closing{ID: l.Random() | 1, Proposed: l.Wall, Shown: math.MaxInt64}
+	for i, p := range l.Peers {
+		if s := entry.Outpost(i); !p.Recovering {
+			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)
+		} else if counts[s], err = l.inOrder(s); err != nil {
+			return nil, Wait{}, err
+		} else {
+			lost = append(lost, s)
+		}
+	}
+	if counts, err = l.Rehearse(counts, lost); err != nil {
+		return nil, Wait{}, err
+	}
+	var newest entry.Stamp
+	for _, s := range lost {
+		if wait := l.await(Disputed, func(_ entry.Outpost, p *Peer) bool { return !p.Recovering && p.Final[s] > counts[s] }); wait.Reason != 0 {
+			return nil, wait, nil
+		}
+		last, _, err := l.Streams.Get(s, counts[s])
+		if err != nil {
+			return nil, Wait{}, err
+		}
+		c.Cuts, newest = append(c.Cuts, l.cut(s, counts[s], last.Stamp)), max(newest, last.Stamp)
+	}
+	if len(lost) == len(l.Peers) { // nobody remembers, so any kept entry may have been final
+		c.Shown = newest
+	}
+	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
+		c.Cuts[i].Floor = max(c.Cuts[i].Floor, c.Shown)
+	}
+	for s, count := range counts {
+		chain, err := l.Streams.Chain(entry.Outpost(s), count)
+		if err != nil {
+			return nil, Wait{}, err
+		}
+		c.Needs = append(c.Needs, Prefix{count, chain})
+	}
+	return c, Wait{}, nil
+}
+
+// inOrder is how much of a lost stream fits every survivor's final history and
+// watermarks. It falls short of what is held if the stream's home had forked,
+// or if its last disk had entries that the other replicas never committed.
+func (l *Leader) inOrder(s entry.Outpost) (count entry.Number, err error) {
+	var final entry.Number
+	for _, p := range l.Peers {
+		if !p.Recovering {
+			final = max(final, p.Final[s])
+		}
+	}
+	count = l.Streams.Count(s)
+	for _, p := range l.Peers {
+		if p.Recovering {
+			continue
+		}
+		// An entry that is final anywhere stays, whatever watermark it broke.
+		relied := entry.Watermark{Count: max(p.Relied[s].Count, final), Time: p.Relied[s].Time}
+		for _, w := range []entry.Watermark{{Count: p.Final[s], Time: p.FinalStamp - 1}, relied} {
+			if w.Count >= count {
+				continue
+			}
+			next, _, err := l.Streams.Get(s, w.Count+1)
+			if err != nil {
+				return 0, err
+			}
+			if next.Stamp <= w.Time {
+				count = w.Count
+			}
+		}
+	}
+	return count, nil
+}
+
+func (l *Leader) cut(s entry.Outpost, count entry.Number, last entry.Stamp) Cut {
+	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last, Issued: count}
+	for _, p := range l.Peers {
+		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
+	}
+	return cut
+}

@@ -1,0 +1,127 @@
+package closing
+
+import (
+	"cmp"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Ballot is one attempt to decide the next closing. The zero Ballot is below all others.
+type Ballot struct {
+	Round uint64
+	// Life is the closer's. It is random, so a closer that loses its disks never repeats a ballot.
+	Life   entry.Incarnation
+	Closer entry.Outpost
+}
+
+// Above reports whether b outranks other.
+func (b Ballot) Above(other Ballot) bool {
+	return cmp.Or(cmp.Compare(b.Round, other.Round), cmp.Compare(b.Life, other.Life)) > 0
+}
+
+// Call is a ballot, and the lives that it would open.
+type Call struct {
+	Ballot
+	// Lives is by outpost, and 0 for a survivor. A life promises only a ballot that names
+	// it, so every promise that it relies on was made after its predecessor was lost.
+	Lives []entry.Incarnation
+}
+
+// Proposal is the closing that a ballot would decide.
+type Proposal struct {
+	Ballot Ballot
+	Closing
+}
+
+// NewLife makes a life from 64 random bits. It keeps 48, since people have to read it in ids.
+func NewLife(random uint64) entry.Incarnation { return entry.Incarnation(random>>16 | 1<<47) }
+
+// State is one outpost's part in deciding the next closing.
+type State struct {
+	// Life is drawn at each restore, and names the incarnation that this outpost waits to open, or has opened.
+	Life entry.Incarnation `json:",omitempty"`
+	// Recovering means that the outpost was restored, and no closing has opened its Life yet.
+	Recovering bool `json:",omitempty"`
+
+	// Promised is the highest ballot seen, and AtPromise the outpost's own watermark when it promised that.
+	Promised  Call            `json:",omitzero"`
+	AtPromise entry.Watermark `json:",omitzero"`
+	Accepted  *Proposal       `json:",omitempty"`
+}
+
+// Frozen reports whether the outpost must make nothing final.
+func (s *State) Frozen() bool { return s.Recovering || s.HasPromised() }
+
+// HasPromised reports whether the outpost has promised any ballot for the next closing.
+func (s *State) HasPromised() bool { return s.Promised.Round > 0 }
+
+// Move is a step of the protocol at one outpost. One field is set, besides Lineage and Shared.
+type Move struct {
+	// Lineage is the ID of the lineage that the leader knew.
+	Lineage uint64 `json:",omitempty"`
+
+	Promise *Call     `json:",omitempty"`
+	Accept  *Proposal `json:",omitempty"`
+	// Learn is the next closing, which has been decided.
+	Learn *Closing `json:",omitempty"`
+	// Superseded means that another copy of this outpost has been restored, so this one must halt.
+	Superseded bool `json:",omitempty"`
+	// Missed is how many closings a peer knows. Not all had this copy's acceptance, so it must halt.
+	Missed int `json:",omitempty"`
+
+	// Trust says that survivors bear out what the backup has of these streams, and Doubt that one contradicts it.
+	Trust []entry.Outpost `json:",omitempty"`
+	Doubt *Evidence       `json:",omitempty"`
+	// Forget is the life under which a recovering outpost begins again, with only the first
+	// Shared closings of its lineage. The rest were lost along with every outpost.
+	Forget entry.Incarnation `json:",omitempty"`
+	Shared int               `json:",omitempty"`
+	// Rank is the outpost's new place among its own lives, by which peers tell the newest report.
+	Rank uint64 `json:",omitempty"`
+}
+
+// Evidence is the start of a stream's chained hash at a count, as some outpost holds it.
+type Evidence struct {
+	Stream entry.Outpost
+	Count  entry.Number
+	Chain  []byte
+}
+
+// Allows reports whether a move is still in order.
+func (s *State) Allows(m *Move, lineage Lineage) bool {
+	switch {
+	case m.Lineage != lineage.ID():
+		return false
+	case m.Promise != nil:
+		return m.Promise.Above(s.Promised.Ballot)
+	case m.Accept != nil:
+		return m.Accept.Ballot == s.Promised.Ballot && !s.hasAccepted(m.Accept.Ballot) // a ballot proposes only once
+	case m.Forget != 0:
+		return s.Recovering && 0 <= m.Shared && m.Shared < len(lineage)
+	case m.Missed != 0:
+		return s.missed(m.Missed, lineage)
+	}
+	return true
+}
+
+// missed reports whether so many closings can only have been decided without this copy of the outpost.
+func (s *State) missed(closings int, lineage Lineage) bool {
+	known := len(lineage)
+	if s.Accepted != nil {
+		known++
+	}
+	return !s.Recovering && closings > known
+}
+
+func (s *State) hasAccepted(b Ballot) bool { return s.Accepted != nil && s.Accepted.Ballot == b }
+
+// Opens reports whether c opens the life that the outpost at home is waiting to begin.
+func (s *State) Opens(c *Closing, home entry.Outpost) bool {
+	cut, ok := c.Cut(home)
+	return ok && s.Recovering && cut.Opens == s.Life
+}
+
+// Learn ends the round that decided c.
+func (s *State) Learn(c *Closing, home entry.Outpost) {
+	*s = State{Life: s.Life, Recovering: s.Recovering && !s.Opens(c, home)}
+}

@@ -1,0 +1,239 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// The archive's files. Both are append-only, and a snapshot records their
+// lengths: whatever lies past those is simply written over.
+const (
+	pointsFile   = "points"
+	balancesFile = "balances"
+)
+
+// Options sizes the archive. Zero values are the defaults, which stored data depends on.
+type Options struct {
+	// PointEvery is the number of positions between stored points.
+	PointEvery entry.Position
+	// BalancesEvery is the least number of positions between stored sets of balances.
+	BalancesEvery entry.Position
+}
+
+// Sheet locates a stored set of all final balances. The zero Sheet is the
+// empty set at position 0.
+type Sheet struct {
+	Position     entry.Position
+	Offset, Size int64
+}
+
+const sheetSize = 24
+
+// Archive stores points and balances of the past. Reads are safe beside the
+// Finalizer, for positions that it has returned.
+type Archive struct {
+	fs               vfs.FS
+	dir              string
+	rewinds          uint64
+	streams          int
+	options          Options
+	points, balances vfs.File
+}
+
+// OpenArchive opens or creates the archive in dir, which must reach as far as tip.
+// It deletes the files of any earlier or later rewind.
+func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
+	streams := len(tip.Counts)
+	if o.PointEvery == 0 {
+		// A point's size grows with the square of the outposts.
+		o.PointEvery = entry.Position(max(1<<14, 256*streams*streams))
+	}
+	if o.BalancesEvery == 0 {
+		o.BalancesEvery = 1 << 21
+	}
+	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o}
+	err := disk.MakeDir(fs, dir)
+	if err == nil {
+		err = a.open()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err = a.Check(tip, tip.Position); err == nil {
+		err = a.removeFiles(func(rewinds uint64) bool { return rewinds != a.rewinds })
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
+
+func (a *Archive) open() (err error) {
+	open := func(name string) (vfs.File, error) {
+		return a.fs.OpenReadWrite(a.fs.PathJoin(a.dir, disk.Rewritten(name, a.rewinds)), vfs.WriteCategoryUnspecified)
+	}
+	if a.points, err = open(pointsFile); err != nil {
+		return err
+	}
+	if a.balances, err = open(balancesFile); err != nil {
+		return errors.Join(err, a.points.Close())
+	}
+	if err = disk.SyncDir(a.fs, a.dir); err != nil {
+		return errors.Join(err, a.Close())
+	}
+	return nil
+}
+
+// Check reads the point and the balances stored last before position, to find damage.
+func (a *Archive) Check(tip Tip, position entry.Position) error {
+	_, sheet, err := a.stored(min(position, tip.Position) / a.options.PointEvery)
+	if err == nil {
+		_, err = a.balanceIn(sheet, 0)
+	}
+	return err
+}
+
+// Close closes the files.
+func (a *Archive) Close() error { return errors.Join(a.points.Close(), a.balances.Close()) }
+
+// Sync makes the archive durable up to tip, and lists its files.
+func (a *Archive) Sync(tip Tip) ([]disk.File, error) {
+	return a.Files(tip), errors.Join(a.points.SyncData(), a.balances.SyncData())
+}
+
+// Files lists what the archive holds up to tip.
+func (a *Archive) Files(tip Tip) []disk.File {
+	return []disk.File{
+		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
+		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Sheet.Offset + tip.Sheet.Size},
+	}
+}
+
+func (a *Archive) recordSize() int64 { return int64(pointSize(a.streams) + sheetSize + disk.SumSize) }
+
+func (a *Archive) putPoint(p Point, latest Sheet) error {
+	record, _ := binary.Append(p.append(nil), binary.LittleEndian, latest) // has a fixed size
+	_, err := a.points.WriteAt(disk.Seal(record, 0), int64(p.Position/a.options.PointEvery-1)*a.recordSize())
+	return err
+}
+
+// stored reads the point at position i*PointEvery.
+func (a *Archive) stored(i entry.Position) (p Point, latest Sheet, err error) {
+	if i == 0 {
+		return Origin(a.streams), Sheet{}, nil
+	}
+	record, err := disk.ReadSealed(a.points, "a point of the history", make([]byte, a.recordSize()), int64(i-1)*a.recordSize())
+	if err != nil {
+		return p, latest, err
+	}
+	if p = readPoint(record, a.streams); p.Position != i*a.options.PointEvery {
+		return p, latest, disk.Corruptf("the history's point %d is out of place", i)
+	}
+	_, err = binary.Decode(record[pointSize(a.streams):], binary.LittleEndian, &latest)
+	return p, latest, err
+}
+
+func (a *Archive) putBalances(at entry.Position, after Sheet, balances iter.Seq2[entry.Account, entry.Amount]) (Sheet, error) {
+	buf := wire.Uint(nil, at)
+	var previous entry.Account
+	for account, balance := range balances {
+		buf = wire.Int(wire.Int(buf, int64(account)-int64(previous)), balance)
+		previous = account
+	}
+	buf = disk.Seal(buf, 0)
+	sheet := Sheet{Position: at, Offset: after.Offset + after.Size, Size: int64(len(buf))}
+	_, err := a.balances.WriteAt(buf, sheet.Offset)
+	return sheet, err
+}
+
+// scanSheet goes through a stored set of balances until visit returns false.
+func (a *Archive) scanSheet(sheet Sheet, visit func(entry.Account, entry.Amount) bool) error {
+	if sheet.Size == 0 {
+		return nil
+	}
+	data, err := disk.ReadSealed(a.balances, "a set of past balances", make([]byte, sheet.Size), sheet.Offset)
+	if err != nil {
+		return err
+	}
+	r := wire.Reader{Rest: data}
+	if entry.Position(r.Uint()) != sheet.Position {
+		return disk.Corruptf("the balances of position %d are out of place", sheet.Position)
+	}
+	for account := entry.Account(0); len(r.Rest) > 0; {
+		account += entry.Account(r.Int())
+		if !visit(account, entry.Amount(r.Int())) {
+			break
+		}
+	}
+	return r.Err()
+}
+
+func (a *Archive) balanceIn(sheet Sheet, account entry.Account) (balance entry.Amount, err error) {
+	err = a.scanSheet(sheet, func(other entry.Account, amount entry.Amount) bool {
+		if other == account {
+			balance = amount
+		}
+		return other != account
+	})
+	return balance, err
+}
+
+// BalanceBefore gives an account's balance at the latest stored point, at or
+// before position, that has balances, and that point.
+func (a *Archive) BalanceBefore(position entry.Position, account entry.Account) (entry.Amount, Point, error) {
+	_, sheet, err := a.stored(position / a.options.PointEvery)
+	if err != nil {
+		return 0, Point{}, err
+	}
+	p, _, err := a.stored(sheet.Position / a.options.PointEvery)
+	if err != nil {
+		return 0, Point{}, err
+	}
+	balance, err := a.balanceIn(sheet, account)
+	return balance, p, err
+}
+
+// AtPosition replays the history to position, which must be at most tip's.
+func (a *Archive) AtPosition(streams Streams, tip Point, position entry.Position) (Point, error) {
+	if position == tip.Position {
+		return tip, nil
+	}
+	from, _, err := a.stored(position / a.options.PointEvery)
+	if err != nil || from.Position == position {
+		return from, err
+	}
+	return replay(streams, from, Endless, position)
+}
+
+// AtStamp replays the history to its last entry at or below stamp, but not past tip.
+func (a *Archive) AtStamp(streams Streams, tip Point, stamp entry.Stamp) (Point, error) {
+	if stamp >= tip.Stamp {
+		return tip, nil
+	}
+	from, err := a.lastBefore(tip, func(p Point) bool { return p.Stamp > stamp })
+	if err != nil {
+		return Point{}, err
+	}
+	return replay(streams, from, stamp, tip.Position)
+}
+
+func replay(streams Streams, from Point, frontier entry.Stamp, last entry.Position) (Point, error) {
+	merge, err := NewMerge(streams, from.Counts, nil)
+	if err != nil {
+		return Point{}, err
+	}
+	for t := from.tally(); ; {
+		items, err := merge.Next(frontier, uint64(last-t.at.Position))
+		if err != nil || len(items) == 0 {
+			return t.point(), err
+		}
+		t.add(items)
+	}
+}

@@ -1,0 +1,147 @@
+// Package clock keeps an outpost's clock, as one replica sees it.
+//
+// Clocks affect only how long payments wait, never their order, and this one
+// is built so that a bad wall clock causes little waiting. It is the last
+// committed reading plus the uptime since. It follows the highest wall time
+// that a majority of the replicas has reached, unless that is more than Bound
+// away: forward at once, and backward by running slow. It never goes back.
+//
+// So the first reading matters most, and it is judged against the genesis. Wall
+// clocks further than Bound from that may be wrong, or the outpost may be
+// starting late. Its readings stay at the genesis until other outposts tell which.
+//
+// A Clock reads no time itself. The caller passes in its uptime, which must be
+// monotonic and on the mission scale, and must serialize calls.
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Bound is how far a wall clock may be from the outpost's clock and still be believed.
+const Bound = time.Hour
+
+// slowdown is the share of its rate that the clock gives up while it is ahead.
+const slowdown = 20
+
+// Clock is one replica's view of the outpost's clock.
+type Clock struct {
+	genesis entry.Time
+	// now was the time at uptime at. It is 0 until the clock is set.
+	now entry.Time
+	at  time.Duration
+
+	walls   []sample
+	keepFor time.Duration
+}
+
+type sample struct {
+	wall entry.Time
+	at   time.Duration
+}
+
+// New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
+func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
+	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), keepFor: keepFor}
+}
+
+// Heard notes a replica's wall time, this replica's own included.
+func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
+	c.walls[slot] = sample{wall, uptime}
+}
+
+// Reach moves the clock forward to t, whatever the bound. It is for committed
+// readings, a peer outpost's reading as it was sent, and an operator's word.
+// The genesis itself doesn't set a clock, since it is the reading of one that is not set.
+func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
+	if c.now != 0 {
+		c.advance(uptime)
+	} else if t == c.genesis {
+		return
+	}
+	c.now, c.at = max(c.now, t), max(c.at, uptime)
+}
+
+// Set reports whether the clock runs from a committed reading.
+func (c *Clock) Set() bool { return c.now != 0 }
+
+// Unconfirmed reports whether the clock is not set, and the wall time is too far from the genesis to set it.
+func (c *Clock) Unconfirmed(uptime time.Duration) bool {
+	if c.now != 0 {
+		return false
+	}
+	wall := c.Wall(uptime)
+	return wall != 0 && wall.Sub(c.genesis).Abs() > Bound
+}
+
+// Confirm sets an unconfirmed clock to its wall time if a majority of the
+// outposts, counting this one, have come within Bound of it. peers has the
+// least that each other outpost's clock can show by now, or 0 if that is unknown.
+func (c *Clock) Confirm(peers []entry.Time, uptime time.Duration) {
+	wall, agreeing := c.Wall(uptime), 1
+	for _, t := range peers {
+		if wall > c.genesis && t >= wall.Add(-Bound) {
+			agreeing++
+		}
+	}
+	if c.Unconfirmed(uptime) && 2*agreeing > len(peers)+1 {
+		c.Reach(wall, uptime)
+	}
+}
+
+// Reading is the time to put in a command, or 0 if that is unknown.
+func (c *Clock) Reading(uptime time.Duration) entry.Time {
+	if c.Unconfirmed(uptime) {
+		return c.genesis
+	}
+	return c.Now(uptime)
+}
+
+// Now is the time to show, and to tell other outposts. Until the clock is set it is
+// the majority's wall time, or 0 if that is unknown. That is not remembered: a
+// replica that is about to catch up must not learn a leap.
+func (c *Clock) Now(uptime time.Duration) entry.Time {
+	if c.now == 0 {
+		return c.Wall(uptime)
+	}
+	c.advance(uptime)
+	return c.now
+}
+
+func (c *Clock) advance(uptime time.Duration) {
+	elapsed := max(uptime-c.at, 0)
+	c.now, c.at = c.now.Add(elapsed), c.at+elapsed
+	if wall := c.Wall(uptime); wall != 0 && wall.Sub(c.now).Abs() <= Bound {
+		c.now = max(wall, c.now.Add(-elapsed/slowdown))
+	}
+}
+
+// Wall is the highest wall time that a majority has reached, or 0 if no majority was heard lately.
+func (c *Clock) Wall(uptime time.Duration) entry.Time {
+	walls := make([]entry.Time, 0, 8)
+	for _, s := range c.walls {
+		if age := uptime - s.at; s.wall != 0 && age <= c.keepFor {
+			walls = append(walls, s.wall.Add(age))
+		}
+	}
+	majority := len(c.walls)/2 + 1
+	if len(walls) < majority {
+		return 0
+	}
+	slices.Sort(walls)
+	return walls[len(walls)-majority]
+}
+
+// Astray gives how far the majority's wall time is ahead of the clock, and
+// whether that is beyond the bound, which calls for an operator.
+func (c *Clock) Astray(uptime time.Duration) (time.Duration, bool) {
+	wall := c.Wall(uptime)
+	if wall == 0 {
+		return 0, false
+	}
+	off := wall.Sub(c.Now(uptime))
+	return off, off.Abs() > Bound
+}

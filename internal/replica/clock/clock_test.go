@@ -1,0 +1,98 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/clock"
+)
+
+const decade = 10 * 365 * 24 * time.Hour
+
+var start = entry.TimeOf(time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC))
+
+// after gives a clock that was right at uptime 0, ten minutes on, with its replicas' walls off by the given amounts.
+func after(offsets ...time.Duration) (off time.Duration, alarm bool) {
+	c := clock.New(start.Add(-time.Minute), 3, time.Minute)
+	c.Reach(start, 0)
+	var uptime time.Duration
+	for uptime < 10*time.Minute {
+		uptime += time.Second
+		for slot, offset := range offsets {
+			c.Heard(slot, start.Add(uptime+offset), uptime)
+		}
+		off = c.Now(uptime).Sub(start.Add(uptime))
+	}
+	_, alarm = c.Astray(uptime)
+	return off, alarm
+}
+
+func TestClockCases(t *testing.T) {
+	for name, c := range map[string]struct {
+		offsets []time.Duration
+		off     time.Duration
+		alarm   bool
+	}{
+		"one replica an hour ahead":         {[]time.Duration{time.Hour, 0, 0}, 0, false},
+		"one replica a decade behind":       {[]time.Duration{0, -decade, 0}, 0, false},
+		"one a decade ahead, another down":  {[]time.Duration{decade, 0}, 0, false},
+		"no majority heard":                 {[]time.Duration{time.Minute}, 0, false},
+		"all a minute ahead":                {[]time.Duration{time.Minute, time.Minute, time.Minute}, time.Minute, false},
+		"all a second behind":               {[]time.Duration{-time.Second, -time.Second, -time.Second}, -time.Second, false},
+		"all half an hour behind: run slow": {[]time.Duration{-30 * time.Minute, -30 * time.Minute, -30 * time.Minute}, -30 * time.Second, false},
+		"all a decade ahead":                {[]time.Duration{decade, decade, decade}, 0, true},
+		"all a decade behind":               {[]time.Duration{-decade, -decade, -decade}, 0, true},
+	} {
+		if off, alarm := after(c.offsets...); off != c.off || alarm != c.alarm {
+			t.Errorf("%s: off by %v with alarm %v, want %v and %v", name, off, alarm, c.off, c.alarm)
+		}
+	}
+}
+
+func TestReplicaThatIsCatchingUpLearnsNoLeap(t *testing.T) {
+	c := clock.New(start.Add(-time.Minute), 3, time.Minute)
+	for slot := range 3 {
+		c.Heard(slot, start.Add(decade), 0)
+	}
+	if got := c.Now(0); got != start.Add(decade) {
+		t.Fatalf("before any reading it shows %v, not the wall time", got.UTC())
+	}
+	c.Reach(start, time.Second)
+	if got := c.Now(2 * time.Second); got != start.Add(time.Second) {
+		t.Fatalf("after a committed reading it shows %v", got.UTC())
+	}
+}
+
+func TestFirstReading(t *testing.T) {
+	const late, unheard = 90 * 24 * time.Hour, time.Duration(1)
+	for name, c := range map[string]struct {
+		wall    time.Duration // all after the genesis
+		peers   []time.Duration
+		reading time.Duration
+	}{
+		"on time, and dark":               {time.Minute, []time.Duration{unheard, unheard}, time.Minute},
+		"late, and dark":                  {late, []time.Duration{unheard, unheard}, 0},
+		"late, and alone in its network":  {late, nil, late},
+		"late, as one of two others is":   {late, []time.Duration{unheard, late - time.Minute}, late},
+		"late, beside one that is ahead":  {late, []time.Duration{decade}, late},
+		"two hours ahead":                 {late + 2*time.Hour, []time.Duration{late, late}, 0},
+		"a decade ahead, as one of four":  {decade, []time.Duration{decade, late, late, late}, 0},
+		"a decade ahead of its only peer": {decade, []time.Duration{late}, 0},
+		"before the genesis":              {-decade, []time.Duration{late, late}, 0},
+	} {
+		k := clock.New(start, 1, time.Minute)
+		k.Heard(0, start.Add(c.wall), 0)
+		k.Reach(start, 0) // as it has committed before, or a peer that is waiting too has sent
+		peers := make([]entry.Time, len(c.peers))
+		for i, peer := range c.peers {
+			if peer != unheard {
+				peers[i] = start.Add(peer)
+			}
+		}
+		k.Confirm(peers, 0)
+		if got := k.Reading(0).Sub(start); got != c.reading || k.Unconfirmed(0) != (c.reading == 0) {
+			t.Errorf("%s: it reads %v after the genesis, want %v", name, got, c.reading)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/link"
+)
+
+// closer plays the outpost's part in closings (R14): it keeps the newest answer
+// from each peer, and at the leader commits the moves that they call for.
+type closer struct {
+	r *Replica
+	// consider looks for a move. It has a loop of its own, as a rehearsal can take minutes.
+	consider func()
+
+	mu    sync.Mutex
+	peers []*closing.Peer
+	ranks []uint64
+	// restored says that some peer has had a part in a restore.
+	restored bool
+	// moving says that a move is on its way through the log.
+	moving bool
+	wait   closing.Wait
+}
+
+func newCloser(r *Replica) *closer {
+	outposts := len(r.config.Network.Outposts)
+	c := &closer{r: r, peers: make([]*closing.Peer, outposts), ranks: make([]uint64, outposts)}
+	c.consider = loop.Trigger(r.config.Runtime.NewLoop("closing"), c.move)
+	return c
+}
+
+// hearRank takes in the rank of a peer's report. It must be echoed even if the report has no note, since the links ignore lower ones.
+func (c *closer) hearRank(heard link.Note) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ranks[heard.From], c.restored = max(c.ranks[heard.From], heard.Rank), c.restored || heard.Recovering
+}
+
+// hearEchoes takes in the ranks that a peer has heard, even from a report that is itself outranked.
+// Two restored outposts could otherwise each ignore the reports that tell it to raise its rank.
+func (c *closer) hearEchoes(a *closing.Answer) {
+	if !a.Involved() {
+		return
+	}
+	c.mu.Lock()
+	for o, rank := range a.Ranks {
+		c.ranks[o] = max(c.ranks[o], rank)
+	}
+	c.restored = true
+	c.mu.Unlock()
+	c.consider()
+}
+
+// hear takes in a peer's note.
+func (c *closer) hear(heard link.Note, n *note) {
+	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2)}
+	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // in a restore by format 1, which starts again
+	for s, count := range n.Held {
+		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
+		peer.Holds = append(peer.Holds, heard.Holds[s])
+	}
+	c.mu.Lock()
+	c.peers[heard.From] = peer
+	c.mu.Unlock()
+	c.hearEchoes(&peer.Answer)
+}
+
+// answer adds to the outpost's own answer what its peers lack.
+func (c *closer) answer(s *ledger.Summary) closing.Answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a, known := s.Answer, len(s.Lineage)
+	for _, peer := range c.peers {
+		if peer != nil {
+			known = min(known, peer.Knows(s.Lineage))
+		}
+	}
+	for stream, unchecked := range s.Unchecked {
+		if unchecked {
+			a.Checking |= 1 << stream
+		}
+	}
+	if known < len(s.Lineage) {
+		a.After, a.Teaches = s.Lineage[:known].ID(), s.Lineage[known:]
+	}
+	if c.restored || len(s.Lineage) > 0 {
+		a.Ranks = slices.Clone(c.ranks)
+	}
+	return a
+}
+
+func (c *closer) move() {
+	l := c.r.ledger.Load()
+	c.mu.Lock()
+	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
+	c.mu.Unlock()
+	if moving || l == nil || !c.r.leading.Load() || l.Format() < ledger.Format2 {
+		return
+	}
+	config, s := &c.r.config, l.Summary()
+	peers[config.Home] = &closing.Peer{Answer: s.Answer}
+	peers[config.Home].Ranks = ranks
+	for stream := range entry.Outpost(len(peers)) {
+		peers[config.Home].Holds = append(peers[config.Home].Holds, s.View.Ahead(stream))
+	}
+	leader := closing.Leader{
+		Home: config.Home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
+		Streams: s.View, Unchecked: s.Unchecked, Random: config.Runtime.Uint64, Wall: c.r.Wall(), Rehearse: l.Rehearse,
+	}
+	move, wait, err := leader.Next()
+	if c.r.Check(err) != nil {
+		return
+	}
+	c.mu.Lock()
+	c.wait, c.moving = wait, move != nil
+	c.mu.Unlock()
+	if move == nil {
+		return
+	}
+	c.r.ControlAsync(ledger.Control{Move: move}, func(err error) {
+		c.mu.Lock()
+		c.moving = false
+		c.mu.Unlock()
+		if err == nil { // or else the next note or step brings it up again
+			c.consider()
+		}
+	})
+}
+
+var awaited = map[closing.Reason]string{
+	closing.Unheard:    "waiting to hear from %s",
+	closing.Outdated:   "waiting for every replica of %s to be upgraded, since a restore needs format 2 everywhere",
+	closing.Halted:     "waiting for %s to be restored too",
+	closing.Unanswered: "step 1 of 3, waiting for an answer from %s",
+	closing.Gathering:  "step 2 of 3, gathering the entries of %s",
+	closing.Disputed:   "stuck, since the history at %s contradicts the others; restore that outpost too",
+	closing.Unaccepted: "step 3 of 3, waiting for %s to accept where the lost entries begin",
+}
+
+// progress says what a closing is waiting for. Only the leader reads notes, so only it knows.
+func (c *closer) progress() string {
+	c.mu.Lock()
+	wait := c.wait
+	c.mu.Unlock()
+	if wait.Reason == 0 || !c.r.leading.Load() {
+		return ""
+	}
+	var names []string
+	for _, o := range wait.Outposts {
+		names = append(names, c.r.config.Network.Name(o))
+	}
+	return "; " + fmt.Sprintf(awaited[wait.Reason], strings.Join(names, ", "))
+}
+
+// alarm describes the outpost's part in a restore, if it has one.
+func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
+	switch {
+	case s.Recovering && s.Format < ledger.Format2:
+		return Alarm{AlarmRecovering, "restored by an earlier release; the restore starts again once every replica here has been upgraded"}, true
+	case s.Recovering:
+		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away" + c.progress()}, true
+	case s.CatchingUp:
+		return Alarm{AlarmRecovering, "restored, so payments and reads are turned away until its final history is as long as it was"}, true
+	case s.Answer.HasPromised() && !s.Halted:
+		var lost []string
+		for o, life := range s.Answer.Promised.Lives {
+			if life != 0 {
+				lost = append(lost, c.r.config.Network.Name(entry.Outpost(o)))
+			}
+		}
+		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
+	}
+	return Alarm{}, false
+}
+
+// names tells the links which incarnations to carry.
+func names(s *ledger.Summary) link.Names {
+	n := link.Names{Lineage: s.Lineage, Closing: s.Answer.HasPromised(), Recovering: s.Answer.Recovering}
+	for _, e := range s.Eras {
+		var stage link.Stage
+		if cleared := e.LastCleared(); cleared != 0 {
+			stage.Least = 2*cleared + 1
+		}
+		stage.Own = max(2*e.ID, stage.Least)
+		n.Stages = append(n.Stages, stage)
+	}
+	return n
+}

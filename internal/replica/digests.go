@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/agreement"
+)
+
+const (
+	// compareEvery is the wall time after which a replica that still lacks
+	// confirmation asks all the others. That makes up for lost reports, and settles disputes.
+	compareEvery = 50 * time.Millisecond
+	// stalledAfter is how many such rounds pass without progress before callers are turned away: as long as a read may take.
+	stalledAfter = 30
+)
+
+var (
+	errDisputed = fmt.Errorf("%w: its replicas have come to different states, and no majority agrees", ErrHalted)
+	errOutvoted = errors.New("this replica's state differs from that of the majority")
+)
+
+// unapplied lists the outcomes of a proposal that this replica has not applied.
+var unapplied = []error{ErrUnknown, ErrNotLeader, ErrNoMajority, ErrOverloaded, errDisputed}
+
+// digests compares the replica's digests with its fellows', and holds back
+// whatever would leave the replica until a majority has confirmed its state (R13).
+//
+// Followers report to the leader after they apply. The leader replies only to
+// those that ask, which they do when something of theirs is waiting.
+type digests struct {
+	r *Replica
+	// stall says why nothing is being confirmed, or is nil.
+	stall atomic.Pointer[error]
+
+	mu sync.Mutex
+	// ledger is the one whose digests these are, or nil.
+	ledger  *ledger.Ledger
+	tracker *agreement.Tracker
+	waiters []waiter
+	// ready is the last step whose work has ended, and asked the last index that the leader was asked to confirm.
+	ready, asked uint64
+	// idle counts the rounds in which the confirmed index has been progress, and short of the latest.
+	idle     int
+	progress uint64
+	outvoted bool
+}
+
+type waiter struct {
+	index uint64
+	// A patient waiter sits out a stall.
+	patient bool
+	done    func(error)
+}
+
+// follow begins afresh with a ledger that was just opened, or with none.
+func (d *digests) follow(l *ledger.Ledger) {
+	d.mu.Lock()
+	abandoned := d.waiters
+	d.ledger, d.tracker, d.waiters = l, agreement.New(d.r.replicas()), nil
+	d.ready, d.asked, d.idle, d.progress, d.outvoted = 0, 0, 0, 0, false
+	d.stall.Store(nil)
+	d.mu.Unlock()
+	finish(abandoned, ErrUnavailable)
+}
+
+func finish(waiters []waiter, err error) {
+	for _, w := range waiters {
+		w.done(err)
+	}
+}
+
+// stalled gives the reason, if any, why nothing new should be proposed.
+func (d *digests) stalled() error {
+	if err := d.stall.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// ConfirmAsync calls done once a majority is known to have had the state of l
+// as it is now. Call it after reading l, and before passing on what was read.
+func (r *Replica) ConfirmAsync(l *ledger.Ledger, done func(error)) {
+	if l == nil {
+		done(ErrUnavailable)
+		return
+	}
+	r.digests.await(l, waiter{index: l.Applying(), done: done})
+}
+
+// confirmOutcome passes on the outcome of a proposal. One that comes from applying it must be confirmed first.
+func (r *Replica) confirmOutcome(outcome error, done func(error)) {
+	if slices.ContainsFunc(unapplied, func(e error) bool { return errors.Is(outcome, e) }) {
+		done(outcome)
+		return
+	}
+	r.ConfirmAsync(r.ledger.Load(), func(err error) {
+		if err != nil {
+			outcome = ErrUnknown
+		}
+		done(outcome)
+	})
+}
+
+func (d *digests) await(l *ledger.Ledger, w waiter) {
+	var err error
+	d.mu.Lock()
+	switch {
+	case l != d.ledger:
+		err = ErrUnavailable
+	case w.index > d.tracker.Confirmed():
+		d.waiters = append(d.waiters, w)
+		if w.index <= d.tracker.Latest() && d.asked < w.index {
+			d.tellLeader()
+		}
+		d.mu.Unlock()
+		return
+	}
+	d.mu.Unlock()
+	w.done(err)
+}
+
+// applied takes a command's digest.
+func (d *digests) applied(p agreement.Point, report bool) {
+	d.update(func() {
+		if d.tracker.Applied(p); report {
+			d.tellLeader()
+		}
+	})
+}
+
+// stepEnded says that some step's background work has ended.
+func (d *digests) stepEnded() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ledger != nil && d.tracker.Latest() > 0 {
+		d.tellLeader()
+	}
+}
+
+// mayStep reports whether a majority could apply a step now without waiting for the
+// last one's work. Otherwise acknowledgements would wait for that work too.
+func (d *digests) mayStep(last *ledger.Summary) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return last.Format < ledger.Format2 || d.tracker.Ready(last.Index)
+}
+
+func (d *digests) hear(slot int, data []byte) {
+	report, err := agreement.ReadReport(data)
+	if err != nil {
+		return
+	}
+	d.update(func() { d.tracker.Hear(slot, report) })
+}
+
+// update changes the tracker, and acts on what has come of it.
+func (d *digests) update(change func()) {
+	d.mu.Lock()
+	if d.ledger == nil {
+		d.mu.Unlock()
+		return
+	}
+	// A peer's report can free the next step, and so can this replica's reaching the index that it reported.
+	step := d.ledger.Summary().Index
+	held := !d.tracker.Ready(step)
+	change()
+	freed := held && d.tracker.Ready(step)
+	for slot := range d.r.replicas() {
+		if reply, due := d.tracker.Reply(slot); due {
+			d.send(slot, reply)
+		}
+	}
+	confirmed := d.tracker.Confirmed()
+	var released []waiter
+	if confirmed > d.progress {
+		d.progress, d.idle = confirmed, 0
+		d.stall.Store(nil)
+		released = d.take(func(w waiter) bool { return w.index <= confirmed })
+	}
+	if !d.outvoted && d.tracker.Outvoted() {
+		d.outvoted = true
+		d.r.log.Error("replicas disagree, so this one rebuilds", "agreed_up_to", confirmed, "applied", d.tracker.Latest())
+		d.r.Group().Damaged(errOutvoted)
+	}
+	d.mu.Unlock()
+	finish(released, nil)
+	if freed {
+		d.r.stepper.consider()
+	}
+}
+
+func (d *digests) take(due func(waiter) bool) (taken []waiter) {
+	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
+		if !due(w) {
+			return false
+		}
+		taken = append(taken, w)
+		return true
+	})
+	return taken
+}
+
+func (d *digests) tellLeader() {
+	if leader := d.r.Leader(); leader >= 0 && leader != d.r.config.Slot {
+		report := d.tracker.Report()
+		if report.Asks = len(d.waiters) > 0; report.Asks {
+			d.asked = report.Latest.Index
+		}
+		d.send(leader, report)
+	}
+}
+
+func (d *digests) send(slot int, report agreement.Report) {
+	if step := d.ledger.Summary().Index; d.ledger.Ready() {
+		d.ready = step
+	}
+	report.Ready = d.ready
+	d.r.Group().SendDigest(slot, report.Append(make([]byte, 0, 48)))
+}
+
+// compare runs every compareEvery.
+func (d *digests) compare() {
+	d.mu.Lock()
+	refused := d.askAll()
+	err := d.stalled()
+	d.mu.Unlock()
+	finish(refused, err)
+}
+
+// askAll gives the waiters that have waited too long.
+func (d *digests) askAll() []waiter {
+	t := d.tracker
+	if d.ledger == nil || t.Latest() == 0 {
+		return nil
+	}
+	unconfirmed := t.Confirmed() < t.Latest()
+	if !unconfirmed && (!d.r.leading.Load() || t.Ready(d.ledger.Summary().Index)) {
+		d.idle = 0
+		return nil
+	}
+	if d.idle++; d.idle > 1 {
+		report := t.Report()
+		report.Asks = true
+		for slot := range d.r.replicas() {
+			if slot != d.r.config.Slot {
+				d.send(slot, report)
+			}
+		}
+	}
+	if !unconfirmed {
+		d.idle = 1
+	}
+	if d.idle < stalledAfter {
+		return nil
+	}
+	why := ErrNoMajority
+	if t.Disputed() {
+		why = errDisputed
+	}
+	d.stall.Store(&why)
+	return d.take(func(w waiter) bool { return !w.patient })
+}

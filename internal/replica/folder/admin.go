@@ -1,0 +1,186 @@
+package folder
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// ErrNoNetwork says that a folder holds no network.
+var ErrNoNetwork = errors.New("no network")
+
+// Admin is the operator's folder. It holds the certificate authority and the
+// seed of every key, so it belongs on no replica's machine.
+type Admin struct {
+	Dir     string // absolute
+	Network *network.Network
+	seed    key
+}
+
+type adminSecrets struct {
+	Network string `toml:"network"`
+	Seed    *key   `toml:"seed"`
+}
+
+// LoadAdmin reads an admin folder, given either itself or the folder that Create filled.
+func LoadAdmin(dir string) (*Admin, error) {
+	root, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range []string{AdminDir(root), root} {
+		var secrets adminSecrets
+		if err := readOptional(filepath.Join(candidate, secretsFile), &secrets); err != nil {
+			return nil, err
+		}
+		if secrets.Seed != nil {
+			n, err := loadNetwork(candidate, secrets.Network)
+			if err != nil {
+				return nil, err
+			}
+			return &Admin{Dir: candidate, Network: n, seed: *secrets.Seed}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w in %s", ErrNoNetwork, dir)
+}
+
+// Root is the folder that holds the admin folder, and the others until they are moved.
+func (a *Admin) Root() string { return filepath.Dir(a.Dir) }
+
+func (a *Admin) derive(purpose string) (k key) {
+	mac := hmac.New(sha256.New, a.seed[:])
+	mac.Write([]byte(purpose))
+	mac.Sum(k[:0])
+	return k
+}
+
+// TokenKey signs an outpost's tokens.
+func (a *Admin) TokenKey(home entry.Outpost) [32]byte {
+	return a.derive("token " + a.Network.Name(home))
+}
+
+// EmulatorToken opens the emulator's control endpoint.
+func (a *Admin) EmulatorToken() string {
+	k := a.derive("emulator")
+	return hex.EncodeToString(k[:])
+}
+
+// CAPath is the file with the certificate that clients must trust.
+func (a *Admin) CAPath() string { return filepath.Join(a.Dir, CAFile) }
+
+// CA reads that certificate.
+func (a *Admin) CA() (*x509.CertPool, error) { return LoadCA(a.CAPath()) }
+
+// TokenPath is the file with an outpost's operator token.
+func (a *Admin) TokenPath(home entry.Outpost) string {
+	return filepath.Join(a.Dir, a.Network.Name(home)+".token")
+}
+
+// Token reads an outpost's operator token.
+func (a *Admin) Token(home entry.Outpost) (string, error) { return ReadToken(a.TokenPath(home)) }
+
+// IssueToken signs a token for claims.Home without asking the outpost, which
+// therefore doesn't list it.
+func (a *Admin) IssueToken(claims token.Claims) (string, error) {
+	k := a.TokenKey(claims.Home)
+	authority, err := token.NewAuthority(a.Network, claims.Home, k[:])
+	if err != nil {
+		return "", err
+	}
+	text, _, err := authority.Issue(claims)
+	return text, err
+}
+
+// ReadToken reads a file that holds one token.
+func ReadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read the token: %w", err)
+	}
+	fields := strings.Fields(strings.TrimPrefix(string(text), "\ufeff"))
+	if len(fields) != 1 {
+		return "", fmt.Errorf("%s must hold one token and nothing else", path)
+	}
+	return fields[0], nil
+}
+
+// Openings reads the accounts that the network began with.
+func (a *Admin) Openings() ([]network.Opening, error) { return readOpenings(a.Dir) }
+
+// SetNetwork changes the admin folder's addresses, links, leads or speed. The
+// other folders get the change when they are written again.
+func (a *Admin) SetNetwork(n *network.Network) error {
+	if identity(n) != identity(a.Network) {
+		return fmt.Errorf("the network in %s is [%s] and can't become [%s]: its outposts, their order and their numbers of replicas never change", a.Root(), identity(a.Network), identity(n))
+	}
+	if err := checkRunnable(n); err != nil {
+		return err
+	}
+	if err := WriteNetwork(a.Dir, n); err != nil {
+		return err
+	}
+	a.Network = n
+	return nil
+}
+
+// WriteReplica writes or rewrites all of a replica's folder but its data. With
+// no data, the replica joins its outpost as an empty one.
+func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot int) error {
+	n := a.Network
+	secrets := replicaSecrets{Network: identity(n), Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
+	for _, l := range n.Links {
+		if name := n.FormatLink(l.ID()); l.From == home || l.To == home {
+			secrets.LinkKeys[name] = a.derive("link " + name)
+		}
+	}
+	shared := []string{NetworkFile, openingsFile}
+	if n.Emulator != nil {
+		shared = append(shared, anchorFile)
+	}
+	if err := a.writeFolder(dir, secrets, shared); err != nil {
+		return err
+	}
+	return a.RenewCertificate(dir, home, slot)
+}
+
+// RenewCertificate puts a new certificate in a replica's folder. A replica
+// that is running from there uses it from its next handshake.
+func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot int) error {
+	o := a.Network.Outposts[home]
+	return a.writeCertificate(dir, peerName(o.Name, slot), o.Replicas[slot].API)
+}
+
+// WriteEmulator writes or rewrites the emulator's folder.
+func (a *Admin) WriteEmulator(dir string) error {
+	secrets := emulatorSecrets{Network: identity(a.Network), Token: a.EmulatorToken()}
+	if err := a.writeFolder(dir, secrets, []string{NetworkFile}); err != nil {
+		return err
+	}
+	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control)
+}
+
+func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {
+	if err := makeDir(dir); err != nil {
+		return err
+	}
+	for _, name := range shared {
+		content, err := os.ReadFile(filepath.Join(a.Dir, name))
+		if err != nil {
+			return err
+		}
+		if err := WriteFile(filepath.Join(dir, name), content); err != nil {
+			return err
+		}
+	}
+	return WriteTOML(filepath.Join(dir, secretsFile), secrets)
+}

@@ -1,0 +1,112 @@
+package folder
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// Create founds a network under root, with a new id and new secrets. It
+// overwrites nothing, and leaves none of its folders behind if it fails.
+func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening, error]) (*Admin, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	n = n.Clone()
+	if err := errors.Join(n.Check(), checkRunnable(n)); err != nil {
+		return nil, err
+	}
+	openings, err := CollectOpenings(n, accounts)
+	if err != nil {
+		return nil, err
+	}
+	dirs := []string{AdminDir(root), EmulatorDir(root)}
+	for home, slot := range n.Slots() {
+		dirs = append(dirs, ReplicaDir(root, n, home, slot))
+	}
+	for _, dir := range dirs {
+		if _, err := os.Lstat(dir); err == nil {
+			return nil, fmt.Errorf("%s exists already, and a network is never overwritten; choose another folder", dir)
+		}
+	}
+	// Founding twice from one file must give two networks that can't be mixed up.
+	n.ID = strings.ToLower(rand.Text()[:16])
+	n.Genesis = time.Now().UTC().Truncate(time.Second)
+	a := &Admin{Dir: AdminDir(root), Network: n}
+	rand.Read(a.seed[:])
+	if err := a.found(openings); err != nil {
+		for _, dir := range dirs {
+			os.RemoveAll(dir)
+		}
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Admin) found(openings []network.Opening) error {
+	n := a.Network
+	if err := makeDir(a.Dir); err != nil {
+		return err
+	}
+	if err := errors.Join(WriteNetwork(a.Dir, n), writeOpenings(a.Dir, openings), a.writeAuthority(), a.RenewTokens()); err != nil {
+		return err
+	}
+	if n.Emulator != nil {
+		if err := WriteAnchor(a.Dir, Anchor{Mission: entry.TimeOf(n.Genesis).Add(time.Second), Wall: time.Now()}); err != nil {
+			return err
+		}
+	}
+	if err := a.WriteAll(); err != nil {
+		return err
+	}
+	var formats errgroup.Group
+	for home, slot := range n.Slots() {
+		formats.Go(func() error {
+			return raftgroup.Format(vfs.Default, filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), slot, len(n.Outposts[home].Replicas))
+		})
+	}
+	if err := formats.Wait(); err != nil {
+		return err
+	}
+	// This comes last, because it is what makes LoadAdmin see a network.
+	return WriteTOML(filepath.Join(a.Dir, secretsFile), adminSecrets{Network: identity(n), Seed: &a.seed})
+}
+
+// WriteAll writes or rewrites every other folder, beside the admin folder. Data is kept.
+func (a *Admin) WriteAll() error {
+	var writes errgroup.Group
+	if a.Network.Emulator != nil {
+		writes.Go(func() error { return a.WriteEmulator(EmulatorDir(a.Root())) })
+	}
+	for home, slot := range a.Network.Slots() {
+		writes.Go(func() error { return a.WriteReplica(ReplicaDir(a.Root(), a.Network, home, slot), home, slot) })
+	}
+	return writes.Wait()
+}
+
+func makeDir(dir string) error { return disk.MakeDir(vfs.Default, dir) }
+
+// Listed adapts a list of openings for Create.
+func Listed(openings []network.Opening) iter.Seq2[network.Opening, error] {
+	return func(yield func(network.Opening, error) bool) {
+		for _, o := range openings {
+			if !yield(o, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,173 @@
+// Package folder reads and writes the folders that a network runs from.
+//
+// Create writes one folder for each replica, holding only that replica's
+// secrets, one for the emulator if there is one, and an admin folder from which
+// all the others can be made again. Each can be moved to a machine of its own.
+//
+// A process that runs from a folder calls Lock first and holds the lock until
+// it exits: that is how the others learn that it runs, and its pid.
+package folder
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pelletier/go-toml/v2"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// Names of the files that people and other packages refer to.
+const (
+	NetworkFile = "network.toml"
+	CAFile      = "ca.crt"
+	DataFolder  = "data"
+)
+
+const (
+	secretsFile = "secrets.toml"
+	version     = 1 // of every file here but the network file, which has its own
+)
+
+// AdminDir is where Create puts the admin folder.
+func AdminDir(root string) string { return filepath.Join(root, "admin") }
+
+// EmulatorDir is where Create puts the emulator's folder.
+func EmulatorDir(root string) string { return filepath.Join(root, "emulator") }
+
+// ReplicaDir is where Create puts a replica's folder. Its name counts from 1.
+func ReplicaDir(root string, n *network.Network, home entry.Outpost, slot int) string {
+	return filepath.Join(root, fmt.Sprintf("%s-%d", n.Name(home), slot+1))
+}
+
+// key is a secret, kept in hex.
+type key [32]byte
+
+func (k key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+func (k *key) UnmarshalText(text []byte) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(k) {
+		return errors.New("a key is 64 hex digits")
+	}
+	copy(k[:], raw)
+	return nil
+}
+
+// WriteFile durably replaces a file that only its owner may read.
+func WriteFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+// WriteTOML replaces a small settings file, adding the version.
+func WriteTOML(path string, v any) error {
+	body, err := toml.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(fmt.Appendf(nil, "version = %d\n", version), body...))
+}
+
+// ReadTOML reads what WriteTOML wrote. A missing file gives os.ErrNotExist.
+func ReadTOML(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var head struct{ Version byte }
+	if err := toml.Unmarshal(data, &head); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if len(data) == 0 {
+		return fmt.Errorf("%s is empty, as after a power loss soon after it was copied; copy it again, and run `sync`", path)
+	}
+	if err := disk.CheckVersion(path, head.Version, version); err != nil {
+		return err
+	}
+	if err := toml.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// readOptional is ReadTOML for a file whose absence means the zero value.
+func readOptional(path string, v any) error {
+	if err := ReadTOML(path, v); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// identity is what may never change in a network file once folders are made
+// from it: accounts, stamps and hashes all depend on it. Every folder keeps
+// it beside its secrets.
+func identity(n *network.Network) string {
+	id := bytes.NewBufferString(fmt.Sprintf("%s %d", n.ID, n.Genesis.UnixNano()))
+	if n.Emulator != nil {
+		id.WriteString(" emulated")
+	}
+	for _, o := range n.Outposts {
+		fmt.Fprintf(id, " %s/%d", o.Name, len(o.Replicas))
+	}
+	return id.String()
+}
+
+// loadNetwork reads a folder's network file, and checks that it is the one that
+// the folder was made for.
+func loadNetwork(dir, madeFor string) (*network.Network, error) {
+	path := filepath.Join(dir, NetworkFile)
+	n, err := network.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if identity(n) != madeFor {
+		return nil, fmt.Errorf("%s is the wrong network file: the folder was made for [%s] and the file describes [%s]; the id, the genesis, the outposts and their order never change", path, madeFor, identity(n))
+	}
+	if err := checkRunnable(n); err != nil {
+		return nil, fmt.Errorf("network file %s: %w", path, err)
+	}
+	return n, nil
+}
+
+func checkRunnable(n *network.Network) error {
+	if n.Emulator == nil && n.Speed != 1 {
+		return fmt.Errorf("speed is %v, but without an [emulator] time runs at speed 1", n.Speed)
+	}
+	for _, l := range n.Links {
+		if n.Emulator == nil && l.Via != "" {
+			return fmt.Errorf("link %s has a via address, but there is no [emulator]", n.FormatLink(l.ID()))
+		}
+	}
+	return n.CheckAddresses()
+}
+
+// WriteNetwork replaces the network file in a folder. A running process takes up
+// its addresses, and the rest when it next starts.
+func WriteNetwork(dir string, n *network.Network) error {
+	text, err := n.Marshal()
+	if err != nil {
+		return err
+	}
+	return WriteFile(filepath.Join(dir, NetworkFile), text)
+}

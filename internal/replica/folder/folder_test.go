@@ -1,0 +1,229 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+var testOpenings = []network.Opening{
+	{Account: entry.NewAccount(network.Mars, 7), Name: "Теплица 温室", Balance: 1<<53 + 1},
+	{Account: entry.NewAccount(network.Earth1, 1), Name: "Depot"},
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// production is the reference network with host names, which nothing here dials.
+func production() *network.Network {
+	n := network.Reference()
+	n.Speed = 1
+	for home, slot := range n.Slots() {
+		host := fmt.Sprintf("%s-%d.example", n.Name(home), slot+1)
+		n.Outposts[home].Replicas[slot] = network.Replica{API: host + ":1", Raft: host + ":2", Link: host + ":3"}
+	}
+	return n
+}
+
+func create(t *testing.T) *Admin {
+	return must(Create(t.TempDir(), production(), Listed(testOpenings)))
+}
+
+func (a *Admin) load(home entry.Outpost, slot int) *Replica {
+	return must(Load(ReplicaDir(a.Root(), a.Network, home, slot)))
+}
+
+func TestAReplicaHasItsOwnSecretsAndNoOthers(t *testing.T) {
+	admin := must(LoadAdmin(create(t).Root()))
+	moved := filepath.Join(t.TempDir(), "anywhere")
+	if err := os.Rename(admin.load(network.Mars, 1).Dir, moved); err != nil {
+		t.Fatal(err)
+	}
+	mars, earth := must(Load(moved)), admin.load(network.Earth1, 0)
+	there, back := network.LinkID{From: network.Earth1, To: network.Mars}, network.LinkID{From: network.Mars, To: network.Earth1}
+	if mars.Name() != "mars/2" || len(mars.LinkKeys) != 4 || mars.LinkKeys[there] != earth.LinkKeys[there] || mars.LinkKeys[there] == mars.LinkKeys[back] {
+		t.Errorf("%s has the link keys %x", mars.Name(), mars.LinkKeys)
+	}
+	if !slices.Equal(mars.Openings, []network.Opening{testOpenings[1], testOpenings[0]}) || mars.TokenKey != admin.TokenKey(network.Mars) {
+		t.Errorf("wrong openings or token key: %+v", mars)
+	}
+	lunaKey := earth.LinkKeys[network.LinkID{From: network.Earth1, To: network.Luna}]
+	_, authorityKey, _ := bytes.Cut(must(os.ReadFile(filepath.Join(admin.Dir, authorityFile))), []byte("PRIVATE KEY"))
+	foreign := []string{
+		hex.EncodeToString(admin.seed[:]), hex.EncodeToString(earth.TokenKey[:]), hex.EncodeToString(lunaKey[:]),
+		must(admin.Token(network.Mars)), string(authorityKey),
+	}
+	for _, file := range must(os.ReadDir(moved)) {
+		if info := must(file.Info()); !file.IsDir() && info.Mode().Perm() != 0o600 && file.Name() != openingsFile {
+			t.Errorf("%s has the mode %v", file.Name(), info.Mode())
+		}
+		content, _ := os.ReadFile(filepath.Join(moved, file.Name()))
+		if slices.ContainsFunc(foreign, func(secret string) bool { return bytes.Contains(content, []byte(secret)) }) {
+			t.Errorf("%s holds a secret that is not this replica's", file.Name())
+		}
+	}
+}
+
+// handshake gives the server's view of a connection, and whatever either side refused.
+func handshake(client, server *tls.Config) (tls.ConnectionState, error) {
+	near, far := net.Pipe()
+	refused := make(chan error, 1)
+	go func() {
+		defer near.Close()
+		_, err := tls.Client(near, client).Read(make([]byte, 1))
+		refused <- err
+	}()
+	conn := tls.Server(far, server)
+	// The pipe has no buffer, so two sides that both write would wait for ever.
+	_ = far.SetDeadline(time.Now().Add(2 * time.Second))
+	_, err := conn.Write([]byte{1})
+	far.Close()
+	return conn.ConnectionState(), errors.Join(err, <-refused)
+}
+
+func TestMutualTLSIsScopedToTheOutpost(t *testing.T) {
+	t.Parallel()
+	admin := create(t)
+	first, third := admin.load(network.Mars, 0).TLS, admin.load(network.Mars, 2).TLS
+	state, err := handshake(third.PeerClient(0), first.PeerServer())
+	if slot, _ := first.PeerSlot(state); err != nil || slot != 2 {
+		t.Fatalf("a fellow replica was taken for slot %d: %v", slot, err)
+	}
+	if _, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, first.Server()); err != nil {
+		t.Errorf("a client of the API: %v", err)
+	}
+	showing := func(stranger *TLS) *tls.Config {
+		c := third.PeerClient(0)
+		c.GetClientCertificate = stranger.PeerClient(0).GetClientCertificate
+		return c
+	}
+	for name, client := range map[string]*tls.Config{
+		"another outpost":  showing(admin.load(network.Luna, 2).TLS),
+		"another network":  showing(create(t).load(network.Mars, 2).TLS),
+		"no certificate":   {RootCAs: must(admin.CA()), ServerName: "mars-1.example"},
+		"the wrong server": third.PeerClient(1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := handshake(client, first.PeerServer()); err == nil || !strings.Contains(err.Error(), "certificate") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestARenewedCertificateIsUsedAtOnce(t *testing.T) {
+	admin := create(t)
+	r := admin.load(network.Luna, 0)
+	old := r.TLS.certificate()
+	for what, text := range map[string][]byte{
+		"half a file":       []byte("half a file"),
+		"another replica's": must(os.ReadFile(admin.load(network.Luna, 1).TLS.path)),
+		"another network's": must(os.ReadFile(create(t).load(network.Luna, 0).TLS.path)),
+	} {
+		if err := os.WriteFile(r.TLS.path, text, 0o600); err != nil || r.TLS.certificate() != old {
+			t.Fatalf("%s displaced the certificate: %v", what, err)
+		}
+		if _, err := r.TLS.Check(); err == nil {
+			t.Errorf("%s was not reported", what)
+		}
+	}
+	if err := admin.RenewCertificate(r.Dir, r.Home, r.Slot); err != nil || r.TLS.certificate().Leaf.Equal(old.Leaf) {
+		t.Fatalf("the old certificate is still in use: %v", err)
+	}
+}
+
+func TestLoadRefusesWhatWouldMisleadAReplica(t *testing.T) {
+	admin := create(t)
+	dir := admin.load(network.Mars, 0).Dir
+	for _, c := range []struct{ file, old, changed, want string }{
+		{NetworkFile, admin.Network.ID, "another", "wrong network file"},
+		{NetworkFile, "luna", "moon", "wrong network file"},
+		{NetworkFile, "speed = 1.0", "speed = 60", "without an [emulator]"},
+		{secretsFile, "version = 1", "version = 2", disk.ErrVersion.Error()},
+		{secretsFile, "replica = 1", "replica = 4", "no replica 4"},
+		{secretsFile, "mars>ceres", "mars>luna", "no key for the link mars>ceres"},
+		{openingsFile, "Depot", "Dep0t", disk.ErrCorrupt.Error()},
+	} {
+		path := filepath.Join(dir, c.file)
+		good := must(os.ReadFile(path))
+		_ = os.WriteFile(path, bytes.ReplaceAll(good, []byte(c.old), []byte(c.changed)), 0o600)
+		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+		_ = os.WriteFile(path, good, 0o600)
+	}
+	if _, err := Load(admin.Dir); err == nil || !strings.Contains(err.Error(), "not a replica's folder") {
+		t.Errorf("the admin folder: got %v", err)
+	}
+}
+
+func TestProductionHasNoFaults(t *testing.T) {
+	r := create(t).load(network.Mars, 0)
+	if err := WriteFaults(r.Dir, Faults{IsolateIn: true}); err != nil {
+		t.Fatal(err)
+	}
+	now := time.Now()
+	if f := must(r.Faults()); f != (Faults{}) || r.MissionTime(now) != entry.TimeOf(now) {
+		t.Errorf("faults %+v at %v", f, r.MissionTime(now).UTC())
+	}
+}
+
+func TestCreateRefusesBadAccountsAndOverwritesNothing(t *testing.T) {
+	good := testOpenings[0]
+	for want, bad := range map[string]network.Opening{
+		"mars:7 is listed twice": good,
+		"negative":               {Account: good.Account + 1, Balance: -1},
+		"add up to more":         {Account: good.Account + 1, Balance: entry.MaxAmount},
+		"not in this network":    {Account: entry.NewAccount(9, 1)},
+		"must be UTF-8":          {Account: good.Account + 1, Name: "\xff"},
+	} {
+		root := t.TempDir()
+		_, err := Create(root, production(), Listed([]network.Opening{good, bad}))
+		if left := must(os.ReadDir(root)); err == nil || !strings.Contains(err.Error(), want) || len(left) > 0 {
+			t.Errorf("got %v, want %q; left %v", err, want, left)
+		}
+	}
+	admin := create(t)
+	if _, err := Create(admin.Root(), production(), Listed(nil)); err == nil || admin.load(0, 0).Network.ID != admin.Network.ID {
+		t.Errorf("a second Create: %v", err)
+	}
+}
+
+func TestLockNamesItsHolder(t *testing.T) {
+	dir := t.TempDir()
+	unlock := must(Lock(dir))
+	_, err := Lock(dir)
+	if busy, ok := errors.AsType[*BusyError](err); !ok || busy.PID != os.Getpid() || Holder(dir) != os.Getpid() {
+		t.Errorf("a second Lock gave %v, and the holder is %d", err, Holder(dir))
+	}
+	if unlock(); Holder(dir) != 0 {
+		t.Errorf("process %d still holds it", Holder(dir))
+	}
+}
+
+func FuzzDecodeOpenings(f *testing.F) {
+	f.Add([]byte{1, 2, 3, 'a', 'b', 'c', 4, 200})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if openings, _ := decodeOpenings(data); len(openings) > len(data) {
+			t.Errorf("%d accounts from %d bytes", len(openings), len(data))
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// Replica is all that one replica needs in order to start.
+type Replica struct {
+	Dir      string // absolute
+	DataDir  string // the replica's own; missing or empty once wiped
+	Network  *network.Network
+	Home     entry.Outpost
+	Slot     int
+	Openings []network.Opening           // of every outpost, sorted by account
+	LinkKeys map[network.LinkID][32]byte // of the links to and from Home
+	TokenKey [32]byte                    // signs Home's tokens
+	TLS      *TLS
+	Anchor   Anchor // zero in production
+}
+
+type replicaSecrets struct {
+	Network  string         `toml:"network"`
+	Outpost  string         `toml:"outpost"`
+	Replica  int            `toml:"replica"`
+	TokenKey key            `toml:"token_key"`
+	LinkKeys map[string]key `toml:"link_keys"`
+}
+
+// Load reads a replica's folder. It does not touch the data.
+func Load(dir string) (*Replica, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	var secrets replicaSecrets
+	err = ReadTOML(filepath.Join(dir, secretsFile), &secrets)
+	if errors.Is(err, os.ErrNotExist) || err == nil && secrets.Outpost == "" {
+		return nil, fmt.Errorf("%s is not a replica's folder; point --dir at one that `meridian init` wrote, such as mars-1", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), Slot: secrets.Replica - 1, TokenKey: secrets.TokenKey}
+	if r.Network, err = loadNetwork(dir, secrets.Network); err != nil {
+		return nil, err
+	}
+	if err := r.adopt(secrets); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, secretsFile), err)
+	}
+	if r.Openings, err = readOpenings(dir); err != nil {
+		return nil, err
+	}
+	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Network.Name(r.Home), len(r.Peers())); err != nil {
+		return nil, err
+	}
+	if r.Network.Emulator != nil {
+		r.Anchor, err = ReadAnchor(dir)
+	}
+	return r, err
+}
+
+func (r *Replica) adopt(secrets replicaSecrets) (err error) {
+	if r.Home, err = r.Network.Outpost(secrets.Outpost); err != nil {
+		return err
+	}
+	if r.Slot < 0 || r.Slot >= len(r.Peers()) {
+		return fmt.Errorf("%s has no replica %d", secrets.Outpost, secrets.Replica)
+	}
+	r.LinkKeys = map[network.LinkID][32]byte{}
+	links, err := r.Network.SelectLinks(secrets.Outpost)
+	for _, id := range links {
+		k, ok := secrets.LinkKeys[r.Network.FormatLink(id)]
+		if !ok {
+			return fmt.Errorf("it has no key for the link %s, which the network file lists", r.Network.FormatLink(id))
+		}
+		r.LinkKeys[id] = k
+	}
+	return err
+}
+
+// RereadNetwork gives the network as the folder's file has it now.
+func (r *Replica) RereadNetwork() (*network.Network, error) {
+	return loadNetwork(r.Dir, identity(r.Network))
+}
+
+// Peers are the addresses of the outpost's replicas by slot, this one included.
+func (r *Replica) Peers() []network.Replica { return r.Network.Outposts[r.Home].Replicas }
+
+// Self is this replica's addresses. Bind them through network.ListenAddress.
+func (r *Replica) Self() network.Replica { return r.Peers()[r.Slot] }
+
+// Name is how people refer to the replica, such as "mars/2".
+func (r *Replica) Name() string { return r.Network.ReplicaName(r.Home, r.Slot) }
+
+// MissionTime is what this replica's wall clock shows, in mission time.
+func (r *Replica) MissionTime(wall time.Time) entry.Time { return r.Anchor.At(wall, r.Network.Speed) }

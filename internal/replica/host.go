@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// host is the real machine, and the emulated faults that it acts out.
+type host struct {
+	folder  *folder.Replica
+	version string
+	boot    string
+	started time.Time
+	uptime  time.Duration // of the machine, at started
+	faults  atomic.Pointer[folder.Faults]
+}
+
+func newHost(f *folder.Replica, version string) (*host, error) {
+	boot, err := witness.BootID()
+	if err != nil {
+		return nil, err
+	}
+	faults, err := f.Faults()
+	if err != nil {
+		return nil, err
+	}
+	var uptime unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime); err != nil {
+		return nil, err
+	}
+	// An emulated network's time stands still while it is stopped, which moves its anchor. That counts as a new boot.
+	h := &host{folder: f, version: version, boot: fmt.Sprint(boot, f.Anchor.Wall.UnixNano()), started: time.Now(), uptime: time.Duration(uptime.Nano())}
+	h.faults.Store(&faults)
+	return h, nil
+}
+
+func (h *host) Wall() entry.Time {
+	return h.folder.MissionTime(time.Now()).Add(h.faults.Load().ClockOffset)
+}
+
+func (h *host) Uptime() time.Duration {
+	return h.folder.Network.Mission(h.uptime + time.Since(h.started))
+}
+
+func (h *host) Boot() string { return h.boot }
+
+func (h *host) Describe(s *ReplicaStatus) {
+	expires, err := h.folder.TLS.Check()
+	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < certWarning
+	if err != nil {
+		s.CertTrouble = err.Error()
+	}
+	if self, err := procfs.Self(); err == nil { // on Linux only
+		if memory, err := self.Statm(); err == nil {
+			s.RSSBytes = int64(memory.Resident) * int64(os.Getpagesize())
+		}
+	}
+	usage, err := vfs.Default.GetDiskUsage(h.folder.DataDir)
+	if err != nil { // a wiped replica may have no data folder yet
+		usage, _ = vfs.Default.GetDiskUsage(h.folder.Dir)
+	}
+	s.DiskFreeBytes = int64(usage.AvailBytes)
+	if free := h.faults.Load().FreeDisk; free != nil {
+		s.DiskFreeBytes = *free
+	}
+}
+
+// fs is the real file system. In an emulated network its fsync can be made to fail.
+func (h *host) fs() vfs.FS {
+	if h.folder.Network.Emulator == nil {
+		return vfs.Default
+	}
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && h.faults.Load().FailFsync {
+			return fmt.Errorf("sync %s: %w (an emulated fault)", op.Path, syscall.EIO)
+		}
+		return nil
+	}))
+}

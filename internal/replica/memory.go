@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// memoryGoal leaves room under 512 MiB for the program's own code and for overshoot.
+const memoryGoal = 416 << 20
+
+// growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
+const growthPercent = 200
+
+// GovernMemory tunes the garbage collector of a process that runs one replica,
+// until ctx ends. It aims at memoryGoal. If the accounts need more than that,
+// it raises the limit, as a fixed one would have the collector run without pause.
+// GOMEMLIMIT in the environment turns it off.
+func GovernMemory(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
+	}
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for tick := time.Tick(time.Second); ; {
+		metrics.Read(sample)
+		debug.SetMemoryLimit(max(memoryGoal, int64(sample[0].Value.Uint64())*3/2))
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link/udp"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup/tcp"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// Node is a replica with real threads, sockets and disks.
+type Node struct {
+	*Replica
+	host      *host
+	runtime   *loop.Real
+	transport *tcp.Transport
+	socket    *udp.Socket
+	// resources are closed in reverse order.
+	resources []io.Closer
+
+	failure chan error
+	// ended is closed once the replica answers no more.
+	ended chan struct{}
+	end   func()
+}
+
+// Open starts the replica that f describes.
+func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err error) {
+	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), ended: make(chan struct{})}
+	n.end = sync.OnceFunc(func() { close(n.ended) })
+	defer func() {
+		if err != nil {
+			n.runtime.Stop()
+			err = errors.Join(err, n.release())
+		}
+	}()
+	if n.host, err = newHost(f, version); err != nil {
+		return nil, err
+	}
+	seen, err := witness.Open(f.Network.ID, f.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	n.resources = append(n.resources, seen)
+	listener, err := net.Listen("tcp", network.ListenAddress(f.Self().Raft))
+	if err != nil {
+		return nil, fmt.Errorf("listen for fellow replicas: %w", err)
+	}
+	n.transport = tcp.New(tcp.Config{Slot: f.Slot, Listener: listener, Addresses: raftAddresses(f.Peers()), Credentials: f.TLS, Log: log})
+	n.resources = append(n.resources, n.transport)
+	n.SetFaults(*n.host.faults.Load())
+	socket, err := udp.Listen(f.Network, f.Home, f.Slot, log)
+	if err != nil {
+		return nil, err
+	}
+	n.socket, n.resources = socket, append(n.resources, socket)
+	n.Replica, err = Start(Config{
+		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
+		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys,
+		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush,
+		Log: log, OnFatal: n.halt,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.transport.Serve(n.Group())
+	go socket.Serve(n.DeliverDatagram)
+	return n, nil
+}
+
+// SetAddresses reaches other replicas at their addresses in moved from now on.
+func (n *Node) SetAddresses(moved *network.Network) error {
+	n.socket.SetAddresses(moved)
+	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.config.Home].Replicas))
+}
+
+func raftAddresses(peers []network.Replica) (addresses []string) {
+	for _, peer := range peers {
+		addresses = append(addresses, peer.Raft)
+	}
+	return addresses
+}
+
+func (n *Node) halt(err error) {
+	select {
+	case n.failure <- err:
+	default:
+	}
+	n.end()
+}
+
+// Done gives the error that halted the replica. The process should then exit.
+func (n *Node) Done() <-chan error { return n.failure }
+
+// SetFaults changes the emulated faults that the replica acts out.
+func (n *Node) SetFaults(f folder.Faults) {
+	n.host.faults.Store(&f)
+	n.transport.Isolate(f.IsolateIn, f.IsolateOut)
+}
+
+// TokenTime is the time by which tokens expire.
+func (n *Node) TokenTime() time.Time {
+	if !n.host.folder.Anchor.Wall.IsZero() {
+		return time.Now() // mission time is emulated, and so are its faults
+	}
+	return n.Wall().UTC()
+}
+
+// HandOver passes the lead on, if this replica has it, ahead of a planned stop.
+func (n *Node) HandOver() {
+	_, _ = await(context.Background(), n, nil, func(done func(struct{}, error)) {
+		n.Group().HandOver(func() { done(struct{}{}, nil) })
+	})
+}
+
+// Close hands the lead over and stops.
+func (n *Node) Close() error {
+	n.HandOver()
+	n.links.Stop()
+	n.runtime.Stop()
+	n.Group().Stop()
+	n.end()
+	var err error
+	if l := n.ledger.Swap(nil); l != nil {
+		err = l.Close()
+	}
+	n.announce()
+	return errors.Join(err, n.release())
+}
+
+func (n *Node) release() (err error) {
+	for _, resource := range slices.Backward(n.resources) {
+		err = errors.Join(err, resource.Close())
+	}
+	return err
+}
+
+// await makes a call with a callback blocking. If the caller or the replica
+// gives up first, the error is unsettled.
+func await[T any](ctx context.Context, n *Node, unsettled error, call func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	call(func(value T, err error) { results <- result{value, err} })
+	var zero T
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return zero, errors.Join(unsettled, ctx.Err())
+	case <-n.ended:
+		return zero, unsettled
+	}
+}
+
+func awaitError(ctx context.Context, n *Node, call func(done func(error))) error {
+	_, err := await(ctx, n, ErrUnknown, func(done func(struct{}, error)) {
+		call(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Submit is SubmitAsync, blocking.
+func (n *Node) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
+	return await(ctx, n, ErrUnknown, func(done func(ledger.Receipt, error)) { n.SubmitAsync(b, done) })
+}
+
+// Read is ReadAsync, blocking.
+func (n *Node) Read(ctx context.Context) (*ledger.Ledger, error) {
+	return await(ctx, n, ErrUnavailable, n.ReadAsync)
+}
+
+// Inspect is InspectAsync, blocking.
+func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	return await(ctx, n, ErrUnavailable, n.InspectAsync)
+}
+
+// Confirm is ConfirmAsync, blocking.
+func (n *Node) Confirm(ctx context.Context, l *ledger.Ledger) error {
+	_, err := await(ctx, n, ErrUnavailable, func(done func(struct{}, error)) {
+		n.ConfirmAsync(l, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Control is ControlAsync, blocking.
+func (n *Node) Control(ctx context.Context, c ledger.Control) error {
+	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })
+}
+
+// Vouch is an operator's word that this replica's disk is current (R10).
+func (n *Node) Vouch(ctx context.Context) error { return awaitError(ctx, n, n.Group().Vouch) }
+
+// AcceptClock is AcceptClockAsync, blocking.
+func (n *Node) AcceptClock(ctx context.Context) (entry.Time, error) {
+	return await(ctx, n, ErrUnknown, n.AcceptClockAsync)
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// A note is an outpost's status as it crosses links, where bytes are dear.
+const (
+	// A note ends in an answer only if it has one to give, so that format 1 can read the others.
+	noteVersion, closingNoteVersion = 1, 2
+	// notePlans is how many of the nearest plans a note carries.
+	notePlans = 3
+)
+
+// roles lists the roles by their code in a note.
+var roles = []string{roleUnreachable, "leader", "follower", "candidate", "learner", "waiting", "rejoining"}
+
+// note is a status, and the start of each stream's chained hash at the count held.
+type note struct {
+	OutpostStatus
+	chains []chainPrefix
+	answer closing.Answer
+}
+
+type chainPrefix [6]byte
+
+func chainOf(view *streamstore.View, s entry.Outpost, count entry.Number) (chainPrefix, error) {
+	chain, err := view.Chain(s, count)
+	return chainPrefix(chain[:]), err
+}
+
+func (o *note) encode() []byte {
+	buf := wire.Int([]byte{noteVersion}, o.Clock)
+	since := func(t entry.Time) { buf = wire.Int(buf, o.Clock.Sub(t)) }
+	buf = append(wire.Uint(buf, o.FinalPosition), o.FinalHash[:]...)
+	buf = wire.Uint(buf, o.HeldBackBy)
+	for s := range o.Held {
+		buf = append(wire.Uint(buf, o.Held[s]), o.chains[s][:]...)
+		since(entry.Time(o.Watermarks[s]))
+	}
+	buf = wire.Uint(wire.Uint(buf, o.Leader+1), len(o.Roles))
+	for _, role := range o.Roles {
+		buf = wire.Uint(buf, max(slices.Index(roles, role), 0))
+	}
+	alarms := 0
+	for _, a := range o.Alarms {
+		alarms |= 1 << slices.Index(AlarmKinds, a.Kind)
+	}
+	buf = wire.Int(wire.Bytes(wire.Uint(buf, alarms), o.Version), o.Lead)
+	buf = wire.Int(wire.Int(buf, int64(min(o.DiskDays, 1e6)*10)), o.CertsExpire.Unix())
+	plans := slices.SortedFunc(slices.Values(o.Plans), func(a, b ledger.Plan) int { return a.Start.UTC().Compare(b.Start.UTC()) })
+	plans = plans[:min(len(plans), notePlans)]
+	buf = wire.Uint(buf, len(plans))
+	for _, p := range plans {
+		buf = wire.Bool(wire.Uint(buf, p.ID), p.Promised)
+		for _, t := range []entry.Time{p.PromiseAt, p.Start, p.End, p.Until} {
+			since(t)
+		}
+	}
+	buf = append(buf, o.ReadsFormat)
+	if o.answer.Involved() {
+		buf[0] = closingNoteVersion
+		buf = o.answer.Append(buf)
+	}
+	return buf
+}
+
+func decodeNote(data []byte, outposts int) (note, error) {
+	r := wire.Reader{Rest: data}
+	version := r.Byte()
+	if err := disk.CheckVersion("an outpost's note", version, closingNoteVersion); err != nil && version != noteVersion {
+		return note{}, err
+	}
+	o := note{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
+	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
+	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
+	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))
+	for s := range outposts {
+		o.Held = append(o.Held, entry.Number(r.Uint()))
+		copy(o.chains[s][:], r.Fixed(len(o.chains[s])))
+		o.Watermarks = append(o.Watermarks, entry.Stamp(since()))
+	}
+	o.Frontier, o.Leader = o.Watermarks[o.HeldBackBy], int(r.Below(256))-1
+	for range r.Count() {
+		o.Roles = append(o.Roles, roles[r.Below(uint64(len(roles)))])
+	}
+	alarms := r.Uint()
+	for i, kind := range AlarmKinds {
+		if alarms&(1<<i) != 0 {
+			o.Alarms = append(o.Alarms, Alarm{Kind: kind})
+		}
+	}
+	o.Version, o.Lead = string(r.Bytes()), time.Duration(r.Int())
+	o.DiskDays, o.CertsExpire = float64(r.Int())/10, time.Unix(r.Int(), 0).UTC()
+	for range r.Below(notePlans + 1) {
+		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
+	}
+	o.ReadsFormat = r.Byte()
+	if version == closingNoteVersion { // what follows in version 1 is about that format's restores
+		o.answer = closing.ReadAnswer(&r, outposts)
+	}
+	return o, r.Err()
+}

@@ -1,0 +1,220 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// exportAttempts bounds how often Export starts over because a running replica
+// saved a snapshot or wrote its log at the wrong moment.
+const exportAttempts = 20
+
+// Export copies a replica's newest snapshot, and the later entries that its
+// disk knows to be committed, to the new folder to. It only reads dir, and the
+// replica may be running. It returns the index of the last entry copied.
+func Export(fs vfs.FS, dir, to string) (index uint64, err error) {
+	return export(fs, dir, to, copying{})
+}
+
+// Salvage is Export for a replica that may be the last of its group. It copies
+// the whole log, since a disk learns that an entry is committed only after the
+// leader has answered for it. If the others committed something else in that
+// entry's place, the machine must find that out after the restoration.
+func Salvage(fs vfs.FS, dir, to string) (index uint64, err error) {
+	return export(fs, dir, to, copying{wholeLog: true})
+}
+
+func export(fs vfs.FS, dir, to string, c copying) (index uint64, err error) {
+	target := folder{fs, to}
+	if err := target.checkVacant(); err != nil {
+		return 0, err
+	}
+	for range exportAttempts {
+		index, err = c.copy(folder{fs, dir}, target)
+		// A segment of the log can be listed, and gone by the time that it is opened.
+		if !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return index, err
+}
+
+// Restoration says how to start an outpost again from a backup.
+type Restoration struct {
+	// From is what Export or Salvage wrote, or the folder of a stopped replica,
+	// which is salvaged. If it is empty, the new group starts from genesis.
+	From           string
+	Slot, Replicas int
+	// Lineage must not be zero, nor that of an earlier restoration of this outpost.
+	Lineage uint64
+	// Entry, if any, is committed after the backup's entries. Every replica
+	// applies it before anything new, so it can tell the machine of the restoration.
+	Entry []byte
+}
+
+// Restore makes dir the only voter of a new group. The other replicas must be
+// started with empty folders, and the group leads once enough have joined.
+// Replicas of the old group neither follow the new one nor lose their data to it.
+func Restore(fs vfs.FS, dir string, r Restoration) error {
+	target := folder{fs, dir}
+	if err := errors.Join(checkSlot(r.Slot, r.Replicas), target.checkVacant()); err != nil {
+		return err
+	}
+	if r.Lineage == 0 {
+		return errors.New("a restoration needs a lineage")
+	}
+	ms := founders(r.Replicas)
+	for slot := range ms {
+		ms[slot].learner = slot != r.Slot
+	}
+	c := copying{wholeLog: true, members: ms, extra: r.Entry}
+	if r.From == "" {
+		if err := c.fromGenesis(target); err != nil {
+			return err
+		}
+	} else if _, err := c.copy(folder{fs, r.From}, target); err != nil {
+		return fmt.Errorf("restore from %s: %w", r.From, err)
+	}
+	return target.writeIdentity(identity{lineage: r.Lineage, id: ms[r.Slot].id, replicas: r.Replicas})
+}
+
+// Replay gives a machine all that Salvage would save of dir, and leaves it
+// open. The machine works in a copy, in the new folder scratch.
+func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
+	end, err := Salvage(fs, dir, scratch)
+	if err != nil {
+		return err
+	}
+	f := folder{fs, scratch}
+	s, err := f.readSnapshot(f.path(snapshotName))
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Inspect(fs, f.path(logName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if err := open(f.state(s.generation), s.forMachine()); err != nil {
+		return err
+	}
+	for index := s.point.Index; index < end; {
+		entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if index++; len(e.Data) > 0 {
+				if err := apply(index, e.Data); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// copying says how a copy differs from its source. All that it has counts as committed.
+type copying struct {
+	wholeLog bool
+	members  members // nil keeps those of the source
+	extra    []byte  // an entry to add
+}
+
+func (c copying) fromGenesis(to folder) error {
+	log, err := raftlog.Create(to.fs, to.path(logName), raftlog.Point{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.addExtra(log), log.Close()); err != nil {
+		return err
+	}
+	return to.writeSnapshot(&stored{members: c.members})
+}
+
+// copy writes the snapshot last, so a copy that was cut short is never taken for whole.
+func (c copying) copy(from, to folder) (index uint64, err error) {
+	s, err := from.readSnapshot(from.path(snapshotName))
+	if err != nil {
+		return 0, err
+	}
+	files, err := transfer.Pin(from.fs, from.state(s.generation), s.files)
+	if err != nil {
+		return 0, err
+	}
+	defer func() {
+		if err = errors.Join(err, files.Close()); err != nil {
+			err = errors.Join(err, to.fs.RemoveAll(to.path(logName)), to.fs.RemoveAll(to.state(0)))
+		}
+	}()
+	if index, err = c.copyLog(from, to, s.point); err != nil {
+		return 0, err
+	}
+	if err := files.CopyTo(to.fs, to.state(0)); err != nil {
+		return 0, err
+	}
+	if s.generation = 0; c.members != nil {
+		s.members = c.members
+	}
+	return index, to.writeSnapshot(s)
+}
+
+func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64, err error) {
+	in, err := raftlog.Inspect(from.fs, from.path(logName))
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	end := snapshot.Index
+	switch {
+	case in.Has(snapshot) && c.wholeLog:
+		end = in.Last().Index
+	case in.Has(snapshot):
+		end = max(end, in.State().Commit)
+	case snapshot.Index < in.Base().Index:
+		return 0, disk.Corruptf("the log doesn't reach back to the snapshot")
+	}
+	out, err := raftlog.Create(to.fs, to.path(logName), snapshot)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	for out.Last().Index < end {
+		entries, err := in.Entries(out.Last().Index+1, end+1, maxApplyingBytes)
+		if err == nil {
+			err = appendCommitted(out, entries)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return end, c.addExtra(out)
+}
+
+func (c copying) addExtra(log *raftlog.Log) error {
+	if len(c.extra) == 0 {
+		return nil
+	}
+	return appendCommitted(log, []*pb.Entry{{Term: new(log.Last().Term + 1), Data: c.extra}})
+}
+
+// appendCommitted blanks changes of members, which mean nothing to a new group.
+func appendCommitted(log *raftlog.Log, entries []*pb.Entry) error {
+	record := &raftlog.Record{Prev: log.Last(), Entries: slices.Clone(entries)}
+	for i, e := range entries {
+		if e.GetType() != pb.EntryNormal {
+			record.Entries[i] = &pb.Entry{Term: e.Term}
+		}
+		record.State = raftlog.State{Term: e.GetTerm(), Commit: record.Prev.Index + uint64(i) + 1}
+	}
+	return log.Append(record)
+}

@@ -1,0 +1,168 @@
+package raftgroup_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+const backupDir = "/backup"
+
+// restore makes n the first replica of a new group, whose history is the
+// backup's and then one marker.
+func (c *cluster) restore(n *node) (marker uint64) { return c.restoreFrom(n, backupDir) }
+
+func (c *cluster) restoreFrom(n *node, dir string) (marker uint64) {
+	c.kill(n)
+	c.must(n.disk.RemoveAll(dataDir))
+	marker = uint64(len(c.proposals))
+	c.proposals = append(c.proposals, &proposal{value: marker})
+	c.must(raftgroup.Restore(n.disk, dataDir, raftgroup.Restoration{
+		From: dir, Slot: n.slot, Replicas: len(c.nodes), Lineage: 1 + marker,
+		Entry: binary.LittleEndian.AppendUint64(nil, marker),
+	}))
+	c.start(n)
+	return marker
+}
+
+// backUp exports a running replica, and gives the length of the history in the backup.
+func (c *cluster) backUp(n *node) int {
+	c.commit(1) // whose record says that the rest is committed
+	_, err := raftgroup.Export(n.disk, dataDir, backupDir)
+	c.must(err)
+	return len(c.history) - 1
+}
+
+func TestRestore(t *testing.T) {
+	for _, snapshotEvery := range []int{0, 20} {
+		for _, size := range []int{1, 3, 5} {
+			c := newCluster(t, 1, size)
+			c.snapshotEvery = snapshotEvery
+			c.start(c.nodes...)
+			c.commit(30)
+			if size > 1 { // so that the backup holds changes of members
+				c.followers()[0].group.Damaged(errors.New("a bad block"))
+				c.sim.Run(time.Second)
+			}
+			n := c.awaitLeader()
+			kept := c.backUp(n)
+			c.commit(30)
+			c.kill(c.nodes...)
+			c.history = c.history[:kept]
+			marker := c.restore(n)
+			for _, other := range c.nodes {
+				if other != n {
+					c.sim.Run(2 * time.Second)
+					c.require(c.leader() == nil || other.slot == size-1, "led with too few disks")
+					other.wipe()
+					c.start(other)
+				}
+			}
+			c.converge()
+			c.require(c.history[kept] == marker, "the marker doesn't follow the backup")
+		}
+	}
+}
+
+// joinEmpty starts all but n with empty disks.
+func (c *cluster) joinEmpty(n *node) {
+	for _, other := range c.nodes {
+		if other != n {
+			other.wipe()
+			c.start(other)
+		}
+	}
+	c.converge()
+}
+
+func TestRestoreFromGenesis(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		c := startedCluster(t, 1, size)
+		c.commit(5)
+		c.kill(c.nodes...)
+		c.history = nil
+		marker := c.restoreFrom(c.nodes[0], "")
+		c.joinEmpty(c.nodes[0])
+		c.require(c.history[0] == marker, "the marker is not the first entry")
+	}
+}
+
+// The power fails as the leader answers, so no disk knows yet that the last entry is committed.
+func TestTheLastDiskKeepsAllThatWasAnswered(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	last := c.followers()[0]
+	c.followers()[1].isolate(true)
+	c.commit(5)
+	c.cutPower(c.nodes...)
+	answered := slices.Clone(c.history)
+	committed, err := raftgroup.Export(last.disk, dataDir, "/committed")
+	c.must(err)
+	whole, err := raftgroup.Salvage(last.disk, dataDir, backupDir)
+	c.must(err)
+	c.require(whole > committed, "the disk knew of every commit, so this tests nothing")
+
+	var replayed []uint64
+	c.must(raftgroup.Replay(last.disk, dataDir, "/scratch", func(string, *raftgroup.Snapshot) error { return nil }, func(_ uint64, data []byte) error {
+		replayed = append(replayed, binary.LittleEndian.Uint64(data))
+		return nil
+	}))
+	c.require(len(replayed) > 0 && slices.Equal(replayed, answered[len(answered)-len(replayed):]), "replayed %v of %v", replayed, answered)
+
+	for _, n := range c.nodes {
+		n.isolate(false)
+	}
+	marker := c.restore(last)
+	c.joinEmpty(last)
+	c.require(c.history[len(answered)] == marker, "the marker doesn't follow the last answered entry")
+}
+
+func TestRestoreBesideALiveMajorityHarmsNothing(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	n := c.followers()[0]
+	c.backUp(n)
+	c.commit(30)
+	c.restore(n)
+	c.sim.Run(5 * time.Second)
+	c.commit(30)
+	s := n.group.Status()
+	c.require(s.Role == raftgroup.RoleWaiting && strings.Contains(s.Why, "restored from a backup"), "the restored replica is at work")
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	n := c.leader()
+	c.backUp(n)
+	c.flipBit(n.disk, c.files(n.disk, backupDir+"/state-0")[0])
+	err := raftgroup.Restore(n.disk, "/new", raftgroup.Restoration{From: backupDir, Replicas: 3, Lineage: 1})
+	c.require(errors.Is(err, disk.ErrCorrupt) && len(c.files(n.disk, "/new")) == 0, "got %v", err)
+}
+
+// The replica saves snapshots and drops old files before each of a backup's reads in turn.
+func TestBackupOutlastsTheReplicaMovingOn(t *testing.T) {
+	c := startedCluster(t, 1, 1)
+	n := c.leader()
+	for before, reached := 1, true; reached; before++ {
+		reads := 0
+		fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsRead && strings.HasPrefix(op.Path, dataDir) {
+				if reads++; reads == before {
+					c.commit(150)
+				}
+			}
+			return nil
+		}))
+		_, err := raftgroup.Export(fs, dataDir, backupDir)
+		c.require(err == nil, "moving on before read %d: %v", before, err)
+		c.must(raftgroup.Restore(n.disk, "/new", raftgroup.Restoration{From: backupDir, Replicas: 1, Lineage: 1}))
+		c.must(errors.Join(n.disk.RemoveAll(backupDir), n.disk.RemoveAll("/new")))
+		reached = reads >= before
+	}
+}

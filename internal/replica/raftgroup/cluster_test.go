@@ -1,0 +1,346 @@
+package raftgroup_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+const (
+	dataDir = "/data"
+	ms      = time.Millisecond
+)
+
+// cluster is a simulated group, its network and its clients.
+type cluster struct {
+	t     testing.TB
+	sim   *loop.Sim
+	rand  *rand.Rand
+	nodes []*node
+
+	options       raftgroup.Options
+	snapshotEvery int
+	// loss is the share of messages dropped, and as many again are repeated late.
+	loss      float64
+	diskDelay time.Duration
+	// intercept, if set, may take a message off the network, and call arrive later or never.
+	intercept func(from, to *node, arrive func()) (taken bool)
+
+	history      []uint64
+	acknowledged int // the length of the history that clients have been told of
+	proposals    []*proposal
+	reads        int
+}
+
+// node is a machine, which outlives its processes.
+type node struct {
+	slot    int
+	disk    *vfs.MemFS
+	fs      vfs.FS // disk, with faults
+	witness *witness.Memory
+	// onWrite sees each operation that changes the disk, and may fail it.
+	onWrite    func(errorfs.Op) error
+	deaf, mute bool
+	diskDelay  time.Duration
+
+	process *loop.Process // nil while it is down
+	paused  bool
+	group   *raftgroup.Group
+	machine *machine
+	fatal   error
+}
+
+type proposal struct {
+	value            uint64
+	on               *loop.Process
+	settled, applied bool
+	err              error
+}
+
+func (p *proposal) refused() bool { return p.err != nil && !errors.Is(p.err, raftgroup.ErrUnknown) }
+
+func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
+	c := &cluster{t: t, sim: loop.NewSim(seed), snapshotEvery: 20}
+	c.rand = c.sim.Rand
+	c.options = raftgroup.Options{SegmentBytes: 2 << 10, CacheBytes: 1 << 10, RetainBytes: 1 << 10, CatchUpBytes: 64 << 10, ChunkBytes: 200, TransferRate: 100 << 10}
+	c.sim.Delay = func(name string) time.Duration {
+		if slot, ok := strings.CutPrefix(name, "raft-log "); ok {
+			return c.upTo(ms) + c.diskDelay + c.nodes[slot[0]-'0'].diskDelay
+		}
+		return c.upTo(100 * time.Microsecond)
+	}
+	for slot := range replicas {
+		n := &node{slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
+		c.must(raftgroup.Format(n.disk, dataDir, slot, replicas))
+		c.nodes = append(c.nodes, n)
+	}
+	return c
+}
+
+// startedCluster has a leader, and some history on every replica.
+func startedCluster(t testing.TB, seed uint64, replicas int) *cluster {
+	c := newCluster(t, seed, replicas)
+	c.start(c.nodes...)
+	c.commit(30)
+	c.converge()
+	return c
+}
+
+func (c *cluster) require(ok bool, format string, args ...any) {
+	if !ok {
+		c.t.Helper()
+		for _, n := range c.nodes {
+			if n.process != nil {
+				c.t.Logf("slot %d: %+v", n.slot, n.group.Status())
+			}
+		}
+		c.t.Fatalf("at %v: %s", c.sim.Now(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	c.require(err == nil, "%v", err)
+}
+
+func (c *cluster) upTo(d time.Duration) time.Duration { return time.Duration(c.rand.Int64N(int64(d))) }
+
+// runtime names a process's loops after its slot, so that one disk can be slow.
+type runtime struct {
+	*loop.Process
+	slot int
+}
+
+func (r runtime) NewLoop(name string) loop.Loop {
+	return r.Process.NewLoop(fmt.Sprint(name, " ", r.slot))
+}
+
+func (c *cluster) start(nodes ...*node) {
+	for _, n := range nodes {
+		c.must(c.tryStart(n))
+	}
+}
+
+func (c *cluster) tryStart(n *node) error {
+	process, started := c.sim.NewProcess(), false
+	n.fs = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if started && n.process != process {
+			return errorfs.ErrInjected // the rest of the task in which it died
+		}
+		if n.onWrite == nil || op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		return n.onWrite(op)
+	}))
+	m := &machine{c: c, n: n}
+	g, err := raftgroup.Start(raftgroup.Config{
+		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
+		Transport: port{c, n, process}, Witness: n.witness, Machine: m, ApplyLoop: process.NewLoop("apply"),
+		Log: c.logger(n), Options: c.options,
+		OnFatal: func(err error) {
+			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)
+			n.fatal = err
+			c.kill(n)
+		},
+	})
+	if err == nil {
+		m.group, started = g, true
+		n.process, n.group, n.machine, n.paused, n.fatal = process, g, m, false, nil
+	}
+	return err
+}
+
+func (c *cluster) logger(n *node) *slog.Logger {
+	if !*trace {
+		return nil
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Duration("at", c.sim.Now())
+		}
+		return a
+	}})).With("replica", n.slot)
+}
+
+// port is one process's end of the network.
+type port struct {
+	c       *cluster
+	from    *node
+	process *loop.Process
+}
+
+func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
+	c := p.c
+	if p.from.process != p.process || c.rand.Float64() < c.loss {
+		return
+	}
+	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
+	c.carry(p.from, c.nodes[to], 100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
+	if c.rand.Float64() < c.loss {
+		c.carry(p.from, c.nodes[to], c.upTo(time.Second), deliver)
+	}
+}
+
+func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {
+	if from.mute || to.deaf {
+		return
+	}
+	land := func() {
+		if to.process != nil {
+			arrive(to.group)
+		}
+	}
+	if c.intercept == nil || !c.intercept(from, to, land) {
+		c.sim.After(delay, land)
+	}
+}
+
+// kill ends processes, whose connections then close.
+func (c *cluster) kill(nodes ...*node) {
+	for _, n := range nodes {
+		if n.process == nil {
+			continue
+		}
+		n.process.Kill()
+		n.process = nil
+		for _, other := range c.nodes {
+			c.carry(n, other, 200*time.Microsecond+c.upTo(ms), func(g *raftgroup.Group) { g.PeerDown(n.slot) })
+		}
+	}
+}
+
+// cutPower loses the process, the witness and what was not synced, without a word to the peers.
+func (c *cluster) cutPower(nodes ...*node) {
+	for _, n := range nodes {
+		if n.process != nil {
+			n.process.Kill()
+		}
+		n.process, n.disk, n.witness = nil, n.disk.CrashClone(vfs.CrashCloneCfg{}), &witness.Memory{}
+	}
+}
+
+func (c *cluster) copyDisk(n *node) *vfs.MemFS {
+	return n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func (n *node) isolate(on bool) { n.deaf, n.mute = on, on }
+
+func (n *node) pause(on bool) {
+	if n.paused = on; on {
+		n.process.Pause()
+	} else {
+		n.process.Resume()
+	}
+}
+
+func (c *cluster) propose(n *node) *proposal {
+	p := &proposal{value: uint64(len(c.proposals)), on: n.process}
+	c.proposals = append(c.proposals, p)
+	data := binary.LittleEndian.AppendUint64(nil, p.value)
+	n.group.Propose(append(data, make([]byte, c.rand.IntN(4)*40)...), p, func(err error) { c.settle(p, err) })
+	return p
+}
+
+func (c *cluster) settle(p *proposal, err error) {
+	c.require(!p.settled, "value %d settled twice", p.value)
+	p.settled, p.err = true, err
+	c.require(!p.applied || !p.refused(), "value %d was applied and then refused: %v", p.value, err)
+}
+
+// read checks that a read that succeeds sees all that any replica had applied before it.
+func (c *cluster) read(n *node) *proposal {
+	outcome, before, m := &proposal{}, len(c.history), n.machine
+	n.group.Read(func(err error) {
+		c.settle(outcome, err)
+		if err == nil {
+			c.reads++
+			c.require(m.open && len(m.values) >= before, "slot %d read %d values after %d were applied", n.slot, len(m.values), before)
+		}
+	})
+	return outcome
+}
+
+func (c *cluster) await(limit time.Duration, what string, done func() bool) {
+	c.t.Helper()
+	for end := c.sim.Now() + limit; !done(); c.sim.Run(ms) {
+		c.require(c.sim.Now() < end, "waited %v for %s", limit, what)
+	}
+}
+
+// outcome waits for a request, which must be settled within two seconds.
+func (c *cluster) outcome(p *proposal) error {
+	c.t.Helper()
+	c.await(2*time.Second, "an answer", func() bool { return p.settled })
+	return p.err
+}
+
+// leader is the reachable replica that leads in the highest term, if there is one.
+func (c *cluster) leader() (leader *node) {
+	for _, n := range c.nodes {
+		if n.process != nil && !n.paused && !n.mute && n.machine.leading && (leader == nil || n.group.Status().Term > leader.group.Status().Term) {
+			leader = n
+		}
+	}
+	return leader
+}
+
+func (c *cluster) awaitLeader() *node {
+	c.t.Helper()
+	c.await(20*time.Second, "a leader", func() bool { return c.leader() != nil })
+	return c.leader()
+}
+
+// followers are the nodes but the leader, from the slot after it.
+func (c *cluster) followers() (nodes []*node) {
+	leader := c.awaitLeader()
+	for i := 1; i < len(c.nodes); i++ {
+		nodes = append(nodes, c.nodes[(leader.slot+i)%len(c.nodes)])
+	}
+	return nodes
+}
+
+// commit has n more values acknowledged.
+func (c *cluster) commit(n int) {
+	c.t.Helper()
+	for end := c.sim.Now() + time.Minute; n > 0; {
+		p := c.propose(c.awaitLeader())
+		c.await(10*time.Second, "an answer", func() bool { return p.settled })
+		c.require(c.sim.Now() < end, "proposals keep failing: %v", p.err)
+		if p.err == nil {
+			n--
+		}
+	}
+}
+
+// settled reports whether every running replica is a voter with the whole history.
+func (c *cluster) settled() bool {
+	for _, n := range c.nodes {
+		if n.process == nil {
+			continue
+		}
+		s := n.group.Status()
+		if s.Role != raftgroup.RoleLeader && s.Role != raftgroup.RoleFollower || !s.HasMajority || s.Leader < 0 || len(n.machine.values) < len(c.history) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) converge() {
+	c.t.Helper()
+	c.commit(1)
+	c.await(30*time.Second, "the replicas to converge", c.settled)
+}

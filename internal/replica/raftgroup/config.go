@@ -1,0 +1,144 @@
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// The ways in which a request fails. Only ErrUnknown leaves a proposal in doubt.
+var (
+	ErrNotLeader  = errors.New("this replica is not the leader")
+	ErrNoMajority = errors.New("no majority of the outpost's replicas is available")
+	ErrOverloaded = errors.New("the replica has too much work queued")
+	ErrUnknown    = errors.New("the leader was lost before the outcome was known")
+	// ErrSuperseded refuses a snapshot whose machine has been closed, or that
+	// is older than the one on disk.
+	ErrSuperseded = errors.New("the snapshot has been superseded")
+)
+
+// MaxProposal is the size of the largest proposal.
+const MaxProposal = 32 << 20
+
+// MaxMessage bounds what a Transport has to carry in one message.
+const MaxMessage = MaxProposal + 1<<20
+
+// Snapshot is a machine's state after the entry at Index.
+type Snapshot struct {
+	Index uint64
+	State []byte
+	// Files are relative to the machine's folder, and may be in sub-folders.
+	Files []disk.File
+	// Verify, if set, fails if Files are no longer as the machine wrote them.
+	// SaveSnapshot calls it once it has taken their checksums, which would
+	// otherwise vouch for any damage since the last snapshot.
+	Verify func() error
+}
+
+// Committed is an entry of the log. Indexes rise, but skip the group's own entries.
+type Committed struct {
+	Index uint64
+	// Data is read-only, and may be kept.
+	Data []byte
+	// Tag is the proposer's, on the replica that proposed the entry.
+	Tag any
+}
+
+// Machine is the replicated state machine. It is called on Config.ApplyLoop.
+// An error that wraps disk.ErrCorrupt makes the replica rejoin, and any other is fatal.
+type Machine interface {
+	// Open is called at start, after a snapshot is installed and after
+	// rejoining. dir exists. snap is nil at genesis.
+	Open(dir string, snap *Snapshot) error
+	// Close follows a successful Open. Once it returns, the machine must not
+	// touch its files, nor call SaveSnapshot or Damaged on their account.
+	Close()
+	// Apply applies entries in order.
+	Apply(entries []Committed) error
+	// Lead says that this replica leads and has applied all of earlier terms,
+	// or that it no longer leads.
+	Lead(leading bool)
+}
+
+// Lane is a class of traffic. No lane may hold up another.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneControl Lane = iota // heartbeats, votes, acknowledgements and gossip
+	LaneLog                 // entries
+	LaneBulk                // snapshots and asides
+	Lanes       = iota
+)
+
+// Transport carries messages to the other replicas' Deliver. It may drop,
+// repeat and reorder them, but not change them.
+type Transport interface {
+	// Send never blocks, and is called from several loops. msg is read-only, and may be kept.
+	Send(to int, lane Lane, msg []byte)
+}
+
+// Witness remembers how far the disk has got. Package witness has a real one and a simulated one.
+type Witness interface {
+	Last() (witness.Mark, bool)
+	Note(witness.Mark) error
+}
+
+// Config is what a replica is made of.
+type Config struct {
+	Runtime        loop.Runtime
+	FS             vfs.FS
+	Dir            string
+	Slot, Replicas int
+	Transport      Transport
+	Witness        Witness
+	Machine        Machine
+	ApplyLoop      loop.Loop
+	Log            *slog.Logger
+	// OnGossip, if set, gets what a fellow replica passed to Gossip. It runs in Deliver.
+	OnGossip func(slot int, data []byte)
+	// OnAside, if set, gets what a fellow replica passed to TellLeader. It must not block.
+	OnAside func(data []byte)
+	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
+	Space func(slot int) Space
+	// OnDigest, if set, gets what a fellow replica passed to SendDigest. It runs in Deliver.
+	OnDigest func(slot int, data []byte)
+	// OnFatal is called once, when the replica has halted on an error such as
+	// a failed sync. The process should exit.
+	OnFatal func(error)
+	Options Options
+}
+
+// Options are sizes. The zero value of each is right for production.
+type Options struct {
+	// SegmentBytes is the size of a log file. A simulation should use a few KiB.
+	SegmentBytes int64
+	// CacheBytes of the newest entries stay in memory.
+	CacheBytes int
+	// PendingBytes bounds the proposals that await their outcome.
+	PendingBytes int64
+	// RetainBytes of log are kept behind the snapshot for a peer that lacks
+	// them. A leader keeps CatchUpBytes while that peer is up.
+	RetainBytes, CatchUpBytes int64
+	// Snapshots are copied in chunks of ChunkBytes, at TransferRate bytes a second.
+	ChunkBytes, TransferRate int64
+}
+
+func (o Options) withDefaults() Options {
+	return Options{
+		SegmentBytes: cmp.Or(o.SegmentBytes, raftlog.DefaultSegmentBytes),
+		CacheBytes:   cmp.Or(o.CacheBytes, 8<<20),
+		PendingBytes: cmp.Or(o.PendingBytes, 32<<20),
+		RetainBytes:  cmp.Or(o.RetainBytes, 256<<20),
+		CatchUpBytes: cmp.Or(o.CatchUpBytes, 2<<30),
+		ChunkBytes:   cmp.Or(o.ChunkBytes, 1<<20),
+		TransferRate: cmp.Or(o.TransferRate, 100<<20),
+	}
+}

@@ -1,0 +1,236 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+const (
+	folderVersion = 1
+
+	identityName = "identity"
+	snapshotName = "snapshot"
+	logName      = "log"
+	statePrefix  = "state-"
+	// A snapshot that is being fetched: its files, and its description.
+	incomingName = "incoming"
+	offeredName  = "offered"
+)
+
+// folder is the layout of a replica's directory.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f folder) state(generation uint64) string {
+	return f.path(statePrefix + strconv.FormatUint(generation, 10))
+}
+
+// identity says whose disk this is. It is written last and removed first, so a
+// folder that has one is complete.
+type identity struct {
+	// lineage is zero until the outpost is restored from a backup. Replicas of
+	// different lineages share no history, and ignore each other.
+	lineage  uint64
+	id       uint64
+	replicas int
+}
+
+// Format makes the folder of a founding member. It is for a new outpost only.
+func Format(fs vfs.FS, dir string, slot, replicas int) error {
+	f := folder{fs, dir}
+	if err := errors.Join(checkSlot(slot, replicas), f.checkVacant()); err != nil {
+		return err
+	}
+	return f.format(identity{id: uint64(slot + 1), replicas: replicas})
+}
+
+func (f folder) checkVacant() error {
+	for _, name := range []string{identityName, snapshotName, logName} {
+		if _, err := f.fs.Stat(f.path(name)); err == nil {
+			return fmt.Errorf("%s already holds a replica's data; move it away first", f.dir)
+		}
+	}
+	return nil
+}
+
+func (f folder) format(id identity) error {
+	log, err := raftlog.Create(f.fs, f.path(logName), raftlog.Point{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(log.Close(), f.writeSnapshot(&stored{members: founders(id.replicas)})); err != nil {
+		return err
+	}
+	return f.writeIdentity(id)
+}
+
+func (f folder) writeIdentity(id identity) error {
+	return disk.WriteFile(f.fs, f.path(identityName), folderVersion, wire.Uint(wire.Uint(wire.Uint(nil, id.lineage), id.id), id.replicas))
+}
+
+func (f folder) read(path string) (wire.Reader, error) {
+	data, err := disk.ReadFile(f.fs, path, folderVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		err = disk.Corruptf("%s is missing", path)
+	}
+	return wire.Reader{Rest: data}, err
+}
+
+func (f folder) readIdentity(slot, replicas int) (identity, error) {
+	in, err := f.read(f.path(identityName))
+	if err != nil {
+		return identity{}, err
+	}
+	id := identity{lineage: in.Uint(), id: in.Uint(), replicas: int(in.Below(maxReplicas + 1))}
+	if in.Close() != nil {
+		return id, disk.Corruptf("%s is malformed", f.path(identityName))
+	}
+	if slotOf(id.id) != slot || id.replicas != replicas {
+		return id, fmt.Errorf("%s holds the data of slot %d of %d, not slot %d of %d; use this replica's own data, or an empty folder",
+			f.dir, slotOf(id.id), id.replicas, slot, replicas)
+	}
+	return id, nil
+}
+
+// stored is a snapshot as it is on disk.
+type stored struct {
+	point raftlog.Point
+	state []byte
+	files []transfer.File
+	// generation names the machine's folder, so that replacing this one file
+	// switches to a fetched snapshot and all its files at once.
+	generation uint64
+	members    members
+}
+
+// forMachine is nil at genesis.
+func (s *stored) forMachine() *Snapshot {
+	if s.point.Index == 0 {
+		return nil
+	}
+	snap := &Snapshot{Index: s.point.Index, State: s.state}
+	for _, file := range s.files {
+		snap.Files = append(snap.Files, file.File)
+	}
+	return snap
+}
+
+func (f folder) writeSnapshot(s *stored) error {
+	data := s.members.append(wire.Uint(wire.Uint(wire.Uint(nil, s.generation), s.point.Index), s.point.Term))
+	data = wire.Uint(data, len(s.files))
+	for _, file := range s.files {
+		data = wire.Uint(wire.Int(wire.Bytes(data, file.Name), file.Size), file.Sum)
+	}
+	return disk.WriteFile(f.fs, f.path(snapshotName), folderVersion, append(data, s.state...))
+}
+
+func (f folder) readSnapshot(path string) (*stored, error) {
+	in, err := f.read(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := decodeSnapshot(&in)
+	if err != nil {
+		return nil, disk.Corruptf("%s is malformed", path)
+	}
+	return s, nil
+}
+
+func decodeSnapshot(in *wire.Reader) (*stored, error) {
+	s := &stored{generation: in.Uint()}
+	s.point.Index, s.point.Term, s.members = in.Uint(), in.Uint(), readMembers(in)
+	for range in.Count() {
+		file := transfer.File{File: disk.File{Name: string(in.Bytes()), Size: in.Int()}, Sum: uint32(in.Below(1 << 32))}
+		if !transfer.Valid(file.File) {
+			return nil, wire.ErrMalformed
+		}
+		s.files = append(s.files, file)
+	}
+	s.state = in.Rest
+	return s, in.Err()
+}
+
+// states lists the machine's folders. Only a crash leaves more than one.
+func (f folder) states() ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	slices.Sort(names)
+	var paths []string
+	for _, name := range names {
+		if strings.HasPrefix(name, statePrefix) {
+			paths = append(paths, f.path(name))
+		}
+	}
+	return paths, err
+}
+
+// tidy makes what the last process left durable, and then leaves the machine
+// just the folder of the given generation.
+func (f folder) tidy(generation uint64) error {
+	if err := disk.SyncDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	states, err := f.states()
+	for _, path := range states {
+		if path != f.state(generation) {
+			err = errors.Join(err, f.fs.RemoveAll(path))
+		}
+	}
+	return errors.Join(err, disk.MakeDir(f.fs, f.state(generation)))
+}
+
+// install switches to the snapshot that has been fetched.
+func (f folder) install(generation uint64) error {
+	s, err := f.readSnapshot(f.path(offeredName))
+	if err != nil {
+		return err
+	}
+	s.generation = generation
+	if err := f.fs.Rename(f.path(incomingName), f.state(generation)); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	if err := f.writeSnapshot(s); err != nil {
+		return err
+	}
+	return f.dropIncoming()
+}
+
+func (f folder) dropIncoming() error {
+	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
+}
+
+// clear discards the replica. The machine's files become the start of the next
+// fetch, which keeps only the bytes that match its source.
+func (f folder) clear() error {
+	if err := disk.MakeDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	if err := errors.Join(f.fs.RemoveAll(f.path(identityName)), disk.SyncDir(f.fs, f.dir)); err != nil {
+		return err
+	}
+	states, err := f.states()
+	for _, path := range states {
+		if _, missing := f.fs.Stat(f.path(incomingName)); missing != nil {
+			err = errors.Join(err, f.fs.Rename(path, f.path(incomingName)))
+		}
+		err = errors.Join(err, f.fs.RemoveAll(path))
+	}
+	return errors.Join(err, f.fs.RemoveAll(f.path(logName)), disk.SyncDir(f.fs, f.dir))
+}

@@ -1,0 +1,175 @@
+package raftgroup
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+)
+
+const (
+	helloTicks = 2
+	// upTicks is how long a peer counts as up after its last hello.
+	upTicks = 12
+	// steadyTicks is how long a process must keep asking to rejoin. A late
+	// message from one that has since been replaced then removes nobody.
+	steadyTicks = 3
+)
+
+// standing is what a replica knows of its own disk.
+type standing byte
+
+const (
+	standingEmpty   standing = iota // it has nothing that it trusts, and is rejoining
+	standingUnsure                  // it has no witness
+	standingCurrent                 // it has all that it ever answered for
+	standings
+)
+
+// hello is what replicas keep telling each other outside Raft.
+type hello struct {
+	run, serial uint64
+	// echo is the receiver's run. It proves that the rest is no older than the
+	// receiver's process, and covers all that the sender had by then.
+	echo     uint64
+	standing standing
+
+	id, term uint64
+	last     raftlog.Point // on disk
+	commit   raftlog.Point // committed, and on disk
+	applied  uint64
+	leading  bool
+	members  members
+
+	// A rejoining replica asks, with ticket, to replace this id.
+	ticket, replaces uint64
+}
+
+func (h *hello) numbers() []*uint64 {
+	return []*uint64{&h.run, &h.serial, &h.echo, &h.id, &h.term, &h.last.Term, &h.last.Index, &h.commit.Term, &h.commit.Index, &h.applied, &h.ticket, &h.replaces}
+}
+
+func (h *hello) append(dst []byte) []byte {
+	for _, v := range h.numbers() {
+		dst = wire.Uint(dst, *v)
+	}
+	return h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
+}
+
+func decodeHello(body []byte) (hello, error) {
+	var h hello
+	in := wire.Reader{Rest: body}
+	for _, v := range h.numbers() {
+		*v = in.Uint()
+	}
+	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
+	return h, in.Close()
+}
+
+// peer is what is known of the replica in another slot.
+type peer struct {
+	hello hello
+	// since is the tick at which its run was first heard.
+	since, upUntil int
+	// echo is the peer's run, once this replica's disk has all that it had been sent before.
+	echo uint64
+	// trouble is why the peer's last message was refused.
+	trouble string
+}
+
+func (g *Group) isUp(slot int) bool { return g.ticks < g.peers[slot].upUntil }
+
+func (g *Group) greetAll() {
+	for slot := range g.peers {
+		if g.isPeer(slot) {
+			g.greet(slot)
+		}
+	}
+}
+
+func (g *Group) greet(slot int) {
+	p := &g.peers[slot]
+	g.hellos++
+	h := hello{run: g.run, serial: g.hellos, echo: p.echo}
+	var lineage uint64
+	switch r := g.replica; {
+	case r != nil:
+		h.standing = standingUnsure
+		if g.trust.current {
+			h.standing = standingCurrent
+		}
+		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
+		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
+	case g.rejoin != nil:
+		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
+		if len(p.hello.members) > 0 {
+			h.replaces = p.hello.members[g.config.Slot].id
+		}
+	default:
+		return // between two replicas, with a disk that is neither open nor given up
+	}
+	const roomy = 160
+	g.config.Transport.Send(slot, LaneControl, h.append(newEnvelope(kindHello, lineage, roomy)))
+}
+
+func (g *Group) onHello(from int, e envelope) error {
+	h, err := decodeHello(e.body)
+	p, r := &g.peers[from], g.replica
+	switch {
+	case err != nil:
+		return err
+	case h.standing == standingEmpty:
+		h.members = nil
+	case len(h.members) != len(g.peers):
+		return errors.New("it belongs to a group of another size")
+	case r != nil && e.lineage != r.identity.lineage:
+		return errors.New("one of the two was restored from a backup; empty the other's data folder")
+	}
+	if h.run == p.hello.run && h.serial <= p.hello.serial {
+		return nil
+	}
+	isNew := h.run != p.hello.run
+	if isNew {
+		p.since = g.ticks
+	}
+	p.hello, p.upUntil, p.trouble = h, g.ticks+upTicks, ""
+	switch {
+	case g.rejoin != nil:
+		if isNew {
+			g.greet(from)
+		}
+		g.seekAdmission(e.lineage, h.members)
+	case r == nil:
+	case h.members != nil && h.members[g.config.Slot].id > r.identity.id:
+		g.startRejoin(errors.New("its id has been removed from the group"))
+	default:
+		r.learnCommit(&h)
+		r.echo(from)
+		r.outdateOldCampaigns(from)
+		if h.standing == standingEmpty && r.leading() && g.ticks-p.since >= steadyTicks {
+			r.admit(from, &h)
+		}
+		if h.echo == g.run && !g.trust.current {
+			g.trust.hear(from, &h)
+			g.weighTrust()
+		}
+	}
+	return nil
+}
+
+// echo answers a peer's new run once every write queued so far is on disk. An
+// answer that the peer gave in an earlier life may still be counted, and this
+// way the hello shows whatever that answer was about.
+func (r *replica) echo(slot int) {
+	p := &r.g.peers[slot]
+	run := p.hello.run
+	if p.echo == run || r.echoing[slot] {
+		return
+	}
+	r.echoing[slot] = true
+	r.flush()
+	r.queued.then = append(r.queued.then, func() {
+		r.echoing[slot], p.echo = false, run
+		r.g.greet(slot)
+	})
+}

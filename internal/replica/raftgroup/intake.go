@@ -1,0 +1,43 @@
+package raftgroup
+
+import "sync"
+
+// maxIntake bounds the requests of one kind that wait for the Raft loop.
+const maxIntake = 1 << 16
+
+// intake gathers requests from any goroutine, for the Raft loop to take as a batch.
+type intake[T any] struct {
+	mu     sync.Mutex
+	items  []T
+	closed bool
+}
+
+// add queues an item. If it is the first, the caller must arrange for a take.
+func (q *intake[T]) add(item T) (first bool, err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.closed:
+		return false, ErrNoMajority
+	case len(q.items) >= maxIntake:
+		return false, ErrOverloaded
+	}
+	q.items = append(q.items, item)
+	return len(q.items) == 1, nil
+}
+
+func (q *intake[T]) take() []T {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	items := q.items
+	q.items = nil
+	return items
+}
+
+// close refuses later items, and takes those that are queued.
+func (q *intake[T]) close() []T {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	return q.take()
+}

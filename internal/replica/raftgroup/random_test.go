@@ -1,0 +1,235 @@
+package raftgroup_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
+	seeds     = flag.Uint64("seeds", 40, "how many seeds TestRandomFaults runs")
+)
+
+// TestRandomFaults checks, under every fault at once, that all replicas apply
+// one history that holds each acknowledged value, that no refused value is
+// applied and no read is stale, and that the group recovers with no operator.
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStorm(t, seed)
+		})
+	}
+}
+
+// These seeds once failed.
+func TestPastFailures(t *testing.T) {
+	for _, seed := range []uint64{231, 640, 1347, 1355, 12748, 14467} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runStorm(t, seed) })
+	}
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	a, b := runStorm(t, 7), runStorm(t, 7)
+	if !slices.Equal(a.history, b.history) || a.sim.Now() != b.sim.Now() || a.rand.Uint64() != b.rand.Uint64() {
+		t.Fatal("two runs of one seed differ")
+	}
+}
+
+// storm is the state of the faults in one run.
+type storm struct {
+	*cluster
+	calm   bool
+	copies map[int]*vfs.MemFS
+	// lost has the replicas whose disk has been harmed, with the length of the
+	// history at the time. A group survives only a minority of those at once.
+	lost map[*node]int
+	// latent has those among them that haven't yet been made to read their disk.
+	latent map[*node]bool
+}
+
+func runStorm(t *testing.T, seed uint64) *cluster {
+	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
+	s := &storm{cluster: c, copies: map[int]*vfs.MemFS{}, lost: map[*node]int{}, latent: map[*node]bool{}}
+	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
+	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
+	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
+	c.diskDelay = []time.Duration{0, 0, 5 * ms, 40 * ms}[c.rand.IntN(4)]
+	c.start(c.nodes...)
+	s.load()
+	for range 40 {
+		c.sim.Run(c.upTo([]time.Duration{10 * ms, 200 * ms, 1500 * ms}[c.rand.IntN(3)]))
+		s.forgive()
+		n := c.nodes[c.rand.IntN(len(c.nodes))]
+		if leader := c.leader(); leader != nil && c.rand.IntN(3) == 0 {
+			n = leader
+		}
+		s.strike(n)
+	}
+	s.calm, c.loss = true, 0
+	s.heal()
+	c.converge()
+	c.sim.Run(2 * time.Second)
+	c.converge()
+	for _, n := range c.nodes {
+		c.must(c.outcome(c.read(n)))
+	}
+	for _, p := range c.proposals {
+		c.require(p.settled || !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.process == p.on }), "value %d was never settled", p.value)
+	}
+	return c
+}
+
+// load sends proposals and reads to anyone who will take them, deposed leaders above all.
+func (s *storm) load() {
+	if s.calm {
+		return
+	}
+	for _, n := range s.nodes {
+		if n.process == nil || !n.machine.leading && s.rand.IntN(8) > 0 {
+			continue
+		}
+		for range s.rand.IntN(3) {
+			s.propose(n)
+		}
+		s.read(n)
+	}
+	s.sim.After(s.upTo(40*ms), s.load)
+}
+
+// forgive clears the replicas that are voters again, and have applied something new.
+func (s *storm) forgive() {
+	for n, then := range s.lost {
+		if n.process == nil || s.latent[n] || len(n.machine.values) <= then+20 {
+			continue
+		}
+		if role := n.group.Status().Role; role == raftgroup.RoleLeader || role == raftgroup.RoleFollower {
+			delete(s.lost, n)
+		}
+	}
+}
+
+func (s *storm) heal() {
+	for _, n := range s.nodes {
+		n.isolate(false)
+		n.onWrite, n.diskDelay = nil, 0
+		if n.process != nil {
+			n.pause(false)
+		}
+		s.revive(n)
+	}
+}
+
+func (s *storm) revive(n *node) {
+	if n.process != nil {
+		return
+	}
+	if err := s.tryStart(n); err != nil {
+		s.require(errors.Is(err, errorfs.ErrInjected), "slot %d doesn't start: %v", n.slot, err)
+		return
+	}
+	delete(s.latent, n)
+}
+
+func (s *storm) note(n *node, what string) {
+	if *trace {
+		fmt.Printf("at=%v FAULT slot %d: %s\n", s.sim.Now(), n.slot, what)
+	}
+}
+
+type fault struct {
+	name string
+	do   func()
+}
+
+func (s *storm) strike(n *node) {
+	faults := []fault{
+		{"heal", s.heal},
+		{"heal", s.heal},
+		{"heal", s.heal},
+		{"restart", func() { s.kill(n); s.revive(n) }},
+		{"kill", func() { s.kill(n) }},
+		{"power loss", func() { s.tearPower(n) }},
+		{"power loss everywhere", func() { s.cutPower(s.nodes...); s.heal() }},
+		{"isolate", func() { n.isolate(true) }},
+		{"isolate one way", func() { n.deaf = s.rand.IntN(2) == 0; n.mute = !n.deaf }},
+		{"slow disk", func() { n.diskDelay = s.upTo(time.Second) }},
+		{"copy the disk", func() { s.copies[n.slot] = s.copyDisk(n) }},
+		{"fail a write", func() { s.atWrite(n, func() {}) }},
+		{"kill in a write", func() { s.atWrite(n, func() { s.kill(n) }) }},
+		{"power loss in a write", func() { s.atWrite(n, func() { s.tearPower(n) }) }},
+	}
+	if n.process != nil {
+		faults = append(faults,
+			fault{"pause", func() { n.pause(true) }},
+			fault{"hand over", func() { n.group.HandOver(func() {}) }},
+			fault{"false hint", func() { n.group.PeerDown(s.rand.IntN(len(s.nodes))) }})
+	}
+	if _, again := s.lost[n]; again || len(s.lost) < len(s.nodes)/2 {
+		faults = append(faults, s.diskFaults(n)...)
+	}
+	f := faults[s.rand.IntN(len(faults))]
+	s.note(n, f.name)
+	f.do()
+}
+
+// atWrite fails one of the node's next few operations on its disk.
+func (s *storm) atWrite(n *node, also func()) {
+	left := s.rand.IntN(60)
+	n.onWrite = func(op errorfs.Op) error {
+		if left--; left >= 0 {
+			return nil
+		}
+		s.note(n, "failing on "+op.Path)
+		n.onWrite = nil
+		also()
+		return errorfs.ErrInjected
+	}
+}
+
+func (s *storm) diskFaults(n *node) []fault {
+	harm := func(do func()) func() {
+		return func() {
+			s.lost[n] = len(s.history)
+			s.kill(n)
+			do()
+			if s.rand.IntN(2) == 0 {
+				n.reboot()
+			}
+			s.revive(n)
+		}
+	}
+	anyFile := func(do func(vfs.FS, string)) func() {
+		return func() {
+			if paths := s.files(n.disk, dataDir); len(paths) > 0 {
+				path := paths[s.rand.IntN(len(paths))]
+				s.note(n, path)
+				do(n.disk, path)
+			}
+		}
+	}
+	faults := []fault{
+		{"wipe", harm(n.wipe)},
+		{"flip a bit", harm(anyFile(s.flipBit))},
+		{"truncate a file", harm(anyFile(s.truncate))},
+		{"remove a file", harm(anyFile(func(fs vfs.FS, path string) { s.must(fs.Remove(path)) }))},
+		{"flip a bit while running", func() {
+			s.lost[n], s.latent[n] = len(s.history), true
+			anyFile(s.flipBit)()
+		}},
+	}
+	if old := s.copies[n.slot]; old != nil {
+		restore := fault{"restore an old copy", harm(func() { n.disk = old; s.copies[n.slot] = s.copyDisk(n) })}
+		faults = append(faults, restore, restore, restore)
+	}
+	return faults
+}

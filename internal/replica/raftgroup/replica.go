@@ -1,0 +1,279 @@
+package raftgroup
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+)
+
+const (
+	// quorumTicks is how often a leader checks that a majority still answers.
+	quorumTicks = 12
+	// maxAppendBytes, maxInflight and maxInflightBytes bound what a follower is
+	// sent and has not acknowledged, and so the memory that its slow disk can take.
+	maxAppendBytes   = 1 << 20
+	maxInflight      = 1024
+	maxInflightBytes = 8 << 20
+	maxApplyingBytes = 4 << 20
+)
+
+// replica is one opening of the folder, under one Raft id. Installing a
+// snapshot and rejoining each end it and start another. Its fields belong to
+// the Raft loop unless they say otherwise.
+type replica struct {
+	g         *Group
+	identity  identity
+	witnessed bool
+	log       *raftlog.Log
+	// stopped makes the tasks that it has queued on any loop do nothing.
+	stopped atomic.Bool
+	// broken says that the machine has failed, and must be given nothing more.
+	broken atomic.Bool
+	// machineLeads belongs to the apply loop.
+	machineLeads bool
+
+	// node is nil until the replica may take part in Raft.
+	node *raft.RawNode
+	// What Raft last reported, which may be ahead of the disk.
+	state     raftlog.State
+	soft      raft.SoftState
+	lastIndex uint64
+
+	queued  write
+	writing bool
+	echoing [maxReplicas]bool
+
+	eras          []era
+	nextChange    int
+	earlierCommit uint64
+	forLearners   []*pb.Message
+
+	// dispatched is the last entry handed to the apply loop.
+	dispatched raftlog.Point
+	// announced is the term for which the machine has been told to lead.
+	announced uint64
+	pending   []proposal
+	reader    reader
+	election  election
+	pace      pace
+	snapshots
+}
+
+func newReplica(g *Group, id identity, log *raftlog.Log, s *stored) *replica {
+	r := &replica{g: g, identity: id, log: log, eras: []era{{s.point.Index, s.members}}, dispatched: s.point}
+	r.snapshot, r.generation = s.point, s.generation
+	r.startTransfers(s)
+	return r
+}
+
+// resume takes up Raft's state where the log has it. The commit index is
+// written only along with other things, so the snapshot may be ahead of it.
+func (r *replica) resume() {
+	r.state, r.lastIndex = r.log.State(), r.log.Last().Index
+	r.state.Commit = max(r.state.Commit, r.snapshot.Index)
+}
+
+func (r *replica) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.identity.id, Storage: storage{r}, Applied: r.dispatched.Index, Logger: raftLogger(r.g.log),
+		HeartbeatTick: 1, ElectionTick: quorumTicks,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxApplyingBytes,
+	})
+	if err != nil {
+		panic(err) // NewRawNode has no way to fail but by panicking itself
+	}
+	r.node = node
+	r.campaignSoon(r.g.config.Slot)
+}
+
+func (r *replica) leading() bool { return r.soft.RaftState == raft.StateLeader }
+
+// post runs a task on the Raft loop unless the replica has stopped by then.
+func (r *replica) post(task func()) {
+	r.g.post(func() {
+		if r.g.replica == r {
+			task()
+		}
+	})
+}
+
+// report passes on an error from any loop.
+func (r *replica) report(err error) { r.post(func() { r.g.fail(err) }) }
+
+func (r *replica) stop() {
+	r.stopped.Store(true)
+	r.announce(0)
+	r.abandon(len(r.pending), ErrUnknown)
+	r.reader.fail(ErrNoMajority)
+	r.endHandOver()
+}
+
+// closeFiles may be called once no loop uses the replica.
+func (r *replica) closeFiles() {
+	if err := errors.Join(r.source.Close(), r.fetcher.Close(), r.log.Close()); err != nil {
+		r.g.log.Warn("closing the replica's files", "error", err)
+	}
+}
+
+// flush does all that Raft has asked for.
+func (r *replica) flush() {
+	for !r.stopped.Load() {
+		switch {
+		case r.node != nil && r.node.HasReady():
+			r.onReady(r.node.Ready())
+		case !r.writing && r.queued.waiting():
+			r.startWrite()
+		case r.node != nil && r.reader.canAsk():
+			r.askForReads()
+		default:
+			r.checkHandOver()
+			return
+		}
+	}
+}
+
+func (r *replica) onReady(ready raft.Ready) {
+	if hard := ready.HardState; hard != nil {
+		r.state = raftlog.State{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
+	}
+	if n := len(ready.Entries); n > 0 {
+		r.lastIndex = ready.Entries[n-1].GetIndex()
+	}
+	was := r.soft
+	if ready.SoftState != nil {
+		r.soft = *ready.SoftState
+	}
+	if !r.leading() || r.announced != r.state.Term {
+		r.announce(0)
+	}
+	for _, m := range ready.Messages {
+		switch {
+		case m.GetTo() == raft.LocalAppendThread:
+			r.queued.add(m)
+		case m.GetTo() == raft.LocalApplyThread:
+			if err := r.dispatch(m.Entries, func() { r.step(m.Responses[0]) }); err != nil {
+				r.g.fail(err)
+				return
+			}
+		case m.GetTo() == nobody:
+		case m.GetType() == pb.MsgVote:
+			// A peer with no witness learns from the candidates' disks which terms it may have voted in.
+			r.queued.responses = append(r.queued.responses, m)
+		case m.GetType() == pb.MsgApp && r.members()[slotOf(m.GetTo())].learner:
+			r.forLearners = append(r.forLearners, m)
+		default:
+			r.send(m)
+		}
+	}
+	r.feedLearners()
+	for _, s := range ready.ReadStates {
+		r.reader.confirm(s)
+	}
+	r.releaseReads()
+	if r.soft != was {
+		r.onRoleChange()
+	}
+	if r.leading() {
+		r.timeEntries(len(ready.Entries) > 0)
+	}
+}
+
+func (r *replica) send(m *pb.Message) {
+	if r.dropsWhilePaused(m) {
+		return
+	}
+	lane := LaneControl
+	switch m.GetType() {
+	case pb.MsgApp:
+		lane = LaneLog
+	case pb.MsgHeartbeat:
+		// Raft takes it on trust that the follower has the entry at Commit.
+		// Name its term, so that the follower can check.
+		term, ok := r.log.Term(m.GetCommit())
+		if m.LogTerm = new(term); !ok {
+			m.Commit = nil
+		}
+	}
+	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, m))
+}
+
+// step ignores Raft's refusals, which are all of messages from removed members.
+func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
+
+func (r *replica) onMessage(from int, body []byte) error {
+	m, err := decodeRaft(body)
+	if err != nil || slotOf(m.GetFrom()) != from {
+		return wire.ErrMalformed
+	}
+	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
+		return nil
+	}
+	if !r.dropsWhilePaused(m) && r.admits(m) {
+		r.step(m)
+		r.observe(m)
+	}
+	return nil
+}
+
+// admits decides whether Raft sees a message.
+func (r *replica) admits(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgHeartbeat:
+		acknowledged := raftlog.Point{Term: m.GetLogTerm(), Index: m.GetCommit()}
+		if m.GetTerm() >= r.state.Term && acknowledged.Index > r.state.Commit && !r.log.Has(acknowledged) {
+			r.g.startRejoin(errors.New("the disk lacks entries that it once acknowledged to the leader"))
+			return false
+		}
+	case pb.MsgSnap:
+		r.onOffer(m)
+	case pb.MsgVote, pb.MsgPreVote:
+		return r.g.trust.allows(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()})
+	case pb.MsgTimeoutNow:
+		return r.g.trust.current
+	case pb.MsgReadIndex:
+		return len(m.Entries) == 1 && r.announced != 0
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *replica) onTick() {
+	if r.leading() {
+		r.node.Tick()
+		r.flush()
+	}
+	if r.stopped.Load() {
+		return
+	}
+	if r.leading() {
+		for slot, progress := range r.progress() {
+			r.offerSnapshot(slot, progress)
+			r.promote(slot, progress)
+		}
+		r.watchOwnDisk()
+		r.leaveIfShortOfSpace()
+		r.earlierCommit = r.state.Commit
+	} else {
+		r.watchLeader()
+	}
+	r.expireProposals()
+	r.expireReads()
+	r.leaveIfSpoilt()
+}
+
+// progress is the leader's view of each slot.
+func (r *replica) progress() []tracker.Progress {
+	all := make([]tracker.Progress, r.identity.replicas)
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { all[slotOf(id)] = p })
+	return all
+}

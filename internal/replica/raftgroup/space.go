@@ -1,0 +1,78 @@
+package raftgroup
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Space is how much room a replica's disk has.
+//
+// A replica that is short of space stands aside for as long as the others make a
+// majority without it. When they don't, it takes part as usual, and spends its
+// reserve on keeping the group alive.
+type Space uint8
+
+// The levels of space, from best to worst.
+const (
+	SpaceEnough Space = iota
+	// SpaceLow has the replica give up the lead.
+	SpaceLow
+	// SpaceCritical also pauses its log. It still votes.
+	SpaceCritical
+)
+
+func (g *Group) space(slot int) Space {
+	if g.config.Space == nil {
+		return SpaceEnough
+	}
+	return g.config.Space(slot)
+}
+
+// standsAside reports whether the replica in slot is short of space, and the others can do without it.
+func (r *replica) standsAside(slot int) bool {
+	g := r.g
+	if g.space(slot) == SpaceEnough {
+		return false
+	}
+	able := 0
+	for other, m := range r.members() {
+		if !m.learner && g.space(other) == SpaceEnough && g.seemsCurrent(other) {
+			able++
+		}
+	}
+	return able > len(g.peers)/2
+}
+
+// seemsCurrent gives a peer that has had no time to say hello the benefit of the
+// doubt, so that a replica which restarts on a full disk writes nothing meanwhile.
+func (g *Group) seemsCurrent(slot int) bool {
+	p := &g.peers[slot]
+	switch {
+	case !g.isPeer(slot):
+		return g.trust.current
+	case p.hello.run == 0:
+		return g.ticks < upTicks
+	}
+	return g.isUp(slot) && p.hello.standing == standingCurrent
+}
+
+// logPaused reports whether the replica in slot takes no entries or snapshots for now.
+func (r *replica) logPaused(slot int) bool {
+	return r.g.space(slot) == SpaceCritical && slot != slotOf(r.soft.Lead) && r.standsAside(slot)
+}
+
+// dropsWhilePaused reports whether a message to or from this replica is dropped
+// because its log is paused. Heartbeats still tell it who leads. It leaves them
+// unanswered, since each answer would have the leader send entries again.
+func (r *replica) dropsWhilePaused(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeatResp:
+		return r.logPaused(r.g.config.Slot)
+	}
+	return false
+}
+
+func (r *replica) leaveIfShortOfSpace() {
+	if r.standsAside(r.g.config.Slot) {
+		r.stepAside(SpaceEnough, "the disk is nearly full")
+	}
+}

@@ -1,0 +1,134 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// electionTicks is how long an election may last before it counts as a lost majority.
+const electionTicks = 20
+
+// Role is what a replica is doing.
+type Role string
+
+// The roles.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	// RoleLearner has rejoined, and is catching up.
+	RoleLearner Role = "learner"
+	// RoleWaiting is starting, or doesn't yet know its disk to be current.
+	RoleWaiting Role = "waiting"
+	// RoleRejoining has no disk that it trusts, and needs a majority of the others.
+	RoleRejoining Role = "rejoining"
+)
+
+// Status is a replica's view of its group.
+type Status struct {
+	Role Role
+	// Leader is the leader's slot, or -1.
+	Leader int
+	// HasMajority stays true through a prompt election.
+	HasMajority bool
+	// LogPaused says that the replica takes no entries, for lack of space.
+	LogPaused bool
+	// ID is the Raft id, which changes when the replica rejoins.
+	ID                    uint64
+	Term, Commit, Applied uint64
+	// LogBytes is the size of the entries that the log holds.
+	LogBytes int64
+	// Why tells an operator what is wrong and what to do. It is empty if all is well.
+	Why string
+}
+
+// Status takes no lock. Role, Leader and Applied are up to date, and the rest may be a tick old.
+func (g *Group) Status() Status {
+	s := *g.status.Load()
+	s.Applied = g.applied.Load()
+	s.Commit = max(s.Commit, s.Applied)
+	return s
+}
+
+func (g *Group) hasMajority() bool {
+	r := g.replica
+	if r == nil || r.node == nil || !r.members().durable() {
+		return false
+	}
+	if r.soft.Lead != raft.None && !r.leading() {
+		return true
+	}
+	up := 0
+	for slot, m := range r.members() {
+		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
+			up++
+		}
+	}
+	return up > len(g.peers)/2 && (r.leading() || g.ticks-g.ledAt < electionTicks)
+}
+
+func (g *Group) publish() {
+	s := &Status{Role: RoleWaiting, Leader: -1}
+	if r := g.replica; r != nil {
+		s.Role, s.Leader, s.ID, s.Term, s.Commit = r.role(), slotOf(r.soft.Lead), r.identity.id, r.state.Term, r.state.Commit
+		s.LogBytes, s.LogPaused = r.log.Bytes(0, r.log.Last().Index), r.logPaused(g.config.Slot)
+	} else if g.rejoin != nil {
+		s.Role = RoleRejoining
+	}
+	if s.Leader >= 0 {
+		g.ledAt = g.ticks
+	}
+	s.HasMajority = g.hasMajority()
+	s.Why = g.why(s)
+	for slot := range g.peers {
+		if p := &g.peers[slot]; g.isPeer(slot) && p.trouble != "" {
+			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.trouble), "; ")
+		}
+	}
+	g.status.Store(s)
+}
+
+func (r *replica) role() Role {
+	switch {
+	case !r.g.trust.current:
+		return RoleWaiting
+	case r.leading():
+		return RoleLeader
+	case r.isLearner():
+		return RoleLearner
+	case r.soft.RaftState == raft.StateFollower:
+		return RoleFollower
+	}
+	return RoleCandidate
+}
+
+func (g *Group) why(s *Status) string {
+	const vouch = "if that peer is gone for good and this disk is no old copy, run `meridian replica vouch`"
+	switch r := g.replica; {
+	case g.rejoin != nil:
+		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
+	case r == nil:
+		return "installing a snapshot"
+	case r.node == nil:
+		var awaited []string
+		for _, slot := range g.unheard() {
+			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
+		}
+		return fmt.Sprintf("this disk has not been seen since the machine booted, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+	case s.LogPaused:
+		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
+	case r.fetching:
+		done, total := r.fetcher.Progress()
+		return fmt.Sprintf("fetching a snapshot: %d of %d MiB", done>>20, total>>20)
+	case !g.trust.current:
+		return "a peer has shown a longer log, so this replica waits to catch up with it; " + vouch
+	case !r.members().durable():
+		return "waiting for more replicas to join; start them with empty data folders"
+	case !s.HasMajority:
+		return "no majority; start or reconnect the other replicas"
+	}
+	return ""
+}

@@ -1,0 +1,110 @@
+package tcp
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// maxHandshakes bounds the connections that have not yet shown a certificate.
+const maxHandshakes = 64
+
+// Serve passes what arrives to r, in the background, until Close.
+func (t *Transport) Serve(r Receiver) {
+	handshakes := make(chan struct{}, maxHandshakes)
+	t.running.Go(func() {
+		for {
+			conn, err := t.config.Listener.Accept()
+			if err != nil {
+				if errors.Is(err, net.ErrClosed) || !sleep(t.ctx, redialAfter) {
+					return
+				}
+				continue
+			}
+			handshakes <- struct{}{}
+			t.running.Go(func() { t.serve(conn, r, handshakes) })
+		}
+	})
+}
+
+func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) {
+	ctx, hangUp := context.WithCancel(t.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn := tls.Server(raw, t.config.Credentials.PeerServer())
+	from, err := t.identify(ctx, conn)
+	<-handshakes
+	if err != nil {
+		t.config.Log.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+		return
+	}
+	t.running.Go(func() {
+		for sleep(ctx, pulse) {
+			if _, err := conn.Write([]byte{version}); err != nil {
+				return
+			}
+		}
+	})
+	err = readFrames(bufio.NewReaderSize(conn, bufferSize), func(msg []byte) {
+		if !t.deaf.Load() {
+			r.Deliver(from, msg)
+		}
+	})
+	if errors.Is(err, disk.ErrVersion) {
+		t.config.Log.Error("refused a fellow replica", "slot", from, "error", err)
+		sleep(ctx, deadAfter) // or its next try would fill the log
+	}
+	if !t.deaf.Load() {
+		r.PeerDown(from)
+	}
+}
+
+func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return 0, err
+	}
+	return t.config.Credentials.PeerSlot(conn.ConnectionState())
+}
+
+// readFrames reads one connection to its end. Each message is a new slice.
+func readFrames(in io.Reader, deliver func([]byte)) error {
+	var header [4]byte
+	if _, err := io.ReadFull(in, header[:1]); err != nil {
+		return err
+	}
+	if err := disk.CheckVersion("the connection", header[0], version); err != nil {
+		return err
+	}
+	for {
+		if _, err := io.ReadFull(in, header[:]); err != nil {
+			return err
+		}
+		size := binary.LittleEndian.Uint32(header[:])
+		if size > raftgroup.MaxMessage {
+			return fmt.Errorf("a message of %d bytes is too long", size)
+		}
+		msg := make([]byte, size)
+		if _, err := io.ReadFull(in, msg); err != nil {
+			return err
+		}
+		deliver(msg)
+	}
+}
+
+// cause leaves out the port numbers, so that a repeated failure reads the same.
+func cause(err error) string {
+	if op, ok := errors.AsType[*net.OpError](err); ok {
+		err = op.Err
+	}
+	return err.Error()
+}

@@ -1,0 +1,128 @@
+// Package tcp carries a Raft group's messages over mutual TLS. Each lane to
+// each peer has a connection of its own, so that entries and snapshots never
+// delay a heartbeat.
+package tcp
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+const (
+	version    = 1
+	bufferSize = 32 << 10
+	// connectTimeout bounds a dial or a handshake.
+	connectTimeout = 2 * time.Second
+	redialAfter    = 40 * time.Millisecond
+	// The receiver writes a byte every pulse. A sender that hears none for
+	// deadAfter dials again: after a partition, TCP's own retries take minutes.
+	pulse     = 500 * time.Millisecond
+	deadAfter = 3 * time.Second
+)
+
+// Credentials prove which slot each end holds. *folder.TLS has these methods.
+type Credentials interface {
+	PeerServer() *tls.Config
+	PeerClient(slot int) *tls.Config
+	PeerSlot(tls.ConnectionState) (int, error)
+}
+
+// Receiver is where messages go. *group.Group has these methods.
+type Receiver interface {
+	Deliver(from int, msg []byte)
+	PeerDown(slot int)
+}
+
+// Config is what a Transport needs.
+type Config struct {
+	Slot int
+	// Listener takes the peers' connections. Close closes it.
+	Listener net.Listener
+	// Addresses has the host:port of every slot.
+	Addresses   []string
+	Credentials Credentials
+	Log         *slog.Logger
+}
+
+// Transport is a group.Transport. All its methods are safe for concurrent use.
+type Transport struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	// senders is indexed by slot and lane. This replica's own slot has none.
+	senders    [][]*sender
+	deaf, mute atomic.Bool
+}
+
+// New makes a transport that can send at once. It receives once Serve is called.
+func New(c Config) *Transport {
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{config: c, senders: make([][]*sender, len(c.Addresses))}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for slot, address := range c.Addresses {
+		if slot == c.Slot {
+			continue
+		}
+		for lane := range raftgroup.Lane(raftgroup.Lanes) {
+			s := &sender{transport: t, slot: slot, lane: lane, address: address, wake: make(chan struct{}, 1)}
+			t.senders[slot] = append(t.senders[slot], s)
+			t.running.Go(s.run)
+		}
+	}
+	return t
+}
+
+// Send implements group.Transport.
+func (t *Transport) Send(to int, lane raftgroup.Lane, msg []byte) {
+	if !t.mute.Load() {
+		t.senders[to][lane].enqueue(msg)
+	}
+}
+
+// SetAddresses moves peers to new addresses, as when a machine is replaced.
+func (t *Transport) SetAddresses(addresses []string) error {
+	if len(addresses) != len(t.senders) {
+		return fmt.Errorf("the group has %d replicas, not %d; its size can't change", len(t.senders), len(addresses))
+	}
+	for slot, senders := range t.senders {
+		for _, s := range senders {
+			s.moveTo(addresses[slot])
+		}
+	}
+	return nil
+}
+
+// Isolate emulates a partition, by silently dropping what comes in or goes out.
+func (t *Transport) Isolate(in, out bool) {
+	t.deaf.Store(in)
+	t.mute.Store(out)
+}
+
+// Close closes every connection, and waits until the Receiver gets no more calls.
+func (t *Transport) Close() error {
+	t.cancel()
+	err := t.config.Listener.Close()
+	t.running.Wait()
+	return err
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

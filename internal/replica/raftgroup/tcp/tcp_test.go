@@ -1,0 +1,128 @@
+package tcp_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/tcp"
+	"meridian.example/meridian/internal/replica/raftgroup/tcp/tcptest"
+)
+
+// end is a transport and what it has received.
+type end struct {
+	*tcp.Transport
+	messages chan []byte
+	down     chan int
+	// stall holds up the connection of any message that says so.
+	stall chan struct{}
+}
+
+func (e *end) Deliver(_ int, msg []byte) {
+	if string(msg) == "stall" {
+		<-e.stall
+	}
+	e.messages <- msg
+}
+
+func (e *end) PeerDown(slot int) {
+	select {
+	case e.down <- slot:
+	default:
+	}
+}
+
+func start(t *testing.T, slot int, listener net.Listener, credentials tcp.Credentials, addresses ...string) *end {
+	e := &end{messages: make(chan []byte, 1<<16), down: make(chan int, 1), stall: make(chan struct{})}
+	e.Transport = tcp.New(tcp.Config{Slot: slot, Listener: listener, Addresses: addresses, Credentials: credentials})
+	e.Serve(e)
+	t.Cleanup(func() {
+		close(e.stall)
+		_ = e.Close()
+	})
+	return e
+}
+
+func pair(t *testing.T) (a, b *end, credentials []tcp.Credentials, addresses []string) {
+	credentials = tcptest.Credentials(t, 3)
+	la, lb := tcptest.Listen(t), tcptest.Listen(t)
+	addresses = []string{la.Addr().String(), lb.Addr().String()}
+	return start(t, 0, la, credentials[0], addresses...), start(t, 1, lb, credentials[1], addresses...), credentials, addresses
+}
+
+// reach sends msg until it arrives, and gives what else arrived first.
+func reach(t *testing.T, from *end, slot int, to *end, lane raftgroup.Lane, msg []byte) (others []string) {
+	t.Helper()
+	for range 600 {
+		from.Send(slot, lane, msg)
+		for again, waiting := time.After(100*time.Millisecond), true; waiting; {
+			select {
+			case got := <-to.messages:
+				if bytes.Equal(got, msg) {
+					return others
+				}
+				others = append(others, string(got))
+			case <-again:
+				waiting = false
+			}
+		}
+	}
+	t.Fatal("the message never arrived")
+	return nil
+}
+
+func TestStalledLaneHoldsUpNoOther(t *testing.T) {
+	a, b, _, _ := pair(t)
+	large := bytes.Repeat([]byte("bulk"), 1<<18)
+	reach(t, a, 1, b, raftgroup.LaneBulk, large)
+	a.Send(1, raftgroup.LaneBulk, []byte("stall"))
+	for range 100 {
+		a.Send(1, raftgroup.LaneBulk, large)
+	}
+	reach(t, a, 1, b, raftgroup.LaneControl, []byte("heartbeat"))
+}
+
+func TestClosedPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
+	a, b, credentials, addresses := pair(t)
+	reach(t, b, 0, a, raftgroup.LaneControl, []byte("hello"))
+	_ = b.Close()
+	if slot := <-a.down; slot != 1 {
+		t.Fatalf("slot %d was reported down", slot)
+	}
+	listener := tcptest.Listen(t)
+	moved := []string{addresses[0], listener.Addr().String()}
+	replacement := start(t, 1, listener, credentials[1], moved...)
+	if err := a.SetAddresses(moved); err != nil {
+		t.Fatal(err)
+	}
+	reach(t, a, 1, replacement, raftgroup.LaneLog, []byte("entries"))
+}
+
+func TestMuteReplicaSendsNothing(t *testing.T) {
+	a, b, _, _ := pair(t)
+	a.Isolate(false, true)
+	a.Send(1, raftgroup.LaneControl, []byte("lost"))
+	reach(t, b, 0, a, raftgroup.LaneControl, []byte("still heard"))
+	a.Isolate(false, false)
+	if others := reach(t, a, 1, b, raftgroup.LaneControl, []byte("healed")); len(others) > 0 {
+		t.Fatalf("%q got through", others)
+	}
+}
+
+func TestOtherNetworksReplicaIsRefused(t *testing.T) {
+	_, b, credentials, addresses := pair(t)
+	config := credentials[0].PeerClient(1)
+	config.GetClientCertificate = tcptest.Credentials(t, 3)[0].PeerClient(1).GetClientCertificate
+	conn, err := tls.Dial("tcp", addresses[1], config)
+	if err != nil {
+		t.Fatal(err) // in TLS 1.3 a client learns of its refusal only when it reads
+	}
+	defer conn.Close()
+	_, _ = conn.Write([]byte{1, 1, 0, 0, 0, 'x'})
+	if _, err := conn.Read(make([]byte, 1)); err == nil || len(b.messages) > 0 {
+		t.Fatalf("accepted: error %v, %d messages", err, len(b.messages))
+	}
+}

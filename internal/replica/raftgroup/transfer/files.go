@@ -1,0 +1,179 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+const copyBuffer = 256 << 10
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// sealedSum is the checksum of anything that ends in its own checksum, as a head does.
+	sealedSum = disk.Sum(disk.Seal(nil, 0))
+)
+
+// File is a snapshot's file, with the checksum that it had when it was saved.
+// Without that, a replica's undiscovered damage would spread with its snapshot.
+type File struct {
+	disk.File
+	Sum uint32
+}
+
+// Valid reports whether a snapshot may list a file: it must stay within its folder.
+func Valid(f disk.File) bool { return f.Size >= 0 && filepath.IsLocal(f.Name) }
+
+// Write extends the file's size and checksum.
+func (f *File) Write(data []byte) (int, error) {
+	f.Size, f.Sum = f.Size+int64(len(data)), crc32.Update(f.Sum, castagnoli, data)
+	return len(data), nil
+}
+
+// Summarize checksums files in dir. It reads only what the previous snapshot didn't cover.
+func Summarize(fs vfs.FS, dir string, files []disk.File, previous []File) ([]File, error) {
+	known := make(map[string]File, len(previous))
+	for _, f := range previous {
+		known[f.Name] = f
+	}
+	summed := make([]File, len(files))
+	for i, want := range files {
+		f := &summed[i]
+		if *f = known[want.Name]; f.Size > want.Size {
+			*f = File{}
+		}
+		if f.Name = want.Name; f.Size == want.Size {
+			continue
+		}
+		path := fs.PathJoin(dir, f.Name)
+		handle, err := open(fs, path)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(copyRange(f, handle, path, f.Size, want.Size), handle.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return summed, nil
+}
+
+func open(fs vfs.FS, path string) (vfs.File, error) {
+	handle, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, disk.Corruptf("%s is missing", path)
+	}
+	return handle, err
+}
+
+// readAt fills buf. A file that is too short is damaged.
+func readAt(file io.ReaderAt, name string, buf []byte, offset int64) error {
+	if len(buf) == 0 {
+		return nil
+	}
+	n, err := file.ReadAt(buf, offset)
+	switch {
+	case n == len(buf):
+		return nil
+	case errors.Is(err, io.EOF):
+		return disk.Corruptf("%s is cut short", name)
+	}
+	return fmt.Errorf("read %s: %w", name, err)
+}
+
+func copyRange(to io.Writer, file io.ReaderAt, name string, from, end int64) error {
+	buf := make([]byte, min(end-from, copyBuffer))
+	for ; from < end; from += copyBuffer {
+		part := buf[:min(end-from, copyBuffer)]
+		if err := readAt(file, name, part, from); err != nil {
+			return err
+		}
+		if _, err := to.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Pinned is a set of open files. They stay readable if the machine deletes them.
+type Pinned struct {
+	files   []File
+	handles []vfs.File
+}
+
+// Pin opens files, which are relative to dir.
+func Pin(fs vfs.FS, dir string, files []File) (*Pinned, error) {
+	p := &Pinned{}
+	for _, f := range files {
+		handle, err := open(fs, fs.PathJoin(dir, f.Name))
+		if err != nil {
+			return nil, errors.Join(err, p.Close())
+		}
+		p.files, p.handles = append(p.files, f), append(p.handles, handle)
+	}
+	return p, nil
+}
+
+// addHead pins the whole of one more file, in first place.
+func (p *Pinned) addHead(fs vfs.FS, path string) error {
+	handle, err := open(fs, path)
+	if err != nil {
+		return err
+	}
+	p.handles = slices.Insert(p.handles, 0, handle)
+	info, err := handle.Stat()
+	if err == nil {
+		p.files = slices.Insert(p.files, 0, File{File: disk.File{Name: path, Size: info.Size()}, Sum: sealedSum})
+	}
+	return err
+}
+
+// CopyTo checks the files and copies them, durably, under dir.
+func (p *Pinned) CopyTo(fs vfs.FS, dir string) error {
+	for i, f := range p.files {
+		path := fs.PathJoin(dir, f.Name)
+		out, err := create(fs, path)
+		if err != nil {
+			return err
+		}
+		var seen File
+		err = copyRange(io.MultiWriter(&seen, out), p.handles[i], f.Name, 0, f.Size)
+		if err := errors.Join(err, out.Sync(), out.Close(), disk.SyncDir(fs, fs.PathDir(path))); err != nil {
+			return err
+		}
+		if err := f.verify(seen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *File) verify(seen File) error {
+	if seen.Sum != f.Sum {
+		return disk.Corruptf("%s has changed since its snapshot was saved", f.Name)
+	}
+	return nil
+}
+
+func create(fs vfs.FS, path string) (vfs.File, error) {
+	if err := disk.MakeDir(fs, fs.PathDir(path)); err != nil {
+		return nil, err
+	}
+	return fs.Create(path, vfs.WriteCategoryUnspecified)
+}
+
+// Close lets go of the files.
+func (p *Pinned) Close() (err error) {
+	for _, handle := range p.handles {
+		err = errors.Join(err, handle.Close())
+	}
+	p.handles = nil
+	return err
+}

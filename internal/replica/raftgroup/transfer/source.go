@@ -1,0 +1,152 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/loop"
+)
+
+// pinTime is how long a snapshot is held for a receiver that has gone quiet.
+const pinTime = 10 * time.Second
+
+// Source serves a replica's snapshots.
+type Source struct {
+	fs   vfs.FS
+	loop loop.Loop
+
+	index     uint64
+	head, dir string
+	files     []File
+
+	sessions map[int]*session
+	buf      []byte
+}
+
+type session struct {
+	*Pinned
+	index uint64
+	used  bool
+	// seen sums as much of one file as has been served in order.
+	seen File
+}
+
+// NewSource makes a source that has nothing to serve yet.
+func NewSource(fs vfs.FS, l loop.Loop) *Source {
+	return &Source{fs: fs, loop: l, sessions: map[int]*session{}}
+}
+
+// Publish makes a snapshot the one that new transfers get. Its files must stay until the next Publish.
+func (s *Source) Publish(index uint64, head, dir string, files []File) {
+	s.index, s.head, s.dir, s.files = index, head, dir, files
+}
+
+// Serve appends the answer to a peer's request to dst. A malformed request gets
+// nil. After an error, the answer ends the transfer.
+func (s *Source) Serve(peer int, dst, request []byte) ([]byte, error) {
+	a, malformed := decodeAsk(request)
+	if malformed == nil {
+		c, err := s.answer(peer, a)
+		return c.append(dst), err
+	}
+	return nil, nil
+}
+
+func (s *Source) answer(peer int, a ask) (chunk, error) {
+	gone := chunk{serial: a.serial, verdict: verdictGone}
+	if a.snapshot == 0 {
+		if err := s.begin(peer); err != nil {
+			return gone, err
+		}
+		a.snapshot = s.index
+	}
+	at := s.sessions[peer]
+	if at == nil || at.index != a.snapshot || a.file >= uint64(len(at.files)) || a.offset > at.files[a.file].Size {
+		return gone, nil
+	}
+	at.used = true
+	c := chunk{serial: a.serial, snapshot: at.index, fileSize: at.files[a.file].Size}
+	size := min(a.size, c.fileSize-a.offset)
+	s.buf = slices.Grow(s.buf[:0], int(size))[:size]
+	if err := readAt(at.handles[a.file], at.files[a.file].Name, s.buf, a.offset); err != nil {
+		return gone, err
+	}
+	if err := at.check(at.files[a.file], a.offset, s.buf); err != nil {
+		return gone, err
+	}
+	if len(a.have) > 0 && bytes.Equal(a.have, hash(s.buf)) {
+		c.verdict = verdictSame
+	} else {
+		c.data = s.buf
+	}
+	return c, nil
+}
+
+func (at *session) check(file File, offset int64, data []byte) error {
+	if offset == 0 {
+		at.seen = File{}
+		at.seen.Name = file.Name
+	}
+	if at.seen.Name != file.Name || at.seen.Size != offset {
+		return nil
+	}
+	if _, _ = at.seen.Write(data); at.seen.Size < file.Size {
+		return nil
+	}
+	return file.verify(at.seen)
+}
+
+func (s *Source) begin(peer int) error {
+	if at := s.sessions[peer]; at != nil && at.index == s.index {
+		return nil
+	}
+	if err := s.end(peer); err != nil {
+		return err
+	}
+	pinned, err := Pin(s.fs, s.dir, s.files)
+	if err != nil {
+		return err
+	}
+	if err := pinned.addHead(s.fs, s.head); err != nil {
+		return errors.Join(err, pinned.Close())
+	}
+	at := &session{Pinned: pinned, index: s.index}
+	s.sessions[peer] = at
+	s.watch(peer, at)
+	return nil
+}
+
+func (s *Source) watch(peer int, at *session) {
+	s.loop.After(pinTime, func() {
+		switch {
+		case s.sessions[peer] != at:
+		case at.used:
+			at.used = false
+			s.watch(peer, at)
+		default:
+			_ = s.end(peer) // the files were only read
+		}
+	})
+}
+
+func (s *Source) end(peer int) error {
+	at := s.sessions[peer]
+	if at == nil {
+		return nil
+	}
+	delete(s.sessions, peer)
+	s.buf = nil
+	return at.Close()
+}
+
+// Close ends every transfer.
+func (s *Source) Close() (err error) {
+	for peer := range s.sessions {
+		err = errors.Join(err, s.end(peer))
+	}
+	return err
+}

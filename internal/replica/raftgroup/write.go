@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// write is all that has gathered while the last write was syncing. It becomes
+// one record and one sync.
+type write struct {
+	entries []*pb.Entry
+	// sync asks for a record even if nothing in it is new.
+	sync bool
+	// responses and then wait until the record is durable and witnessed.
+	responses []*pb.Message
+	then      []func()
+}
+
+func (w *write) add(m *pb.Message) {
+	if len(m.Entries) > 0 && len(w.entries) > 0 {
+		first, next := w.entries[0].GetIndex(), m.Entries[0].GetIndex()
+		w.entries = w.entries[:max(next, first)-first]
+	}
+	w.entries = append(w.entries, m.Entries...)
+	w.responses = append(w.responses, m.Responses...)
+}
+
+func (w *write) waiting() bool {
+	return w.sync || len(w.entries) > 0 || len(w.responses) > 0 || len(w.then) > 0
+}
+
+func (r *replica) mark() witness.Mark {
+	state := r.log.State()
+	return witness.Mark{
+		Lineage: r.identity.lineage, ID: r.identity.id, Seq: r.log.Seq(),
+		Term: state.Term, Vote: state.Vote, LastIndex: r.log.Last().Index,
+	}
+}
+
+func (r *replica) startWrite() {
+	w, was := r.queued, r.log.State()
+	r.queued = write{}
+	if !w.sync && len(w.entries) == 0 && was.Term == r.state.Term && was.Vote == r.state.Vote {
+		r.finishWrite(&w) // a new commit index alone is not worth a sync
+		return
+	}
+	record := &raftlog.Record{State: r.state, Prev: r.log.Last(), Entries: w.entries}
+	if len(w.entries) > 0 {
+		record.Prev.Index = w.entries[0].GetIndex() - 1
+		record.Prev.Term, _ = r.log.Term(record.Prev.Index)
+	}
+	mark := r.mark()
+	mark.Seq++
+	mark.Term, mark.Vote, mark.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
+	current := r.g.trust.current
+	r.writing = true
+	r.g.logLoop.Post(func() {
+		if r.stopped.Load() {
+			return
+		}
+		err := r.log.Write(record)
+		if err == nil && current {
+			err = r.g.config.Witness.Note(mark)
+		}
+		if err != nil {
+			r.g.logFailed(err)
+			return
+		}
+		r.post(func() {
+			r.log.Publish(record)
+			r.writing = false
+			r.pace.written(r.log.Last().Index, r.g.config.Runtime.Now())
+			r.finishWrite(&w)
+			if !r.g.trust.current {
+				r.g.weighTrust()
+			}
+		})
+	})
+}
+
+func (r *replica) finishWrite(w *write) {
+	for _, m := range w.responses {
+		if m.GetTo() == r.identity.id {
+			r.step(m)
+		} else {
+			r.send(m)
+		}
+	}
+	for _, f := range w.then {
+		f()
+	}
+}

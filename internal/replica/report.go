@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// certWarning is how long before certificates expire the alarm goes up.
+const certWarning = 30 * 24 * time.Hour
+
+// unclaimedListed is how many accounts the alarm names at a time.
+const unclaimedListed = 20
+
+// Status describes the replica, its outpost and what it has heard of the others.
+func (r *Replica) Status() Status {
+	c, links := &r.config, r.links.Status()
+	s := Status{
+		Home: c.Home, Self: r.fellows.self(), Replicas: r.fellows.all(),
+		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
+	}
+	s.Replicas[c.Slot] = s.Self
+	if l := r.ledger.Load(); l != nil {
+		if s.Self.Role == string(raftgroup.RoleWaiting) { // no majority can confirm its state, so its news is stale
+			s.Outposts[c.Home] = r.ownStatus(l.Summary())
+		}
+		// A summary shows an operator's command only from the next step on.
+		s.Outposts[c.Home].Lead, s.Outposts[c.Home].Plans = l.Lead(), l.Plans()
+	}
+	explainProgress(c.Network, s.Outposts)
+	if r.leading.Load() {
+		for _, l := range links.Links {
+			s.Links = append(s.Links, describeLink(c.Network, s.Outposts, l))
+		}
+	}
+	return s
+}
+
+// outposts gives the newest news of every outpost.
+func (r *Replica) outposts() []OutpostStatus {
+	all := make([]OutpostStatus, len(r.config.Network.Outposts))
+	own := r.ownStatus(r.news.summary())
+	for _, heard := range r.links.Status().Outposts {
+		if o, err := decodeNote(heard.Note.Data, len(all)); err == nil {
+			o.Age = max(own.Clock.Sub(o.Clock), 0)
+			all[heard.Note.From] = o.OutpostStatus
+		}
+	}
+	all[r.config.Home] = own
+	return all
+}
+
+// ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
+func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
+	g, replicas := r.Group().Status(), r.fellows.all()
+	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.config.Slot].Version, DiskDays: r.fellows.diskDays()}
+	replicas[r.config.Slot].Role = string(g.Role)
+	o.ReadsFormat = link.Format
+	for _, replica := range replicas {
+		o.ReadsFormat = min(o.ReadsFormat, max(replica.ReadsFormat, 1)) // one that was never heard may run any release
+		o.Roles = append(o.Roles, replica.Role)
+		if expires := replica.CertsExpire; !expires.IsZero() && (o.CertsExpire.IsZero() || expires.Before(o.CertsExpire)) {
+			o.CertsExpire = expires
+		}
+	}
+	if s != nil { // no earlier release can run here any more
+		o.ReadsFormat = max(o.ReadsFormat, byte(s.Format))
+	}
+	alarm := func(kind AlarmKind, format string, args ...any) {
+		o.Alarms = append(o.Alarms, Alarm{kind, fmt.Sprintf(format, args...)})
+	}
+	if s != nil {
+		o.FinalPosition, o.FinalHash, o.Frontier, o.HeldBackBy = s.Final.Position, s.Final.Hash(), s.Frontier, s.HeldBackBy
+		o.Watermarks, o.Lead, o.Plans = s.Usable, s.Lead, s.Plans
+		for stream := range s.Usable {
+			o.Held = append(o.Held, s.View.Count(entry.Outpost(stream)))
+		}
+		o.Restorations = s.Restorations
+		if a, ok := r.closer.alarm(s); ok {
+			o.Alarms = append(o.Alarms, a)
+		}
+		if s.Fork != "" && !s.ForkEnding {
+			alarm(AlarmFork, "finality has stopped: %s", s.Fork)
+		}
+		if s.Unreadable != "" {
+			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
+		}
+		if n := len(s.Unclaimed); n > 0 {
+			var names []string
+			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {
+				names = append(names, r.config.Network.FormatAccount(id))
+			}
+			if n > len(names) {
+				names = append(names, fmt.Sprintf("and %d more", n-len(names)))
+			}
+			alarm(AlarmUnclaimed, "a restore lost the opening of an account that had been paid; find the holder, and pay the money on from %s", strings.Join(names, ", "))
+		}
+	}
+	if errors.Is(r.digests.stalled(), errDisputed) {
+		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
+	}
+	if off, astray := r.time.astray(); r.time.unconfirmed() {
+		alarm(AlarmClock, "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`")
+	} else if astray && off > 0 {
+		alarm(AlarmClock, "the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
+	} else if astray {
+		alarm(AlarmClock, "the replicas' wall clocks are %v behind the outpost's clock, which never goes back; set them", -off.Round(time.Second))
+	}
+	if detail := r.space.alarm(); detail != "" {
+		alarm(AlarmDisk, "%s", detail)
+	}
+	if !g.HasMajority {
+		alarm(AlarmNoMajority, "this replica is in touch with no majority")
+	}
+	if slices.ContainsFunc(replicas, func(s ReplicaStatus) bool { return s.CertsExpiring }) {
+		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
+	}
+	for _, replica := range replicas {
+		if replica.CertTrouble != "" {
+			alarm(AlarmCertificates, "replica %d keeps its last good certificate, and can't use the new one: %s", replica.Slot+1, replica.CertTrouble)
+		}
+	}
+	return o
+}

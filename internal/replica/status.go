@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// Status is what one replica knows of itself, its outpost and the network. It
+// needs no majority, so it may be stale.
+type Status struct {
+	Home entry.Outpost
+	Self ReplicaStatus
+	// Replicas holds the outpost's replicas by slot, Self among them.
+	Replicas    []ReplicaStatus
+	HasMajority bool
+	// Outposts holds the news of every outpost by index, this one's included.
+	Outposts []OutpostStatus
+	// Links holds this outpost's outgoing links. Only the leader sends, so only it fills this.
+	Links []LinkStatus
+}
+
+// ReplicaStatus is one replica, as it last described itself.
+type ReplicaStatus struct {
+	Slot int
+	// Role is leader, follower, candidate, learner, waiting, rejoining or unreachable.
+	Role string
+	// Why says what a replica that doesn't vote is waiting for, and what an operator can do.
+	Why                    string
+	Version                string
+	PID                    int
+	Term, Commit, Applied  uint64
+	RSSBytes               int64
+	HistoryBytes, KeyBytes int64
+	DiskFreeBytes          int64
+	CertsExpire            time.Time
+	CertsExpiring          bool
+	ReadsFormat            byte
+	// CertTrouble says why the certificate file can't be used, if it can't.
+	CertTrouble string `json:",omitempty"`
+	// FinalPosition and AppliedAt, the outpost's clock, are as of the last step that it applied.
+	FinalPosition entry.Position
+	AppliedAt     entry.Time
+	// Wall is the replica's own wall clock.
+	Wall entry.Time
+}
+
+// OutpostStatus is the newest news of an outpost.
+type OutpostStatus struct {
+	// Heard is false if there is no news yet.
+	Heard bool
+	// Clock is the outpost's clock when the news left it, and Age is the mission time since.
+	Clock entry.Time
+	Age   time.Duration
+
+	Leader        int // -1 if there is none
+	Roles         []string
+	Version       string
+	FinalPosition entry.Position
+	FinalHash     entry.Hash
+	Frontier      entry.Stamp
+	// HeldBackBy is the outpost whose watermark is the frontier, or this one if it can't finalize at all.
+	HeldBackBy entry.Outpost
+	// Held and Watermarks give, for each stream, the entries held without a gap and the usable watermark.
+	Held       []entry.Number
+	Watermarks []entry.Stamp
+	// Behind says, for each stream, that it lacks entries that are overdue. It doesn't cross links.
+	Behind []bool
+	Lead   time.Duration
+	Plans  []ledger.Plan
+	Alarms []Alarm
+	// DiskDays is the mission days until the fullest disk fills, or -1 if it isn't growing.
+	DiskDays    float64
+	CertsExpire time.Time
+	// ReadsFormat is the newest link format that all its replicas are known to read.
+	ReadsFormat byte
+	// Restorations lists what each restore from backup cost. It doesn't cross links.
+	Restorations []ledger.Restoration
+}
+
+// Pending is how many entries the outpost holds that are not final there.
+func (o *OutpostStatus) Pending() uint64 {
+	var held uint64
+	for _, n := range o.Held {
+		held += uint64(n)
+	}
+	return held - uint64(o.FinalPosition)
+}
+
+// AlarmKind names what is wrong.
+type AlarmKind string
+
+// The kinds of alarm.
+const (
+	AlarmFork         AlarmKind = "fork"
+	AlarmClock        AlarmKind = "clock"
+	AlarmDisk         AlarmKind = "disk"
+	AlarmNoMajority   AlarmKind = "no_majority"
+	AlarmCertificates AlarmKind = "certificates"
+	AlarmRecovering   AlarmKind = "recovering"
+	AlarmClosing      AlarmKind = "awaiting_restore"
+	AlarmDiverged     AlarmKind = "diverged"
+	AlarmUpgrade      AlarmKind = "upgrade_needed"
+	AlarmUnclaimed    AlarmKind = "unclaimed"
+)
+
+// AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed}
+
+// Alarm is something that needs an operator. Only the kind crosses links.
+type Alarm struct {
+	Kind   AlarmKind
+	Detail string
+}
+
+// LinkStatus is one outgoing link.
+type LinkStatus struct {
+	To entry.Outpost
+	// Dark means that nothing has lately been heard to get through.
+	Dark                         bool
+	BacklogEntries, BacklogBytes uint64
+	// UnconfirmedEntries is the backlog and what is on its way.
+	UnconfirmedEntries uint64
+	// Use and Loss are fractions.
+	Use, Loss float64
+	// CatchUp is the mission time that the backlog needs once the link is up.
+	CatchUp   time.Duration
+	SentBytes uint64
+}
+
+// Estimate says when an entry should be final at some outpost.
+type Estimate struct {
+	// At is the earliest that the light times, leads, plans and backlogs allow.
+	At entry.Time
+	// Silent lists outposts that are needed but overdue with no plan to explain it. At is then only a lower bound.
+	Silent []entry.Outpost
+}

@@ -1,0 +1,152 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// access is who may make a call, and how it is admitted. Whether a token may
+// touch a given account is for the handler, which has the body.
+type access struct {
+	allows func(*token.Claims) bool
+	needs  string // who that is, in words
+	class  class
+}
+
+type class uint8
+
+const (
+	classRead class = iota
+	classStream
+	classPayment // shed under overload
+	// classUrgent is small and never shed for the sake of payments: a flood must
+	// not hide the leader, or keep an operator from revoking the token behind it.
+	classUrgent
+)
+
+// reads reports whether the calls of a class change nothing.
+func (c class) reads() bool { return c == classRead || c == classStream }
+
+func (c class) pool() pool {
+	if c == classPayment {
+		return poolWrites
+	}
+	return poolReads
+}
+
+func anyone(*token.Claims) bool { return true }
+
+var (
+	payer         = access{(*token.Claims).Pays, "a token that may pay", classPayment}
+	reader        = access{anyone, "", classRead}
+	readerStream  = access{anyone, "", classStream}
+	onlooker      = access{anyone, "", classUrgent}
+	auditor       = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
+	auditorStream = access{auditor.allows, auditor.needs, classStream}
+	operator      = access{(*token.Claims).Operates, "an operator's token", classUrgent}
+	operatorRead  = access{operator.allows, operator.needs, classRead}
+	teller        = access{operator.allows, operator.needs, classPayment}
+)
+
+var accessByProcedure = map[string]access{
+	apiconnect.LedgerPayProcedure:               payer,
+	apiconnect.LedgerPayBatchProcedure:          payer,
+	apiconnect.LedgerGetPaymentProcedure:        reader,
+	apiconnect.LedgerLookUpKeysProcedure:        reader,
+	apiconnect.LedgerFindPaymentsProcedure:      reader,
+	apiconnect.LedgerGetBalanceProcedure:        reader,
+	apiconnect.LedgerGetStatementProcedure:      reader,
+	apiconnect.LedgerGetAccountFeedProcedure:    reader,
+	apiconnect.LedgerFollowAccountProcedure:     readerStream,
+	apiconnect.LedgerGetHistoryProcedure:        auditor,
+	apiconnect.LedgerFollowHistoryProcedure:     auditorStream,
+	apiconnect.LedgerGetHashProcedure:           auditor,
+	apiconnect.LedgerGetSettlementProcedure:     auditor,
+	apiconnect.LedgerOpenAccountProcedure:       teller,
+	apiconnect.LedgerDepositProcedure:           teller,
+	apiconnect.LedgerWithdrawProcedure:          teller,
+	apiconnect.LedgerFreezeProcedure:            operator,
+	apiconnect.LedgerUnfreezeProcedure:          operator,
+	apiconnect.LedgerIssueTokenProcedure:        operator,
+	apiconnect.LedgerListTokensProcedure:        operator,
+	apiconnect.LedgerRevokeTokenProcedure:       operator,
+	apiconnect.LedgerPlanConjunctionProcedure:   operator,
+	apiconnect.LedgerListConjunctionsProcedure:  reader,
+	apiconnect.LedgerCancelConjunctionProcedure: operator,
+	apiconnect.LedgerSetLeadProcedure:           operator,
+	apiconnect.LedgerAcceptClockProcedure:       operator,
+	apiconnect.LedgerVouchProcedure:             operator,
+	apiconnect.LedgerGetStatusProcedure:         reader,
+	apiconnect.LedgerLocateProcedure:            onlooker,
+}
+
+// accessOf leaves a procedure that is missing from the table to operators.
+func accessOf(pattern string) access {
+	if a, ok := accessByProcedure[pattern]; ok {
+		return a
+	}
+	// Reflection, and the handler that tells a caller that it has misspelt a method.
+	if strings.HasPrefix(pattern, "/grpc.reflection.") || strings.HasSuffix(pattern, "/") {
+		return reader
+	}
+	return operatorRead
+}
+
+// watches reports whether calls to a pattern ask about the replica, and not about money.
+func watches(pattern string) bool {
+	switch pattern {
+	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerLocateProcedure, apiconnect.LedgerListConjunctionsProcedure:
+		return true
+	}
+	_, ofLedger := accessByProcedure[pattern]
+	return !ofLedger
+}
+
+// authenticate checks a request's token, and says who bears it.
+func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {
+	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
+	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
+	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
+		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
+	}
+	who.Claims, problem = s.verify(who.secret)
+	return problem
+}
+
+var errRevoked = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoked; ask an operator for a new one")
+
+func (s *service) verify(secret string) (*token.Claims, *rpc.Problem) {
+	claims, err := s.tokens.Verify(secret, s.node.TokenTime())
+	switch {
+	case errors.Is(err, token.ErrExpired):
+		return nil, rpc.Problemf(api.ReasonTokenExpired, "%v", err)
+	case err != nil:
+		return nil, rpc.Problemf(api.ReasonBadToken, "%v", err)
+	case s.node.Revoked(ledger.TokenID(claims.ID)):
+		return nil, errRevoked
+	case claims.NeedsRecord() && s.node.EndedByRestore(ledger.TokenID(claims.ID), claims.Life):
+		return nil, errEndedByRestore
+	}
+	return claims, nil
+}
+
+// readable parses an account that the caller must be allowed to see.
+func (s *service) readable(ctx context.Context, text string) (entry.Account, error) {
+	account, problem := s.account(text)
+	if problem != nil {
+		return 0, problem
+	}
+	if !callerOf(ctx).Reads(account) {
+		return 0, rpc.Problemf(api.ReasonForbidden, "this token may not read %s", text)
+	}
+	return account, nil
+}

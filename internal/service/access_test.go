@@ -1,0 +1,260 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/connect/v2/connectproto"
+	"connectrpc.com/grpcreflect/v2"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
+)
+
+// grpcClient is a stock gRPC client of one replica, without package client in between.
+func grpcClient(t testing.TB, address string) *connect.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "http://"+address, connecthttp.WithGRPC(), connecthttp.WithCompressors()))
+}
+
+func bearing(ctx context.Context, secret string) context.Context {
+	ctx, info := connect.NewClientContext(ctx)
+	if secret != "" {
+		info.RequestHeader().Set("Authorization", "Bearer "+secret)
+	}
+	return ctx
+}
+
+// try makes any call, and gives the reason that it failed, or "".
+func try(t *testing.T, c *connect.Client, method protoreflect.MethodDescriptor, secret, body string) string {
+	t.Helper()
+	in, out := dynamicpb.NewMessage(method.Input()), dynamicpb.NewMessage(method.Output())
+	if err := protojson.Unmarshal([]byte(body), in); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(bearing(rig.Context(t), secret))
+	defer cancel()
+	spec := connect.Spec{Procedure: fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), StreamType: connect.StreamTypeServer}
+	var reason string
+	eventually(t, spec.Procedure+" to be settled", func() bool {
+		stream, err := c.CallServerStream(ctx, spec, in) // in gRPC a unary call is a stream of one
+		if err == nil {
+			defer stream.Close()
+			err = stream.Receive(out)
+		}
+		reason = reasonOf(err)
+		return reason != api.ReasonNoMajority && reason != api.ReasonUnknown
+	})
+	return reason
+}
+
+func reasonOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	if wire, ok := errors.AsType[*connect.Error](err); ok && len(wire.Details()) == 1 {
+		if detail, _ := connectproto.UnmarshalErrorDetail(wire.Details()[0]); detail != nil {
+			return detail.(*api.Problem).Reason
+		}
+	}
+	return err.Error()
+}
+
+func TestEveryCallWithEveryToken(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Outposts: 2, Node: onlyFirst(1)})
+	operator := n.Client(0, 0, client.Config{})
+	paid := rig.Must(operator.Pay(rig.Context(t), payment("first")))(t)
+	revoked := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
+	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: revoked.Token.Id}))(t)
+	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
+
+	own, other := entry.NewAccount(0, 1), entry.NewAccount(0, 3)
+	callers := []struct{ name, secret, denial string }{
+		{"none", "", api.ReasonNoToken},
+		{"nonsense", "nonsense", api.ReasonBadToken},
+		{"expired", n.Mint(token.Claims{Role: token.Operator, Expires: time.Now().Add(-time.Second)}), api.ReasonTokenExpired},
+		{"revoked", revoked.Secret, api.ReasonTokenRevoked},
+		{"foreign", n.Mint(token.Claims{Role: token.Operator, Home: 1}), api.ReasonBadToken},
+		{"other", n.Mint(token.Claims{Role: token.Holder, Account: other}), api.ReasonForbidden},
+		{"read-only", n.Mint(token.Claims{Role: token.Holder, Account: own, ReadOnly: true}), api.ReasonForbidden},
+		{"holder", n.Mint(token.Claims{Role: token.Holder, Account: own}), api.ReasonForbidden},
+		{"gateway", n.Mint(token.Claims{Role: token.Gateway}), api.ReasonForbidden},
+		{"auditor", n.Mint(token.Claims{Role: token.Auditor}), api.ReasonForbidden},
+		{"operator", n.Mint(token.Claims{Role: token.Operator}), ""},
+	}
+	const (
+		operators = "operator"
+		auditors  = "auditor operator"
+		payers    = "holder gateway operator"
+		readers   = "read-only holder gateway auditor operator"
+		everyone  = "other " + readers
+		pay       = `{"key":"KEY","from":"earth-1:1","to":"earth-1:2","amount_minor":1}`
+		account   = `{"account":"earth-1:1"}`
+	)
+	calls := map[protoreflect.Name]struct{ allowed, body string }{
+		"Pay":               {payers, pay},
+		"PayBatch":          {payers, `{"payments":[` + pay + `]}`},
+		"GetPayment":        {readers, `{"payer":"earth-1:1","key":"first"}`},
+		"LookUpKeys":        {readers, `{"keys":[{"payer":"earth-1:1","key":"first"}]}`},
+		"FindPayments":      {everyone, `{"outpost":"earth-1","within":"60s"}`},
+		"GetBalance":        {readers, account},
+		"GetStatement":      {readers, account},
+		"GetAccountFeed":    {readers, account},
+		"FollowAccount":     {readers, account},
+		"GetHistory":        {auditors, `{}`},
+		"FollowHistory":     {auditors, `{}`},
+		"GetHash":           {auditors, `{}`},
+		"GetSettlement":     {auditors, `{}`},
+		"OpenAccount":       {operators, `{"key":"KEY"}`},
+		"Deposit":           {operators, `{"key":"KEY","account":"earth-1:1","amount_minor":100}`},
+		"Withdraw":          {operators, `{"key":"KEY","account":"earth-1:1","amount_minor":10}`},
+		"Freeze":            {operators, `{"key":"KEY","account":"earth-1:1"}`},
+		"Unfreeze":          {operators, `{"key":"KEY","account":"earth-1:1"}`},
+		"IssueToken":        {operators, `{"role":"operator"}`},
+		"ListTokens":        {operators, `{}`},
+		"RevokeToken":       {operators, `{"id":"0000000000000001"}`},
+		"PlanConjunction":   {operators, `{"start":"2200-01-01T00:00:00Z","duration":"3600s"}`},
+		"ListConjunctions":  {everyone, `{}`},
+		"CancelConjunction": {operators, `{"id":1}`},
+		"SetLead":           {operators, `{"lead":"0s"}`},
+		"AcceptClock":       {operators, `{}`},
+		"Vouch":             {operators, `{}`},
+		"GetStatus":         {everyone, `{}`},
+		"Locate":            {everyone, `{}`},
+	}
+	// A read makes sure that the replica has applied the revocation.
+	rig.Must(n.Client(0, 1, client.Config{Pinned: true}).GetHash(rig.Context(t), &api.GetHashRequest{}))(t)
+	c := grpcClient(t, n.Address(0, 1))
+	methods := api.File_meridian_v1_ledger_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		method := methods.Get(i)
+		call, listed := calls[method.Name()]
+		if !listed {
+			t.Fatalf("say who may call %s", method.Name())
+		}
+		for _, caller := range callers {
+			want := caller.denial
+			if slices.Contains(strings.Fields(call.allowed), caller.name) {
+				want = ""
+			}
+			body := strings.ReplaceAll(call.body, "KEY", fmt.Sprint(method.Name(), caller.name))
+			if got := try(t, c, method, caller.secret, body); got != want {
+				t.Errorf("%s with the token %q: got %q, want %q", method.Name(), caller.name, got, want)
+			}
+		}
+	}
+	// Only the calls that were allowed moved money.
+	if got, want := available(t, operator, "earth-1:1"), int64(rig.Balance-5-6+100-10); got != want {
+		t.Errorf("the balance is %d, want %d", got, want)
+	}
+
+	for number, want := range map[uint32]string{1: "", 2: "", 3: api.ReasonNotFound} {
+		secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, number)})
+		if got := try(t, c, methods.ByName("GetPayment"), secret, `{"id":"`+paid.Id+`"}`); got != want {
+			t.Errorf("holder %d looking up a payment from 1 to 2: got %q, want %q", number, got, want)
+		}
+	}
+}
+
+func TestReflectionNeedsAToken(t *testing.T) {
+	n := rig.Start(t, rig.Options{Node: new(rig.Script).Node})
+	list := func(secret string) ([]protoreflect.FullName, error) {
+		stream := grpcreflect.NewClient(grpcClient(t, n.Address(0, 0))).NewStream(bearing(rig.Context(t), secret))
+		defer stream.Close()
+		return stream.ListServices()
+	}
+	if services := rig.Must(list(n.Mint(token.Claims{Role: token.Gateway})))(t); !slices.Contains(services, apiconnect.LedgerName) {
+		t.Errorf("reflection lists %v", services)
+	}
+	if _, err := list(""); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("with no token: %v", err)
+	}
+}
+
+func TestAHoldersTokenNeedsAnOpenAccount(t *testing.T) {
+	t.Parallel()
+	operator := rig.Start(t, rig.Options{Node: rig.Real}).Client(0, 0, client.Config{})
+	ctx, in := rig.Context(t), &api.IssueTokenRequest{Key: "k", Role: api.RoleHolder, Account: "earth-1:999"}
+	_, err := operator.IssueToken(ctx, in)
+	equal(t, "the reason", client.Reason(err), api.ReasonNotFound)
+	equal(t, "tokens", len(rig.Must(operator.ListTokens(ctx, &api.ListTokensRequest{}))(t).Tokens), 0)
+	rig.Must(operator.OpenAccount(ctx, &api.OpenAccountRequest{Key: "open", Account: in.Account}))(t)
+	equal(t, "the account", rig.Must(operator.IssueToken(ctx, in))(t).Token.Account, in.Account)
+}
+
+func TestRevocationEndsAFeed(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Node: rig.Real})
+	operator := n.Client(0, 0, client.Config{})
+	issued := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleHolder, Account: "earth-1:2", Label: "shop"}))(t)
+	rig.Must(operator.GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t) // the openings are no longer pending
+	stream := rig.Must(apiconnect.NewLedgerClient(grpcClient(t, n.Address(0, 2))).
+		FollowAccount(bearing(rig.Context(t), issued.Secret), &api.AccountFeedRequest{Account: "earth-1:2"}))(t)
+	defer stream.Close()
+	rig.Must(stream.Receive())(t)
+
+	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
+	rig.Must(operator.Pay(rig.Context(t), payment("unseen")))(t)
+	if page, err := stream.Receive(); reasonOf(err) != api.ReasonTokenRevoked {
+		t.Errorf("the feed went on with %v, %v", page, err)
+	}
+	tokens := rig.Must(operator.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens
+	equal(t, "the list", describeTokens(tokens), `holder "earth-1:2" "shop" revoked=true; operator "" "`+token.AdminLabel+`" revoked=false`)
+}
+
+func describeTokens(tokens []*api.Token) string {
+	var lines []string
+	for _, t := range tokens {
+		lines = append(lines, fmt.Sprintf("%s %q %q revoked=%t", t.Role, t.Account, t.Label, t.Revoked))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "; ")
+}
+
+func TestTokensExpireByTheNodesTime(t *testing.T) {
+	t.Parallel()
+	script := &rig.Script{Ahead: -2 * time.Hour}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	for expires, want := range map[time.Duration]string{-time.Hour: "", -3 * time.Hour: api.ReasonTokenExpired} {
+		secret := n.Mint(token.Claims{Role: token.Gateway, Expires: time.Now().Add(expires)})
+		if _, err := n.Client(0, 0, client.Config{Token: secret}).Pay(rig.Context(t), payment("k")); client.Reason(err) != want {
+			t.Errorf("a token that expires in %v by the machine's clock got %v", expires, err)
+		}
+	}
+}
+
+// betweenLedgers knows of no revocation, like a replica that is replacing its ledger.
+type betweenLedgers struct{ service.Node }
+
+func (betweenLedgers) Revoked(ledger.TokenID) bool { return false }
+
+func TestReadGoesByTheRevocationsOfTheLedgerThatItReads(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node { return betweenLedgers{rig.Real(t, r)} }})
+	operator := n.Client(0, 0, client.Config{})
+	issued := rig.Must(operator.IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleAuditor}))(t)
+	rig.Must(operator.RevokeToken(rig.Context(t), &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
+	_, err := n.Client(0, 0, client.Config{Token: issued.Secret}).GetBalance(rig.Context(t), &api.GetBalanceRequest{Account: "earth-1:2"})
+	wantReason(t, err, api.ReasonTokenRevoked)
+}

@@ -1,0 +1,204 @@
+package service
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// caller is one call in progress: who is making it, and what it has taken of their share.
+type caller struct {
+	*token.Claims
+	secret    string
+	forwarded bool
+	response  http.Header
+
+	shares     *shares
+	share      *share
+	connection *connection
+	class      class
+	// own is the call's part of its token's memory, and common of the replica's.
+	// The token is charged for what the request declares, and the replica only for what has arrived.
+	own, common         charge
+	ownPage, commonPage charge
+	// cost is work that has yet to be charged to a holder, and waste is what staff are charged for.
+	cost  float64
+	waste waste
+	// indebted says that the token was past its allowance when the call began.
+	indebted bool
+	// watching says that the call asks about the replica, and not about money. Nobody yields to it, or a monitor would slow a gateway for good.
+	watching bool
+	// yielding says that the token was heavy, and a light one had just called, when this call last looked.
+	yielding bool
+	// favoured says that the token was light, and a heavy one was yielding.
+	favoured bool
+	// reads counts the call's reads of the ledger, and readTime is their time.
+	reads    int
+	readTime time.Duration
+
+	upload, download progress
+	// rejected says that the call was turned away for its size or for lack of room.
+	rejected bool
+	// overloaded says that the room was lacking through no fault of the caller's.
+	overloaded bool
+	// ended is why the sweep has ended the call. cancel is set unless the call writes,
+	// as a write that has been proposed must be waited for to know its outcome.
+	ended  atomic.Pointer[rpc.Problem]
+	cancel context.CancelFunc
+
+	mu sync.Mutex
+	// writer is nil once the call is over.
+	writer http.ResponseWriter
+}
+
+type callerKey struct{}
+
+// callerOf gives the caller that the gate let through.
+func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
+
+// enter counts the call against its token, or against the strangers if it has none.
+func (c *caller) enter() {
+	ss, p := c.shares, c.class.pool()
+	now := uptime()
+	ss.mu.Lock()
+	c.share = ss.of(c.Claims)
+	c.indebted = c.share.work.owed(now) > allowanceBurst
+	ss.recent.note(c.share.id, now)
+	if !c.watching && now >= c.share.heavyUntil {
+		ss.light.note(c.share.id, now)
+	}
+	c.yielding = ss.yields(c.share, now)
+	c.share.calls[c] = struct{}{}
+	c.connection.beginCall()
+	ss.mu.Unlock()
+	c.own.used, c.ownPage.used = &c.share.memory[p], &c.share.memory[poolPages]
+	c.common.used, c.commonPage.used = &ss.memory[p], &ss.memory[poolPages]
+}
+
+func (c *caller) leave() {
+	c.mu.Lock()
+	c.writer = nil
+	c.mu.Unlock()
+	c.releaseMemory()
+	now := uptime()
+	c.shares.mu.Lock()
+	defer c.shares.mu.Unlock()
+	c.spend(now)
+	delete(c.share.calls, c)
+	c.connection.endCall(c.share)
+}
+
+func (c *caller) releaseMemory() {
+	c.own.release()
+	c.common.release()
+	c.releasePage()
+}
+
+func (c *caller) releasePage() {
+	c.ownPage.release()
+	c.commonPage.release()
+}
+
+// busyRetry is the time to retry for a token that has too much in progress.
+const busyRetry = 250 * time.Millisecond
+
+var (
+	errOverloaded = rpc.Problemf(api.ReasonOverloaded, "this replica has too much to do; try again shortly, with the same key")
+	// errStaffBusy reads the same to the caller, but is the token's own doing.
+	errStaffBusy = new(*errOverloaded)
+	errBusy      = rateLimited(busyRetry, "this token has as many calls in progress as its share allows")
+)
+
+func rateLimited(wait time.Duration, why string) *rpc.Problem {
+	problem := rpc.Problemf(api.ReasonRateLimited, "%s; try again in %v, with the same key", why, max(wait.Round(time.Millisecond), time.Millisecond))
+	problem.RetryAfter = wait
+	return problem
+}
+
+// overShare is the problem of a token that has used up its memory. For the roles whose share is most of the replica, that is overload.
+func (c *caller) overShare() *rpc.Problem {
+	if c.share.limits.public {
+		return errBusy
+	}
+	return errStaffBusy
+}
+
+// take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.
+func (c *caller) take(declared, arrived int64) *rpc.Problem {
+	p := c.class.pool()
+	own, common := c.share.limits.memory[p], poolLimits[p]
+	if c.class == classUrgent {
+		own = withReserve(own)
+	}
+	if !c.own.raise(callBytes+max(declared, arrived), own) {
+		return c.overShare()
+	}
+	if c.class == classUrgent || c.own.used.Load() <= lightUse {
+		common = withReserve(common)
+	}
+	if !c.common.raise(callBytes+arrived, common) {
+		return errOverloaded
+	}
+	return nil
+}
+
+// takePage charges for a page until it has been sent, which a slow reader can make long.
+// Taking a single byte first finds out whether the page is worth reading.
+func (c *caller) takePage(bytes int64) *rpc.Problem {
+	if !c.ownPage.raise(bytes, c.share.limits.memory[poolPages]) {
+		return c.overShare()
+	}
+	common := poolLimits[poolPages]
+	if c.ownPage.used.Load()-c.ownPage.bytes <= lightUse {
+		common = withReserve(common)
+	}
+	if !c.commonPage.raise(bytes, common) {
+		return errOverloaded
+	}
+	return nil
+}
+
+// pause sleeps for d, or until the call is ended.
+func (c *caller) pause(ctx context.Context, d time.Duration) {
+	for d > 0 && c.ended.Load() == nil && rpc.Pause(ctx, min(d, sweepEvery)) {
+		d -= sweepEvery
+	}
+}
+
+// end marks the call as ended for a reason, and reports whether it is the first to.
+func (c *caller) end(why *rpc.Problem) bool {
+	if c.cancel != nil {
+		defer c.cancel()
+	}
+	return c.ended.CompareAndSwap(nil, why)
+}
+
+// longAgo is a deadline that has passed.
+var longAgo = time.Unix(1, 0)
+
+// interrupt breaks a call that has been ended out of waiting for its caller. A
+// response that is only passing through the socket is left to say why the call ended.
+func (c *caller) interrupt(now float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.writer == nil {
+		return
+	}
+	// Deadlines fail only on a connection that has closed already.
+	control := http.NewResponseController(c.writer)
+	if c.upload.waited(now) > 0 {
+		_ = control.SetReadDeadline(longAgo)
+	}
+	if c.download.waited(now) > sweepEvery {
+		_ = control.SetWriteDeadline(longAgo)
+	}
+}

@@ -1,0 +1,109 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// audit logs an operator's work with the token that did it.
+func (s *service) audit(who *caller, procedure string, request any, result ...any) {
+	s.log.Info("operator call", append([]any{"call", path.Base(procedure), "token", who.ID.String(), "request", fmt.Sprint(request)}, result...)...)
+}
+
+// control commits an operator's command here. Only the leader can.
+func (s *service) control(ctx context.Context, procedure string, in proto.Message, c ledger.Control) error {
+	who := callerOf(ctx)
+	c.By = who.tokenID()
+	err := s.node.Control(ctx, c)
+	s.audit(who, procedure, in, "error", err)
+	return err
+}
+
+// readBack is for the result of a committed command, so failing is not "unavailable".
+func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
+	l, err := s.node.Inspect(ctx)
+	if err != nil {
+		return nil, rpc.Problemf(api.ReasonUnknown, "the change was made but could not be read back; repeat the call")
+	}
+	return l, nil
+}
+
+// command has the leader commit an operator's command that has no result.
+func (s *service) command(ctx context.Context, procedure string, in proto.Message, c ledger.Control) (*api.Done, error) {
+	return write(ctx, s, procedure, in, func() (*api.Done, error) { return &api.Done{}, s.control(ctx, procedure, in, c) })
+}
+
+func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRequest) (*api.Plan, error) {
+	if in.Start == nil || in.Duration == nil {
+		return nil, malformed("a plan needs a start and a duration")
+	}
+	plan := ledger.NewPlan(missionTime(in.Start), in.Duration.AsDuration(),
+		durationOr(in.Notice, ledger.DefaultNotice), durationOr(in.Drain, ledger.DefaultDrain))
+	const procedure = apiconnect.LedgerPlanConjunctionProcedure
+	return write(ctx, s, procedure, in, func() (*api.Plan, error) {
+		if err := s.control(ctx, procedure, in, ledger.Control{Plan: &plan}); err != nil {
+			return nil, err
+		}
+		l, err := s.readBack(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, made := range l.Plans() {
+			if plan.Repeats(made) {
+				return planMessage(&made), nil
+			}
+		}
+		return planMessage(&plan), nil // over or cancelled already
+	})
+}
+
+func planMessage(p *ledger.Plan) *api.Plan {
+	return &api.Plan{Id: p.ID, Start: stamp(p.Start), End: stamp(p.End), PromiseAt: stamp(p.PromiseAt), Until: stamp(p.Until), Promised: p.Promised}
+}
+
+func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
+	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
+		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), planMessage)}, nil
+	})
+}
+
+func (s *service) CancelConjunction(ctx context.Context, in *api.CancelConjunctionRequest) (*api.Done, error) {
+	if in.Id == 0 {
+		return nil, malformed("give the id of the plan, as ListConjunctions shows it")
+	}
+	return s.command(ctx, apiconnect.LedgerCancelConjunctionProcedure, in, ledger.Control{CancelPlan: in.Id})
+}
+
+func (s *service) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Done, error) {
+	if in.Lead == nil {
+		return nil, malformed(`give the lead, such as "1320s", or "0s" for none`)
+	}
+	return s.command(ctx, apiconnect.LedgerSetLeadProcedure, in, ledger.Control{Lead: new(in.Lead.AsDuration())})
+}
+
+func (s *service) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
+	const procedure = apiconnect.LedgerAcceptClockProcedure
+	return write(ctx, s, procedure, in, func() (*api.AcceptClockResponse, error) {
+		now, err := s.node.AcceptClock(ctx)
+		s.audit(callerOf(ctx), procedure, in, "error", err)
+		return &api.AcceptClockResponse{Clock: stamp(now)}, err
+	})
+}
+
+// Vouch is about this replica, so it is never forwarded.
+func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, error) {
+	err := s.node.Vouch(ctx)
+	s.audit(callerOf(ctx), apiconnect.LedgerVouchProcedure, in, "error", err)
+	if err != nil && ctx.Err() == nil {
+		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
+	}
+	return &api.Done{}, err
+}

@@ -1,0 +1,126 @@
+package service
+
+import (
+	"encoding/base64"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// maxAccountText keeps an error from echoing a huge field back.
+const maxAccountText = 80
+
+func (s *service) account(text string) (entry.Account, *rpc.Problem) {
+	account, err := s.net.ParseAccount(text[:min(len(text), maxAccountText)])
+	if err != nil {
+		return 0, rpc.Problemf(ledger.InvalidAccount.String(), "%v", err)
+	}
+	return account, nil
+}
+
+// missionTime clamps t to what a stamp can hold. It is never 0, which the ledger reads as "no bound".
+func missionTime(t *timestamppb.Timestamp) entry.Time {
+	return entry.Time(max(t.AsTime().Sub(time.Unix(0, 0)), 1)) // Sub saturates
+}
+
+// stamp is nil for a time that is not set, or that stands for "never".
+func stamp[T entry.Time | entry.Stamp](t T) *timestamppb.Timestamp {
+	if t == 0 || t == math.MaxInt64 {
+		return nil
+	}
+	return timestamppb.New(entry.Time(t).UTC())
+}
+
+func wallStamp(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+func durationOr(d *durationpb.Duration, otherwise time.Duration) time.Duration {
+	if d == nil {
+		return otherwise
+	}
+	return d.AsDuration()
+}
+
+func bound(b *api.Bound) ledger.Bound {
+	if t := b.GetTime(); t != nil {
+		return ledger.Bound{Stamp: entry.Stamp(missionTime(t))}
+	}
+	if t := b.GetAcceptedAt(); t != nil {
+		return ledger.Bound{Accepted: missionTime(t)}
+	}
+	return ledger.Bound{Position: entry.Position(b.GetPosition())}
+}
+
+// endBound is for the end of a period, where position 0 must not be taken for "no end".
+func endBound(field string, b *api.Bound) (ledger.Bound, error) {
+	end := bound(b)
+	if b != nil && end == (ledger.Bound{}) {
+		return end, malformed("%s needs a time, or a position from 1", field)
+	}
+	return end, nil
+}
+
+func period(since, until *api.Bound) (ledger.Period, error) {
+	end, err := endBound("until", until)
+	return ledger.Period{Since: bound(since), Until: end}, err
+}
+
+func pageSize(limit uint32, byDefault, most int) (int, error) {
+	if limit > uint32(most) {
+		return 0, rpc.Problemf(api.ReasonTooLarge, "a page holds at most %d entries", most)
+	}
+	if limit == 0 {
+		return byDefault, nil
+	}
+	return int(limit), nil
+}
+
+func encodeCursor(cursor []byte) string { return base64.RawURLEncoding.EncodeToString(cursor) }
+
+func decodeCursor(text string) ([]byte, error) {
+	if text == "" {
+		return nil, nil
+	}
+	cursor, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, ledger.ErrBadCursor
+	}
+	return cursor, nil
+}
+
+func (s *service) entry(row *ledger.Row) *api.Entry {
+	return &api.Entry{
+		Position:    uint64(row.Position),
+		Stamp:       stamp(row.Stamp),
+		Outpost:     s.net.Name(row.Outpost),
+		Number:      uint64(row.Number),
+		Kind:        row.Kind.String(),
+		From:        s.net.FormatAccount(row.From),
+		To:          s.net.FormatAccount(row.To),
+		AmountMinor: int64(row.Amount),
+		Memo:        row.Memo,
+		AcceptedAt:  stamp(row.AcceptedAt),
+		Id:          s.net.FormatID(row.ID()),
+		State:       row.State.String(),
+	}
+}
+
+// each converts every item of a slice.
+func each[In, Out any](items []In, convert func(*In) Out) []Out {
+	out := make([]Out, len(items))
+	for i := range items {
+		out[i] = convert(&items[i])
+	}
+	return out
+}

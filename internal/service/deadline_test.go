@@ -1,0 +1,46 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
+)
+
+// slowNode has a majority, and outlasts every deadline. Its errors are then the real node's.
+type slowNode struct{ service.Node }
+
+func (slowNode) Status() replica.Status { return replica.Status{HasMajority: true} }
+
+func (slowNode) Submit(ctx context.Context, _ *ledger.Batch) (ledger.Receipt, error) {
+	<-ctx.Done()
+	return ledger.Receipt{}, errors.Join(replica.ErrUnknown, ctx.Err())
+}
+
+func (slowNode) Read(ctx context.Context) (*ledger.Ledger, error) {
+	<-ctx.Done()
+	return nil, errors.Join(replica.ErrUnavailable, ctx.Err())
+}
+
+func TestAnExpiredDeadlineIsNotBlamedOnTheLeader(t *testing.T) {
+	t.Parallel()
+	script := &rig.Script{}
+	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node { return slowNode{script.Node(t, r)} }})
+	for method, body := range map[string]string{
+		"Pay":        `{"key":"k","from":"earth-1:1","to":"earth-1:2","amount_minor":1}`,
+		"GetBalance": `{"account":"earth-1:1"}`,
+	} {
+		for slot := range 2 { // the leader, and a follower
+			_, text := callJSON(t, n, slot, method, body, "Connect-Timeout-Ms", "50")
+			if !strings.Contains(text, "unknown: ") || !strings.Contains(text, "deadline") || strings.Contains(text, "leader") {
+				t.Errorf("%s at slot %d: %s", method, slot, text)
+			}
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// reasons is searched in order, so an error that may have taken effect comes first.
+var reasons = []struct {
+	err    error
+	reason string
+}{
+	{replica.ErrUnknown, api.ReasonUnknown},
+	{replica.ErrNotLeader, api.ReasonNotLeader},
+	{replica.ErrNoMajority, api.ReasonNoMajority},
+	{replica.ErrOverloaded, api.ReasonOverloaded},
+	{replica.ErrDiskFull, api.ReasonDiskFull},
+	{replica.ErrHalted, api.ReasonHalted},
+	{ledger.ErrGuarding, api.ReasonHalted},
+	{replica.ErrUnavailable, api.ReasonNoMajority},
+	{context.Canceled, api.ReasonUnknown},
+	{ledger.ErrRevoked, api.ReasonTokenRevoked},
+	{ledger.ErrBadBatch, api.ReasonMalformed},
+	{ledger.ErrBadCursor, api.ReasonMalformed},
+	{ledger.ErrNotFound, api.ReasonNotFound},
+	{ledger.ErrNotFinal, api.ReasonNotFinal},
+	{ledger.ErrControl, api.ReasonRejected},
+}
+
+// explain gives every failed call a stable reason.
+func (s *service) explain(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		err := next(ctx, spec, stream)
+		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+			return err
+		}
+		problem := s.problemOf(spec.Procedure, err)
+		s.metrics.failed(spec.Procedure, problem.Reason)
+		if problem.Reason == api.ReasonMalformed {
+			callerOf(ctx).waste.malformed = true
+		}
+		return problem.Wire()
+	}
+}
+
+func (s *service) problemOf(procedure string, err error) *rpc.Problem {
+	if problem, ok := errors.AsType[*rpc.Problem](err); ok {
+		return problem
+	}
+	if wire, ok := errors.AsType[*connect.Error](err); ok { // from reading the request or writing the response
+		switch wire.Code() {
+		case connect.CodeResourceExhausted:
+			return rpc.TooLarge(procedure)
+		case connect.CodeInvalidArgument:
+			return rpc.Problemf(api.ReasonMalformed, "%s", wire.Message())
+		default:
+			return rpc.Problemf(api.ReasonUnknown, "%v", wire)
+		}
+	}
+	// A wait that the caller's deadline cut short has the error of one that lost its leader.
+	// Only a read that has no majority to wait for can be sure of the cause.
+	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, replica.ErrUnavailable) || s.node.Status().HasMajority) {
+		return rpc.Problemf(api.ReasonUnknown, "the call's deadline passed before its answer was ready; allow it more time")
+	}
+	for _, r := range reasons {
+		if errors.Is(err, r.err) {
+			return rpc.Problemf(r.reason, "%s", strings.TrimPrefix(err.Error(), ledger.ErrControl.Error()+": "))
+		}
+	}
+	s.log.Error("call failed", "procedure", procedure, "error", err)
+	return rpc.Problemf(api.ReasonInternal, "this replica failed, and its log says why")
+}
+
+func malformed(format string, args ...any) *rpc.Problem {
+	return rpc.Problemf(api.ReasonMalformed, format, args...)
+}
+
+// advice puts the reasons of answers in words.
+var advice = map[ledger.Reason]string{
+	ledger.InsufficientFunds: "the account has too little available; credits from other outposts count once they are final",
+	ledger.UnknownPayee:      "this outpost knows of no such payee; one opened elsewhere takes light time to be known",
+	ledger.UnknownAccount:    "there is no such account at this outpost",
+	ledger.Frozen:            "the account is frozen",
+	ledger.PayeeNameMismatch: "the payee's account has another name; check its number",
+	ledger.AccountExists:     "that account is open already",
+	ledger.DepositLimit:      "this would pass the limit on all deposits at this outpost",
+	ledger.NoAccountNumbers:  "this outpost has no account numbers left",
+	ledger.BatchRefused:      "another payment of the atomic batch was refused",
+	ledger.KeyReused:         "the key was used before with other fields; a new request needs a new key",
+	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
+	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
+	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",
+	ledger.InvalidMemo:       "a memo or name is up to 140 characters of valid UTF-8",
+	ledger.InvalidAccount:    "an account is <outpost>:<number>",
+	ledger.InvalidBatch:      "another payment of the atomic batch is invalid",
+	ledger.PossibleDuplicate: "has the same fields, and its key was lost in a restore, so this may be a retry of it; nothing was done",
+}

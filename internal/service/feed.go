@@ -1,0 +1,144 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+const feedPage = 1000
+
+func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
+	account, accountErr := s.readable(ctx, in.Account)
+	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
+	cursor, cursorErr := decodeCursor(in.Cursor)
+	if err := errors.Join(accountErr, limitErr, cursorErr); err != nil {
+		return nil, err
+	}
+	var page ledger.Page
+	watch := balanceWatch{account: account}
+	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
+		page, err = scan(ctx, s, func(l *ledger.Ledger) (_ ledger.Page, err error) {
+			watch.reset(l)
+			if cursor == nil {
+				if cursor, err = l.FeedCursor(bound(in.Since)); err != nil {
+					return ledger.Page{}, err
+				}
+			}
+			return l.Feed(account, cursor, limit)
+		})
+		cursor = page.Next
+		return len(page.Rows) > 0, err
+	})
+	if err != nil {
+		return nil, s.aboutAccount(in.Account, err)
+	}
+	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+}
+
+// balanceWatch tells, for far less than a look at the feed, that an account probably has news.
+// It misses only entries that leave every total as it was.
+type balanceWatch struct {
+	account entry.Account
+	ledger  *ledger.Ledger
+	last    ledger.Balance
+}
+
+func (w *balanceWatch) reset(l *ledger.Ledger) {
+	w.ledger = l
+	w.last = w.balance()
+}
+
+func (w *balanceWatch) moved() bool { return w.balance() != w.last }
+
+func (w *balanceWatch) balance() ledger.Balance {
+	b, _ := w.ledger.Balance(w.account) // the look itself reports an unknown account
+	b.FinalPosition = 0
+	return b
+}
+
+// FollowAccount sends a first page at once, so that the caller has a cursor. After
+// that an empty page is a heartbeat.
+func (s *service) FollowAccount(ctx context.Context, in *api.AccountFeedRequest, stream apiconnect.LedgerFollowAccountServerStream) error {
+	for in.Wait = nil; !s.stopped(); {
+		page, err := s.GetAccountFeed(ctx, in)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+		in.Cursor, in.Wait = page.Cursor, durationpb.New(api.MaxWait)
+	}
+	return errStopping
+}
+
+// pageCompressor works on two pages at a time, which bounds its memory and CPU.
+var pageCompressor = sync.OnceValue(func() *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20)) // the options are valid
+	return encoder
+})
+
+func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.HistoryPage, error) {
+	within, periodErr := period(in.Since, in.Until)
+	if within.ByAcceptance() {
+		periodErr = malformed(`the history is in order of stamps, so its bounds are a "position" or a "time"`)
+	}
+	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
+	if in.Packed {
+		limit, limitErr = pageSize(in.Limit, api.MaxPackedPage, api.MaxPackedPage)
+	}
+	if err := errors.Join(periodErr, limitErr); err != nil {
+		return nil, err
+	}
+	var page ledger.HistoryPage
+	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
+		page, err = scan(ctx, s, func(l *ledger.Ledger) (ledger.HistoryPage, error) {
+			reader, err := l.History(within)
+			switch {
+			case err != nil:
+				return ledger.HistoryPage{}, err
+			case in.Packed:
+				return reader.Packed(limit)
+			default:
+				return reader.Rows(limit)
+			}
+		})
+		return page.Count > 0 || page.Done, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if in.Zstd && len(page.Packed) > 0 {
+		page.Packed = pageCompressor().EncodeAll(page.Packed, make([]byte, 0, len(page.Packed)/2))
+	}
+	return &api.HistoryPage{
+		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
+		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
+		Incarnations: each(page.Lineage.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
+	}, nil
+}
+
+func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
+	for in.Wait = durationpb.New(api.MaxWait); !s.stopped(); {
+		page, err := s.GetHistory(ctx, in)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(page); err != nil || page.Complete {
+			return err
+		}
+		if page.Count > 0 {
+			in.Since = api.AtPosition(page.LastPosition + 1)
+		}
+	}
+	return errStopping
+}

@@ -1,0 +1,91 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const (
+	leaderPoll = 2 * time.Millisecond
+	// redial is how soon a leader that could not be reached is tried again.
+	redial = 50 * time.Millisecond
+	// A forwarded call is abandoned once its target has lost the lead, as a paused leader never answers.
+	forwardCheck = 25 * time.Millisecond
+	forwardLimit = 15 * time.Second
+)
+
+var errNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no leader that has a majority; try again, or at another replica, with the same key")
+
+// write runs local if this replica leads, and otherwise passes the request to the
+// leader under the caller's own token. A request is passed on only once, and is
+// tried again only after an attempt that certainly had no effect.
+//
+// A leader's own "no majority" is waited out like an election. A new leader
+// says that too, until it has applied its log and heard its fellows' clocks.
+func write[Response any](ctx context.Context, s *service, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
+	who, start := callerOf(ctx), time.Now()
+	if who.forwarded {
+		return local()
+	}
+	for {
+		// Most leaders are ready within milliseconds. One that isn't is asked ever less often.
+		leader, wait := s.node.Leader(), leaderPoll+time.Since(start)/8
+		switch {
+		case leader == s.slot:
+			if response, err := local(); !errors.Is(err, replica.ErrNotLeader) && !errors.Is(err, replica.ErrNoMajority) {
+				return response, err
+			}
+		case leader >= 0:
+			response := new(Response)
+			switch problem := s.forward(ctx, leader, procedure, request, any(response).(proto.Message)); {
+			case problem == nil:
+				who.response.Set(rpc.HeaderLeader, s.peer(leader).Address)
+				return response, nil
+			case problem.Reason == api.ReasonNotLeader, problem.Reason == api.ReasonNoMajority:
+			case problem.Reason == api.ReasonUnreachable && ctx.Err() != nil:
+				return nil, ctx.Err()
+			case problem.Reason == api.ReasonUnreachable, problem.Reason == rpc.ReasonUntrusted:
+				wait = redial
+			default:
+				return nil, problem
+			}
+		}
+		for ; wait > 0 && s.node.Leader() == leader; wait -= leaderPoll {
+			time.Sleep(leaderPoll)
+		}
+		if ctx.Err() != nil || s.stopped() || time.Since(start) > rpc.ElectionWait {
+			return nil, errNoLeader
+		}
+	}
+}
+
+func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {
+	s.metrics.forwarded.Inc()
+	start := time.Now()
+	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
+		Procedure: procedure, Token: callerOf(ctx).secret, Forwarded: true, Request: request, Response: response,
+		Deadline: start.Add(forwardLimit), Patience: forwardCheck,
+		// With no leader known, the old one may be handing over, and about to answer.
+		Abandon: func() bool {
+			now := s.node.Leader()
+			return now != leader && (now >= 0 || time.Since(start) > rpc.ElectionWait)
+		},
+	})
+	return problem
+}
+
+func (s *service) stopped() bool {
+	select {
+	case <-s.stopping:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,98 @@
+package service_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// once makes a client show exactly what one replica answers.
+var once = client.Config{Pinned: true, MaxAttempts: 1, NoBatching: true}
+
+func payment(key string) *api.Payment {
+	return &api.Payment{Key: key, From: "earth-1:1", To: "earth-1:2", AmountMinor: 5}
+}
+
+func wantReason(t *testing.T, err error, reason string) {
+	t.Helper()
+	if client.Reason(err) != reason {
+		t.Errorf("got %v, want %s", err, reason)
+	}
+}
+
+func TestWriteIsNeverForwardedInALoop(t *testing.T) {
+	script := &rig.Script{Believes: func(slot int) int { return (slot + 1) % 3 }}
+	_, err := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once).Pay(rig.Context(t), payment("k"))
+	wantReason(t, err, api.ReasonNoMajority)
+}
+
+func TestWriteWaitsOutAnElection(t *testing.T) {
+	var looks atomic.Int64
+	script := &rig.Script{Believes: func(slot int) int {
+		if slot == 1 && looks.Add(1) <= 3 {
+			return []int{0, -1, -1}[looks.Load()-1] // the dead leader, then none
+		}
+		return 2
+	}}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	n.Listener(0, 0).Kill()
+	rig.Must(n.Client(0, 1, once).Pay(rig.Context(t), payment("k")))(t)
+	if script.Accepted() != 1 {
+		t.Errorf("the payment arrived %d times", script.Accepted())
+	}
+}
+
+func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
+	for slot, name := range []string{"at the leader", "at a follower"} {
+		t.Run(name, func(t *testing.T) {
+			var tries atomic.Int64
+			script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+				if tries.Add(1) <= 3 {
+					return replica.ErrNoMajority
+				}
+				return nil
+			}}
+			rig.Must(rig.Start(t, rig.Options{Node: script.Node}).Client(0, slot, once).Pay(rig.Context(t), payment("k")))(t)
+			if script.Accepted() != 1 {
+				t.Errorf("the payment arrived %d times", script.Accepted())
+			}
+		})
+	}
+}
+
+func TestLeaderThatStaysWithoutAMajorityTurnsWritesAway(t *testing.T) {
+	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error { return replica.ErrNoMajority }}
+	n := rig.Start(t, rig.Options{Node: script.Node})
+	for slot := range 2 {
+		_, err := n.Client(0, slot, once).Pay(rig.Context(t), payment("k"))
+		wantReason(t, err, api.ReasonNoMajority)
+	}
+}
+
+func TestForwardThatMayHaveArrivedIsUnknown(t *testing.T) {
+	for name, fail := range map[string]func(*rig.Listener){"killed": (*rig.Listener).Kill, "paused": (*rig.Listener).Pause} {
+		t.Run(name, func(t *testing.T) {
+			var n atomic.Pointer[rig.Network]
+			script := &rig.Script{}
+			script.OnSubmit = func(slot int, _ *ledger.Batch) error {
+				if slot != 0 {
+					t.Error("the follower sent the payment again")
+				}
+				fail(n.Load().Listener(0, 0))
+				script.Elect(2)
+				return nil
+			}
+			n.Store(rig.Start(t, rig.Options{Node: script.Node}))
+			_, err := n.Load().Client(0, 1, once).Pay(rig.Context(t), payment("k"))
+			if e, ok := errors.AsType[*client.Error](err); !ok || e.Outcome != api.OutcomeUnknown {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,150 @@
+package service
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func (s *service) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
+	request, problem := s.paymentRequest(callerOf(ctx), payment)
+	if problem != nil {
+		return nil, problem
+	}
+	answer, err := s.submitOne(ctx, apiconnect.LedgerPayProcedure, payment, request)
+	if err == nil {
+		callerOf(ctx).waiveRecorded(answer)
+	}
+	return answer, err
+}
+
+func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	switch {
+	case len(in.Payments) == 0:
+		return nil, malformed("a batch needs at least one payment")
+	case !in.Atomic && in.Key != "":
+		return nil, malformed(`only an atomic batch has a key of its own; set "atomic", or give each payment a key`)
+	}
+	who := callerOf(ctx)
+	if err := who.takeRows(len(in.Payments)); err != nil {
+		return nil, err
+	}
+	batch := &ledger.Batch{Token: who.tokenID(), Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
+	flaws, forbidden := map[int]*rpc.Problem{}, 0
+	for i, payment := range in.Payments {
+		// A flawed row goes to the ledger without its accounts. The ledger answers it
+		// as invalid, and applies its own rule to the rest of an atomic batch.
+		var problem *rpc.Problem
+		if batch.Requests[i], problem = s.paymentRequest(who, payment); problem != nil {
+			if flaws[i] = problem; problem.Reason == api.ReasonForbidden {
+				forbidden++
+			}
+		}
+	}
+	if forbidden == len(in.Payments) {
+		return nil, flaws[0]
+	}
+	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
+		receipt, err := s.submit(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		answers := s.answers(receipt)
+		for i, problem := range flaws {
+			answers[i].Reason, answers[i].Message = problem.Reason, problem.Message
+		}
+		return &api.PayBatchResponse{Answers: answers, FinalPosition: uint64(receipt.FinalPosition)}, nil
+	})
+	who.waiveRecorded(response.GetAnswers()...)
+	return response, err
+}
+
+var errNotYours = rpc.Problemf(api.ReasonForbidden, "this token may pay only from its own account")
+
+// paymentRequest converts a payment. With a problem, the request names no accounts.
+func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *rpc.Problem) {
+	request := ledger.Request{Kind: entry.Payment, Amount: entry.Amount(p.AmountMinor), Key: p.Key, Memo: p.Memo, PayeeName: p.PayeeName, AllowDuplicate: p.AllowDuplicate}
+	from, problem := s.account(p.From)
+	if problem != nil {
+		return request, problem
+	}
+	if !who.PaysFrom(from) {
+		return request, errNotYours
+	}
+	to, problem := s.account(p.To)
+	if problem == nil {
+		request.From, request.To = from, to
+	}
+	return request, problem
+}
+
+// submitOne makes one request, for which "invalid" is the call's error.
+func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
+	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
+		who := callerOf(ctx)
+		receipt, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
+		if err != nil {
+			if request.Kind != entry.Payment {
+				s.audit(who, procedure, in, "error", err)
+			}
+			return nil, err
+		}
+		answer := s.answers(receipt)[0]
+		if request.Kind != entry.Payment {
+			s.audit(who, procedure, in, "outcome", answer.Outcome, "reason", answer.Reason, "id", answer.Id, "replayed", answer.Replayed)
+		}
+		if answer.Outcome == api.OutcomeInvalid {
+			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message, DuplicateOf: answer.DuplicateOf}
+		}
+		return answer, nil
+	})
+}
+
+var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused: api.OutcomeRefused, ledger.Invalid: api.OutcomeInvalid}
+
+// answers converts a receipt, in three allocations however many rows it has.
+func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
+	idDigits := 12
+	if len(receipt.Lineage) > 0 {
+		idDigits += 17 // for the incarnation
+	}
+	n := len(receipt.Answers)
+	slab, answers := make([]api.Answer, n), make([]*api.Answer, n)
+	var ids strings.Builder
+	ids.Grow(n * (len(s.net.Name(s.home)) + idDigits))
+	var id [72]byte
+	var counts [len(outcomes)]int
+	for i, a := range receipt.Answers {
+		out := &slab[i]
+		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
+		switch {
+		case a.Outcome == ledger.Accepted:
+			start := ids.Len()
+			ids.Write(s.net.AppendID(id[:0], receipt.Lineage.Name(s.home, a.Number)))
+			out.Id = ids.String()[start:]
+			if !a.Account.None() {
+				out.Account = s.net.FormatAccount(a.Account)
+			}
+		case a.Reason == ledger.PossibleDuplicate:
+			out.Reason, out.DuplicateOf = a.Reason.String(), s.net.FormatID(receipt.Lineage.Name(s.home, a.Number))
+			out.Message = out.DuplicateOf + " " + advice[a.Reason]
+		default:
+			out.Reason, out.Message = a.Reason.String(), advice[a.Reason]
+		}
+		answers[i] = out
+		counts[a.Outcome]++
+	}
+	for outcome, count := range counts {
+		if count > 0 {
+			s.metrics.answers[outcome].Add(float64(count))
+		}
+	}
+	return answers
+}

@@ -1,0 +1,195 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*api.GetPaymentResponse, error) {
+	find, err := s.finder(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	var wait time.Duration
+	wanted := api.StateRank(in.WaitFor)
+	if wanted >= 0 {
+		wait = durationOr(in.Wait, api.MaxWait)
+	} else if in.WaitFor != "" {
+		return nil, malformed("wait_for is accepted, incoming, spendable or final")
+	}
+
+	var found ledger.Found
+	visible := false
+	err = s.await(ctx, wait, nil, func() (done bool, err error) {
+		found, err = read(ctx, s, find)
+		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
+			return false, nil
+		}
+		return found.Refusal != 0 || api.StateRank(found.Row.State.String()) >= wanted, err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case !visible && in.Key != "":
+		return nil, s.keyNotFound(ctx)
+	case !visible:
+		return nil, rpc.Problemf(api.ReasonNotFound, "%s knows of no such payment that this token may see; one from another outpost takes light time to arrive", s.net.Name(s.home))
+	case found.Refusal != 0:
+		return &api.GetPaymentResponse{Outcome: api.OutcomeRefused, Reason: found.Refusal.String(), Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition)}, nil
+	}
+	return s.describe(found), nil
+}
+
+// keyNotFound is the error for a key with no answer, which after a restore doesn't prove that it was never paid.
+func (s *service) keyNotFound(ctx context.Context) error {
+	lostUntil, err := read(ctx, s, (*ledger.Ledger).KeysLostUntil)
+	if err != nil {
+		return err
+	}
+	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key", s.net.Name(s.home))
+	if problem.KeyMayBeLost = lostUntil != 0; problem.KeyMayBeLost {
+		problem.Message += fmt.Sprintf(", but it lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", lostUntil.UTC().Format(time.RFC3339Nano))
+	}
+	return problem
+}
+
+// finder returns the look-up that a request asks for. Other people's payments
+// are "not found", so that a token learns nothing of them, not even by waiting.
+func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Ledger) (ledger.Found, error), error) {
+	switch {
+	case in.Id != "" && in.Payer == "" && in.Key == "":
+		id, err := s.net.ParseID(in.Id)
+		if err != nil {
+			return nil, malformed("%v", err)
+		}
+		who := callerOf(ctx)
+		return func(l *ledger.Ledger) (ledger.Found, error) {
+			found, err := l.PaymentByID(id)
+			if errors.Is(err, ledger.ErrLost) {
+				return found, rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history and moved no money", in.Id, s.net.Name(id.Stream))
+			}
+			if err == nil && !who.Reads(found.Row.From) && !who.Reads(found.Row.To) {
+				return ledger.Found{}, ledger.ErrNotFound
+			}
+			return found, err
+		}, nil
+	case in.Id == "" && in.Payer != "" && in.Key != "":
+		payer, err := s.keyScope(ctx, in.Payer, in.Key)
+		if err != nil {
+			return nil, err
+		}
+		return func(l *ledger.Ledger) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) }, nil
+	}
+	return nil, malformed("give an id, or else a payer and a key")
+}
+
+// keyScope checks that the caller may look a payer's key up here.
+func (s *service) keyScope(ctx context.Context, account, key string) (entry.Account, error) {
+	payer, err := s.readable(ctx, account)
+	switch {
+	case err != nil:
+		return 0, err
+	case payer.Home() != s.home:
+		return 0, rpc.Problemf(api.ReasonWrongOutpost, "keys are kept only at the payer's home, %s", s.net.Name(payer.Home()))
+	case !ledger.ValidKey(key):
+		return 0, rpc.Problemf(ledger.InvalidKey.String(), "%s", advice[ledger.InvalidKey])
+	}
+	return payer, nil
+}
+
+func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ *api.LookUpKeysResponse, err error) {
+	if len(in.Keys) > api.MaxLookUps {
+		return nil, rpc.Problemf(api.ReasonTooLarge, "one call looks up at most %d keys", api.MaxLookUps)
+	}
+	requests := make([]ledger.Request, len(in.Keys))
+	for i, k := range in.Keys {
+		if requests[i], err = s.lookUpRequest(ctx, k); err != nil {
+			return nil, err
+		}
+	}
+	return scan(ctx, s, func(l *ledger.Ledger) (*api.LookUpKeysResponse, error) {
+		lostUntil, err := l.KeysLostUntil()
+		if err != nil {
+			return nil, err
+		}
+		out, reader := &api.LookUpKeysResponse{FinalPosition: uint64(l.FinalPosition()), KeysLostUntil: stamp(lostUntil)}, l.KeyReader()
+		for i, k := range in.Keys {
+			result := &api.LookUpKeysResponse_Result{}
+			switch found, err := reader.Find(requests[i].From, k.Key); {
+			case errors.Is(err, ledger.ErrNotFound):
+				if result.DuplicateOf, err = s.duplicateOf(l, &requests[i]); err != nil {
+					return nil, err
+				}
+			case err != nil:
+				return nil, err
+			case found.Refusal != 0:
+				result.Outcome, result.Reason, result.Fingerprint = api.OutcomeRefused, found.Refusal.String(), found.Fingerprint
+			default:
+				result.Outcome, result.Entry = api.OutcomeAccepted, s.entry(&found.Row)
+			}
+			out.Results = append(out.Results, result)
+		}
+		return out, nil
+	})
+}
+
+// lookUpRequest converts a key, with as much of its payment as the caller gave.
+func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Key) (r ledger.Request, err error) {
+	r = ledger.Request{Kind: entry.Payment, Amount: entry.Amount(k.AmountMinor), Memo: k.Memo}
+	if r.From, err = s.keyScope(ctx, k.Payer, k.Key); err != nil || k.To == "" {
+		return r, err
+	}
+	var problem *rpc.Problem
+	if r.To, problem = s.account(k.To); problem != nil {
+		return r, problem
+	}
+	return r, nil
+}
+
+// duplicateOf gives the id that a payment with a new key would be taken for, or "".
+func (s *service) duplicateOf(l *ledger.Ledger, r *ledger.Request) (string, error) {
+	if r.To.None() {
+		return "", nil
+	}
+	switch id, err := l.DuplicateOf(r); {
+	case errors.Is(err, ledger.ErrNotFound):
+		return "", nil
+	case errors.Is(err, ledger.ErrGuarding):
+		return "", rpc.Problemf(api.ReasonHalted, "%v", err)
+	case err != nil:
+		return "", err
+	default:
+		return s.net.FormatID(id), nil
+	}
+}
+
+func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
+	row := found.Row
+	out := &api.GetPaymentResponse{
+		Outcome: api.OutcomeAccepted, State: row.State.String(), Entry: s.entry(&row),
+		Clock: stamp(s.node.Now()), FinalPosition: uint64(found.FinalPosition),
+	}
+	final := row.State == ledger.StateFinal
+	var silent []entry.Outpost
+	if !final {
+		here := s.node.Estimate(row, s.home)
+		out.ExpectedFinalAt, silent = stamp(here.At), here.Silent
+	}
+	if payee := row.To.Home(); !row.To.None() && (!final || payee != s.home) {
+		// With a lead or a plan, what is final here may have minutes or weeks to go there.
+		if there := s.node.Estimate(row, payee); !final || len(there.Silent) > 0 || there.At > s.node.Now() {
+			out.ExpectedFinalAtPayee, silent = stamp(there.At), append(silent, there.Silent...)
+		}
+	}
+	slices.Sort(silent)
+	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })
+	return out
+}

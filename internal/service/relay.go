@@ -1,0 +1,56 @@
+package service
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// relayPing is how soon a relay notices that its replica has gone silent.
+const relayPing = time.Second
+
+// newRelay passes whole requests to the fellow replica at address. It uses HTTP/2, which gRPC needs.
+func (s *service) newRelay(address string, config *tls.Config) http.Handler {
+	target := &url.URL{Scheme: "https", Host: address}
+	transport := &http.Transport{
+		TLSClientConfig: config, TLSHandshakeTimeout: relayPing, Protocols: new(http.Protocols), IdleConnTimeout: idleTimeout / 2,
+		DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: relayPing, PingTimeout: relayPing},
+	}
+	transport.Protocols.SetHTTP2(true)
+	if network.IsLoopback(address) {
+		target.Scheme = "http"
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	}
+	return &httputil.ReverseProxy{
+		Transport: transport, FlushInterval: -1, ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(target)
+			r.Out.Header.Set(rpc.HeaderForwarded, "1")
+			r.Out.Header.Del("Origin") // this replica has answered for it already
+		},
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			_ = s.errors.Write(w, r, rpc.Problemf(api.ReasonNoMajority, "this replica is short of disk space, and can't reach the leader: %v", err).Wire())
+		},
+	}
+}
+
+// relayIfPaused has the leader answer a read while this replica's log is paused
+// for lack of space, so that every address of the outpost keeps working.
+func (s *service) relayIfPaused(local http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.node.LogPaused() && !callerOf(r.Context()).forwarded {
+			if leader := s.node.Leader(); leader >= 0 {
+				s.sites.Load().relays[leader].ServeHTTP(w, r)
+				return
+			}
+		}
+		local.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,214 @@
+// Package service serves one replica's API: Connect, gRPC and gRPC-Web on one
+// port, with health, metrics, profiles and the console beside them.
+//
+// A call passes the gate, which checks its token, role and size, sheds overload
+// before the body is read, and holds the call to its token's share. Reads are then answered here, and writes
+// here or by the leader. For a planned stop, the caller has the node hand the
+// lead over, then ends Serve, and closes the node once Serve has returned.
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"connectrpc.com/grpcreflect/v2"
+
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// Node is the replica that the server speaks for. *node.Node documents the methods.
+type Node interface {
+	Submit(context.Context, *ledger.Batch) (ledger.Receipt, error)
+	Control(context.Context, ledger.Control) error
+	AcceptClock(context.Context) (entry.Time, error)
+	Vouch(context.Context) error
+	Read(context.Context) (*ledger.Ledger, error)
+	Inspect(context.Context) (*ledger.Ledger, error)
+	Confirm(context.Context, *ledger.Ledger) error
+	Check(error) error
+	Changed() <-chan struct{}
+	Revoked(ledger.TokenID) bool
+	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
+	TokenLife() entry.Incarnation
+	Overloaded() bool
+	LogPaused() bool
+	Leader() int
+	Now() entry.Time
+	TokenTime() time.Time
+	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
+	ClockMarks() []ledger.ClockMark
+	Status() replica.Status
+}
+
+var _ Node = (*replica.Node)(nil)
+
+// Config is what Serve needs. Replica and Node are required.
+type Config struct {
+	Replica *folder.Replica
+	Node    Node
+	Log     *slog.Logger
+	Version string
+	// Console gets every path that the API doesn't use. It is open to all, so that
+	// a browser can load it, except that paths under ConsoleOperatorPath need an
+	// operator's token, and those under ConsoleSignedInPath any token.
+	Console http.Handler
+	// Listener, if set, is used in place of listening at the replica's API address.
+	Listener net.Listener
+	// Moves, if set, brings the network again whenever its addresses have changed.
+	Moves <-chan *network.Network
+}
+
+// ConsoleOperatorPath is where the console puts what only an operator may do.
+const ConsoleOperatorPath = "/operator/"
+
+// ConsoleSignedInPath is where the console puts what any token may see.
+const ConsoleSignedInPath = "/signed-in/"
+
+const (
+	headerTimeout = 10 * time.Second
+	readTimeout   = time.Minute
+	writeTimeout  = 2 * time.Minute // above api.MaxWait; streams have none
+	idleTimeout   = 2 * time.Minute
+	stopTimeout   = 2 * time.Second
+	maxHeader     = 16 << 10
+	gzipFrom      = 16 << 10
+	// HTTP/2 buffers these before any handler reads them, so they are not in a token's share. Both are 1 MiB by default.
+	http2Frame  = 16 << 10
+	http2Window = 128 << 10
+)
+
+// service implements the API.
+type service struct {
+	node    Node
+	net     *network.Network
+	home    entry.Outpost
+	slot    int
+	log     *slog.Logger
+	tokens  *token.Authority
+	sites   atomic.Pointer[sites]
+	metrics *metrics
+	errors  *connecthttp.ErrorWriter
+
+	shares   shares
+	scans    chan struct{} // a slot for each read that may go to disk at length
+	stopping <-chan struct{}
+}
+
+// Serve serves until ctx ends, and then gives calls in progress a moment to finish.
+// It uses TLS unless the replica's API address is loopback.
+func Serve(ctx context.Context, config Config) error {
+	r := config.Replica
+	s, err := newService(ctx, config)
+	if err != nil {
+		return err
+	}
+	listener := config.Listener
+	if listener == nil {
+		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", network.ListenAddress(r.Self().API)); err != nil {
+			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
+		}
+	}
+	server := &http.Server{
+		Handler:           allowFellows(r, s.routes(config.Console)),
+		Protocols:         new(http.Protocols),
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeader,
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: http2Frame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall},
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	s.shares.watchConnections(server)
+	go s.sweep(ctx)
+	server.Protocols.SetHTTP1(true)
+	failed := make(chan error, 1)
+	if network.IsLoopback(r.Self().API) {
+		server.Protocols.SetUnencryptedHTTP2(true)
+		go func() { failed <- server.Serve(listener) }()
+	} else {
+		server.Protocols.SetHTTP2(true)
+		server.TLSConfig = r.TLS.Server()
+		go func() { failed <- server.ServeTLS(listener, "", "") }()
+	}
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+		defer cancel()
+		_ = server.Shutdown(grace) // what is left is cut off below
+	}
+	for _, p := range s.sites.Load().peers {
+		p.Close()
+	}
+	return errors.Join(err, server.Close())
+}
+
+func newService(ctx context.Context, config Config) (*service, error) {
+	r := config.Replica
+	tokens, err := token.NewAuthority(r.Network, r.Home, r.TokenKey[:])
+	if err != nil {
+		return nil, err
+	}
+	s := &service{
+		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
+		errors:   connecthttp.NewErrorWriter(),
+		shares:   shares{byToken: map[token.ID]*share{}},
+		scans:    make(chan struct{}, maxScans),
+		stopping: ctx.Done(),
+	}
+	if s.log == nil {
+		s.log = slog.New(slog.DiscardHandler)
+	}
+	s.move(r.Network, r.TLS)
+	if config.Moves != nil {
+		go s.followMoves(ctx, config.Moves, r.TLS)
+	}
+	s.metrics = newMetrics(s, config.Version)
+	return s, nil
+}
+
+func (s *service) routes(console http.Handler) http.Handler {
+	calls := connect.NewServer(s.explain, noteFailures)
+	apiconnect.RegisterLedgerHandler(calls, s)
+	grpcreflect.Register(calls)
+	mux := http.NewServeMux()
+	connecthttp.Mount(gatedMux{s, mux}, calls,
+		connecthttp.WithCodecs(rpc.Codecs()...),
+		connecthttp.WithCompressMinBytes(gzipFrom),
+		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
+			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}
+		}))
+
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.ready)
+	mux.Handle(s.healthHandler())
+	mux.Handle("GET /metrics", s.metrics.handler())
+
+	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.gate(pattern, operatorRead, h)) }
+	forOperators("/debug/pprof/", http.HandlerFunc(pprof.Index))
+	forOperators("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	forOperators("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+	if console != nil {
+		forOperators(ConsoleOperatorPath, console)
+		mux.Handle(ConsoleSignedInPath, s.gate(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
+		mux.Handle("/", console)
+	}
+	return mux
+}

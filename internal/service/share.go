@@ -1,0 +1,212 @@
+package service
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// limits is what one token may take of a replica.
+type limits struct {
+	memory          [pools]int64
+	scans           int
+	idleConnections int
+	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
+	partRows, partText int
+	// public says that all of the token's work is paced. For staff, only waste and long scans are.
+	public bool
+}
+
+// maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
+const maxScans = 8
+
+var (
+	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
+	holderLimits = &limits{
+		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
+		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, public: true,
+	}
+	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in:
+	// their writes stay just within the bounds of the node's queue, which is shared.
+	staffLimits = &limits{
+		memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20},
+		scans:  maxScans - 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+	}
+	// Callers who have shown no good token have one share between them.
+	strangerLimits = &limits{idleConnections: 1024, public: true}
+)
+
+// What a token's work costs, in seconds of its allowance. The allowance
+// is worth about a twentieth of a core. Answers that are recorded have a limit of
+// their own, so their cost is waived, and a payroll within its burst is not held up.
+const (
+	callCost         = 1e-3
+	recordedCallCost = 200e-6
+	bodyByteCost     = 500e-9
+	batchRowCost     = 200e-6
+	pageRowCost      = 50e-6
+	// scanCostFactor turns the time that a scan took into its cost.
+	scanCostFactor = 10
+
+	// Turning a call away is metered apart, so that it doesn't put off the time to retry.
+	rejectionCost     = 10e-3
+	discardedByteCost = 30e-9
+	// maxDiscardCharged keeps one absurd Content-Length from slowing rejections for years.
+	maxDiscardCharged = 256 << 20
+
+	// pacedSubmissions is how many parts of batches a holder may have in the log at once.
+	pacedSubmissions = 8
+	// allowanceBurst is the work that a rested token may do at once.
+	allowanceBurst = 2.0
+	// maxHold is the longest that a call waits for its turn, or for its rejection.
+	maxHold = time.Second
+	// maxHeldRejections is for each token. It bounds the memory of connections that wait to be turned away.
+	maxHeldRejections = 4096
+)
+
+// share is one token's use of this replica.
+type share struct {
+	id      token.ID // 0 for strangers
+	expires time.Time
+	limits  *limits
+	answers token.Share
+	// speed divides the cost of work. A holder's rises with a share that an operator has raised.
+	speed  float64
+	memory usage
+	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
+	scans, submissions, lateScan chan struct{}
+	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
+	turns        meter
+	firstInQueue chan struct{}
+
+	// The rest is guarded by shares.mu.
+	calls                      map[*caller]struct{}
+	idle                       list.List // of *connection, the oldest first
+	work, rejections, recorded meter
+	scanning                   meter // for staff, whose scans must not hold up their payments
+	// demand tells whether the token is heavy, which it then is until heavyUntil.
+	demand     meter
+	heavyUntil float64
+	// promised is when a batch of so many rows, which found no room for its answers, was told to come back.
+	promised       map[int]float64
+	heldRejections int
+	// held counts the calls that are waiting for news, and look is how long one of their looks takes, smoothed.
+	held    int
+	look    time.Duration
+	trouble trouble
+}
+
+// shares is the use of this replica by every token that has called lately.
+type shares struct {
+	memory usage
+
+	mu          sync.Mutex
+	byToken     map[token.ID]*share
+	connections int
+	// held counts the calls that are waiting for news, and holding the tokens that have any.
+	held, holding int
+	// recent has every call, and light those that heavy tokens yield to.
+	recent, light recentCallers
+	// yieldingUntil is a moment after a heavy token last had to yield.
+	yieldingUntil float64
+}
+
+// of finds or starts a token's share, or with nil the strangers'. The caller has the lock.
+func (ss *shares) of(claims *token.Claims) *share {
+	var id token.ID
+	if claims != nil {
+		id = claims.ID
+	}
+	sh := ss.byToken[id]
+	if sh == nil {
+		sh = &share{id: id, limits: strangerLimits, speed: 1, calls: map[*caller]struct{}{}}
+		if claims != nil {
+			if sh.limits = staffLimits; claims.Role == token.Holder {
+				sh.limits = holderLimits
+			}
+			sh.answers, sh.expires, sh.scans = claims.Answers(), claims.Expires, make(chan struct{}, sh.limits.scans)
+			sh.promised, sh.firstInQueue = map[int]float64{}, make(chan struct{}, 1)
+			sh.speed = max(float64(sh.answers.PerSecond)/float64(token.HolderShare.PerSecond), 1)
+			sh.submissions, sh.lateScan = make(chan struct{}, int(pacedSubmissions*sh.speed)), make(chan struct{}, 1)
+			if !sh.limits.public {
+				sh.speed = staffSpeed
+			}
+		}
+		ss.byToken[id] = sh
+	}
+	return sh
+}
+
+// unused reports whether forgetting the share would change nothing. The caller has the lock.
+func (sh *share) unused(now float64) bool {
+	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
+		sh.demand.owed(now)+sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0
+}
+
+// holdRejection says how long to hold back a rejection that discards so many bytes. If that is above
+// zero, the caller must call releaseRejection afterwards. With too many held already, it reports crowded.
+func (ss *shares) holdRejection(sh *share, discarded int64) (wait time.Duration, crowded bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	now := uptime()
+	if wait = seconds(sh.rejections.owed(now) - allowanceBurst); wait <= maxHold {
+		sh.rejections.charge(now, rejectionCost+float64(min(discarded, maxDiscardCharged))*discardedByteCost)
+	}
+	if wait > 0 {
+		if sh.heldRejections == maxHeldRejections {
+			return 0, true
+		}
+		sh.heldRejections++
+	}
+	return wait, false
+}
+
+func (ss *shares) releaseRejection(sh *share) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	sh.heldRejections--
+}
+
+// reserveAnswers takes n from the token's share of recorded answers, or says how long until it has that many.
+// A batch that is larger than the whole burst needs a full one, and leaves a debt.
+// So does one that has waited as long as it was told to, or smaller ones could take its room for ever.
+func (ss *shares) reserveAnswers(sh *share, n int) (wait time.Duration) {
+	if sh.answers == (token.Share{}) {
+		return 0
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	now, rate := uptime(), float64(sh.answers.PerSecond)
+	spare := max(float64(sh.answers.Burst)-float64(n), 0)
+	due, promised := sh.promised[n]
+	if promised && now >= due {
+		spare = float64(sh.answers.Burst)
+	}
+	if short := sh.recorded.owed(now) - spare/rate; short > 0 {
+		if !promised && n > 1 {
+			sh.promised[n] = now + short
+		}
+		if promised && now < due {
+			short = min(short, due-now)
+		}
+		return max(seconds(short), time.Millisecond)
+	}
+	delete(sh.promised, n)
+	sh.recorded.charge(now, float64(n)/rate)
+	return 0
+}
+
+// settleAnswers gives back what was reserved and not recorded, and counts refusals for the log.
+func (ss *shares) settleAnswers(sh *share, unrecorded, refused int) {
+	if refused == 0 && (unrecorded == 0 || sh.answers == token.Share{}) {
+		return
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if sh.trouble.refused += refused; sh.answers != (token.Share{}) {
+		sh.recorded.charge(uptime(), -float64(unrecorded)/float64(sh.answers.PerSecond))
+	}
+}

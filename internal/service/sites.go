@@ -1,0 +1,47 @@
+package service
+
+import (
+	"context"
+	"net/http"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// sites is where every replica is, which changes when one is replaced.
+type sites struct {
+	outposts []network.Outpost
+	peers    []*rpc.Peer    // this outpost's, by slot
+	relays   []http.Handler // the same
+}
+
+func (s *service) peer(slot int) *rpc.Peer { return s.sites.Load().peers[slot] }
+
+// move takes up the addresses in n, keeping the connections to peers that have stayed.
+func (s *service) move(n *network.Network, tls *folder.TLS) {
+	old, next := s.sites.Load(), &sites{outposts: n.Outposts}
+	for slot, replica := range n.Outposts[s.home].Replicas {
+		next.relays = append(next.relays, s.newRelay(replica.API, tls.PeerClient(slot)))
+		if old != nil && old.peers[slot].Address == replica.API {
+			next.peers = append(next.peers, old.peers[slot])
+			continue
+		}
+		next.peers = append(next.peers, rpc.NewPeer(rpc.EndpointAt(replica.API), tls.PeerClient(slot)))
+		if old != nil {
+			defer old.peers[slot].Close()
+		}
+	}
+	s.sites.Store(next)
+}
+
+func (s *service) followMoves(ctx context.Context, moves <-chan *network.Network, tls *folder.TLS) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case n := <-moves:
+			s.move(n, tls)
+		}
+	}
+}

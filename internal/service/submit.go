@@ -1,0 +1,122 @@
+package service
+
+import (
+	"context"
+	"errors"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// submit settles a batch, if the token's share has room for all of its answers. Only the leader can.
+func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Receipt, error) {
+	who := callerOf(ctx)
+	sh, rows := who.share, len(batch.Requests)
+	if who.class == classUrgent {
+		return s.node.Submit(ctx, batch)
+	}
+	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
+		return ledger.Receipt{}, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
+	}
+	receipt, err := s.submitInParts(ctx, who, batch)
+	if errors.Is(err, replica.ErrUnknown) {
+		return receipt, err // they may all have been recorded
+	}
+	recorded, refused := 0, 0
+	for i := range receipt.Answers {
+		if a := &receipt.Answers[i]; a.Outcome != ledger.Invalid && !a.Replayed {
+			if recorded++; a.Outcome == ledger.Refused {
+				refused++
+			}
+		}
+	}
+	s.shares.settleAnswers(sh, rows-recorded, refused)
+	return receipt, err
+}
+
+// submitInParts submits a batch a part at a time, unless it is atomic. Every payment
+// of the outpost waits behind the commands ahead of it, so none should be long.
+// Staff that are past their allowance get parts as small and as few as a holder's, and those that yield get them as small.
+func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
+	sh, limits := who.share, who.share.limits
+	if limits.public || who.indebted {
+		limits = holderLimits
+		if !acquire(ctx, sh.submissions) {
+			return whole, errBusy
+		}
+		defer func() { <-sh.submissions }()
+	}
+	for part, rest := *batch, batch.Requests; len(rest) > 0; rest = rest[len(part.Requests):] {
+		part.Requests = limits.nextPart(batch, rest)
+		if len(batch.Requests) > 1 && who.mustYield(turnCost(part.Requests)) { // the call's own turn covers one payment
+			part.Requests = holderLimits.nextPart(batch, rest)
+			who.queue(ctx, turnCost(part.Requests))
+		}
+		part.Prompt = who.favoured
+		receipt, err := s.node.Submit(ctx, &part)
+		if len(part.Requests) == len(batch.Requests) {
+			return receipt, err
+		}
+		switch {
+		case err != nil && whole.Answers == nil:
+			return whole, err
+		case err != nil: // it is not wrapped, since the call has had an effect whatever it says
+			return ledger.Receipt{}, partlySettled{err.Error()}
+		}
+		receipt.Answers = append(whole.Answers, receipt.Answers...)
+		whole = receipt
+	}
+	return whole, nil
+}
+
+// partlySettled is a batch that failed after its first part. Like a lost leader, it leaves the call in doubt.
+type partlySettled struct{ why string }
+
+func (e partlySettled) Error() string {
+	return "only some of the batch was settled, so send it again with the same keys: " + e.why
+}
+
+func (partlySettled) Unwrap() error { return replica.ErrUnknown }
+
+// nextPart gives the first of a batch's remaining requests that may go into the log together.
+func (l *limits) nextPart(batch *ledger.Batch, requests []ledger.Request) []ledger.Request {
+	if batch.Atomic {
+		return requests
+	}
+	n := 0
+	for text := 0; n < min(len(requests), l.partRows) && text < l.partText; n++ {
+		text += textBytes(&requests[n])
+	}
+	return requests[:n]
+}
+
+func textBytes(r *ledger.Request) int { return len(r.Memo) + len(r.PayeeName) }
+
+// takeRows charges for the rows of a batch, which can cost far more than their bytes suggest.
+func (c *caller) takeRows(rows int) error {
+	c.cost += float64(rows) * batchRowCost
+	c.waste.neededBytes += rows * rowTextBytes
+	if problem := c.take(0, int64(rows)*rowBytes); problem != nil {
+		return problem
+	}
+	return nil
+}
+
+// waiveRecorded takes back the cost of a call's work, as far as its answers were recorded, and counts the rest as waste.
+func (c *caller) waiveRecorded(answers ...*api.Answer) {
+	recorded := 0
+	for _, a := range answers {
+		switch {
+		case a.Outcome == api.OutcomeInvalid:
+			c.waste.invalidRows++
+		case a.Replayed:
+			c.waste.replayedRows++
+		default:
+			recorded++
+		}
+	}
+	if recorded > 0 {
+		c.cost -= (c.cost + callCost - recordedCallCost) * float64(recorded) / float64(len(answers))
+	}
+}

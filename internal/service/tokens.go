@@ -1,0 +1,159 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const (
+	defaultLifetime = 90 * 24 * time.Hour
+	maxLifetime     = 3653 * 24 * time.Hour
+)
+
+var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one")
+
+func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+	lifetime := durationOr(in.Lifetime, defaultLifetime)
+	switch {
+	case lifetime < time.Second || lifetime > maxLifetime:
+		return nil, malformed("a token's lifetime is from a second to 10 years")
+	case !entry.ValidText(in.Label):
+		return nil, malformed("a label is up to %d characters of valid UTF-8", entry.MaxMemoRunes)
+	}
+	now := s.node.TokenTime()
+	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
+	claims.Recorded, claims.Life = true, s.node.TokenLife()
+	if in.Share != nil {
+		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
+	}
+	if in.Account != "" {
+		var problem *rpc.Problem
+		if claims.Account, problem = s.account(in.Account); problem != nil {
+			return nil, problem
+		}
+	}
+	if in.Key != "" {
+		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
+		if in.Share != nil {
+			request = fmt.Append(request, " ", claims.Share)
+		}
+		if claims.Life != 0 { // or a repeat would record again a token that a restore has ended
+			request = fmt.Appendf(request, " life %d", claims.Life)
+		}
+		claims.ID = s.tokens.IDFor(callerOf(ctx).ID, request)
+	}
+	_, claims, err := s.tokens.Issue(claims)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	record := ledger.Token{
+		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly,
+		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond,
+	}
+	// The secret leaves only once its record is committed, so every token in use can be listed.
+	const procedure = apiconnect.LedgerIssueTokenProcedure
+	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
+		if err := s.checkOpen(ctx, claims.Account); err != nil {
+			return nil, err
+		}
+		if err := s.recordCaller(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.control(ctx, procedure, s.tokenMessage(&record), ledger.Control{IssueToken: &record}); err != nil {
+			return nil, err
+		}
+		l, err := s.readBack(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// After a repeat, the record and its expiry are those of the first attempt.
+		if first, found := l.Token(record.ID); found {
+			record, claims.Expires = first, first.Expires
+		}
+		secret, _, err := s.tokens.Issue(claims)
+		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)}, err
+	})
+}
+
+// recordCaller commits a record of the caller's token if there is none, as for one that the
+// admin folder signed. Whoever can list a token can then also list the one that issued it.
+func (s *service) recordCaller(ctx context.Context) error {
+	who := callerOf(ctx)
+	known, err := inspect(ctx, s, func(l *ledger.Ledger) (bool, error) {
+		_, found := l.Token(who.tokenID())
+		return found, nil
+	})
+	if err != nil || known {
+		return err
+	}
+	record := ledger.Token{ID: who.tokenID(), Role: string(who.Role), Label: token.AdminLabel, Issued: s.node.TokenTime(), Expires: who.Expires}
+	return s.node.Control(ctx, ledger.Control{By: record.ID, IssueToken: &record})
+}
+
+// checkOpen insists that a token's account, if it has one, is open. A token for
+// a mistyped number would be good for whoever is given that number later.
+// Accounts are never closed, so the answer holds until the token is committed.
+func (s *service) checkOpen(ctx context.Context, account entry.Account) error {
+	if account.None() {
+		return nil
+	}
+	_, err := read(ctx, s, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) })
+	if errors.Is(err, ledger.ErrNotFound) {
+		return rpc.Problemf(api.ReasonNotFound, "there is no account %s; check the number, or open the account first", s.net.FormatAccount(account))
+	}
+	return err
+}
+
+func (s *service) tokenMessage(t *ledger.Token) *api.Token {
+	out := &api.Token{
+		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly,
+		Label: t.Label, IssuedAt: wallStamp(t.Issued), ExpiresAt: wallStamp(t.Expires), Revoked: t.Revoked,
+	}
+	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
+	if share := claims.Answers(); share != (token.Share{}) {
+		out.Share = &api.Share{Burst: share.Burst, PerSecond: share.PerSecond}
+	}
+	return out
+}
+
+func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*api.ListTokensResponse, error) {
+	var after token.ID
+	if in.Page != "" {
+		var err error
+		if after, err = token.ParseID(in.Page); err != nil {
+			return nil, ledger.ErrBadCursor
+		}
+	}
+	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
+		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition())}
+		for t := range l.Tokens(ledger.TokenID(after)) {
+			if len(out.Tokens) == api.MaxPage {
+				out.NextPage = out.Tokens[api.MaxPage-1].Id
+				break
+			}
+			out.Tokens = append(out.Tokens, s.tokenMessage(&t))
+		}
+		if problem := callerOf(ctx).takePage(int64(len(out.Tokens)) * pageRowBytes); problem != nil {
+			return nil, problem
+		}
+		return out, nil
+	})
+}
+
+func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (*api.Done, error) {
+	id, err := token.ParseID(in.Id)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	return s.command(ctx, apiconnect.LedgerRevokeTokenProcedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)})
+}

@@ -1,0 +1,73 @@
+package service
+
+import (
+	"context"
+
+	"meridian.example/meridian/internal/ledger"
+)
+
+// A token that sends as fast as it is answered keeps the cores and the log busy, and then every step of
+// another's call waits behind its work. So while a light token is calling, a heavy one's work is spread
+// evenly over time. Heavy tokens don't slow each other.
+//
+// The costs are in seconds. They trade a heavy token's speed for the others' latency, as journal/shares.md measures.
+const (
+	turnCallCost     = 160e-6
+	turnRowCost      = 20e-6
+	turnTextByteCost = 100e-9
+	// turnSlack is the work that may go at once, since timers are no finer.
+	turnSlack = 1e-3
+	// A token is heavy once it has asked for heavyBurst more than heavyPart of what the costs allow.
+	// The part is well under one, so that a token that is being held back still counts as heavy.
+	heavyPart  = 0.25
+	heavyBurst = 0.03
+	// heavySeconds is how long a token stays heavy.
+	heavySeconds = 1.0
+	// yieldSeconds is how long heavy tokens yield after a light one's call. It is short, so that a stray call costs them little.
+	yieldSeconds = 0.25
+)
+
+// yields reports whether a token's work is being spread out. The caller has the lock.
+func (ss *shares) yields(sh *share, now float64) bool {
+	return now < sh.heavyUntil && ss.light.within(yieldSeconds, sh.id, now)
+}
+
+// mustYield counts work towards the token's demand, and reports whether the work must wait in its queue.
+func (c *caller) mustYield(cost float64) bool {
+	const most = heavyBurst / heavyPart
+	ss, sh, now := c.shares, c.share, uptime()
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if sh.demand.charge(now, cost/heavyPart); sh.demand.owed(now) > most {
+		sh.demand.paidAt, sh.heavyUntil = now+most, now+heavySeconds
+	}
+	if c.yielding = ss.yields(sh, now); c.yielding {
+		ss.yieldingUntil = now + yieldSeconds
+	}
+	c.favoured = now >= sh.heavyUntil && now < ss.yieldingUntil
+	return c.yielding
+}
+
+// queue holds work until its token's earlier work has had its time.
+// That is a few seconds at most, since the token's memory bounds the work that can be waiting.
+func (c *caller) queue(ctx context.Context, cost float64) {
+	sh := c.share
+	// Only the first in the queue watches the time. If each had a timer, all that fell due during a stall would go together.
+	if !acquire(ctx, sh.firstInQueue) {
+		return
+	}
+	defer func() { <-sh.firstInQueue }()
+	if c.ended.Load() == nil {
+		c.pause(ctx, seconds(sh.turns.owed(uptime())-turnSlack))
+		sh.turns.charge(uptime(), cost)
+	}
+}
+
+// turnCost is the cost of submitting requests.
+func turnCost(requests []ledger.Request) float64 {
+	text := 0
+	for i := range requests {
+		text += textBytes(&requests[i])
+	}
+	return float64(len(requests))*turnRowCost + float64(text)*turnTextByteCost
+}

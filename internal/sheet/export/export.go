@@ -1,0 +1,178 @@
+// Package export writes entries as CSV or JSON lines.
+//
+// JSON is lossless: the history hash can be recomputed from it. CSV is for
+// spreadsheets, so a memo that looks like a formula gains an apostrophe.
+package export
+
+import (
+	"strconv"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
+)
+
+// Row is an entry and where it stands.
+type Row struct {
+	entry.Entry
+	ID       entry.ID
+	Position entry.Position // in the history only
+	State    string         // in statements only
+}
+
+// RowOf converts an entry of the API.
+func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
+	row = Row{Position: entry.Position(e.Position), State: e.State, Entry: entry.Entry{
+		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
+		Amount: entry.Amount(e.AmountMinor), Memo: e.Memo,
+	}}
+	for row.Kind.Valid() && row.Kind.String() != e.Kind {
+		row.Kind++
+	}
+	row.ID, err = n.ParseID(e.Id)
+	if err == nil && e.From != "" {
+		row.From, err = n.ParseAccount(e.From)
+	}
+	if err == nil && e.To != "" {
+		row.To, err = n.ParseAccount(e.To)
+	}
+	return row, err
+}
+
+// Change is what the entry adds to an account's balance.
+func (r *Row) Change(account entry.Account) (change entry.Amount) {
+	if r.To == account {
+		change += r.Amount
+	}
+	if r.From == account {
+		change -= r.Amount
+	}
+	return change
+}
+
+// Format is a way to write rows.
+type Format uint8
+
+// The formats.
+const (
+	CSV       Format = iota
+	ScreenCSV        // CSV with control characters spelt out, for a terminal
+	JSONLines
+	JSONList // the items of an array, each after a comma
+)
+
+// Encoder writes rows. It is for one goroutine, and can be copied.
+type Encoder struct {
+	Network *network.Network
+	Format  Format
+	// Account makes the rows those of its statement, in place of the history's.
+	Account entry.Account
+	// ByID gives rows an id and a state in place of a position, as a statement's always have.
+	ByID bool
+	// IDColumn ends the history's CSV with ids. Until a restore they follow from the outpost and number.
+	IDColumn bool
+
+	stamps, acceptances clock
+}
+
+func (e *Encoder) byPosition() bool { return e.Account.None() && !e.ByID }
+
+// Header is the line before the rows, if the format has one.
+func (e *Encoder) Header() string {
+	switch {
+	case e.Format > ScreenCSV:
+		return ""
+	case e.byPosition() && e.IDColumn:
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,id\n"
+	case e.byPosition():
+		return "position,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
+	case e.Account.None():
+		return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at\n"
+	}
+	return "id,state,stamp,outpost,number,kind,from,to,amount_minor,memo,accepted_at,change\n"
+}
+
+// Append appends one row.
+func (e *Encoder) Append(b []byte, r *Row) []byte {
+	switch e.Format {
+	case JSONLines:
+		return append(e.appendJSON(b, r), '\n')
+	case JSONList:
+		return e.appendJSON(append(b, ','), r)
+	}
+	return append(e.appendCSV(b, r), '\n')
+}
+
+func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
+	n := e.Network
+	if e.byPosition() {
+		b = strconv.AppendUint(b, uint64(r.Position), 10)
+	} else {
+		b = append(append(n.AppendID(b, r.ID), ','), r.State...)
+	}
+	b = e.stamps.append(append(b, ','), entry.Time(r.Stamp))
+	b = append(append(b, ','), n.Name(r.ID.Stream)...)
+	b = strconv.AppendUint(append(b, ','), uint64(r.ID.Number), 10)
+	b = append(append(b, ','), r.Kind.String()...)
+	b = n.AppendAccount(append(b, ','), r.From)
+	b = n.AppendAccount(append(b, ','), r.To)
+	b = append(strconv.AppendInt(append(b, ','), int64(r.Amount), 10), ',')
+	if e.Format == ScreenCSV {
+		b = AppendCell(b, words.Printable(r.Memo))
+	} else if r.Memo != "" {
+		b = AppendCell(b, r.Memo)
+	}
+	b = e.acceptances.append(append(b, ','), r.AcceptedAt)
+	if !e.Account.None() {
+		b = append(append(b, ','), words.Amount(r.Change(e.Account))...)
+	} else if e.IDColumn {
+		b = n.AppendID(append(b, ','), r.ID)
+	}
+	return b
+}
+
+func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
+	n := e.Network
+	if e.byPosition() {
+		b = strconv.AppendUint(append(b, `{"position":`...), uint64(r.Position), 10)
+	} else {
+		b = n.AppendID(append(b, `{"id":"`...), r.ID)
+		b = appendString(append(b, `","state":`...), r.State)
+	}
+	b = e.stamps.append(append(b, `,"stamp":"`...), entry.Time(r.Stamp))
+	b = append(append(b, `","outpost":"`...), n.Name(r.ID.Stream)...)
+	b = strconv.AppendUint(append(b, `","number":`...), uint64(r.ID.Number), 10)
+	b = append(append(b, `,"kind":"`...), r.Kind.String()...)
+	b = n.AppendAccount(append(b, `","from":"`...), r.From)
+	b = n.AppendAccount(append(b, `","to":"`...), r.To)
+	b = strconv.AppendInt(append(b, `","amount_minor":"`...), int64(r.Amount), 10)
+	b = appendString(append(b, `","memo":`...), r.Memo)
+	b = e.acceptances.append(append(b, `,"accepted_at":"`...), r.AcceptedAt)
+	if !e.Account.None() {
+		b = strconv.AppendInt(append(b, `","change_minor":"`...), int64(r.Change(e.Account)), 10)
+	} else if e.byPosition() {
+		b = n.AppendID(append(b, `","id":"`...), r.ID)
+	}
+	return append(b, `"}`...)
+}
+
+// clock writes times in RFC 3339 with nine decimals, so that they sort as text.
+// Neighbouring entries mostly share their second, which it formats once.
+type clock struct {
+	second int64
+	text   string
+}
+
+func (c *clock) append(b []byte, t entry.Time) []byte {
+	utc := time.Unix(0, int64(t))
+	if c.text == "" || utc.Unix() != c.second {
+		c.second, c.text = utc.Unix(), utc.UTC().Format("2006-01-02T15:04:05")
+	}
+	b = append(b, c.text...)
+	point := len(b) // takes the place of the leading 1 that keeps the zeros
+	b = strconv.AppendInt(b, int64(1e9+utc.Nanosecond()), 10)
+	b[point] = '.'
+	return append(b, 'Z')
+}

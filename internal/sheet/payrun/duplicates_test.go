@@ -1,0 +1,285 @@
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/sheet"
+)
+
+// desk runs sheets against two real outposts, each time as if on another machine.
+type desk struct {
+	t        *testing.T
+	net      *network.Network
+	outposts map[entry.Outpost]Outpost
+	dir      string // of the record of payers, if it is kept
+	allow    bool
+	last     *Run
+}
+
+func newDesk(t *testing.T) *desk {
+	n := rig.Start(t, rig.Options{Outposts: 2, Node: rig.Real})
+	d := &desk{t: t, net: n.Network}
+	config := client.Config{OnAttempt: func(a client.Attempt) {
+		if a.InDoubt() {
+			d.last.NoteAttempt(a)
+		}
+	}}
+	d.outposts = map[entry.Outpost]Outpost{0: n.Client(0, 0, config), 1: n.Client(1, 0, config)}
+	return d
+}
+
+// pay runs rows that are written "reference,from,to,amount,memo", with a and b for
+// the outposts. It gives each row's status, or its reason if it has one.
+func (d *desk) pay(name string, lines ...string) string {
+	d.t.Helper()
+	text := strings.NewReplacer("a:", d.net.Name(0)+":", "b:", d.net.Name(1)+":").Replace("reference,from,to,amount,memo\n" + strings.Join(lines, "\n"))
+	payments, _, err := sheet.Payments(strings.NewReader(text), "", d.net)
+	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
+	defer payers.Close()
+	d.last = &Run{
+		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowDuplicate: d.allow, MayRead: func(entry.Account) bool { return true },
+		MayPay: func(a entry.Account) error {
+			if d.outposts[a.Home()] == nil {
+				return errLost
+			}
+			return nil
+		},
+	}
+	rows := rig.Must(d.last.Prepare(rig.Must(payments, err)(d.t)))(d.t)
+	if err := d.last.Pay(rig.Context(d.t), rows); (err != nil) != (len(having(Unsettled, rows)) > 0) {
+		d.t.Errorf("%s: %d rows are unsettled, and the error is %v", name, len(having(Unsettled, rows)), err)
+	}
+	var outcomes []string
+	for _, row := range rows {
+		outcomes = append(outcomes, cmp.Or(row.Reason, row.Status.String()))
+	}
+	return strings.Join(outcomes, " ")
+}
+
+func (d *desk) expect(want, name string, lines ...string) {
+	d.t.Helper()
+	if got := d.pay(name, lines...); got != want {
+		d.t.Errorf("%s: %q gave %s, want %s", name, lines, got, want)
+	}
+}
+
+func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
+	d := newDesk(t)
+	// With no memo, only the run and the reference tie a row to another payer's payment.
+	d.expect("new", "one", "r,a:1,a:9,1.00,")
+	d.expect("possible_duplicate run_stopped", "two", "r,a:1,a:9,1.00,", "s,a:1,a:9,1.01,")
+	d.expect("possible_duplicate", "one", "r,b:2,a:9,1.00,")
+	d.expect("new", "two", "r,a:2,a:9,1.00,")
+
+	// Many pay a landlord the same rent.
+	d.expect("new new", "rent", "r,a:1,a:9,2.00,Rent", "s,a:2,a:9,2.00,Rent")
+	d.expect("replayed replayed new", "rent", "r,a:1,a:9,2.00,Rent", "s,a:2,a:9,2.00,Rent", "t,a:3,a:9,2.00,Rent")
+	d.expect("new", "late rent", "r,a:4,a:9,2.00,Rent")
+	d.expect("possible_duplicate", "rent", "s,a:5,a:9,2.00,Rent")
+
+	// A salary that is sent again, with another payer, run and reference.
+	d.expect("new", "march", "r,a:1,a:8,3.00,0327")
+	d.expect("possible_duplicate", "march again", "s,b:1,a:8,3.00,327")
+	d.expect("new", "april", "r,a:1,a:8,3.00,0427")
+
+	// A spreadsheet rewrites a memo that is a date, and a memo's column can be left out.
+	d.expect("new", "dated", "2027-03,a:1,a:6,5.00,2027-03")
+	for _, memo := range []string{"Mrz 27", "Mar-27", "March 2027", "01.03.2027", "3/1/2027", "03/2027", ""} {
+		d.expect("possible_duplicate", "dated", "x,a:1,a:6,5.00,"+memo)
+	}
+	d.expect("new", "order", "x,a:1,a:6,7.00,123456789012")
+	d.expect("possible_duplicate", "order again", "x,a:1,a:6,7.00,1.23457E+11")
+	d.expect("new", "next order", "x,a:1,a:6,7.00,123456789013")
+	d.expect("new", "dated april", "x,a:1,a:6,5.00,Apr 27")
+	d.expect("new", "dated, by another", "x,a:2,a:6,5.00,")
+	d.expect("possible_duplicate", "memo put back", "x,a:2,a:6,5.00,Salary")
+	d.expect("new new", "chance", "x,a:2,a:6,5.00,Salary", "y,a:2,a:7,5.00,Salary")
+	d.expect("new", "extra", "r,a:1,a:6,6.00,Salary")
+	d.expect("replayed new", "extra", "r,a:1,a:6,6.00,Salary", "s,a:1,a:6,6.00,")
+
+	// Twins in one sheet are two payments, also if its first go paid only one.
+	d.expect("new", "twins", "r,a:1,a:7,4.00,Shift")
+	d.expect("replayed new", "twins", "r,a:1,a:7,4.00,Shift", "s,a:1,a:7,4.00,Shift")
+}
+
+func TestASheetWithRewordedMemosIsADuplicate(t *testing.T) {
+	d := newDesk(t)
+	staff := func(memo string) []string {
+		return []string{"r,a:1,a:7,1.00," + memo, "s,a:1,a:8,2.00," + memo, "t,a:2,a:9,3.00," + memo}
+	}
+	d.expect("new new new", "march", staff("March salary")...)
+	for _, memo := range []string{"Salary for March", "Gehalt März 2027", "Pay 03/27", "Wages"} {
+		d.expect("possible_duplicate possible_duplicate possible_duplicate", "again", staff(memo)...)
+	}
+	d.expect("possible_duplicate possible_duplicate run_stopped", "one more", append(staff("Wages")[:2], "u,a:1,a:6,4.00,Wages")...)
+	d.expect("new new new", "april", staff("April salary")...)
+	d.expect("new", "one row", staff("Expenses")[0])
+	d.expect("new new new new", "half", append(staff("Bonus")[:2], "u,a:1,a:6,4.00,Bonus", "v,a:1,a:5,4.00,Bonus")...)
+}
+
+func TestWhichMemosAreRewordings(t *testing.T) {
+	for pair, want := range map[[2]string]bool{
+		{"march salary", "salary, mar."}: true, {"salary", "march salary"}: true, {"march salary", "wages"}: true, {"salary 2027-03", "mars 27"}: true,
+		{"invoice 0042", "inv. no. 42"}: true, {"marketing", "market stall"}: true,
+		{"march salary", "april salary"}: false, {"salary", "april"}: false, {"week 9", "week 10"}: false, {"3月給与", "4月給与"}: false,
+		{"shift 2027-03-03", "shift 2027-03-04"}: false, {"monday shift", "tuesday shift"}: false, {"march 2027", "march 2028"}: false,
+	} {
+		if got := reworded(pair[0], pair[1]); got != want {
+			t.Errorf("%q: got %v", pair, got)
+		}
+	}
+}
+
+// Its search starts before its last rows have been looked up.
+func TestTheEndOfALongSheetIsChecked(t *testing.T) {
+	d := newDesk(t)
+	var rows []string
+	for i := range maxSample {
+		rows = append(rows, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
+	}
+	const last = "last,a:2,a:8,1.00,Rent"
+	d.expect("new", "one", last)
+	for _, c := range [][2]string{{"two", " run_stopped possible_duplicate"}, {"one", " replayed"}} {
+		if got := d.pay(c[0], append(rows, last)...); !strings.HasSuffix(got, c[1]) || c[0] == "one" && strings.Contains(got, "stopped") {
+			t.Errorf("run %s ended with %s", c[0], got[len(got)-50:])
+		}
+	}
+}
+
+func TestAPayerWhoseKeysAreOutOfReach(t *testing.T) {
+	d := newDesk(t)
+	d.expect("new new", "one", "r,b:1,a:8,1.00,", "s,b:1,a:9,1.00,")
+	arrived := &api.GetPaymentRequest{Id: fmt.Sprint(d.net.Name(1), "-", rig.Accounts+2), WaitFor: api.StateFinal}
+	rig.Must(d.outposts[0].(*client.Client).GetPayment(rig.Context(t), arrived))(t)
+	delete(d.outposts, 1)
+	d.expect("possible_duplicate possible_duplicate", "one", "r,a:1,a:8,1.00,", "s,a:1,a:9,1.00,")
+	d.expect("new new new", "chance", "r,a:1,a:8,1.00,", "s,a:1,a:9,2.00,", "t,a:1,a:9,3.00,")
+}
+
+// meddler changes some of an outpost's calls.
+type meddler struct {
+	Outpost
+	beforeSearch func() error
+	beforePay    func(*api.PayBatchRequest) error
+	clockAhead   time.Duration
+	afterLookUp  func(*api.LookUpKeysRequest, *api.LookUpKeysResponse)
+}
+
+func (m meddler) FindPayments(ctx context.Context, r *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	if m.beforeSearch != nil {
+		if err := m.beforeSearch(); err != nil {
+			return nil, err
+		}
+	}
+	return m.Outpost.FindPayments(ctx, r)
+}
+
+func (m meddler) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	if m.beforePay != nil {
+		if err := m.beforePay(r); err != nil {
+			return nil, err
+		}
+	}
+	return m.Outpost.PayBatch(ctx, r)
+}
+
+func (m meddler) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
+	status, err := m.Outpost.GetStatus(ctx, r)
+	if err == nil {
+		status.Clock = timestamppb.New(status.Clock.AsTime().Add(m.clockAhead))
+	}
+	return status, err
+}
+
+func (m meddler) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	response, err := m.Outpost.LookUpKeys(ctx, r)
+	if err == nil && m.afterLookUp != nil {
+		m.afterLookUp(r, response)
+	}
+	return response, err
+}
+
+func TestNoRowIsSentUnchecked(t *testing.T) {
+	d := newDesk(t)
+	d.outposts[1] = meddler{Outpost: d.outposts[1], beforeSearch: func() error { return errLost }}
+	d.expect("new unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
+	if got := fmt.Sprint(d.last.Warnings()); !strings.Contains(got, d.net.Name(1)+" did not answer") {
+		t.Errorf("the warnings are %s", got)
+	}
+}
+
+func TestARowsOwnLatePaymentIsNoDuplicate(t *testing.T) {
+	d := newDesk(t)
+	delete(d.outposts, 1)
+	home := d.outposts[0]
+	var held *api.PayBatchRequest
+	d.outposts[0] = meddler{Outpost: home, beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}
+	d.expect("unsettled", "one", "r,a:1,a:9,1.00,Salary")
+	d.outposts[0] = meddler{Outpost: home, beforeSearch: func() error { _, err := home.PayBatch(t.Context(), held); return err }}
+	d.expect("replayed", "one", "r,a:1,a:9,1.00,Salary")
+}
+
+func TestARowWhoseKeyWasLostStopsTheRun(t *testing.T) {
+	d := newDesk(t)
+	d.dir = t.TempDir()
+	rows := []string{"r,a:1,a:9,1.00," + strings.Repeat("𝄞", entry.MaxMemoRunes)}
+	for i := range api.MaxLookUps {
+		rows = append(rows, fmt.Sprintf("s%d%s", i, strings.Replace(rows[0][1:], "1.00", "0.01", 1)))
+	}
+	home, allowed := d.outposts[0], false
+	d.outposts[0] = meddler{Outpost: home, beforePay: func(*api.PayBatchRequest) error { return errLost }}
+	d.pay("one", rows...)
+	d.outposts[0] = meddler{
+		Outpost:   home,
+		beforePay: func(r *api.PayBatchRequest) error { allowed = r.Payments[0].AllowDuplicate; return nil },
+		afterLookUp: func(request *api.LookUpKeysRequest, response *api.LookUpKeysResponse) {
+			response.KeysLostUntil = timestamppb.Now()
+			for i, key := range request.Keys {
+				if key.AmountMinor == 1_00 {
+					response.Results[i].DuplicateOf = "earlier"
+				}
+			}
+		},
+	}
+	d.expect("possible_duplicate"+strings.Repeat(" run_stopped", api.MaxLookUps), "one", rows...)
+	d.allow = true
+	d.expect("new", "one", rows[0])
+	if got := fmt.Sprint(d.last.Warnings()); !allowed || !strings.Contains(got, "with --allow-duplicate it is paid again") {
+		t.Errorf("allow_duplicate was %v, and the warnings are %s", allowed, got)
+	}
+}
+
+func TestARunWaitsItsTurn(t *testing.T) {
+	d := newDesk(t)
+	var sizes []int
+	turn := false
+	d.outposts[0] = meddler{Outpost: d.outposts[0], beforePay: func(r *api.PayBatchRequest) error {
+		limited := &client.Error{Outcome: api.OutcomeUnavailable, Reason: api.ReasonRateLimited, RetryAfter: time.Hour}
+		if len(r.Payments) > 2 {
+			return limited
+		}
+		if turn = !turn; turn {
+			limited.RetryAfter = time.Millisecond
+			return limited
+		}
+		sizes = append(sizes, len(r.Payments))
+		return nil
+	}}
+	d.expect("new new new new new", "one", "r,a:1,a:9,1,", "s,a:1,a:9,2,", "t,a:1,a:9,3,", "u,a:1,a:9,4,", "v,a:1,a:9,5,")
+	if !slices.Equal(sizes, []int{2, 1, 2}) {
+		t.Errorf("the batches had %v rows", sizes)
+	}
+}

@@ -1,0 +1,165 @@
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/sheet"
+)
+
+// lookers is how many calls of LookUpKeys are on their way to one outpost at once.
+const lookers = 8
+
+var errShort = errors.New("the outpost did not answer every row")
+
+// recall settles the rows that earlier runs have, and marks the others as New, at their first unused key.
+func (r *Run) recall(ctx context.Context, rows []*Row, advance func(rows int)) error {
+	// A row whose payer has changed is looked for under the old one first.
+	var probes []*Row
+	moved := map[*Row]*Row{}
+	for _, row := range rows {
+		if old := r.earlierPayer(row); old != row.From && row.Status == Unsettled {
+			probe := row.from(old)
+			probes, moved[row] = append(probes, probe), probe
+		}
+	}
+	stuck := r.byOutpost(probes, func(batch []*Row) error { return r.follow(ctx, batch, true) })
+	own := make([]*Row, 0, len(rows))
+	for _, row := range rows {
+		switch probe := moved[row]; {
+		case probe == nil && row.Status == Unsettled, probe != nil && probe.Status == New:
+			own = append(own, row)
+		case probe == nil:
+		case probe.ID != "":
+			row.settle(Refused, probe.ID, api.ReasonKeyReused, conflictMessage(probe.ID, "from "+r.Network.FormatAccount(probe.From)))
+		default:
+			row.settle(probe.Status, "", probe.Reason, probe.Message)
+			row.DuplicateOf, row.KeyLost = probe.DuplicateOf, probe.KeyLost
+		}
+	}
+	return cmp.Or(r.byOutpost(own, func(batch []*Row) error {
+		defer advance(len(batch))
+		return r.follow(ctx, batch, r.RetryRefused)
+	}), stuck)
+}
+
+// from gives the row as another payer would have sent it.
+func (r *Row) from(payer entry.Account) *Row {
+	probe := &Row{Payment: r.Payment, chain: r.chain}
+	probe.From = payer
+	return probe
+}
+
+// follow goes to the end of each row's chain. With retry, a row that was only ever refused is New.
+func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
+	var unpaid []*Row
+	for len(rows) > 0 {
+		earlier, err := r.lookUp(ctx, rows, 0)
+		if err != nil {
+			return err
+		}
+		var next []*Row
+		for i, row := range rows {
+			switch {
+			case earlier[i].Outcome == api.OutcomeRefused:
+				row.Reason, row.edited = earlier[i].Reason, earlier[i].Fingerprint != row.fingerprint()
+				row.attempt++
+				next = append(next, row)
+			case earlier[i].Outcome == api.OutcomeAccepted:
+				r.paidBefore(row, earlier[i].Entry)
+			case row.attempt == 0 || row.edited || retry:
+				unpaid = append(unpaid, row)
+			default:
+				row.attempt--
+				row.settle(Refused, "", row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
+			}
+		}
+		rows = next
+	}
+	if len(unpaid) > 0 && !r.AllowDuplicate && r.lostKeys(unpaid[0].From.Home()) {
+		return r.matchLostKeys(ctx, unpaid)
+	}
+	settleAll(unpaid, New, "", "")
+	return nil
+}
+
+// fingerprint is what the ledger would record of the row's fields.
+func (r *Row) fingerprint() uint64 {
+	request := ledger.Request{Kind: entry.Payment, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo, PayeeName: r.PayeeName}
+	return request.Fingerprint()
+}
+
+// lookUp gives the recorded answer to each row's attempt, or to one that is ahead of it. The rows are of one outpost.
+func (r *Run) lookUp(ctx context.Context, rows []*Row, ahead uint32) ([]*api.LookUpKeysResponse_Result, error) {
+	return r.ask(ctx, rows, api.MaxLookUps, func(row *Row, key *api.LookUpKeysRequest_Key) { key.Key = row.key(row.attempt + ahead) })
+}
+
+// ask calls LookUpKeys for so many rows at a time. Fill adds the key to each row's payer.
+func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row, *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
+	results := make([]*api.LookUpKeysResponse_Result, len(rows))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookers)
+	for first := 0; first < len(rows); first += perCall {
+		group.Go(func() error {
+			some, home := rows[first:min(first+perCall, len(rows))], rows[0].From.Home()
+			slab, request := make([]api.LookUpKeysRequest_Key, len(some)), &api.LookUpKeysRequest{Keys: make([]*api.LookUpKeysRequest_Key, len(some))}
+			for i, row := range some {
+				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
+				fill(row, &slab[i])
+			}
+			response, err := inTurn(ctx, r.Outposts[home].LookUpKeys, request)
+			if err == nil && len(response.Results) != len(request.Keys) {
+				return errShort
+			}
+			copy(results[first:], response.GetResults())
+			r.note(home, response)
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+// note keeps what a look-up tells of the whole run.
+func (r *Run) note(home entry.Outpost, response *api.LookUpKeysResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.keysLost[home] = r.keysLost[home] || response.GetKeysLostUntil() != nil
+	for _, result := range response.GetResults() {
+		if result.Entry != nil && result.Entry.AcceptedAt.AsTime().After(r.lastPaid) {
+			r.lastPaid = result.Entry.AcceptedAt.AsTime()
+		}
+	}
+}
+
+// paidBefore settles a row whose reference has been paid. Another memo makes it
+// another payment, as April's salary is. The payee's name was only a check.
+func (r *Run) paidBefore(row *Row, e *api.Entry) {
+	var differences []string
+	if e.GetAmountMinor() != int64(row.Amount) {
+		differences = append(differences, "for "+words.Amount(e.GetAmountMinor()))
+	}
+	if e.GetTo() != r.Network.FormatAccount(row.To) {
+		differences = append(differences, "to "+e.GetTo())
+	}
+	if e.GetMemo() != row.Memo && sheet.Identity(e.GetMemo()) != sheet.Identity(row.Memo) {
+		differences = append(differences, fmt.Sprintf("with the memo %q", e.GetMemo()))
+	}
+	if len(differences) == 0 {
+		row.settle(Replayed, e.GetId(), "", "")
+		return
+	}
+	row.settle(Refused, e.GetId(), api.ReasonKeyReused, conflictMessage(e.GetId(), strings.Join(differences, " ")))
+}
+
+func conflictMessage(id, difference string) string {
+	return fmt.Sprintf("this reference was already paid as %s, but %s", id, difference)
+}

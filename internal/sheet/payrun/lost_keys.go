@@ -1,0 +1,61 @@
+package payrun
+
+import (
+	"context"
+	"fmt"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// maxDescribedKeys is how many keys fit in one look-up when each comes with its payment, at the longest.
+const maxDescribedKeys = api.MaxRequestBytes / (entry.MaxMemoBytes + 200)
+
+// lostKeys reports whether a look-up has said that an outpost lost keys in a restore.
+func (r *Run) lostKeys(home entry.Outpost) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.keysLost[home]
+}
+
+// matchLostKeys marks rows whose keys have no answer as New, unless their
+// outpost holds a payment just like them that came back without its key.
+func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
+	results, err := r.ask(ctx, rows, maxDescribedKeys, func(row *Row, key *api.LookUpKeysRequest_Key) {
+		key.Key, key.To, key.AmountMinor, key.Memo = row.Key(), r.Network.FormatAccount(row.To), int64(row.Amount), row.Memo
+	})
+	if err != nil {
+		return err
+	}
+	for i, row := range rows {
+		if row.settle(New, "", "", ""); results[i].DuplicateOf != "" {
+			row.repeatsLostKey(results[i].DuplicateOf)
+		}
+	}
+	return nil
+}
+
+func (r *Row) repeatsLostKey(id string) {
+	r.KeyLost = true
+	r.repeats(id, fmt.Sprintf("it was probably paid as %s, which has the same payer, payee, amount and memo, and whose key was lost when its outpost was restored", id))
+}
+
+// warnOfLostKeys tells of rows that this machine may have sent, and of which a restored outpost has no record.
+func (r *Run) warnOfLostKeys(rows []*Row) {
+	var unknown [entry.MaxOutposts]int
+	for _, row := range rows {
+		if row.Status == New && r.keysLost[row.From.Home()] && !r.Payers.get(row.chain).None() {
+			unknown[row.From.Home()]++
+		}
+	}
+	which := "was paid before the restore, and has been edited since or is over 60 days old, it"
+	if r.AllowDuplicate {
+		which = "was paid before the restore, then with --allow-duplicate it"
+	}
+	for home, count := range unknown {
+		if count > 0 {
+			r.warn("%s lost keys in a restore, and has none for %d rows that were in this run before. If one %s is paid again; compare with the payer's statement",
+				r.Network.Name(entry.Outpost(home)), count, which)
+		}
+	}
+}

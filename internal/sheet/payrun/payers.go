@@ -1,0 +1,102 @@
+package payrun
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/sheet"
+)
+
+const (
+	payersVersion = 1
+	payerSize     = len(chainID{}) + 4
+)
+
+// Payers remembers which payer each reference of a run was last sent from. No
+// outpost can: keys stay at the payer's home, under the payer's account.
+// Whether a row was paid is still always asked of the ledger.
+type Payers struct {
+	path   string
+	unlock func()
+	of     map[chainID]entry.Account
+	// log is the file's content. A chain's last record is the one that counts.
+	log []byte
+	// Of has the log's first indexed bytes. A run that has sent its rows never needs the rest.
+	saved, indexed int
+}
+
+// OpenPayers reads a run's record under dir, and keeps other processes from that run until Close.
+func OpenPayers(dir, networkID, run string) (*Payers, error) {
+	name := sha256.Sum256([]byte(networkID + "\x00" + sheet.Identity(run)))
+	dir = filepath.Join(dir, fmt.Sprintf("%x", name[:16]))
+	if err := disk.MakeDir(vfs.Default, dir); err != nil {
+		return nil, fmt.Errorf("the run's record can't be kept: %w; name another folder with --runs-dir", err)
+	}
+	unlock, err := folder.Lock(dir)
+	if busy, ok := errors.AsType[*folder.BusyError](err); ok {
+		return nil, fmt.Errorf("process %d is working on the run %q; try again when it has ended", busy.PID, run)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &Payers{path: filepath.Join(dir, "payers"), unlock: unlock}
+	if err := p.load(); err != nil {
+		unlock()
+		return nil, fmt.Errorf("%w; if no row's payer has changed since the run began, delete %s and run it again", err, p.path)
+	}
+	return p, nil
+}
+
+func (p *Payers) load() (err error) {
+	if p.log, err = disk.ReadFile(vfs.Default, p.path, payersVersion); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if len(p.log)%payerSize != 0 {
+		return disk.Corruptf("%s ends inside a record", p.path)
+	}
+	p.of, p.saved = make(map[chainID]entry.Account, len(p.log)/payerSize), len(p.log)
+	return nil
+}
+
+// Close lets another process have the run.
+func (p *Payers) Close() { p.unlock() }
+
+func (p *Payers) get(chain chainID) entry.Account {
+	for ; p.indexed < len(p.log); p.indexed += payerSize {
+		b := p.log[p.indexed:]
+		p.of[chainID(b)] = entry.Account(binary.LittleEndian.Uint32(b[len(chainID{}):]))
+	}
+	return p.of[chain]
+}
+
+// set records the payers of rows with different references.
+func (p *Payers) set(rows []*Row) {
+	records := make([]byte, 0, len(rows)*payerSize)
+	for _, row := range rows {
+		if p.get(row.chain) != row.From {
+			records = binary.LittleEndian.AppendUint32(append(records, row.chain[:]...), uint32(row.From))
+		}
+	}
+	p.log = append(p.log, records...)
+}
+
+// save must succeed before any row is sent from a payer that was just set.
+func (p *Payers) save() error {
+	if len(p.log) == p.saved {
+		return nil
+	}
+	if err := disk.WriteFile(vfs.Default, p.path, payersVersion, p.log); err != nil {
+		return fmt.Errorf("nothing was sent, as the run's record can't be saved: %w", err)
+	}
+	p.saved = len(p.log)
+	return nil
+}

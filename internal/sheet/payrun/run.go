@@ -1,0 +1,356 @@
+// Package payrun pays the rows of a sheet, each at most once, however often the
+// sheet is run, sorted, edited or interrupted.
+//
+// A row has a chain of keys, made from the run's name, its reference and an
+// attempt number. An attempt is sent only once the ledger has recorded the one
+// before as refused, so at most one in a chain is ever accepted.
+//
+// The ledger scopes keys to the payer, so each payer has a chain of its own.
+// Payers records whose chain a reference is using, and a row moves to another
+// payer only after its old chain has been closed with a refusal.
+//
+// Keys can't tell that a run was renamed or its references were. So nothing is
+// sent until every row has been looked up, and compared with recent payments.
+// One row that conflicts with its run, or may be a duplicate, stops them all.
+// Two runs could pass that check at the same moment, so each then reserves its rows.
+//
+// The caller's duty is to give every run of one name the same Payers.
+package payrun
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/sheet"
+)
+
+// Outpost is the part of a client that a run needs.
+type Outpost interface {
+	Pay(context.Context, *api.Payment) (*api.Answer, error)
+	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
+	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
+	GetBalance(context.Context, *api.GetBalanceRequest) (*api.Balance, error)
+	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
+}
+
+// Status is what became of a row.
+type Status uint8
+
+// The statuses.
+const (
+	Unsettled Status = iota // not sent, or not answered
+	New                     // paid now
+	Replayed                // paid earlier
+	Refused                 // not paid as the sheet has it
+)
+
+func (s Status) String() string { return [...]string{"unsettled", "new", "replayed", "refused"}[s] }
+
+// Reasons for a refused row, beside those of the API.
+const (
+	// ReasonPayerChanged means that this token can't ask about the row's earlier payer.
+	ReasonPayerChanged = "payer_changed"
+	// ReasonRunStopped means that the row was not sent, because another one stopped the run.
+	ReasonRunStopped = "run_stopped"
+)
+
+// Row is a payment and what has become of it.
+type Row struct {
+	sheet.Payment
+	Status Status
+	// ID names the accepted payment. A Refused row has one if it was paid earlier, with other details.
+	ID              string
+	Reason, Message string
+	// DuplicateOf is the payment that a possible duplicate repeats, and KeyLost says that a restore lost that one's key.
+	DuplicateOf string
+	KeyLost     bool
+
+	memo    string // as compared
+	chain   chainID
+	attempt uint32
+	edited  bool // since its last refusal
+}
+
+// chainID stands for a run and a reference.
+type chainID [16]byte
+
+// Key is the key of the row's latest attempt. It has the shape of a UUID, which outposts store in 16 bytes.
+func (r *Row) Key() string { return r.key(r.attempt) }
+
+func (r *Row) key(attempt uint32) string {
+	key := uuid.UUID(r.chain)
+	binary.BigEndian.PutUint32(key[12:], binary.BigEndian.Uint32(key[12:])^attempt)
+	return key.String()
+}
+
+func (r *Row) settle(status Status, id, reason, message string) {
+	r.Status, r.ID, r.Reason, r.Message = status, id, reason, message
+}
+
+// Conflicts reports whether the row's reference has been used in its run for another payment, or may have been.
+func (r *Row) Conflicts() bool {
+	return r.Status == Refused && (r.ID != "" || r.Reason == ReasonPayerChanged)
+}
+
+// Stops reports whether the row keeps its whole run from being paid.
+func (r *Row) Stops() bool { return r.Conflicts() || r.Reason == api.ReasonPossibleDuplicate }
+
+// Stage is what a run is doing.
+type Stage string
+
+// The stages.
+const (
+	Checking Stage = "Checking"
+	Paying   Stage = "Paying"
+)
+
+// Run is one go at a sheet.
+type Run struct {
+	Name    string
+	Network *network.Network
+	// Outposts has a client for each outpost that can be called, and MayPay
+	// says why the token can't pay from an account, if it can't.
+	Outposts map[entry.Outpost]Outpost
+	MayPay   func(entry.Account) error
+	// MayRead says whether the token can see an account.
+	MayRead func(entry.Account) bool
+	Payers  *Payers
+	// Atomic pays all rows that are not yet paid, or none.
+	Atomic bool
+	// RetryRefused tries rows again that were refused and have not been edited since.
+	RetryRefused bool
+	// AllowDuplicate says that unpaid rows are new, whatever payments they resemble.
+	AllowDuplicate bool
+	// Progress, if set, is told how many rows a stage has dealt with, from several goroutines.
+	Progress func(stage Stage, done, total int64)
+
+	mu       sync.Mutex
+	warnings []string
+	lastPaid time.Time               // of the rows that were paid earlier
+	keysLost [entry.MaxOutposts]bool // in a restore
+
+	unanswered sync.Map // the keys of attempts that were left in doubt
+}
+
+// Warnings says what the checks could not be sure of.
+func (r *Run) Warnings() []string { return slices.Sorted(slices.Values(r.warnings)) }
+
+// LastPaid is when the latest of the replayed rows was paid.
+func (r *Run) LastPaid() time.Time { return r.lastPaid }
+
+func (r *Run) warn(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.warnings = append(r.warnings, fmt.Sprintf(format, args...))
+}
+
+// Prepare checks that the run can send every payment. It calls no outpost.
+func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
+	if r.Atomic && len(payments) > api.MaxBatch {
+		return nil, fmt.Errorf("it has %d payments, and --atomic takes at most %d; split it, or leave out --atomic", len(payments), api.MaxBatch)
+	}
+	var problems sheet.Problems
+	slab, rows := make([]Row, len(payments)), make([]*Row, len(payments))
+	prefix := fmt.Appendf(nil, "meridian run 1\x00%s\x00", sheet.Identity(r.Name))
+	text := prefix
+	for i, p := range payments {
+		if err := r.MayPay(p.From); err != nil {
+			problems.Add(p.Row, err)
+		} else if first := payments[0]; r.Atomic && p.From.Home() != first.From.Home() {
+			problems.Add(p.Row, fmt.Errorf("its payer is at another outpost than that of row %d, and --atomic works at one; split the sheet, or leave out --atomic", first.Row))
+		}
+		text = append(text[:len(prefix)], p.Identity...)
+		sum := sha256.Sum256(text)
+		slab[i], rows[i] = Row{Payment: p, chain: chainID(sum[:])}, &slab[i]
+		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
+			slab[i].memo = slab[i-1].memo
+		} else {
+			slab[i].memo = sheet.Identity(p.Memo)
+		}
+	}
+	return rows, problems.Err()
+}
+
+// Preview settles what needs no sending, and marks the rows that Pay would send as New.
+// It changes nothing. Its error says why some rows are left Unsettled.
+func (r *Run) Preview(ctx context.Context, rows []*Row) error {
+	_, stuck := r.check(ctx, rows, false)
+	return stuck
+}
+
+// check is Preview. With reserve, it also keeps other runs from paying the New rows.
+func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
+	s, stuck := r.recallAndSearch(ctx, rows)
+	r.warnOfLostKeys(rows)
+	if !r.AllowDuplicate {
+		stuck = cmp.Or(stuck, r.findDuplicates(ctx, s, rows))
+		if !slices.ContainsFunc(rows, (*Row).Stops) {
+			reserved = r.reservations(rows)
+			stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
+		}
+	}
+	switch {
+	case slices.ContainsFunc(rows, (*Row).Stops):
+		settleAll(having(New, rows), Refused, ReasonRunStopped, "it was not sent, since another row stopped the run")
+	case r.Atomic && stuck != nil:
+		settleAll(having(New, rows), Unsettled, "", "")
+	case r.Atomic && len(having(Refused, rows)) > 0:
+		settleAll(having(New, rows), Refused, reasonBatchRefused, batchRefused)
+	}
+	return reserved, stuck
+}
+
+// recallAndSearch looks every row up, and searches for recent payments like the New ones unless duplicates are allowed.
+func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuck error) {
+	advance, lookUps, rest := r.counter(Checking, len(rows)), ctx, rows
+	oneOutpost := !slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() })
+	if deadline, ok := ctx.Deadline(); ok && !oneOutpost {
+		// An outpost that is down must not use up the time that the others' rows need.
+		var cancel context.CancelFunc
+		lookUps, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	if oneOutpost && len(rows) > maxSample && !r.AllowDuplicate {
+		// If a long sheet's first rows are all unpaid, the rest most likely are too, and the search need not wait for them.
+		stuck = r.recall(lookUps, rows[:maxSample], advance)
+		if rest = rows[maxSample:]; len(having(New, rows)) == maxSample {
+			s = r.newSearch(rows, nil)
+			searching.Go(func() { s.run(ctx) })
+		}
+	}
+	stuck = cmp.Or(stuck, r.recall(lookUps, rest, advance))
+	if s == nil && !r.AllowDuplicate {
+		s = r.newSearch(having(New, rows), having(Unsettled, rows))
+		s.run(ctx)
+	}
+	return s, stuck
+}
+
+// Pay settles the rows. Its error says why some are left Unsettled.
+func (r *Run) Pay(ctx context.Context, rows []*Row) error {
+	reserved, unchecked := r.check(ctx, rows, true)
+	defer r.release(ctx, reserved)
+	unpaid := having(New, rows)
+	settleAll(unpaid, Unsettled, "", "")
+	ready, stuck := r.claim(ctx, unpaid)
+	if r.Atomic && stuck != nil {
+		return stuck
+	}
+	if r.Atomic && len(having(Refused, unpaid)) > 0 {
+		settleAll(ready, Refused, reasonBatchRefused, batchRefused)
+		return nil
+	}
+	r.Payers.set(slices.Concat(having(Replayed, rows), ready))
+	if err := r.Payers.save(); err != nil {
+		return err
+	}
+	advance := r.counter(Paying, len(ready))
+	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
+		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance}).send(ctx, batch)
+	}), stuck, unchecked)
+}
+
+func having(status Status, rows []*Row) (some []*Row) {
+	for _, row := range rows {
+		if row.Status == status {
+			some = append(some, row)
+		}
+	}
+	return some
+}
+
+func settleAll(rows []*Row, status Status, reason, message string) {
+	for _, row := range rows {
+		row.settle(status, "", reason, message)
+	}
+}
+
+// claim gives the rows that no other payer has paid, or ever will.
+func (r *Run) claim(ctx context.Context, rows []*Row) (ready []*Row, err error) {
+	closers := map[*Row]*Row{}
+	var closing []*Row
+	for _, row := range rows {
+		if old := r.earlierPayer(row); old != row.From && row.Status == Unsettled {
+			// An attempt by the old payer may still be on its way, so looking is not
+			// enough. This one takes its key.
+			closers[row] = &Row{chain: row.chain, Payment: unpayable(old, "")}
+			closing = append(closing, closers[row])
+		}
+	}
+	err = r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
+	for _, row := range rows {
+		switch closer := closers[row]; {
+		case row.Status != Unsettled:
+		case closer == nil || closer.closed():
+			ready = append(ready, row)
+		default:
+			row.settle(closer.Status, closer.ID, closer.Reason, closer.Message)
+		}
+	}
+	return ready, err
+}
+
+// closed reports whether the row's latest attempt is recorded as refused, for
+// one of the reasons that a payment to oneself can meet.
+func (r *Row) closed() bool {
+	return r.Status == Refused && slices.Contains([]string{api.ReasonInsufficientFunds, api.ReasonFrozen, api.ReasonUnknownPayee, "unknown_account"}, r.Reason)
+}
+
+// earlierPayer gives the payer that last used the row's reference. It refuses the row if that one is out of reach.
+func (r *Run) earlierPayer(row *Row) entry.Account {
+	old := cmp.Or(r.Payers.get(row.chain), row.From)
+	if old != row.From && r.MayPay(old) != nil {
+		row.settle(Refused, "", ReasonPayerChanged, fmt.Sprintf(
+			"this reference was sent from %s before, and this token can't tell whether it was paid; if it was not, give the row a new reference", r.Network.FormatAccount(old)))
+	}
+	return old
+}
+
+// byOutpost works on batches of rows: each outpost's in the sheet's order, as
+// one row may fund the next, and the outposts side by side. An error stops only its outpost.
+func (r *Run) byOutpost(rows []*Row, work func(batch []*Row) error) error {
+	var homes [entry.MaxOutposts][]*Row
+	for _, row := range rows {
+		homes[row.From.Home()] = append(homes[row.From.Home()], row)
+	}
+	var failures [entry.MaxOutposts]error
+	var working sync.WaitGroup
+	for home := range r.Outposts {
+		working.Go(func() {
+			for batch := range slices.Chunk(homes[home], api.MaxBatch) {
+				if err := work(batch); err != nil {
+					failures[home] = fmt.Errorf("%s: %w", r.Network.Name(home), err)
+					return
+				}
+			}
+		})
+	}
+	working.Wait()
+	return cmp.Or(failures[:]...)
+}
+
+// counter gives a function that adds rows to a stage's progress.
+func (r *Run) counter(stage Stage, total int) func(rows int) {
+	if r.Progress == nil {
+		return uncounted
+	}
+	var done atomic.Int64
+	return func(rows int) { r.Progress(stage, done.Add(int64(rows)), int64(total)) }
+}
+
+func uncounted(int) {}

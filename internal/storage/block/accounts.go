@@ -1,0 +1,202 @@
+package block
+
+import (
+	"math/bits"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// The symbols of the payer and payee columns. The first two kinds need a model.
+const (
+	accountRegular = 0                            // plus a place among the payer's regular payees
+	accountRanked  = accountRegular + maxRegulars // plus a bucket, of the rank in the model, less one
+	accountSame    = accountRanked + 32           // as the entry before
+	accountNext    = accountSame + 1              // one more than the entry before
+	accountRepeat  = accountNext + 1              // plus a bucket, of the place among the block's spelt accounts
+	accountSpelt   = accountRepeat + 26           // plus the home; the number follows
+	accountEnd     = accountSpelt + entry.MaxOutposts
+)
+
+// A spelt number is below its home's limit. That is sent with the block's first
+// such number, as a small float.
+const (
+	limitShiftBits    = 5
+	limitMantissaBits = 4
+)
+
+// popular is the rank up to which an account is cheap to name by its rank.
+const popular = 64
+
+func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
+	e.spelt.reset(2 * len(entries))
+	e.highest, e.limits = [entry.MaxOutposts]uint32{}, homeLimits{}
+	payers, payees := e.accounts[0][:len(entries)], e.accounts[1][:len(entries)]
+	for i := range entries {
+		from, to := entries[i].From, entries[i].To
+		payers[i], payees[i] = from, to
+		e.highest[from.Home()] = max(e.highest[from.Home()], from.Number())
+		e.highest[to.Home()] = max(e.highest[to.Home()], to.Number())
+	}
+	payerRanks, payeeRanks := e.ranks[0][:len(entries)], e.ranks[1][:len(entries)]
+	m.payers.findAll(payerRanks, payers)
+	m.payees.findAll(payeeRanks, payees)
+
+	column := e.columns[payerColumn][:len(entries)]
+	for i := range column {
+		column[i] = accountRanked
+	}
+	e.putAccountColumn(column, payers, payerRanks)
+
+	// The decoder knows a payer's regulars only if it was named by rank, or is the same again.
+	var list regularList
+	for i, symbol := range column {
+		if symbol < accountSame {
+			list = m.regularsOf(payerRanks[i])
+		} else if symbol != accountSame {
+			list = regularList{}
+		}
+		e.lists[i] = list
+	}
+	m.findRegulars(e.columns[payeeColumn][:len(entries)], e.lists[:len(entries)], payeeRanks)
+	e.putAccountColumn(e.columns[payeeColumn][:len(entries)], payees, payeeRanks)
+}
+
+// putAccountColumn finishes a column that has the regular payees, and
+// accountRanked for all else. Ranks go first, to be read in one tight loop.
+func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, ranks []rank) {
+	unranked := e.unranked[:0]
+	var last, lastStep entry.Account
+	for i, a := range accounts {
+		step, place := a-last, ranks[i]-1
+		switch {
+		case step <= 1 && (step == lastStep || place >= popular):
+			// Popular accounts meet by chance, and a second way to write them would
+			// waste bits, so they need a run.
+			column[i] = accountSame + byte(step)
+		case ranks[i] == 0:
+			unranked = append(unranked, uint16(i))
+		default:
+			// A regular payee's number is zero, which has no low bits and the bucket zero.
+			column[i] += e.extra.putNumber(uint64(place) * uint64(column[i]/accountRanked))
+		}
+		last, lastStep = a, step
+	}
+	for _, i := range unranked {
+		column[i] = e.putUnranked(accounts[i])
+	}
+}
+
+func (e *encoder) putUnranked(a entry.Account) (symbol byte) {
+	if place, known := e.spelt.add(a); known {
+		return accountRepeat + e.extra.putNumber(uint64(place-1))
+	}
+	home := a.Home()
+	if e.limits[home] == 0 {
+		shift := uint(max(bits.Len32(e.highest[home])-limitMantissaBits, 0))
+		mantissa := uint64(e.highest[home]) >> shift
+		e.extra.put(uint64(shift)|mantissa<<limitShiftBits, limitShiftBits+limitMantissaBits)
+		e.limits[home] = (mantissa + 1) << shift
+	}
+	e.extra.putBelow(uint64(a.Number()), e.limits[home])
+	return accountSpelt + byte(home)
+}
+
+// homeLimits has zero for a home whose limit has not been sent.
+type homeLimits [entry.MaxOutposts]uint64
+
+// stale reports whether the accounts just coded look like a hot set that the
+// model doesn't know: ones that it takes for rare keep coming back.
+func (e *encoder) stale(entries []entry.Entry) bool {
+	const (
+		sample = 512
+		rare   = accountRanked + 18 // ranks beyond 512
+	)
+	e.spelt.reset(2 * sample)
+	repeats := 0
+	note := func(symbol byte, a entry.Account) {
+		if symbol >= rare && symbol < accountSame {
+			if _, known := e.spelt.add(a); known {
+				repeats++
+			}
+		}
+	}
+	for i := max(len(entries)-sample, 0); i < len(entries); i++ {
+		note(e.columns[payerColumn][i], entries[i].From)
+		note(e.columns[payeeColumn][i], entries[i].To)
+	}
+	return repeats > sample/8
+}
+
+var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
+
+// takeAccounts works in passes for the same reason as roster.findAll.
+func (d *decoder) takeAccounts(entries []entry.Entry, m *Model) {
+	d.spelt, d.limits = d.spelt[:0], homeLimits{}
+	accounts, regularsAt := d.accounts[:len(entries)], d.regularsAt[:len(entries)]
+
+	column := d.columns[payerColumn][:len(entries)]
+	ranks := d.takeNumbers(&d.numbers, column, rankSpans)
+	if !d.resolve(accounts, column, ranks, m.payers.accounts) {
+		return
+	}
+	var at uint32
+	for i, s := range column {
+		if s != accountSame {
+			at = m.regularsAt[ranks[i]]
+		}
+		entries[i].From, regularsAt[i] = accounts[i], at
+	}
+
+	column = d.columns[payeeColumn][:len(entries)]
+	ranks = d.takeNumbers(&d.numbers, column, rankSpans)
+	for i, s := range column {
+		isRegular := uint64((int64(s) - accountRanked) >> 63)
+		ranks[i] |= uint64(m.regulars[(regularsAt[i]+uint32(s))&uint32(isRegular)]) & isRegular
+	}
+	d.resolve(accounts, column, ranks, m.payees.accounts)
+	for i, a := range accounts {
+		entries[i].To = a
+	}
+}
+
+// resolve turns a column and its ranks into accounts.
+func (d *decoder) resolve(accounts []entry.Account, column []byte, ranks []uint64, byRank []entry.Account) (ok bool) {
+	for i, r := range ranks {
+		if r >= uint64(len(byRank)) {
+			d.failed = true
+			return false
+		}
+		accounts[i] = byRank[r]
+	}
+	var last entry.Account
+	for i, s := range column {
+		if s >= accountSame {
+			accounts[i] = d.takeUnranked(s, last)
+		}
+		last = accounts[i]
+	}
+	return true
+}
+
+func (d *decoder) takeUnranked(symbol byte, last entry.Account) entry.Account {
+	switch {
+	case symbol < accountRepeat:
+		return last + entry.Account(symbol-accountSame)
+	case symbol < accountSpelt:
+		if place := d.takeNumber(symbol - accountRepeat); place < uint64(len(d.spelt)) {
+			return d.spelt[place]
+		}
+	case symbol < accountEnd:
+		home := entry.Outpost(symbol - accountSpelt)
+		if d.limits[home] == 0 {
+			shift := d.take(limitShiftBits)
+			d.limits[home] = (d.take(limitMantissaBits) + 1) << shift
+		}
+		if number := d.takeBelow(d.limits[home]); number <= entry.MaxAccountNumber {
+			d.spelt = append(d.spelt, entry.NewAccount(home, uint32(number)))
+			return d.spelt[len(d.spelt)-1]
+		}
+	}
+	d.failed = true
+	return 0
+}

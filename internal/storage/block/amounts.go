@@ -1,0 +1,83 @@
+package block
+
+import "meridian.example/meridian/internal/base/entry"
+
+// People often pay round amounts. Each block names the unit that saves most,
+// and multiples of it are counted in that unit.
+const (
+	amountExact = 0                     // plus a bucket
+	amountRound = amountExact + buckets // plus a bucket, of the amount in units
+	amountSame  = alphabet - 1          // as the entry before; round amounts never reach this bucket
+)
+
+var amountSpans = new(spanTable).with(amountExact, buckets, 0).with(amountRound, amountSame-amountRound, 0)
+
+// units are the choices. The first means that nothing is round.
+var units = [16]uint64{1, 5, 10, 25, 50, 100, 500, 1e3, 5e3, 1e4, 5e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+
+const (
+	unitBits   = 4
+	unitSample = 128
+)
+
+// chooseUnit weighs, on a sample, the bits that each unit saves against those
+// spent on saying which amounts are round.
+func chooseUnit(entries []entry.Entry) int {
+	var hits [len(units)]int64
+	var n int64
+	for i := 0; i < len(entries); i += len(entries)/unitSample + 1 {
+		n++
+		if amount := uint64(entries[i].Amount); amount%5 == 0 {
+			for u, unit := range units {
+				if amount%unit == 0 {
+					hits[u]++
+				}
+			}
+		}
+	}
+	information := func(count int64) int64 { return count * (log2(uint64(n)) - log2(uint64(count)|1)) }
+	best, bestGain := 0, int64(0)
+	for u, round := range hits {
+		if gain := round*log2(units[u]) - information(round) - information(n-round); u > 0 && gain > bestGain {
+			best, bestGain = u, gain
+		}
+	}
+	return best
+}
+
+func (e *encoder) putAmounts(entries []entry.Entry) {
+	choice := chooseUnit(entries)
+	e.extra.put(uint64(choice), unitBits)
+	unit, column := units[choice], e.columns[amountColumn][:len(entries)]
+	var last, beforeLast, never uint64
+	if choice == 0 {
+		never = 1 // folded into the test below, which can then be a conditional move
+	}
+	for i := range entries {
+		amount := uint64(entries[i].Amount)
+		// Only within a run: a second way to write chance repeats would waste bits.
+		if amount == last && last == beforeLast {
+			column[i] = amountSame
+			continue
+		}
+		last, beforeLast = amount, last
+		class, count := byte(amountExact), amount/unit
+		if count*unit^amount|never == 0 {
+			amount, class = count, amountRound
+		}
+		column[i] = class + e.extra.putNumber(amount)
+	}
+}
+
+func (d *decoder) takeAmounts(entries []entry.Entry) {
+	scale := [2]uint64{1, units[d.take(unitBits)]}
+	var amount uint64
+	column := d.columns[amountColumn][:len(entries)]
+	numbers := d.takeNumbers(&d.numbers, column, amountSpans)
+	for i, s := range column {
+		if s != amountSame {
+			amount = numbers[i] * scale[s/amountRound]
+		}
+		entries[i].Amount = entry.Amount(amount)
+	}
+}

@@ -1,0 +1,104 @@
+// Package block turns runs of a stream's entries into bytes and back.
+//
+// A run is either plain, which is self-contained, or coded with a Model. Models
+// are never sent: both ends derive them from earlier blocks of the stream.
+// The caller feeds a Trainer exactly the blocks that EpochOf names, in order,
+// and decodes with the model that encoded. It also checksums the bytes, since
+// Decode survives any input but notices only some damage.
+package block
+
+import (
+	"fmt"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// Size is the number of entries in a whole block. Block k, from 0, holds the
+// entries k*Size+1 to (k+1)*Size of its stream.
+const Size = 4096
+
+// Of is the block that holds entry n.
+func Of(n entry.Number) uint64 { return uint64(n-1) / Size }
+
+// The first byte of a block has the version in its high half, and flags.
+const (
+	version = 1
+
+	flagModel  = 1 << 0
+	flagText   = 1 << 1
+	flagPacked = 1 << 2
+	flagWhole  = 1 << 3 // Size entries
+)
+
+// Encode appends from 1 to Size entries to dst. The result is plain if m is
+// nil, and also if m no longer fits the traffic. Any field may have any value,
+// but memos must keep to entry.MaxMemoBytes. It is safe for concurrent use.
+func Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
+	if len(entries) == 0 || len(entries) > Size {
+		panic(fmt.Sprintf("block: cannot encode %d entries", len(entries)))
+	}
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	if m == nil {
+		return e.encode(dst, entries, noModel)
+	}
+	start := len(dst)
+	dst = e.encode(dst, entries, m)
+	if e.stale(entries) {
+		if e.plain = e.encode(e.plain[:0], entries, noModel); len(e.plain) < len(dst)-start {
+			return append(dst[:start], e.plain...)
+		}
+	}
+	return dst
+}
+
+// Decode appends the entries in data to dst, or none on an error. They share
+// no memory with data, but their memos are parts of one string, so clone a memo
+// that is kept for long. The model is ignored unless NeedsModel(data). It is
+// safe for concurrent use.
+func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
+	if len(data) == 0 {
+		return dst, wire.ErrMalformed
+	}
+	if err := disk.CheckVersion("block", Version(data), version); err != nil {
+		return dst, err
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	return d.decode(dst, data, m)
+}
+
+// FirstKindAbove finds the first entry in data whose kind is above last, and
+// gives its index. It needs no model and reads only the kinds, so it works
+// whatever else such an entry has. It finds none if the kinds can't be read.
+func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, found bool) {
+	if Version(data) != version {
+		return 0, 0, false
+	}
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	_, _, n := d.open(data)
+	kinds := d.columns[kindColumn][:n]
+	if d.column.decode(&d.bitReader, kinds); d.failed {
+		return 0, 0, false
+	}
+	for i, k := range kinds {
+		if entry.Kind(k) > last {
+			return i, entry.Kind(k), true
+		}
+	}
+	return 0, 0, false
+}
+
+// Version is the version of an encoded block, or 0 if data is empty.
+func Version(data []byte) byte {
+	if len(data) == 0 {
+		return 0
+	}
+	return data[0] >> 4
+}
+
+// NeedsModel reports whether data can be decoded only with its epoch's model.
+func NeedsModel(data []byte) bool { return len(data) > 0 && data[0]&flagModel != 0 }

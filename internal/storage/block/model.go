@@ -1,0 +1,170 @@
+package block
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// ErrModel is the error of decoding without the model that encoded.
+var ErrModel = errors.New("block was coded with another model")
+
+const (
+	maxRegulars  = 16 // payees for each payer
+	maxTemplates = 96
+)
+
+// Model is what a Trainer learnt of a stream. It is safe for concurrent use.
+type Model struct {
+	payers, payees roster // most used first
+	// The payer of rank r has the payees regulars[regularsAt[r]:regularsAt[r+1]].
+	// Padding lets the decoder read any place of any payer unchecked.
+	regularsAt []uint32
+	regulars   []rank
+	templates  [][]byte
+	tag        [2]byte // from the stored form's checksum; blocks carry it
+
+	// Only encoding searches a model, and old models only decode.
+	searchable     sync.Once
+	templatePlaces map[string]int
+}
+
+// noModel knows nothing, so plain blocks need no code of their own.
+var noModel = &Model{
+	payers:     roster{accounts: []entry.Account{0}},
+	payees:     roster{accounts: []entry.Account{0}},
+	regularsAt: []uint32{0, 0},
+	regulars:   make([]rank, maxRegulars),
+}
+
+func (m *Model) prepare() {
+	m.searchable.Do(func() {
+		m.payers.index()
+		m.payees.index()
+		m.templatePlaces = make(map[string]int, len(m.templates))
+		for place, template := range m.templates {
+			m.templatePlaces[string(template)] = place
+		}
+	})
+}
+
+// regularList is where one payer's payees are in Model.regulars.
+type regularList struct{ start, end uint32 }
+
+func (m *Model) regularsOf(payer rank) regularList {
+	return regularList{m.regularsAt[payer], m.regularsAt[int(payer)+1]}
+}
+
+// findRegulars gives each payee's place in its list, or maxRegulars. It
+// compares four ranks a word, and doesn't branch on them.
+func (m *Model) findRegulars(places []byte, lists []regularList, payees []rank) {
+	for i, l := range lists {
+		// A first look at each list, so that their cache misses overlap.
+		places[i] = byte(m.regulars[l.start] + m.regulars[l.end])
+	}
+	for i, l := range lists {
+		list, wanted := (*[maxRegulars]rank)(m.regulars[l.start:]), uint64(payees[i])*lanes
+		found := matches(list[0:4], wanted) | matches(list[4:8], wanted)<<4 | matches(list[8:12], wanted)<<8 | matches(list[12:16], wanted)<<12
+		places[i] = byte(bits.TrailingZeros64(found&(1<<((l.end-l.start)&63)-1) | 1<<maxRegulars))
+	}
+}
+
+const lanes = 0x0001_0001_0001_0001
+
+// matches gives four bits, of which the lowest set marks the first rank that is wanted.
+func matches(four []rank, wanted uint64) uint64 {
+	x := wanted ^ (uint64(four[0]) | uint64(four[1])<<16 | uint64(four[2])<<32 | uint64(four[3])<<48)
+	return (x - lanes) &^ x & (lanes << 15) * (1 | 1<<15 | 1<<30 | 1<<45) >> 60
+}
+
+// MarshalBinary gives the model's stored form, without a checksum. It never fails.
+func (m *Model) MarshalBinary() ([]byte, error) { return m.stored(), nil }
+
+func (m *Model) stored() []byte {
+	data := make([]byte, 0, 1024+5*len(m.payers.accounts)+4*len(m.payees.accounts)+2*len(m.regulars))
+	data = appendAccounts(append(data, version), m.payers.accounts[1:])
+	data = appendAccounts(data, m.payees.accounts[1:])
+	for payer := 1; payer < len(m.payers.accounts); payer++ {
+		list := m.regularsOf(rank(payer))
+		regulars := m.regulars[list.start:list.end]
+		data = append(data, byte(len(regulars)))
+		for _, payee := range regulars {
+			data = binary.LittleEndian.AppendUint16(data, payee)
+		}
+	}
+	data = wire.Uint(data, len(m.templates))
+	for _, template := range m.templates {
+		data = wire.Bytes(data, template)
+	}
+	return data
+}
+
+// finish pads the regulars and tags the model, given its stored form.
+func (m *Model) finish(stored []byte) *Model {
+	m.regulars = slices.Concat(m.regulars, make([]rank, maxRegulars))
+	binary.LittleEndian.PutUint16(m.tag[:], uint16(disk.Sum(stored)))
+	return m
+}
+
+// Accounts of equal use are ranked by number, so the long tail of a ranking is
+// runs of small steps.
+func appendAccounts(dst []byte, accounts []entry.Account) []byte {
+	dst = wire.Uint(dst, len(accounts))
+	var last entry.Account
+	for _, a := range accounts {
+		dst, last = wire.Uint(dst, a-last), a
+	}
+	return dst
+}
+
+func readAccounts(r *wire.Reader) []entry.Account {
+	n := r.Count()
+	if n > maxRank {
+		r.Fail()
+		n = 0
+	}
+	accounts := make([]entry.Account, 1+n)
+	for i := range n {
+		accounts[i+1] = accounts[i] + entry.Account(r.Below(math.MaxUint32+1))
+	}
+	return accounts
+}
+
+// UnmarshalModel reads what MarshalBinary wrote. It keeps no reference to data.
+func UnmarshalModel(data []byte) (*Model, error) {
+	if len(data) == 0 {
+		return nil, wire.ErrMalformed
+	}
+	if err := disk.CheckVersion("block model", data[0], version); err != nil {
+		return nil, err
+	}
+	r, m := wire.Reader{Rest: data[1:]}, new(Model)
+	m.payers.accounts = readAccounts(&r)
+	m.payees.accounts = readAccounts(&r)
+	m.regularsAt = make([]uint32, 2, len(m.payers.accounts)+1)
+	m.regulars = make([]rank, 0, len(r.Rest)/2)
+	for range len(m.payers.accounts) - 1 {
+		for list := r.Fixed(2 * int(r.Below(maxRegulars+1))); len(list) > 0; list = list[2:] {
+			payee := binary.LittleEndian.Uint16(list)
+			if payee == 0 || int(payee) >= len(m.payees.accounts) {
+				r.Fail()
+			}
+			m.regulars = append(m.regulars, payee)
+		}
+		m.regularsAt = append(m.regularsAt, uint32(len(m.regulars)))
+	}
+	for range r.Below(maxTemplates + 1) {
+		m.templates = append(m.templates, slices.Clone(r.Bytes()))
+	}
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return m.finish(data), nil
+}

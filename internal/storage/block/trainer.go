@@ -1,0 +1,204 @@
+package block
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Both ends of a link must train the same model, so everything in this file is
+// part of the format: integers only, and every order total.
+
+const (
+	maxPayments      = maxTraining * Size
+	maxSeenTemplates = 4096
+	memoSampling     = 7 // one payment in this many is enough to find the common templates
+	// A regular payee saves at least this much a payment, in 256ths of a bit.
+	regularMargin = 256
+	// A regular payee has at least two of its payer's payments, and one in this many.
+	regularShare = 64
+)
+
+// Trainer derives a model from blocks. It counts the first maxRank payers and
+// payees that it meets: a busy account shows up early, and memory stays bounded.
+type Trainer struct {
+	payers, payees roster
+	waiting        [2][]entry.Account // payers and payees that are not in a chunk yet
+	chunks         []chunk
+	count          int // payments
+	templates      map[string]int
+	memo           []byte
+}
+
+// chunk is some payments, by the ranks of the trainer's rosters.
+type chunk struct{ payers, payees []rank }
+
+// NewTrainer starts a model.
+func NewTrainer() *Trainer {
+	t := &Trainer{templates: map[string]int{}}
+	t.payers.reset(maxRank)
+	t.payees.reset(maxRank)
+	return t
+}
+
+// Add learns from the next entries, and keeps no reference to them. The model
+// doesn't depend on how they are cut into calls.
+func (t *Trainer) Add(entries []entry.Entry) {
+	for i := range entries {
+		e := &entries[i]
+		if e.Kind != entry.Payment || t.count == maxPayments {
+			continue
+		}
+		t.waiting[0], t.waiting[1] = append(t.waiting[0], e.From), append(t.waiting[1], e.To)
+		if t.count++; t.count%Size == 0 {
+			t.rankWaiting()
+		}
+		if t.count%memoSampling == 0 && e.Memo != "" && len(e.Memo) <= entry.MaxMemoBytes {
+			t.memo = append(t.memo[:0], e.Memo...)
+			numbersIn(t.memo, func(digits []byte) { zero(digits) })
+			if len(t.templates) < maxSeenTemplates || t.templates[string(t.memo)] > 0 {
+				t.templates[string(t.memo)]++
+			}
+		}
+	}
+}
+
+func (t *Trainer) rankWaiting() {
+	t.chunks = append(t.chunks, chunk{t.payers.addAll(t.waiting[0]), t.payees.addAll(t.waiting[1])})
+	t.waiting[0], t.waiting[1] = t.waiting[0][:0], t.waiting[1][:0]
+}
+
+// Model finishes training. The trainer must not be used again.
+func (t *Trainer) Model() *Model {
+	t.rankWaiting()
+	paid := t.groupByPayer()
+	t.chunks = nil
+	payerUse, payeeUse := make([]uint32, len(paid)), make([]uint32, len(t.payees.accounts))
+	for payer, payees := range paid {
+		payerUse[payer] = uint32(len(payees))
+		for _, payee := range payees {
+			payeeUse[payee]++
+		}
+	}
+	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), templates: t.commonTemplates()}
+	payerOrder := byUse(t.payers.accounts, payerUse)
+
+	// A payee's rank serves only the payments that no list of regulars covers.
+	chooser := regularChooser{use: payeeUse, total: t.count, tally: make([]uint32, len(payeeUse))}
+	otherUse := slices.Clone(payeeUse)
+	m.payers.accounts = make([]entry.Account, 1, len(paid))
+	for _, payer := range payerOrder {
+		for _, c := range chooser.choose(paid[payer]) {
+			m.regulars = append(m.regulars, c.payee)
+			otherUse[c.payee] -= c.count - 1
+		}
+		m.regularsAt = append(m.regularsAt, uint32(len(m.regulars)))
+		m.payers.accounts = append(m.payers.accounts, t.payers.accounts[payer])
+	}
+
+	ranks := make([]rank, len(payeeUse))
+	m.payees.accounts = make([]entry.Account, 1, len(payeeUse))
+	for i, payee := range byUse(t.payees.accounts, otherUse) {
+		ranks[payee] = rank(i + 1)
+		m.payees.accounts = append(m.payees.accounts, t.payees.accounts[payee])
+	}
+	for i, payee := range m.regulars {
+		m.regulars[i] = ranks[payee]
+	}
+	return m.finish(m.stored())
+}
+
+// groupByPayer lists the payees of each payer's payments.
+func (t *Trainer) groupByPayer() [][]rank {
+	counts := make([]uint32, len(t.payers.accounts))
+	for _, c := range t.chunks {
+		for _, payer := range c.payers {
+			counts[payer]++
+		}
+	}
+	paid, space := make([][]rank, len(counts)), make([]rank, t.count)
+	next, start := counts, uint32(0)
+	for payer, n := range counts {
+		paid[payer], next[payer] = space[start:start+n], start
+		start += n
+	}
+	for _, c := range t.chunks {
+		for i, payer := range c.payers {
+			space[next[payer]] = c.payees[i]
+			next[payer]++
+		}
+	}
+	return paid
+}
+
+// byUse orders a roster's ranks, most used first and then by account.
+func byUse(accounts []entry.Account, use []uint32) []rank {
+	order := make([]rank, len(accounts)-1)
+	for i := range order {
+		order[i] = rank(i + 1)
+	}
+	slices.SortFunc(order, func(a, b rank) int {
+		return cmp.Or(cmp.Compare(use[b], use[a]), cmp.Compare(accounts[a], accounts[b]))
+	})
+	return order
+}
+
+func (t *Trainer) commonTemplates() [][]byte {
+	seen := slices.SortedFunc(maps.Keys(t.templates), func(a, b string) int {
+		return cmp.Or(cmp.Compare(t.templates[b], t.templates[a]), cmp.Compare(a, b))
+	})
+	var common [][]byte
+	for _, template := range seen[:min(len(seen), maxTemplates)] {
+		if t.templates[template] > 1 {
+			common = append(common, []byte(template))
+		}
+	}
+	return common
+}
+
+// regularChooser picks the payees that a payer favours more than others do.
+type regularChooser struct {
+	use        []uint32 // payments to each payee
+	total      int
+	tally      []uint32 // all zero between calls
+	candidates []candidate
+}
+
+type candidate struct {
+	payee rank
+	count uint32
+	gain  int64 // estimated saving
+}
+
+// choose gives the regulars among one payer's payees, most paid first.
+func (c *regularChooser) choose(payees []rank) []candidate {
+	for _, payee := range payees {
+		c.tally[payee]++
+	}
+	found := c.candidates[:0]
+	for _, payee := range payees {
+		count := c.tally[payee]
+		c.tally[payee] = 0
+		if payee == 0 || count < 2 || int(count)*regularShare < len(payees) {
+			continue
+		}
+		byRank := log2(uint64(c.total)) - log2(uint64(c.use[payee]))
+		asRegular := log2(uint64(len(payees))) - log2(uint64(count))
+		if saving := byRank - asRegular - regularMargin; saving > 0 {
+			found = append(found, candidate{payee, count, saving * int64(count)})
+		}
+	}
+	c.candidates = found
+	if len(found) > maxRegulars {
+		slices.SortFunc(found, func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(b.gain, a.gain), cmp.Compare(a.payee, b.payee))
+		})
+		found = found[:maxRegulars]
+	}
+	slices.SortFunc(found, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(b.gain, a.gain), cmp.Compare(a.payee, b.payee))
+	})
+	return found
+}

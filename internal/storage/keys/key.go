@@ -1,0 +1,237 @@
+package keys
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// MaxText is the length of the longest key, in bytes.
+const MaxText = 64
+
+// ErrMalformed means that Read was given something AppendText never writes.
+var ErrMalformed = errors.New("malformed key")
+
+const (
+	keyWords   = MaxText / 8
+	uuidLength = 36
+	uuidBytes  = 16
+
+	// A key's form is the length of its text, or one of these.
+	formLowerUUID = MaxText + 1
+	formUpperUUID = MaxText + 2
+)
+
+// Key is a client's key within the scope of one account. Two keys are equal
+// exactly when their scopes and texts are.
+type Key struct {
+	// words is the text, big-endian and padded with zeros, or a UUID's 128
+	// bits with the version moved to the front, where it costs nothing to store.
+	words [keyWords]uint64
+	scope entry.Account
+	form  uint8
+}
+
+// Record is the first answer given under a key.
+type Record struct {
+	// Fields is a fingerprint of the request.
+	Fields uint64
+	// Code is 0 if the request was accepted, and otherwise names the refusal.
+	Code uint8
+	// Number is the accepted entry's number, or a small detail of the refusal.
+	Number uint64
+}
+
+// item is a key with its record.
+type item struct {
+	key    Key
+	record Record
+}
+
+// Make builds a key. It panics if text is longer than MaxText.
+func Make(scope entry.Account, text string) Key {
+	var buf [1 + MaxText]byte
+	k, _, err := Read(scope, AppendText(buf[:0], text))
+	if err != nil {
+		panic(err)
+	}
+	return k
+}
+
+// Successor is a key of the same scope that no other key has as its successor,
+// and that no client can choose, since its text is not printable. Records never
+// change, so one that takes the place of another is put under the successor.
+func (k Key) Successor() Key {
+	text, _ := binary.Append([]byte{k.form}, binary.BigEndian, k.words) // has a fixed size
+	sum := sha256.Sum256(text)
+	return Make(k.scope, "\x00"+string(sum[:23]))
+}
+
+// AppendText appends the compact form of a key's text: 17 bytes for a UUID,
+// and otherwise one more than its length. It panics if text is longer than
+// MaxText.
+func AppendText(dst []byte, text string) []byte {
+	if len(text) > MaxText {
+		panic("keys: text is longer than MaxText")
+	}
+	if id, form, ok := parseUUID(text); ok {
+		return append(append(dst, form), id[:]...)
+	}
+	return append(append(dst, byte(len(text))), text...)
+}
+
+// Read makes a key from what AppendText wrote, and returns the rest of src.
+func Read(scope entry.Account, src []byte) (k Key, rest []byte, err error) {
+	if len(src) == 0 {
+		return Key{}, nil, ErrMalformed
+	}
+	k.scope, k.form, src = scope, src[0], src[1:]
+	if k.form <= MaxText {
+		return readText(k, src)
+	}
+	if k.form > formUpperUUID || len(src) < uuidBytes {
+		return Key{}, nil, ErrMalformed
+	}
+	hi, lo := binary.BigEndian.Uint64(src), binary.BigEndian.Uint64(src[8:])
+	if k.form == formUpperUUID && !hasHexLetter(hi) && !hasHexLetter(lo) {
+		return Key{}, nil, ErrMalformed
+	}
+	k.words[0] = hi>>12<<60 | hi>>16<<12 | hi&0xfff
+	k.words[1] = lo
+	return k, src[uuidBytes:], nil
+}
+
+func readText(k Key, src []byte) (Key, []byte, error) {
+	if len(src) < int(k.form) {
+		return Key{}, nil, ErrMalformed
+	}
+	text := src[:k.form]
+	if _, _, ok := parseUUID(text); ok {
+		return Key{}, nil, ErrMalformed
+	}
+	var padded [MaxText]byte
+	copy(padded[:], text)
+	for i := range k.words {
+		k.words[i] = binary.BigEndian.Uint64(padded[8*i:])
+	}
+	return k, src[k.form:], nil
+}
+
+func hasHexLetter(x uint64) bool { return x&(x<<1|x<<2)&0x8888888888888888 != 0 }
+
+// Flags beside a digit's value in hexDigits.
+const (
+	hexLower = 0x10 << iota
+	hexUpper
+	hexInvalid
+)
+
+var hexDigits = func() (table [256]byte) {
+	for c := range table {
+		table[c] = hexInvalid
+	}
+	for d := range byte(10) {
+		table['0'+d] = d
+	}
+	for d := range byte(6) {
+		table['a'+d], table['A'+d] = 10+d|hexLower, 10+d|hexUpper
+	}
+	return table
+}()
+
+// parseUUID accepts only hyphenated UUIDs in one case, whose text follows from
+// their bits and form.
+func parseUUID[T string | []byte](text T) (id [uuidBytes]byte, form uint8, ok bool) {
+	if len(text) != uuidLength || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
+		return id, 0, false
+	}
+	var seen byte
+	for i, at := range [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+		a, b := hexDigits[text[at]], hexDigits[text[at+1]]
+		id[i] = a<<4 | b&0xf
+		seen |= a | b
+	}
+	switch seen &^ 0xf {
+	case 0, hexLower:
+		return id, formLowerUUID, true
+	case hexUpper:
+		return id, formUpperUUID, true
+	}
+	return id, 0, false
+}
+
+// A family is a kind of key with tables of its own, so that random keys don't
+// make time-ordered ones overlap.
+type family uint8
+
+const (
+	familyTimed family = iota // UUIDs of version 7
+	familyUUID
+	familyText
+	families
+)
+
+func familyOf(form uint8, firstWord uint64) family {
+	switch {
+	case form <= MaxText:
+		return familyText
+	case firstWord>>60 == 7:
+		return familyTimed
+	}
+	return familyUUID
+}
+
+func (k *Key) family() family { return familyOf(k.form, k.words[0]) }
+
+// wordsOf is how many of a key's words are in use: two at least.
+func wordsOf(form uint8) int {
+	if form <= uuidBytes || form > MaxText {
+		return 2
+	}
+	return (int(form) + 7) / 8
+}
+
+// compare orders the keys of one family by text and then scope.
+func (k *Key) compare(o *Key) int {
+	for i := range k.words {
+		if k.words[i] != o.words[i] {
+			return cmp.Compare(k.words[i], o.words[i])
+		}
+	}
+	return cmp.Or(cmp.Compare(k.form, o.form), cmp.Compare(k.scope, o.scope))
+}
+
+// less is compare with the usual case inlined.
+func (k *Key) less(o *Key) bool {
+	return k.words[0] < o.words[0] || k.words[0] == o.words[0] && k.compare(o) < 0
+}
+
+// A hasher places keys in memtables and filters. It is part of the disk format.
+type hasher struct{ a, b uint64 }
+
+const (
+	mixA = 0x9e3779b97f4a7c15
+	mixB = 0xd6e8feb86659fd93
+)
+
+func newHasher(seed uint64) hasher {
+	a := mix(seed^mixA, mixB)
+	return hasher{a, mix(a^mixB, mixA)}
+}
+
+func mix(x, y uint64) uint64 {
+	hi, lo := bits.Mul64(x, y)
+	return hi ^ lo
+}
+
+func (h hasher) hash(k *Key) uint64 {
+	sum := mix(k.words[0]^h.a, k.words[1]^h.b)
+	for _, word := range k.words[2:wordsOf(k.form)] {
+		sum = mix(sum^h.a, word^h.b)
+	}
+	return mix(sum^uint64(k.scope)<<8^uint64(k.form), mixA)
+}

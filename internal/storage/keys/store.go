@@ -1,0 +1,248 @@
+// Package keys keeps the first answer to every request under the client's key,
+// for ever and in bounded memory (R7).
+//
+// New keys go into a hash table in memory, the memtable. A full one is frozen,
+// sorted, and appended to a table on disk as chapters, each with its span of
+// keys and a filter. A look-up asks only chapters whose span includes the key,
+// so new time-ordered keys ask almost none, and such tables are never
+// rewritten. Tables that do overlap are merged in tiers. The memory for filters
+// goes to the chapters that are asked most, and the rest is read from disk.
+// There is no log: the Raft log is replayed over the last checkpoint.
+//
+// The caller's duties:
+//
+//   - Call Get, Put, Prefetch and Checkpoint one at a time, and never Lookup
+//     during a Put. All else may overlap.
+//   - Put a key only if Get has not found it. Records never change.
+//   - Call Maintain in the background now and then, and again at once while it
+//     reports more. While Behind is true, call it before putting more keys.
+//   - Save checkpoints in the order in which they were taken, and Release each
+//     once its manifest is durable.
+//   - Give the store a directory of its own.
+//
+// Damage gives an error that wraps disk.ErrCorrupt, never a wrong answer.
+package keys
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+const (
+	maxMemtableKeys    = 2 * maxChapterKeys
+	defaultFilterBytes = 32 << 20
+
+	// maxFrozen memtables may wait for Maintain before the store is Behind.
+	maxFrozen = 3
+)
+
+var errClosed = errors.New("the store of keys is closed")
+
+// Options tune a store, and never change its answers. Zero values suit production.
+type Options struct {
+	// MemtableKeys is how many keys are gathered before they are written: at
+	// most, and by default, 131,072. All other sizes on disk follow from it.
+	MemtableKeys int
+	// FilterBytes is the memory for filters and for the index of chapters.
+	FilterBytes int
+	// Seed keys the hash of a new store. An unpredictable one stops clients
+	// from choosing keys that collide, which would slow it down.
+	Seed uint64
+	// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
+	// If it is nil, Prefetch works on its caller's thread.
+	Parallel func(n int, f func(i int))
+}
+
+// Store is the keys of one replica.
+type Store struct {
+	fs      vfs.FS
+	dir     string
+	options Options
+	hasher  hasher
+
+	// These belong to the caller of Get and Put.
+	searcher    searcher
+	batch       batch
+	checkpoints uint64
+
+	// mu guards what look-ups read, and is held for writing only to swap
+	// pointers. It is taken after work.
+	mu      sync.RWMutex
+	active  *memtable
+	frozen  []*memtable // oldest first
+	spare   []*memtable
+	indexes [families]index
+	closed  bool
+
+	searchers sync.Pool    // for Lookup and Prefetch
+	lineReads atomic.Int64 // of filters on disk, since memory was last shared out
+	puts      atomic.Int64 // counted in steps of putStep
+	bytes     atomic.Int64
+
+	// work guards the rest, and is held for one flush or one step of a merge.
+	work      sync.Mutex
+	failed    error
+	nextID    uint64
+	tables    []*table
+	open      [families]*table // those that flushes append to
+	retired   []*table         // merged away, but listed by a checkpoint
+	merges    []*merge
+	credit    int   // keys that merges may write before they pause
+	credited  int64 // the puts that have earned it
+	resizes   []resizing
+	scrubbed  int
+	sorter    sorter
+	builder   builder
+	rewriting reader
+	touched   uint64 // see searcher
+}
+
+// Open opens the store in dir as of a checkpoint's manifest, and discards all
+// that is later. A nil manifest gives an empty store.
+func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
+	o.MemtableKeys = min(max(cmp.Or(o.MemtableKeys, maxMemtableKeys), 2), maxMemtableKeys)
+	o.FilterBytes = cmp.Or(o.FilterBytes, defaultFilterBytes)
+	state := state{seed: o.Seed, nextID: 1}
+	if len(manifest) > 0 {
+		if err := state.unmarshal(manifest); err != nil {
+			return nil, err
+		}
+	}
+	o.Seed = state.seed
+	s := &Store{
+		fs: fs, dir: dir, options: o, hasher: newHasher(o.Seed), nextID: state.nextID,
+		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint,
+	}
+	s.searchers.New = func() any { return newSearcher() }
+	s.builder = builder{hasher: s.hasher, chapterKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
+	if err := s.load(state.extents); err != nil {
+		return nil, errors.Join(fmt.Errorf("open keys: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) load(extents []extent) error {
+	if err := disk.MakeDir(s.fs, s.dir); err != nil {
+		return err
+	}
+	listed := make(map[string]bool, len(extents))
+	for _, e := range extents {
+		t, err := openTable(s.fs, s.dir, e)
+		if err != nil {
+			return err
+		}
+		t.listed, listed[e.name()] = firstCheckpoint, true
+		s.tables = append(s.tables, t)
+	}
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, tableSuffix) && !listed[name] {
+			if err := s.fs.Remove(s.fs.PathJoin(s.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	for f := range families {
+		s.publish(f)
+	}
+	return nil
+}
+
+// publish shows look-ups a family's tables as they now are.
+func (s *Store) publish(f family) {
+	x := newIndex(s.tables, f)
+	s.mu.Lock()
+	s.indexes[f] = x
+	s.mu.Unlock()
+	var size int64
+	for _, t := range s.tables {
+		size += t.size
+	}
+	s.bytes.Store(size)
+}
+
+// Put records the answer under a key that the store doesn't have. It does no I/O.
+func (s *Store) Put(k Key, r Record) {
+	s.active.put(&k, s.hasher.hash(&k), r)
+	if len(s.active.rows)%putStep == 0 {
+		s.puts.Add(putStep)
+	}
+	if s.active.load() >= s.options.MemtableKeys {
+		s.freeze(nil)
+	}
+}
+
+// freeze queues the active memtable for Maintain.
+func (s *Store) freeze(c *Checkpoint) {
+	s.batch.forget()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active.checkpoint = c
+	s.frozen = append(s.frozen, s.active)
+	if n := len(s.spare) - 1; n >= 0 {
+		s.active, s.spare[n], s.spare = s.spare[n], nil, s.spare[:n]
+	} else {
+		s.active = &memtable{}
+	}
+}
+
+// Behind reports whether memory would pass its bound if more keys were put
+// before Maintain has run.
+func (s *Store) Behind() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.frozen) >= maxFrozen
+}
+
+// Bytes is the size of the tables in use. It leaves out keys still in memory,
+// unfinished merges, and tables kept only for a checkpoint.
+func (s *Store) Bytes() int64 { return s.bytes.Load() }
+
+// Scrub checks the checksums of one chapter, the next on each call.
+func (s *Store) Scrub() error {
+	s.work.Lock()
+	defer s.work.Unlock()
+	if s.failed != nil {
+		return s.failed
+	}
+	at := s.scrubbed
+	for _, t := range s.tables {
+		if at < len(t.chapters) {
+			s.scrubbed++
+			return s.rewriting.check(t.chapters[at])
+		}
+		at -= len(t.chapters)
+	}
+	s.scrubbed = 0
+	return nil
+}
+
+// Close closes the files. Keys put since the last saved checkpoint are lost.
+func (s *Store) Close() error {
+	s.work.Lock()
+	defer s.work.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var err error
+	for _, t := range s.tables {
+		err = errors.Join(err, t.file.Close())
+	}
+	for _, m := range s.merges {
+		err = errors.Join(err, m.output.file.Close())
+	}
+	s.tables, s.merges, s.retired, s.failed, s.closed = nil, nil, nil, errClosed, true
+	return err
+}

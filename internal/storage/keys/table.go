@@ -1,0 +1,199 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+const (
+	tableSuffix    = ".keys"
+	writeBackBytes = 512 << 10
+)
+
+// An extent is a table as far as it had been written at some moment. It ends
+// with a list of the contents so far.
+type extent struct {
+	id           uint64
+	size         int64
+	contentsSize int
+	contentsSum  uint32 // tells this table from another of the same name
+}
+
+func (e extent) name() string { return fmt.Sprintf("%08d%s", e.id, tableSuffix) }
+
+// A table is an append-only file of one family's chapters. Those of a table
+// made by flushes may overlap, and those of a table made by a merge don't.
+// Readers use only file and path; the rest is guarded by Store.work.
+type table struct {
+	file vfs.File
+	path string
+	extent
+	span
+	family   family
+	chapters []*chapter
+	keys     int
+	depth    int // the most chapters that overlap at one key
+
+	merging bool   // it is the input of a merge
+	listed  uint64 // the last checkpoint that lists it, or 0
+	synced  int64  // how much of it is known to be durable
+	started int64  // how much of it has been handed to the disk
+}
+
+func createTable(fs vfs.FS, dir string, id uint64, f family) (*table, error) {
+	t := &table{extent: extent{id: id}, family: f}
+	t.path = fs.PathJoin(dir, t.name())
+	var err error
+	t.file, err = fs.Create(t.path, vfs.WriteCategoryUnspecified)
+	return t, err
+}
+
+func (t *table) add(c *chapter) {
+	if len(t.chapters) == 0 || c.first.less(&t.first) {
+		t.first = c.first
+	}
+	if len(t.chapters) == 0 || t.last.less(&c.last) {
+		t.last = c.last
+	}
+	t.chapters = append(t.chapters, c)
+	t.keys += c.keys
+}
+
+// write appends data and starts its write-back. Left to pile up until a
+// checkpoint, it would stall the Raft log's fsyncs on the same disk.
+func (t *table) write(data []byte) error {
+	if _, err := t.file.Write(data); err != nil {
+		return fmt.Errorf("write %s: %w", t.path, err)
+	}
+	t.size += int64(len(data))
+	if t.size-t.started < writeBackBytes {
+		return nil
+	}
+	t.started = t.size
+	if _, err := t.file.SyncTo(t.size); err != nil {
+		return fmt.Errorf("write back %s: %w", t.path, err)
+	}
+	return nil
+}
+
+// writeContents ends an extent.
+func (t *table) writeContents() error {
+	data := []byte{version}
+	for _, c := range t.chapters {
+		for _, v := range [...]int64{c.offset, int64(c.keys), int64(c.pagesSize), int64(c.directorySize)} {
+			data = wire.Uint(data, uint64(v))
+		}
+		data = appendKey(appendKey(data, &c.first), &c.last)
+	}
+	t.contentsSum = disk.Sum(data)
+	data = disk.Seal(data, 0)
+	t.contentsSize = len(data)
+	t.measureDepth()
+	return t.write(data)
+}
+
+func (t *table) measureDepth() {
+	spans := make([]*span, len(t.chapters))
+	for i, c := range t.chapters {
+		spans[i] = &c.span
+	}
+	_, t.depth = deepest(spans)
+}
+
+// deepest returns a key that lies in as many spans as any does, and how many.
+func deepest(spans []*span) (at *Key, depth int) {
+	firsts, lasts := make([]*Key, len(spans)), make([]*Key, len(spans))
+	for i, s := range spans {
+		firsts[i], lasts[i] = &s.first, &s.last
+	}
+	slices.SortFunc(firsts, (*Key).compare)
+	slices.SortFunc(lasts, (*Key).compare)
+	ended := 0
+	for i, first := range firsts {
+		for lasts[ended].less(first) {
+			ended++
+		}
+		if i+1-ended > depth {
+			at, depth = first, i+1-ended
+		}
+	}
+	return at, depth
+}
+
+func appendKey(dst []byte, k *Key) []byte {
+	dst = wire.Uint(wire.Uint(dst, k.form), k.scope)
+	for _, word := range k.words[:wordsOf(k.form)] {
+		dst = wire.Uint(dst, word)
+	}
+	return dst
+}
+
+func readKey(r *wire.Reader) Key {
+	k := Key{form: uint8(r.Uint()), scope: entry.Account(r.Uint())}
+	for i := range wordsOf(k.form) {
+		k.words[i] = r.Uint()
+	}
+	return k
+}
+
+// openTable reads a table's contents. Whatever follows the extent is ignored.
+func openTable(fs vfs.FS, dir string, e extent) (*table, error) {
+	t := &table{extent: e, path: fs.PathJoin(dir, e.name()), synced: e.size}
+	var err error
+	if t.file, err = fs.Open(t.path); errors.Is(err, os.ErrNotExist) {
+		return nil, disk.Corruptf("%s is missing", t.path)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := t.readContents(); err != nil {
+		return nil, errors.Join(err, t.file.Close())
+	}
+	return t, nil
+}
+
+func (t *table) readContents() error {
+	info, err := t.file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < t.size {
+		return disk.Corruptf("%s is cut short", t.path)
+	}
+	data, err := disk.ReadSealed(t.file, t.path, make([]byte, t.contentsSize), t.size-int64(t.contentsSize))
+	if err != nil {
+		return err
+	}
+	if disk.Sum(data) != t.contentsSum {
+		return disk.Corruptf("%s is not the table that the manifest lists", t.path)
+	}
+	return t.parseContents(data)
+}
+
+func (t *table) parseContents(data []byte) error {
+	if err := disk.CheckVersion(t.path, data[0], version); err != nil {
+		return err
+	}
+	r := &wire.Reader{Rest: data[1:]}
+	for size := uint64(t.size); len(t.chapters) == 0 || len(r.Rest) > 0; {
+		offset, keys, pagesSize, directorySize := r.Uint(), r.Uint(), r.Uint(), r.Uint()
+		c := &chapter{
+			table: t, span: span{first: readKey(r), last: readKey(r)}, keys: int(keys), lines: filterLines(int(keys)),
+			offset: int64(offset), pagesSize: int(pagesSize), directorySize: int(directorySize),
+		}
+		if r.Err() != nil || keys < 1 || keys > maxChapterKeys || max(offset, pagesSize, directorySize) > size || c.last.less(&c.first) {
+			return disk.Corruptf("%s lists an impossible chapter", t.path)
+		}
+		t.add(c)
+	}
+	t.family = t.first.family()
+	t.measureDepth()
+	return nil
+}

@@ -1,0 +1,65 @@
+package streamstore
+
+import (
+	"slices"
+	"sync"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// cache keeps the few most recently used blocks or models. Each is worth
+// hundreds of microseconds, so a scan of the list costs nothing in comparison.
+type cache[T any] struct {
+	mu          sync.Mutex
+	limit, size int // in the unit of sizeOf
+	sizeOf      func(T) int
+	items       []cached[T] // least recently used first
+}
+
+type cacheKey struct {
+	stream     entry.Outpost
+	rewinds, n uint64
+}
+
+// key names the stream's block or model n.
+func (st *stream) key(n uint64) cacheKey { return cacheKey{st.id, st.rewinds, n} }
+
+type cached[T any] struct {
+	key   cacheKey
+	value T
+	size  int
+}
+
+func newCache[T any](limit int, sizeOf func(T) int) *cache[T] {
+	return &cache[T]{limit: limit, sizeOf: sizeOf}
+}
+
+func (c *cache[T]) find(key cacheKey) int {
+	return slices.IndexFunc(c.items, func(item cached[T]) bool { return item.key == key })
+}
+
+func (c *cache[T]) get(key cacheKey) (value T, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := c.find(key)
+	if i < 0 {
+		return value, false
+	}
+	item := c.items[i]
+	c.items = append(slices.Delete(c.items, i, i+1), item)
+	return item.value, true
+}
+
+func (c *cache[T]) put(key cacheKey, value T) {
+	size := c.sizeOf(value)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.find(key) >= 0 {
+		return
+	}
+	c.items = append(c.items, cached[T]{key, value, size})
+	for c.size += size; c.size > c.limit && len(c.items) > 1; {
+		c.size -= c.items[0].size
+		c.items = slices.Delete(c.items, 0, 1)
+	}
+}

@@ -1,0 +1,89 @@
+package streamstore
+
+import (
+	"errors"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// Checkpoint is the store at one moment, on its way to being durable.
+type Checkpoint struct {
+	store *Store
+	view  *View
+	lots  [lotKinds]lotState
+	// retired are the segments that were replaced before it.
+	retired []*record.File
+}
+
+// Checkpoint notes the present state, without I/O. No Offer may be running.
+// Checkpoints must be saved and released in order, but any may be abandoned.
+func (s *Store) Checkpoint() *Checkpoint {
+	c := &Checkpoint{store: s, view: s.View(), retired: s.retiredFiles()}
+	for kind, l := range s.lots {
+		c.lots[kind] = l.snapshot()
+	}
+	return c
+}
+
+// lotFiles splits a lot's files by whether any piece is still parked in them.
+func (c *Checkpoint) lotFiles(kind int) (live, dead []lotFile) {
+	used := map[*record.File]bool{}
+	for _, v := range c.view.streams {
+		var last *record.File
+		for i := range v.parked[kind] {
+			if f := v.parked[kind][i].file; f != last {
+				used[f], last = true, f
+			}
+		}
+	}
+	for _, f := range c.lots[kind].shelf {
+		if used[f.file] {
+			live = append(live, f)
+		} else {
+			dead = append(dead, f)
+		}
+	}
+	return live, dead
+}
+
+// Save syncs the files that have grown, and gives the manifest to Open with
+// and the files that it needs. Whatever is not yet sealed is in the manifest,
+// so Save neither waits for Maintain nor writes anything itself.
+func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
+	extents := c.view.segments()
+	var lots [lotKinds]lotState
+	for kind := range lots {
+		lots[kind].shelf, _ = c.lotFiles(kind)
+		lots[kind].next = c.lots[kind].next
+		for _, f := range lots[kind].shelf {
+			extents = append(extents, f.extent)
+		}
+	}
+	if err := c.store.files.sync(extents); err != nil {
+		return nil, nil, err
+	}
+	for _, e := range extents {
+		files = append(files, disk.File{Name: e.file.Name(), Size: e.size})
+	}
+	return c.store.manifest(c.view, lots), files, nil
+}
+
+// Release deletes the files that only older checkpoints needed. Call it once
+// the manifest is durable. Open deletes any that this fails to.
+func (c *Checkpoint) Release() (err error) {
+	for kind, l := range c.store.lots {
+		_, dead := c.lotFiles(kind)
+		err = errors.Join(err, l.drop(dead))
+	}
+	return errors.Join(err, c.store.dropRetired(c.retired))
+}
+
+func (v *View) segments() (extents []extent) {
+	for _, st := range v.streams {
+		for _, seg := range st.sealed.segments {
+			extents = append(extents, seg.extent)
+		}
+	}
+	return extents
+}

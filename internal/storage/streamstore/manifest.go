@@ -1,0 +1,268 @@
+package streamstore
+
+import (
+	"fmt"
+	"math"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore/index"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// A manifest keeps the first version until a stream has been rewound.
+const (
+	manifestVersion = 1
+	rewoundVersion  = 2
+)
+
+func (s *Store) manifest(v *View, lots [lotKinds]lotState) []byte {
+	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
+	if v.Rewinds() > 0 {
+		out[0] = rewoundVersion
+	}
+	places := map[*record.File]int{}
+	for _, l := range lots {
+		out = wire.Uint(wire.Uint(out, l.next), len(l.shelf))
+		for i, f := range l.shelf {
+			out = wire.Uint(wire.Uint(out, f.id), uint64(f.size))
+			places[f.file] = i
+		}
+	}
+	for _, st := range v.streams {
+		if out[0] == rewoundVersion {
+			out = st.appendRewinds(out)
+		}
+		out = st.appendUnsealed(st.sealed.append(out))
+		for _, list := range st.parked {
+			out = appendParked(out, list, places)
+		}
+	}
+	return disk.Seal(out, 0)
+}
+
+// load fills a new store from a manifest.
+func (s *Store) load(manifest []byte) error {
+	body, err := disk.Unseal("the store's manifest", manifest)
+	if err != nil {
+		return err
+	}
+	r := &wire.Reader{Rest: body}
+	version := r.Byte()
+	if err := disk.CheckVersion("the store's manifest", version, rewoundVersion); err != nil && version != manifestVersion {
+		return err
+	}
+	if streams, home := r.Byte(), r.Byte(); int(streams) != len(s.streams) || entry.Outpost(home) != s.home {
+		return fmt.Errorf("the store belongs to outpost %d of %d, not %d of %d: check the network file", home, streams, s.home, len(s.streams))
+	}
+	s.layout = layout{r.Below(index.MaxSources + 1), r.Below(index.MaxSources + 1)}
+	if s.layout.segmentBlocks() == 0 {
+		return errManifest
+	}
+	for _, l := range s.lots {
+		if err := l.load(r); err != nil {
+			return err
+		}
+	}
+	unsealed := make([][][]byte, len(s.streams))
+	for i, st := range s.streams {
+		v := st.now.Load() // nobody else can see it yet
+		var rewinds []uint64
+		if version == rewoundVersion {
+			rewinds = st.loadRewinds(r)
+		}
+		if err := v.loadSealed(r, rewinds); err != nil {
+			return err
+		}
+		for range r.Count() {
+			unsealed[i] = append(unsealed[i], r.Bytes())
+		}
+		v.last = entry.Stamp(r.Int())
+		for kind, l := range s.lots {
+			v.parked[kind] = readParked(r, l.shelf)
+		}
+	}
+	if r.Close() != nil {
+		return errManifest
+	}
+	return s.each(len(s.streams), func(i int) error { return s.streams[i].now.Load().restore(unsealed[i]) })
+}
+
+var errManifest = disk.Corruptf("the store's manifest is malformed")
+
+func (l *lot) load(r *wire.Reader) error {
+	l.next = r.Uint()
+	for range r.Count() {
+		id, size := r.Below(l.next), int64(r.Below(math.MaxInt64))
+		if r.Err() != nil {
+			return errManifest
+		}
+		e, err := l.files.reopen(l.name(id), size)
+		if err != nil {
+			return err
+		}
+		l.shelf = append(l.shelf, lotFile{e, id})
+	}
+	return nil
+}
+
+// append leaves out the lengths of the lists, which follow from the blocks.
+func (s *sealed) append(out []byte) []byte {
+	out = append(wire.Int(wire.Uint(out, s.blocks), s.first), s.chain[:]...)
+	for _, seg := range s.segments {
+		out = appendSpan(wire.Uint(out, uint64(seg.size)), seg.table, 0)
+	}
+	var before run
+	for _, r := range s.runs {
+		out = appendSpan(appendSpan(out, r.slots, before.table.End()), r.table, r.slots.End())
+		out, before = wire.Int(out, r.last-before.last), r
+	}
+	for _, m := range s.models {
+		out = appendSpan(out, m, 0)
+	}
+	return appendSlots(out, s.open)
+}
+
+// appendRewinds appends what names the stream's files, present and future.
+func (v *state) appendRewinds(out []byte) []byte {
+	out = wire.Uint(wire.Uint(out, v.rewinds), len(v.sealed.segments))
+	for _, seg := range v.sealed.segments {
+		out = wire.Uint(out, seg.rewinds)
+	}
+	return out
+}
+
+func (st *stream) loadRewinds(r *wire.Reader) (bySegment []uint64) {
+	st.rewinds = r.Below(math.MaxInt64)
+	for range r.Count() {
+		bySegment = append(bySegment, r.Below(st.rewinds+1))
+	}
+	return bySegment
+}
+
+func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
+	s, l := v.sealed, v.store.layout
+	s.blocks = r.Below(uint64(len(r.Rest)) * l.runBlocks)
+	s.first = entry.Stamp(r.Int())
+	copy(s.chain[:], r.Fixed(len(s.chain)))
+	for k := uint64(0); k < s.blocks; k += l.segmentBlocks() {
+		size, table := int64(r.Below(math.MaxInt64)), readSpan(r, 0)
+		if r.Err() != nil {
+			return errManifest
+		}
+		seg, n := segment{table: table}, len(s.segments)
+		if n < len(rewinds) {
+			seg.rewinds = rewinds[n]
+		}
+		if seg.extent, err = v.store.files.reopen(segmentName(v.id, n, seg.rewinds), size); err != nil {
+			return err
+		}
+		s.segments = append(s.segments, seg)
+	}
+	var before run
+	for range s.blocks / l.runBlocks {
+		slots := readSpan(r, before.table.End())
+		before = run{slots, readSpan(r, slots.End()), before.last + entry.Stamp(r.Int())}
+		s.runs = append(s.runs, before)
+	}
+	if s.blocks > 0 {
+		v.models.from = block.EpochOf(s.blocks - 1).ID
+		for range v.models.from {
+			s.models = append(s.models, readSpan(r, 0))
+		}
+	}
+	s.open = readSlots(r, s.blocks%l.runBlocks)
+	v.count = firstOf(s.blocks) - 1
+	return nil
+}
+
+// appendUnsealed appends the full blocks and the tail, each as it is at hand.
+func (v *state) appendUnsealed(out []byte) []byte {
+	s := getScratch()
+	defer s.release()
+	plain := func(entries []entry.Entry) []byte {
+		s.bytes = block.Encode(s.bytes[:0], entries, nil)
+		return s.bytes
+	}
+	out = wire.Uint(out, len(v.full)+min(len(v.tail), 1))
+	for _, b := range v.full {
+		if b.coded != nil {
+			out = wire.Bytes(out, b.coded)
+		} else {
+			out = wire.Bytes(out, plain(b.entries))
+		}
+	}
+	if len(v.tail) > 0 {
+		out = wire.Bytes(out, plain(v.tail))
+	}
+	return wire.Int(out, v.last)
+}
+
+// restore rebuilds what is kept only in memory: the accounts of the open run,
+// and the unsealed entries.
+func (v *state) restore(unsealed [][]byte) error {
+	if err := v.indexOpenRun(v.sealed); err != nil {
+		return err
+	}
+	var entries []entry.Entry
+	for _, data := range unsealed {
+		m, err := v.modelFor(block.Piece{First: v.count + 1, Data: data})
+		if err != nil {
+			return err
+		}
+		if entries, err = block.Decode(entries[:0], data, m); err != nil {
+			return damaged(err, "the end of stream %d", v.id)
+		}
+		v.extend(entries)
+	}
+	return nil
+}
+
+// indexOpenRun finds the accounts of the blocks in s.open, which v must hold.
+func (v *state) indexOpenRun(s *sealed) error {
+	return v.scan(blockRange(s.blocks-uint64(len(s.open)), s.blocks), func(_ uint64, entries []entry.Entry) bool {
+		s.accounts = append(s.accounts, index.SetOf(entries))
+		return true
+	})
+}
+
+func appendParked(out []byte, list []parked, places map[*record.File]int) []byte {
+	out = wire.Uint(out, len(list))
+	before := new(parked)
+	for i := range list {
+		p := &list[i]
+		out = wire.Uint(wire.Int(out, int64(p.First-before.Last)), p.Last-p.First)
+		out = appendSpan(wire.Uint(out, places[p.file]), p.span, before.span.End())
+		out = wire.Uint(out, len(p.payees))
+		var last entry.Account
+		for _, a := range p.payees {
+			out, last = wire.Uint(out, a-last), a
+		}
+		before = p
+	}
+	return out
+}
+
+func readParked(r *wire.Reader, shelf []lotFile) (list []parked) {
+	var before parked
+	for range r.Count() {
+		var p parked
+		p.First = before.Last + entry.Number(r.Int())
+		p.Last = p.First + entry.Number(r.Below(block.Size))
+		place := r.Below(uint64(len(shelf)))
+		if p.First <= before.First || p.Last <= before.Last || p.Last < p.First || r.Err() != nil {
+			r.Fail()
+			return nil
+		}
+		p.file, p.span = shelf[place].file, readSpan(r, before.span.End())
+		var last entry.Account
+		for range r.Count() {
+			last += entry.Account(r.Uint())
+			p.payees = append(p.payees, last)
+		}
+		list, before = append(list, p), p
+	}
+	return list
+}

@@ -1,0 +1,234 @@
+package streamstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// Intake is what an Offer did. Its lists are in order of stream.
+type Intake struct {
+	// Seen is the entries that were decoded for the first time, be they newly
+	// contiguous or early. Every entry is in it exactly once, ever.
+	Seen []Run
+	// Held is the entries that became contiguous, in order.
+	Held []Run
+	// More says that parked pieces could be taken up, but for the budget.
+	More bool
+	// Forks has at most one item for each stream, whose work ended there.
+	Forks []Fork
+	// Unreadable has at most one item for each stream, whose work went on without it.
+	Unreadable []Unreadable
+}
+
+// Run is consecutive entries of a stream, within one block. They are read-only,
+// and only openings are sure to have their memos.
+type Run struct {
+	Stream  entry.Outpost
+	First   entry.Number
+	Entries []entry.Entry
+}
+
+// Fork is a piece that can't belong to the stream as it is held (R5).
+type Fork struct {
+	Stream entry.Outpost
+	Number entry.Number
+	Why    string
+	// AgainstHeld means that it contradicts the unbroken stream, and not just itself or a parked piece.
+	AgainstHeld bool
+}
+
+// againstHeld marks the Fork in err, if there is one.
+func againstHeld(err error) error {
+	if fork, ok := errors.AsType[*Fork](err); ok {
+		fork.AgainstHeld = true
+	}
+	return err
+}
+
+func (f *Fork) Error() string {
+	return fmt.Sprintf("stream %d forks at entry %d: %s", f.Stream, f.Number, f.Why)
+}
+
+// maxUnsealed is the bytes of a stream's full blocks that Offer leaves to Maintain.
+const maxUnsealed = 16 * blockBytes
+
+// Offer takes pieces in any order, with repeats and overlaps, and keeps no
+// reference to them. It extends each stream as far as its pieces verify, and
+// parks the rest. A plain piece is decoded as it is parked: its entries are
+// "early". Beyond generous caps, pieces are dropped and must be offered again.
+//
+// The budget is how many entries to make contiguous. Pieces are never cut, so
+// each stream may exceed its share by one piece.
+func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
+	var all Intake
+	incoming := make([][]block.Piece, len(s.streams))
+	for _, p := range pieces {
+		if int(p.Stream) < len(s.streams) {
+			incoming[p.Stream] = append(incoming[p.Stream], p)
+		} else if all.Forks == nil {
+			all.Forks = []Fork{{Stream: p.Stream, Number: p.First, Why: "there is no such stream"}}
+		}
+	}
+	strangers := all.Forks
+	all.Forks = nil
+
+	var work []*intake
+	var available float64
+	for i, st := range s.streams {
+		v := st.now.Load()
+		in := &intake{state: *v, start: v.count, incoming: incoming[i]}
+		in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool { return in.skip(s.readable.check(p)) })
+		slices.SortStableFunc(in.incoming, func(a, b block.Piece) int {
+			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Count, a.Count))
+		})
+		if len(incoming[i]) > 0 || in.nextParked() != nil {
+			in.limit = in.reach()
+			available += float64(in.limit - in.start)
+			work = append(work, in)
+		}
+	}
+	// A backlog is sent level in stamp, so shares in proportion keep it level,
+	// and the merge reads each block while it is still in the cache.
+	if share := float64(max(budget, 0)) / available; share < 1 {
+		for _, in := range work {
+			in.limit = in.start + entry.Number(math.Ceil(float64(in.limit-in.start)*share))
+		}
+	}
+	if err := s.runAll(work, pieces, available); err != nil {
+		return Intake{}, err
+	}
+	for _, in := range work {
+		all.Seen = append(all.Seen, in.Seen...)
+		all.Held = append(all.Held, in.Held...)
+		all.Forks = append(all.Forks, in.Forks...)
+		all.Unreadable = append(all.Unreadable, in.Unreadable...)
+		all.More = all.More || in.More
+	}
+	all.Forks = append(all.Forks, strangers...)
+	return all, nil
+}
+
+// runAll works on the streams side by side, if there is enough to be worth waking other threads.
+func (s *Store) runAll(work []*intake, pieces []block.Piece, available float64) error {
+	offered := 0
+	for _, p := range pieces {
+		offered += p.Count
+	}
+	if offered >= block.Size || available >= block.Size {
+		return s.each(len(work), func(i int) error { return work[i].run() })
+	}
+	for _, in := range work {
+		if err := in.run(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// intake is one stream's part of an Offer. It works on a private state.
+type intake struct {
+	state
+	Intake
+	start, limit entry.Number
+	incoming     []block.Piece  // not yet dealt with, in order
+	owns         [lotKinds]bool // the parked list is a private copy
+	payees       int            // in early pieces; 0 until needed
+}
+
+func (in *intake) fork(n entry.Number, format string, args ...any) error {
+	return &Fork{Stream: in.id, Number: n, Why: fmt.Sprintf(format, args...)}
+}
+
+// reach is how far the stream would get without a budget.
+func (in *intake) reach() entry.Number {
+	n, pieces := in.count, in.incoming
+	takeIncoming := func() {
+		for ; len(pieces) > 0 && pieces[0].First <= n+1; pieces = pieces[1:] {
+			if wellFormed(pieces[0]) {
+				n = max(n, pieces[0].Last())
+			}
+		}
+	}
+	takeIncoming()
+	for r := range in.ahead() {
+		if r.First > n+1 {
+			break
+		}
+		n = max(n, r.Last)
+		takeIncoming()
+	}
+	return n
+}
+
+func wellFormed(p block.Piece) bool {
+	return p.First > 0 && p.First < math.MaxInt64 && p.Count > 0 && block.Of(p.First) == block.Of(p.Last()) &&
+		(p.Count == block.Size || !block.NeedsModel(p.Data))
+}
+
+func (in *intake) run() error {
+	err := in.work()
+	if fork, ok := errors.AsType[*Fork](err); ok {
+		in.Forks = []Fork{*fork}
+	} else if err != nil {
+		return err
+	} else {
+		in.More = in.nextParked() != nil
+	}
+	return in.flush()
+}
+
+// flush publishes the work so far, and seals what is too much to leave to Maintain.
+func (in *intake) flush() error {
+	if err := in.publish(); err != nil {
+		return err
+	}
+	for in.count > in.start && in.now.Load().unsealedBytes() > maxUnsealed {
+		if err := in.seal(); err != nil {
+			return err
+		}
+	}
+	in.state, in.start, in.owns = *in.now.Load(), in.count, [lotKinds]bool{}
+	return nil
+}
+
+func (in *intake) work() error {
+	for _, p := range in.incoming {
+		if !wellFormed(p) {
+			return in.fork(p.First, "a piece of %d entries is malformed", p.Count)
+		}
+	}
+	if err := in.advance(); err != nil {
+		return err
+	}
+	for _, p := range in.incoming {
+		if err := in.park(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publish makes the private state current, keeping what Maintain did meanwhile.
+func (in *intake) publish() error {
+	in.updating.Lock()
+	defer in.updating.Unlock()
+	now := in.now.Load()
+	next := in.state
+	switch {
+	case in.count == in.start:
+		next = *now
+		next.parked = in.parked
+	case now.count == in.start:
+		next.adopt(now.sealed)
+	default:
+		return fmt.Errorf("store: stream %d was extended by Append and Offer at once", in.id)
+	}
+	in.now.Store(&next)
+	return nil
+}

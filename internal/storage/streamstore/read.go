@@ -1,0 +1,136 @@
+package streamstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// entries gives block k, or the tail, for keeps. It fills the cache.
+func (v *state) entries(k uint64) ([]entry.Entry, error) {
+	if entries := v.inMemory(k); entries != nil {
+		return entries, nil
+	}
+	s := getScratch()
+	defer s.release()
+	entries, err := v.decodeBlock(nil, k, &s.bytes)
+	if err == nil {
+		v.store.decoded.put(v.key(k), entries)
+	}
+	return entries, err
+}
+
+// borrow gives block k, or the tail, until s is used again. It is for scans,
+// which would push out of the cache what the merge is about to read.
+func (v *state) borrow(k uint64, s *scratch) (entries []entry.Entry, err error) {
+	if entries = v.inMemory(k); entries != nil {
+		return entries, nil
+	}
+	s.entries, err = v.decodeBlock(s.entries, k, &s.bytes)
+	return s.entries, err
+}
+
+func (v *state) inMemory(k uint64) []entry.Entry {
+	if k == v.wholeBlocks() {
+		return slices.Clip(v.tail)
+	}
+	if b := v.unsealed(k); b != nil && b.entries != nil {
+		return b.entries
+	}
+	entries, _ := v.store.decoded.get(v.key(k))
+	return entries
+}
+
+// coded gives whole block k as it is or will be stored, if that is known yet.
+func (v *state) coded(k uint64, buf *[]byte) (block.Piece, error) {
+	b := v.unsealed(k)
+	if b == nil {
+		return v.sealedPiece(k, buf)
+	}
+	c, err := v.chainBefore(k + 1)
+	return block.Piece{Stream: v.id, First: firstOf(k), Count: block.Size, Chain: c, Data: b.coded}, err
+}
+
+func (v *state) decodeBlock(space []entry.Entry, k uint64, buf *[]byte) ([]entry.Entry, error) {
+	p, err := v.coded(k, buf)
+	if err != nil {
+		return nil, err
+	}
+	return v.decodeStored(space, p)
+}
+
+// decodeStored decodes a piece that has been decoded before, so a failure means damage.
+func (v *state) decodeStored(space []entry.Entry, p block.Piece) ([]entry.Entry, error) {
+	m, err := v.modelFor(p)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := decode(space, p, m)
+	if err != nil {
+		return nil, damaged(err, "entries %d to %d of stream %d", p.First, p.Last(), v.id)
+	}
+	return entries, nil
+}
+
+// damaged explains why intact bytes from disk can't be decoded.
+func damaged(err error, format string, args ...any) error {
+	what := fmt.Sprintf(format, args...)
+	if errors.Is(err, disk.ErrVersion) {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return disk.Corruptf("%s: %v", what, err)
+}
+
+// decode overwrites space, or allocates if that is too small.
+func decode(space []entry.Entry, p block.Piece, m *block.Model) ([]entry.Entry, error) {
+	if cap(space) < p.Count {
+		space = make([]entry.Entry, 0, p.Count)
+	}
+	entries, err := block.Decode(space[:0], p.Data, m)
+	if err == nil && len(entries) != p.Count {
+		err = fmt.Errorf("it has %d entries and claims %d", len(entries), p.Count)
+	}
+	return entries, err
+}
+
+// scanWidth is how many blocks of one stream are decoded at once.
+const scanWidth = 8
+
+// scan decodes blocks a few at a time, and visits them in the order given for
+// as long as visit returns true.
+func (v *state) scan(blocks []uint64, visit func(k uint64, entries []entry.Entry) bool) error {
+	var spaces [scanWidth]*scratch
+	for i := range min(len(blocks), scanWidth) {
+		spaces[i] = getScratch()
+		defer spaces[i].release()
+	}
+	var decoded [scanWidth][]entry.Entry
+	for some := range slices.Chunk(blocks, scanWidth) {
+		err := v.store.each(len(some), func(i int) (err error) {
+			decoded[i], err = v.borrow(some[i], spaces[i])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for i, k := range some {
+			if !visit(k, decoded[i]) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// blockRange lists the blocks from first up to but excluding end.
+func blockRange(first, end uint64) []uint64 {
+	blocks := make([]uint64, end-first)
+	for i := range blocks {
+		blocks[i] = first + uint64(i)
+	}
+	return blocks
+}

@@ -1,0 +1,139 @@
+package streamstore
+
+import (
+	"errors"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// Rewind drops the entries of a stream after the first count, and all that is
+// parked. If some of that was reported as seen, call DiscardParked first.
+// Earlier views and checkpoints still have what they had.
+//
+// No Offer may be running. After an error, reopen the store.
+func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
+	s.maintaining.Lock()
+	defer s.maintaining.Unlock()
+	old := s.streams[id]
+	if count >= old.now.Load().count {
+		return nil
+	}
+	// With every block sealed, which files change doesn't depend on when Maintain ran.
+	for len(old.now.Load().full) > 0 {
+		if err := old.seal(); err != nil {
+			return err
+		}
+	}
+	v := old.now.Load()
+	next, err := v.prefix(count)
+	if err != nil {
+		return err
+	}
+	s.lesson = nil
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	s.streams[id] = next
+	kept := next.now.Load().sealed.segments
+	for i, seg := range v.sealed.segments {
+		if i >= len(kept) || kept[i].file != seg.file {
+			s.retired = append(s.retired, seg.file)
+		}
+	}
+	return nil
+}
+
+// Rewinds is how often streams have been rewound. If two views agree on it,
+// each stream of the earlier is a prefix of the later one's.
+func (v *View) Rewinds() (total uint64) {
+	for _, st := range v.streams {
+		total += st.rewinds
+	}
+	return total
+}
+
+// prefix makes a stream of the first count entries. It shares no cache with
+// the old one, since both are read from now on and their later entries differ.
+func (v *state) prefix(count entry.Number) (_ *stream, err error) {
+	st := &stream{store: v.store, id: v.id, rewinds: v.rewinds + 1}
+	next := &state{stream: st, count: count, sealed: new(sealed)}
+	if blocks := next.wholeBlocks(); blocks > 0 {
+		if next.sealed, err = v.sealedPrefix(blocks, st.rewinds); err != nil {
+			return nil, err
+		}
+		st.models.from = block.EpochOf(blocks - 1).ID
+	}
+	if count > 0 {
+		entries, err := v.entries(block.Of(count))
+		if err != nil {
+			return nil, err
+		}
+		next.last = entries[(count-1)%block.Size].Stamp
+		next.tail = append(next.tail, entries[:count%block.Size]...)
+	}
+	st.now.Store(next)
+	return st, nil
+}
+
+// sealedPrefix describes the first blocks, at least one. If they end within a
+// segment, it copies that part to a new file.
+func (v *state) sealedPrefix(blocks, rewinds uint64) (_ *sealed, err error) {
+	old, l := v.sealed, v.store.layout
+	if blocks == old.blocks {
+		return old, nil // the old stream seals nothing more
+	}
+	s := &sealed{
+		blocks: blocks, first: old.first,
+		segments: slices.Clone(old.segments[:(blocks-1)/l.segmentBlocks()+1]),
+		runs:     slices.Clone(old.runs[:blocks/l.runBlocks]),
+		models:   slices.Clone(old.models[:block.EpochOf(blocks-1).ID]),
+	}
+	if s.chain, err = v.chainBefore(blocks); err != nil || blocks%l.segmentBlocks() == 0 {
+		return s, err
+	}
+	slots, err := v.slots(blocks/l.runBlocks, new([]byte))
+	if err != nil {
+		return nil, err
+	}
+	s.open = slices.Clone(slots[:blocks%l.runBlocks])
+	var size int64
+	if len(s.open) > 0 {
+		size = s.open[len(s.open)-1].span.End()
+	} else {
+		size = s.runs[len(s.runs)-1].table.End()
+	}
+	last := len(s.segments) - 1
+	copied, err := v.store.files.create(segmentName(v.id, last, rewinds))
+	if err != nil {
+		return nil, err
+	}
+	s.segments[last] = segment{extent: extent{copied.file, size}, rewinds: rewinds}
+	if err := old.segments[last].file.CopyTo(copied.file, size); err != nil {
+		return nil, err
+	}
+	return s, v.indexOpenRun(s)
+}
+
+func (s *Store) retiredFiles() []*record.File {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	return slices.Clone(s.retired)
+}
+
+// dropRetired deletes those of the files that are still there.
+func (s *Store) dropRetired(files []*record.File) (err error) {
+	for _, f := range files {
+		s.replacing.Lock()
+		i := slices.Index(s.retired, f)
+		if i >= 0 {
+			s.retired = slices.Delete(s.retired, i, i+1)
+		}
+		s.replacing.Unlock()
+		if i >= 0 {
+			err = errors.Join(err, s.files.remove(f))
+		}
+	}
+	return err
+}

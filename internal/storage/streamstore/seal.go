@@ -1,0 +1,151 @@
+package streamstore
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore/index"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// sealBatch is how many blocks of a stream are sealed in one go, or fewer if their memos are long.
+const sealBatch = 16
+
+// Maintain seals some full blocks, and does some training ahead of need.
+// It reports whether there is more to do at once.
+func (s *Store) Maintain() (more bool, err error) {
+	s.maintaining.Lock()
+	defer s.maintaining.Unlock()
+	var busy []*stream
+	for _, st := range s.streams {
+		if len(st.now.Load().full) > 0 {
+			busy = append(busy, st)
+		}
+	}
+	if err := s.each(len(busy), func(i int) error { return busy[i].seal() }); err != nil {
+		return false, err
+	}
+	if more, err = s.trainAhead(); err != nil {
+		return false, err
+	}
+	return more || slices.ContainsFunc(s.streams, func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
+}
+
+// UnsealedBytes is the memory of Home's full blocks that wait for Maintain. Offer bounds that of other streams by itself.
+func (s *Store) UnsealedBytes() int { return s.streams[s.home].now.Load().unsealedBytes() }
+
+// seal writes the stream's next few full blocks. What it writes depends only on
+// the entries, so every replica's segments come out the same.
+func (st *stream) seal() error {
+	st.sealing.Lock()
+	defer st.sealing.Unlock()
+	v := st.now.Load()
+	l, k := st.store.layout, v.sealed.blocks
+	// A batch has one model and ends with its run at the latest.
+	epoch := block.EpochOf(k)
+	var n uint64
+	for size, most := 0, min(uint64(len(v.full)), sealBatch, l.runBlocks-k%l.runBlocks, epoch.End-k); n < most && size < sealBatch*blockBytes; n++ {
+		size += v.full[n].size
+	}
+	if n == 0 {
+		return nil
+	}
+	m, err := v.model(epoch)
+	if err != nil {
+		return err
+	}
+
+	next := *v.sealed
+	next.segments = slices.Clone(next.segments)
+	if k%l.segmentBlocks() == 0 {
+		e, err := st.store.files.create(segmentName(st.id, len(next.segments), st.rewinds))
+		if err != nil {
+			return err
+		}
+		next.segments = append(next.segments, segment{extent: e, rewinds: st.rewinds})
+	}
+	seg := &next.segments[len(next.segments)-1]
+	s := getScratch()
+	defer s.release()
+	batch := seg.file.Batch(seg.size, s.bytes)
+	if m != nil && k == epoch.First {
+		data, err := m.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		next.models = append(next.models, batch.Add(data))
+	}
+	for _, b := range v.full[:n] {
+		if err := next.addBlock(batch, v, b, m); err != nil {
+			return err
+		}
+	}
+	if err := next.finish(batch, l); err != nil {
+		return err
+	}
+	seg.size, s.bytes = batch.End(), batch.Scratch()
+
+	for i, b := range v.full[:n] {
+		if b.entries != nil {
+			st.store.decoded.put(st.key(k+uint64(i)), b.entries)
+		}
+	}
+	st.updating.Lock()
+	now := *st.now.Load()
+	now.adopt(&next)
+	st.now.Store(&now)
+	st.updating.Unlock()
+	st.retireModels(epoch.ID)
+	return nil
+}
+
+func (s *sealed) addBlock(batch *record.Batch, v *state, b *fullBlock, m *block.Model) error {
+	space := getScratch()
+	defer space.release()
+	p, err := v.coded(s.blocks, nil)
+	if err != nil {
+		return err
+	}
+	accounts := b.accounts
+	if b.coded == nil {
+		space.more = block.Encode(space.more[:0], b.entries, m)
+		p.Data, accounts = space.more, index.SetOf(b.entries)
+	}
+	if s.blocks == 0 {
+		s.first = b.entries[0].Stamp // the first epoch has no model
+	}
+	space.bytes = p.Append(space.bytes[:0])
+	s.open = append(s.open, slot{batch.Add(space.bytes), b.last})
+	s.accounts = append(s.accounts, accounts)
+	s.blocks, s.chain = s.blocks+1, p.Chain
+	return batch.Write() // at once, which keeps the buffer small
+}
+
+// finish writes the batch, with the indexes of a run and a segment that end in it.
+func (s *sealed) finish(batch *record.Batch, l layout) (err error) {
+	if s.blocks%l.runBlocks == 0 {
+		var sources []index.Source
+		for _, accounts := range s.accounts {
+			sources = append(sources, accounts.Source())
+		}
+		r := run{slots: batch.Add(appendSlots(nil, s.open)), last: s.open[len(s.open)-1].last}
+		if r.table, err = index.Write(batch, sources); err != nil {
+			return err
+		}
+		s.runs, s.open, s.accounts = append(s.runs, r), nil, nil
+	}
+	if err := batch.Write(); err != nil || s.blocks%l.segmentBlocks() != 0 {
+		return err
+	}
+	seg := &s.segments[len(s.segments)-1]
+	sources := make([]index.Source, l.segmentRuns)
+	for i, r := range s.runs[len(s.runs)-len(sources):] {
+		if sources[i], err = (index.Table{File: seg.file, Span: r.table}).Source(); err != nil {
+			return err
+		}
+	}
+	if seg.table, err = index.Write(batch, sources); err != nil {
+		return err
+	}
+	return batch.Write()
+}

@@ -1,0 +1,175 @@
+// Package streamstore holds every stream of one replica, in memory that does not
+// grow with their length (R9), and verifies their chained hashes (R5).
+//
+// An entry starts in its stream's tail. A full block waits in memory until
+// Maintain seals it into an append-only segment file, which also holds the
+// stream's models and its indexes by number, stamp and account. Pieces that
+// arrive behind a gap are parked on disk. docs/formats/streams.md has the files.
+//
+// What Offer returns, and the entries that a View shows, depend only on the
+// sequence of calls that change it: never on when Maintain ran, on restarts
+// or on Options. So replicas that make the same calls agree.
+//
+// The caller's duties:
+//   - Make one Offer at a time, and one Maintain at a time. While an Offer
+//     runs, take no Checkpoint, and Append to no stream that it could extend.
+//   - Call Maintain until it has no more to do, since only that bounds the
+//     memory that Append uses.
+//   - Nothing is durable until a checkpoint is saved. Keep its manifest, and
+//     after a restart repeat the calls that came after it.
+//   - After an error from Offer, reopen the store from the last manifest.
+package streamstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore/index"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// Options configure a store. Sizes left at zero get production defaults.
+type Options struct {
+	// Streams is the number of outposts.
+	Streams int
+	// Home is this replica's outpost, whose payees find their early entries.
+	Home entry.Outpost
+	// Parallel is loop.Runtime's. Without it, all work is done in turn.
+	Parallel func(n int, f func(i int))
+
+	// RunBlocks is how many blocks share an account index, and SegmentRuns how
+	// many such runs share a file. Both are at most 64, which is the default.
+	// A store keeps the values that it was created with.
+	RunBlocks, SegmentRuns int
+	// ParkFileBytes is the size at which parked pieces move on to a new file.
+	ParkFileBytes int64
+	// CacheBlocks is how many decoded blocks are kept, at 256 KiB each; fewer if
+	// their memos are long. The default holds a step's intake until the next step has merged it.
+	CacheBlocks int
+}
+
+// Store holds every stream.
+type Store struct {
+	home     entry.Outpost
+	parallel func(n int, f func(i int))
+	layout   layout
+	caps     caps
+	readable *Readable
+
+	files   *directory
+	streams []*stream
+	lots    [lotKinds]*lot
+
+	maintaining sync.Mutex // held by Maintain and Rewind
+	replacing   sync.Mutex // guards streams and retired against Rewind
+	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
+	retired []*record.File
+
+	decoded   *cache[[]entry.Entry]
+	oldModels *cache[*model]
+	training  sync.Mutex // held to train on demand: a trainer is large
+	lesson    *lesson    // belongs to Maintain
+	scrubbed  scrubCursor
+}
+
+// stream is the changing part of one stream. Rewind puts a new one in its place.
+type stream struct {
+	store   *Store
+	id      entry.Outpost
+	rewinds uint64 // how many came before it
+
+	now      atomic.Pointer[state]
+	updating sync.Mutex // held to replace now, and never across I/O
+	sealing  sync.Mutex // held to write the stream's segment
+
+	models newModels
+	hashes hashMemo
+}
+
+// Open opens the store in dir as of a manifest from Checkpoint.Save, or empty
+// if that is nil. It discards everything in dir that is later.
+func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
+	if o.Streams < 1 || o.Streams > entry.MaxOutposts || int(o.Home) >= o.Streams {
+		return nil, fmt.Errorf("store: outpost %d of %d is impossible", o.Home, o.Streams)
+	}
+	if min(o.RunBlocks, o.SegmentRuns) < 0 || max(o.RunBlocks, o.SegmentRuns) > index.MaxSources {
+		return nil, fmt.Errorf("store: runs and segments have at most %d parts", index.MaxSources)
+	}
+	if err := disk.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	s := newStore(newDirectory(fs, dir), o)
+	var err error
+	if manifest != nil {
+		err = s.load(manifest)
+	}
+	if err == nil {
+		err = s.files.removeUnknown()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func newStore(files *directory, o Options) *Store {
+	s := &Store{
+		home:     o.Home,
+		parallel: o.Parallel,
+		layout: layout{
+			runBlocks:   uint64(cmp.Or(o.RunBlocks, index.MaxSources)),
+			segmentRuns: uint64(cmp.Or(o.SegmentRuns, index.MaxSources)),
+		},
+		caps:      productionCaps,
+		files:     files,
+		decoded:   newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, sizeOf),
+		oldModels: newCache(o.Streams+2, func(*model) int { return 1 }),
+	}
+	if s.parallel == nil {
+		s.parallel = func(n int, f func(int)) {
+			for i := range n {
+				f(i)
+			}
+		}
+	}
+	for kind := range s.lots {
+		s.lots[kind] = &lot{files: files, prefix: lotPrefixes[kind], fileBytes: cmp.Or(o.ParkFileBytes, 32<<20)}
+	}
+	for id := range o.Streams {
+		st := &stream{store: s, id: entry.Outpost(id)}
+		st.now.Store(&state{stream: st, sealed: new(sealed)})
+		s.streams = append(s.streams, st)
+	}
+	return s
+}
+
+// Append adds entries to a stream. It copies them, does no I/O and waits for
+// nothing slow. Their stamps must rise.
+func (s *Store) Append(id entry.Outpost, entries []entry.Entry) {
+	st := s.streams[id]
+	st.updating.Lock()
+	defer st.updating.Unlock()
+	next := *st.now.Load()
+	if !rising(next.count > 0, next.last, entries) {
+		panic(fmt.Sprintf("store: stamps of stream %d don't rise after entry %d", id, next.count))
+	}
+	next.extend(entries)
+	st.now.Store(&next)
+}
+
+// Close closes the files. No other call may be running, and views end with it.
+func (s *Store) Close() error { return s.files.close() }
+
+// each runs n jobs, perhaps at once, and joins their errors.
+func (s *Store) each(n int, job func(i int) error) error {
+	errs := make([]error, n)
+	s.parallel(n, func(i int) { errs[i] = job(i) })
+	return errors.Join(errs...)
+}

@@ -1,0 +1,267 @@
+package streamstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// ErrNotHeld is the error of asking a view for entries beyond its count.
+var ErrNotHeld = errors.New("entry is not held")
+
+// View is every stream at one moment. It is safe for concurrent use, and stays
+// valid until the store is closed.
+type View struct {
+	streams []*state
+}
+
+// View gives the streams as they are now.
+func (s *Store) View() *View {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	v := &View{make([]*state, len(s.streams))}
+	for i, st := range s.streams {
+		v.streams[i] = st.now.Load()
+	}
+	return v
+}
+
+// Extend gives the same view, but with one stream as it is now.
+func (v *View) Extend(s entry.Outpost) *View {
+	next := &View{slices.Clone(v.streams)}
+	next.streams[s] = v.streams[s].now.Load()
+	return next
+}
+
+// Count is how many entries of a stream are held without a gap.
+func (v *View) Count(s entry.Outpost) entry.Number { return v.streams[s].count }
+
+// LastStamp is the stamp of entry Count, or 0 for an empty stream.
+func (v *View) LastStamp(s entry.Outpost) entry.Stamp { return v.streams[s].last }
+
+// Ahead gives what is parked beyond Count, merged and in order. Its first
+// range follows Count without a gap when a budget ran out.
+func (v *View) Ahead(s entry.Outpost) (ranges []entry.Range) {
+	st := v.streams[s]
+	for r := range st.ahead() {
+		if n := len(ranges); n > 0 && r.First <= ranges[n-1].Last+1 {
+			ranges[n-1].Last = max(ranges[n-1].Last, r.Last)
+		} else if r.Last > st.count {
+			ranges = append(ranges, entry.Range{First: max(r.First, st.count+1), Last: r.Last})
+		}
+	}
+	return ranges
+}
+
+// Get gives entry n if it is held or early.
+func (v *View) Get(s entry.Outpost, n entry.Number) (_ entry.Entry, found bool, err error) {
+	st := v.streams[s]
+	space := getScratch()
+	defer space.release()
+	var entries []entry.Entry
+	var first entry.Number
+	if i, j := overlapping(st.parked[early], entry.Range{First: n, Last: n}); n > 0 && n <= st.count {
+		first = firstOf(block.Of(n))
+		entries, err = st.borrow(block.Of(n), space)
+	} else if i < j {
+		first = st.parked[early][i].First
+		entries, _, err = st.earlyEntries(st.parked[early][i], space)
+	}
+	if err != nil || entries == nil {
+		return entry.Entry{}, false, err
+	}
+	return entries[n-first], true, nil
+}
+
+func (v *state) mustHold(n entry.Number) error {
+	if n == 0 || n > v.count {
+		return fmt.Errorf("%w: stream %d has %d entries, not number %d", ErrNotHeld, v.id, v.count, n)
+	}
+	return nil
+}
+
+// Read gives the entries from first to the end of its block or to Count, and
+// none if first is beyond Count. They are read-only, and may be kept.
+func (v *View) Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error) {
+	st := v.streams[s]
+	if first > st.count {
+		return nil, nil
+	} else if err := st.mustHold(first); err != nil {
+		return nil, err
+	}
+	entries, err := st.entries(block.Of(first))
+	if err != nil {
+		return nil, err
+	}
+	return entries[(first-1)%block.Size:], nil
+}
+
+// Borrow gives whole block k, decoded into space unless it is in memory. Unlike
+// Read, it leaves the cache as it is. The entries are read-only.
+func (v *View) Borrow(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error) {
+	st := v.streams[s]
+	if err := st.mustHold(lastOf(k)); err != nil {
+		return nil, err
+	}
+	if entries := st.inMemory(k); entries != nil {
+		return entries, nil
+	}
+	buf := getScratch()
+	defer buf.release()
+	return st.decodeBlock(space, k, &buf.bytes)
+}
+
+// Scan visits the held entries numbered r, in order and a block at a time. It
+// leaves the cache as it is. The entries are read-only, and good only during the visit.
+func (v *View) Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) error {
+	st := v.streams[s]
+	if r.First > r.Last {
+		return nil
+	}
+	if err := cmp.Or(st.mustHold(r.First), st.mustHold(r.Last)); err != nil {
+		return err
+	}
+	return st.scan(blockRange(block.Of(r.First), block.Of(r.Last)+1), func(k uint64, entries []entry.Entry) bool {
+		visit(part(entries, firstOf(k), intersect(r, entry.Range{First: firstOf(k), Last: lastOf(k)})))
+		return true
+	})
+}
+
+// CountAt is how many held entries of a stream are stamped at or below stamp.
+func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error) {
+	st := v.streams[s]
+	if st.count == 0 || stamp >= st.last {
+		return st.count, nil
+	}
+	space := getScratch()
+	defer space.release()
+	runs := st.sealed.runs
+	n := uint64(sort.Search(len(runs), func(i int) bool { return runs[i].last > stamp }))
+	slots, err := st.slots(n, &space.bytes)
+	if err != nil {
+		return 0, err
+	}
+	k := n*st.store.layout.runBlocks + uint64(sort.Search(len(slots), func(i int) bool { return slots[i].last > stamp }))
+	if k == st.sealed.blocks {
+		k += uint64(sort.Search(len(st.full), func(i int) bool { return st.full[i].last > stamp }))
+	}
+	entries, err := st.entries(k)
+	within := sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp })
+	return firstOf(k) - 1 + entry.Number(within), err
+}
+
+// StampNear estimates the stamp of entry n without I/O, by interpolating
+// between the stamps that are in memory. It never falls as n rises. Replicas
+// may differ on it, so it must not decide replicated state.
+func (v *View) StampNear(s entry.Outpost, n entry.Number) entry.Stamp {
+	st := v.streams[s]
+	if n = max(n, 1); n >= st.count {
+		return st.last
+	}
+	k, size := block.Of(n), st.store.layout.runBlocks
+	if k == st.wholeBlocks() {
+		return st.tail[(n-1)%block.Size].Stamp
+	}
+	if b := st.unsealed(k); b != nil && b.entries != nil {
+		return b.entries[(n-1)%block.Size].Stamp
+	}
+	end := k + 1
+	if k/size < uint64(len(st.sealed.runs)) {
+		k -= k % size
+		end = k + size
+	}
+	from, to := st.stampBefore(k), st.stampBefore(end)
+	along := float64(n+1-firstOf(k)) / float64(firstOf(end)-firstOf(k))
+	return min(from+entry.Stamp(along*float64(to-from)), to)
+}
+
+// stampBefore is the last stamp before block k, which starts a run or lies
+// after the complete runs.
+func (v *state) stampBefore(k uint64) entry.Stamp {
+	size := v.store.layout.runBlocks
+	inRuns := uint64(len(v.sealed.runs)) * size
+	switch {
+	case k == 0:
+		return v.sealed.first
+	case k <= inRuns:
+		return v.sealed.runs[k/size-1].last
+	case k <= v.sealed.blocks:
+		return v.sealed.open[k-1-inRuns].last
+	default:
+		return v.unsealed(k - 1).last
+	}
+}
+
+// Chain is a stream's chained hash after entry n. It is zero for n = 0.
+func (v *View) Chain(s entry.Outpost, n entry.Number) ([16]byte, error) {
+	st := v.streams[s]
+	if n > st.count {
+		return chain{}, st.mustHold(n)
+	}
+	return st.chainAt(n)
+}
+
+// Piece gives the entries from first to last, clipped to first's block and to
+// Count. Unless plain is set, a whole block is served as it is stored, or plain
+// if it has yet to be sealed. The data belongs to the caller.
+//
+// If first lies in Ahead, it gives a parked piece that has that entry, uncut and
+// unverified, for relaying. Then plain can be honoured only for an early entry.
+func (v *View) Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error) {
+	st := v.streams[s]
+	if first > st.count {
+		kinds := []int{unseen, early}
+		if plain {
+			slices.Reverse(kinds)
+		}
+		for _, kind := range kinds {
+			if i, j := overlapping(st.parked[kind], entry.Range{First: first, Last: first}); i < j {
+				return st.parkedPiece(st.parked[kind][i], new([]byte))
+			}
+		}
+	}
+	if err := st.mustHold(first); err != nil {
+		return block.Piece{}, err
+	} else if last < first {
+		return block.Piece{}, fmt.Errorf("%w: the range %d to %d is empty", ErrNotHeld, first, last)
+	}
+	k := block.Of(first)
+	r := entry.Range{First: first, Last: min(last, lastOf(k), st.count)}
+	count := int(r.Last - r.First + 1)
+	if count == block.Size && !plain {
+		p, err := st.coded(k, new([]byte))
+		if st.unsealed(k) != nil {
+			p.Data = slices.Clone(p.Data)
+		}
+		if err != nil || p.Data != nil {
+			return p, err
+		}
+	}
+	entries, err := st.entries(k)
+	if err != nil {
+		return block.Piece{}, err
+	}
+	c, err := st.chainAt(r.Last)
+	data := block.Encode(nil, part(entries, firstOf(k), r), nil)
+	return block.Piece{Stream: s, First: first, Count: count, Chain: c, Data: data}, err
+}
+
+// Bytes is the size of the view's segments, and of the pieces parked in it.
+func (v *View) Bytes() (total int64) {
+	for _, st := range v.streams {
+		for _, seg := range st.sealed.segments {
+			total += seg.size
+		}
+		for _, list := range st.parked {
+			for i := range list {
+				total += list[i].span.Size
+			}
+		}
+	}
+	return total
+}
