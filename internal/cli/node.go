@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
@@ -58,7 +59,7 @@ func runNode(ctx context.Context, self *folder.Replica, log *slog.Logger) error 
 	go followAddresses(serving, self, n, moves, log)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: self, Node: n, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(self, log),
+			Replica: self, Node: n, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(self, switchboard(self), log),
 		})
 	}()
 	if self.Network.Emulator != nil {
@@ -77,6 +78,14 @@ func runNode(ctx context.Context, self *folder.Replica, log *slog.Logger) error 
 	}
 	defer log.Info("stopped")
 	return errors.Join(err, n.Close())
+}
+
+// switchboard gives the console its fault buttons, which only an emulated network has.
+func switchboard(self *folder.Replica) console.Switchboard {
+	if board, ok := lab.FindSwitchboard(self); ok {
+		return board
+	}
+	return nil
 }
 
 // rereadEvery is how soon a replica notices that its network file has changed.

@@ -23,8 +23,8 @@ const Path = "/console/"
 //go:embed static
 var embedded embed.FS
 
-// New makes one replica's console.
-func New(replica *folder.Replica, log *slog.Logger) http.Handler {
+// New makes one replica's console. It has fault buttons only if board is not nil.
+func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Handler {
 	files, _ := fs.Sub(embedded, "static") // fails only on a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
@@ -33,7 +33,8 @@ func New(replica *folder.Replica, log *slog.Logger) http.Handler {
 	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, _ *http.Request) {
 		reply(w, http.StatusOK, chart)
 	})
-	if s := findSwitches(replica, log); s != nil {
+	if board != nil {
+		s := &switches{board: board, self: replica, log: log}
 		mux.HandleFunc("GET "+service.ConsoleOperatorPath+"faults", s.list)
 		mux.HandleFunc("POST "+service.ConsoleOperatorPath+"faults", s.throw)
 	}

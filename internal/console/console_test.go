@@ -16,7 +16,7 @@ import (
 // startScripted serves the console on a network that lab does not run.
 func startScripted(t *testing.T) *rig.Network {
 	return rig.Start(t, rig.Options{Node: new(rig.Script).Node, Configure: func(c *service.Config) {
-		c.Console = console.New(c.Replica, slog.New(slog.DiscardHandler))
+		c.Console = console.New(c.Replica, nil, slog.New(slog.DiscardHandler))
 	}})
 }
 

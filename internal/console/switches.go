@@ -6,33 +6,29 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"slices"
 
-	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
 const maxFaultBytes = 1 << 10
 
-// switches are the console's fault buttons.
-type switches struct {
-	lab  *lab.Lab
-	self string // this replica's name
-	log  *slog.Logger
+// Switchboard switches faults on in an emulated network.
+type Switchboard interface {
+	// Dark names the links that are dark, and Down an outpost's replicas that are not running.
+	Dark(context.Context) ([]string, error)
+	Down(entry.Outpost) []string
+	Leader(context.Context, entry.Outpost) (string, error)
+	// Fault gives the names of what it hit. It must set its own time limits.
+	Fault(ctx context.Context, action, target string) ([]string, error)
 }
 
-// findSwitches gives nil unless the replica is part of an emulated network that
-// lab runs on this machine.
-func findSwitches(replica *folder.Replica, log *slog.Logger) *switches {
-	if replica.Network.Emulator == nil {
-		return nil
-	}
-	l, err := lab.Attach(filepath.Dir(replica.Dir))
-	if err != nil || l.Network.ID != replica.Network.ID || !l.Supervised() {
-		return nil
-	}
-	return &switches{lab: l, self: replica.Name(), log: log}
+// switches are the console's fault buttons.
+type switches struct {
+	board Switchboard
+	self  *folder.Replica
+	log   *slog.Logger
 }
 
 // faults is what is so at this moment, which the outpost may learn only a light time later.
@@ -42,28 +38,16 @@ type faults struct {
 }
 
 func (s *switches) list(w http.ResponseWriter, r *http.Request) {
-	links, err := s.lab.Links(r.Context())
+	dark, err := s.board.Dark(r.Context())
 	if err != nil {
 		fail(w, http.StatusBadGateway, err.Error())
 		return
 	}
-	out := faults{Dark: []string{}, Down: downAmong(s.lab.Replicas())}
-	for _, l := range links {
-		if l.Dark {
-			out.Dark = append(out.Dark, l.Link)
-		}
+	out := faults{Dark: append([]string{}, dark...), Down: []string{}}
+	for home := range s.self.Network.Outposts {
+		out.Down = append(out.Down, s.board.Down(entry.Outpost(home))...)
 	}
 	reply(w, http.StatusOK, out)
-}
-
-func downAmong(replicas []lab.Replica) []string {
-	down := []string{}
-	for _, replica := range replicas {
-		if replica.PID() == 0 {
-			down = append(down, replica.Name)
-		}
-	}
-	return down
 }
 
 var (
@@ -81,28 +65,28 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	home, err := s.lab.Network.Outpost(request.Outpost)
+	home, err := s.self.Network.Outpost(request.Outpost)
 	if err != nil {
 		fail(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	// A closed tab must not abandon a restart half way. lab has its own time limits.
+	// A closed tab must not abandon a restart half way.
 	ctx, target := context.WithoutCancel(r.Context()), request.Outpost
 	switch request.Action {
 	case "blackout", "restore", "restart":
 	case "kill":
-		leader, err := s.lab.Leader(ctx, home)
+		leader, err := s.board.Leader(ctx, home)
 		if err != nil {
 			fail(w, http.StatusConflict, err.Error())
 			return
 		}
 		// A button that is pressed twice, here or on two pages, must not cost the outpost its majority.
-		if down := downAmong(s.lab.ReplicasAt(home)); len(down) > 0 && !slices.Equal(down, request.Down) {
+		if down := s.board.Down(home); len(down) > 0 && !slices.Equal(down, request.Down) {
 			reply(w, http.StatusOK, map[string][]string{"down": down})
 			return
 		}
 		// It would die before answering, and might leave nobody to restart it. The page asks another replica.
-		if target = leader.Name; target == s.self {
+		if target = leader; target == s.self.Name() {
 			fail(w, http.StatusMisdirectedRequest, errSelf.Error())
 			return
 		}
@@ -110,7 +94,7 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 		fail(w, http.StatusBadRequest, errNoSuchButton.Error())
 		return
 	}
-	hit, err := s.lab.Fault(ctx, request.Action, target, "")
+	hit, err := s.board.Fault(ctx, request.Action, target)
 	s.log.Info("a fault from the console", "action", request.Action, "target", target, "err", err)
 	if err != nil {
 		fail(w, http.StatusConflict, err.Error())
