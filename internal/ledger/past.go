@@ -102,7 +102,7 @@ func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 // The sum may wrap on the way, as streams are not taken in final order. The total fits.
 func (m moment) change(id entry.Account, after, upTo []entry.Number, chosen func(*entry.Entry) bool) (sum entry.Amount, _ error) {
 	for s := range entry.Outpost(len(after)) {
-		for found, err := range m.view.Mentions(s, id, entry.Range{First: after[s] + 1, Last: upTo[s]}, false) {
+		for found, err := range m.view.Postings(s, id, entry.Range{First: after[s] + 1, Last: upTo[s]}, false) {
 			if err != nil {
 				return 0, err
 			}

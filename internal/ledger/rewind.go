@@ -153,7 +153,7 @@ func (l *Ledger) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, err 
 // frozenAfter reports whether an account was frozen after entry n of its home's
 // stream. A dropped freeze doesn't tell, since an account can be frozen twice.
 func frozenAfter(view *streamstore.View, id entry.Account, n entry.Number) (bool, error) {
-	for m, err := range view.Mentions(id.Home(), id, entry.Range{First: 1, Last: n}, true) {
+	for m, err := range view.Postings(id.Home(), id, entry.Range{First: 1, Last: n}, true) {
 		if kind := m.Entry.Kind; err != nil || kind == entry.Freeze || kind == entry.Unfreeze {
 			return kind == entry.Freeze, err
 		}

@@ -147,7 +147,7 @@ func (f *finder) wants(digest uint32) bool {
 // has enough or a page's blocks have been read. It says up to which entry it has looked.
 func (f *finder) inAccount(view *streamstore.View, span entry.Range, take func(entry.Number, *entry.Entry) bool) (entry.Number, error) {
 	blocks, next := 0, uint64(0)
-	for m, err := range view.Mentions(f.Stream, f.Only, span, false) {
+	for m, err := range view.Postings(f.Stream, f.Only, span, false) {
 		if err != nil {
 			return 0, err
 		}
@@ -168,7 +168,7 @@ func (f *finder) inAll(view *streamstore.View, span entry.Range, take func(entry
 	for blocks := 0; n <= span.Last && blocks < searchBlocks; blocks++ {
 		var entries []entry.Entry
 		if (n-1)%block.Size == 0 && n+block.Size-1 <= span.Last {
-			entries, err = view.Borrow(f.Stream, block.Of(n), space)
+			entries, err = view.ReadBlock(f.Stream, block.Of(n), space)
 		} else {
 			entries, err = view.Read(f.Stream, n)
 		}

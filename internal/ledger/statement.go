@@ -17,7 +17,7 @@ func acceptanceOf(r *Row) int64 { return int64(r.AcceptedAt) }
 // time and outpost, or its reverse. By stamp, that is the final order.
 func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Row) int64, newestFirst bool) iter.Seq2[Row, error] {
 	type source struct {
-		next func() (streamstore.Mention, error, bool)
+		next func() (streamstore.Posting, error, bool)
 		head Row
 	}
 	return func(yield func(Row, error) bool) {
@@ -35,7 +35,7 @@ func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Ro
 		var err error
 		for s, within := range ranges {
 			if within.First <= within.Last && err == nil {
-				next, stop := iter.Pull2(m.view.Mentions(entry.Outpost(s), id, within, newestFirst))
+				next, stop := iter.Pull2(m.view.Postings(entry.Outpost(s), id, within, newestFirst))
 				defer stop()
 				sources = append(sources, &source{next, Row{Outpost: entry.Outpost(s)}})
 				err = pull(sources[len(sources)-1])

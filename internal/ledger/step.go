@@ -25,7 +25,7 @@ type step struct {
 
 // intake is the result of taking in what the links brought.
 type intake struct {
-	streamstore.Intake
+	streamstore.OfferResult
 	// flows sums the entries that were seen. openings are those of other outposts that are now held.
 	flows     []history.Flow
 	seen      int
@@ -227,7 +227,7 @@ func (l *Ledger) startFinalizer() {
 
 // takeIn stores the pieces, and works out which watermarks have become usable.
 func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
-	if in.Intake, in.err = l.store.Offer(next.Pieces, next.Limit); in.err != nil {
+	if in.OfferResult, in.err = l.store.Offer(next.Pieces, next.Limit); in.err != nil {
 		return in
 	}
 	for _, run := range in.Seen {

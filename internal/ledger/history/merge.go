@@ -22,8 +22,8 @@ import (
 type Streams interface {
 	Count(s entry.Outpost) entry.Number
 	Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error)
-	// Borrow gives a whole block, which it may decode into space.
-	Borrow(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error)
+	// ReadBlock gives a whole block, which it may decode into space.
+	ReadBlock(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error)
 }
 
 // Item is an entry in the merge.
@@ -133,7 +133,7 @@ func (m *Merge) borrow(s entry.Outpost, k uint64) ([]lent, error) {
 	m.parallel(readAhead, func(i int) {
 		b := &blocks[i]
 		b.space = spaces.Get().(*space)
-		b.entries, errs[i] = m.streams.Borrow(s, k+uint64(i), b.space[:])
+		b.entries, errs[i] = m.streams.ReadBlock(s, k+uint64(i), b.space[:])
 	})
 	if err := errors.Join(errs...); err != nil {
 		return nil, err

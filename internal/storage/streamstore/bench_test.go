@@ -151,7 +151,7 @@ func (s *site) statements(b *testing.B, accounts []entry.Account, newestFirst bo
 	for i := 0; b.Loop(); i++ {
 		rows := 50
 		for id := range entry.Outpost(s.people.Outposts()) {
-			for _, err := range v.Mentions(id, accounts[i%len(accounts)], everything, newestFirst) {
+			for _, err := range v.Postings(id, accounts[i%len(accounts)], everything, newestFirst) {
 				if check(b, err); rows <= 1 {
 					break
 				}

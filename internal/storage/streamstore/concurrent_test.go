@@ -91,7 +91,7 @@ func spotCheck(v *View, s *truth) error {
 		return errors.Join(err, fmt.Errorf("wrong chain after %d", n))
 	}
 	found := false
-	for m, err := range v.Mentions(s.id, s.entries[n-1].To, everything, true) {
+	for m, err := range v.Postings(s.id, s.entries[n-1].To, everything, true) {
 		if err != nil || m.Entry != s.entries[m.Number-1] {
 			return errors.Join(err, fmt.Errorf("wrong mention at %d", m.Number))
 		}

@@ -49,7 +49,7 @@ func useAll(t failer, store *Store) (errs []error) {
 	model.held = sampleHeld
 	want := model.mentions(account, everything)
 	var failed error
-	for m, err := range v.Mentions(s.id, account, everything, false) {
+	for m, err := range v.Postings(s.id, account, everything, false) {
 		if failed = err; err != nil {
 			break
 		} else if m != want[0] {

@@ -57,7 +57,7 @@ func TestVersion1StillOpens(t *testing.T) {
 	}
 	var got []entry.Entry
 	for payer := range uint32(100) {
-		for m, err := range store.View().Mentions(s.id, entry.NewAccount(1, payer), everything, false) {
+		for m, err := range store.View().Postings(s.id, entry.NewAccount(1, payer), everything, false) {
 			check(t, err)
 			got = append(got, m.Entry)
 		}

@@ -49,7 +49,7 @@ func settle(t failer, s *Store) {
 	}
 }
 
-func offer(t failer, s *Store, pieces ...block.Piece) Intake {
+func offer(t failer, s *Store, pieces ...block.Piece) OfferResult {
 	t.Helper()
 	in, err := s.Offer(pieces, noBudget)
 	check(t, err)

@@ -40,18 +40,18 @@ func (m *naive) ahead() (ranges []entry.Range) {
 	return ranges
 }
 
-func (m *naive) mentions(a entry.Account, within entry.Range) (all []Mention) {
+func (m *naive) mentions(a entry.Account, within entry.Range) (all []Posting) {
 	for n := max(within.First, 1); n <= min(within.Last, m.count()); n++ {
 		e := &m.entries[n-1]
 		if n <= m.held && (e.From == a || e.To == a) || m.seen[n] && e.To == a && a.Home() == 0 {
-			all = append(all, Mention{n, *e})
+			all = append(all, Posting{n, *e})
 		}
 	}
 	return all
 }
 
 // absorb checks an intake against the pieces that were offered, and notes it.
-func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in Intake) {
+func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in OfferResult) {
 	if len(in.Forks) > 0 {
 		t.Fatalf("honest pieces fork: %v", in.Forks)
 	}
@@ -151,8 +151,8 @@ func (m *naive) compareMentions(t *rapid.T, v *View, n, other entry.Number) {
 	if newestFirst {
 		slices.Reverse(want)
 	}
-	var got []Mention
-	for mention, err := range v.Mentions(m.id, a, within, newestFirst) {
+	var got []Posting
+	for mention, err := range v.Postings(m.id, a, within, newestFirst) {
 		check(t, err)
 		if got = append(got, mention); len(got) == rows {
 			break

@@ -11,8 +11,8 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Intake is what an Offer did. Its lists are in order of stream.
-type Intake struct {
+// OfferResult is what an Offer did. Its lists are in order of stream.
+type OfferResult struct {
 	// Seen is the entries that were decoded for the first time, be they newly
 	// contiguous or early. Every entry is in it exactly once, ever.
 	Seen []Run
@@ -65,8 +65,8 @@ const maxUnsealed = 16 * blockBytes
 //
 // The budget is how many entries to make contiguous. Pieces are never cut, so
 // each stream may exceed its share by one piece.
-func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
-	var all Intake
+func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
+	var all OfferResult
 	incoming := make([][]block.Piece, len(s.streams))
 	for _, p := range pieces {
 		if int(p.Stream) < len(s.streams) {
@@ -101,7 +101,7 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (Intake, error) {
 		}
 	}
 	if err := s.runAll(work, pieces, available); err != nil {
-		return Intake{}, err
+		return OfferResult{}, err
 	}
 	for _, in := range work {
 		all.Seen = append(all.Seen, in.Seen...)
@@ -134,7 +134,7 @@ func (s *Store) runAll(work []*intake, pieces []block.Piece, available float64) 
 // intake is one stream's part of an Offer. It works on a private state.
 type intake struct {
 	state
-	Intake
+	OfferResult
 	start, limit entry.Number
 	incoming     []block.Piece  // not yet dealt with, in order
 	owns         [lotKinds]bool // the parked list is a private copy

@@ -44,7 +44,7 @@ func TestPiecesBeyondTheCapsAreDroppedUnseen(t *testing.T) {
 	store := open(t, vfs.NewMem(), small, nil)
 	store.caps.pieces = [lotKinds]int{unseen: 2, early: 2}
 	seen := 0
-	count := func(in Intake) {
+	count := func(in OfferResult) {
 		for _, r := range in.Seen {
 			seen += len(r.Entries)
 		}
@@ -90,8 +90,8 @@ func TestEarlyPiecesAreJoinedAndReportEachEntryOnce(t *testing.T) {
 		t.Errorf("%d early pieces are left", n)
 	}
 	for _, account := range people.Accounts(0)[:20] {
-		var got []Mention
-		for m, err := range v.Mentions(s.id, account, everything, false) {
+		var got []Posting
+		for m, err := range v.Postings(s.id, account, everything, false) {
 			check(t, err)
 			got = append(got, m)
 		}

@@ -107,7 +107,7 @@ func (m *machine) offer(t *rapid.T) {
 	})
 }
 
-func sameIntake(a, b Intake) bool {
+func sameIntake(a, b OfferResult) bool {
 	same := func(a, b Run) bool {
 		return a.Stream == b.Stream && a.First == b.First && slices.Equal(a.Entries, b.Entries)
 	}

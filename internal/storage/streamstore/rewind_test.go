@@ -22,7 +22,7 @@ func mustHave(t *testing.T, what string, v *View, want *truth) {
 	}
 	account := want.entries[len(want.entries)/2].From
 	var mentioned []entry.Entry
-	for m, err := range v.Mentions(want.id, account, everything, false) {
+	for m, err := range v.Postings(want.id, account, everything, false) {
 		check(t, err)
 		mentioned = append(mentioned, m.Entry)
 	}

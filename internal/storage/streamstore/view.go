@@ -101,9 +101,9 @@ func (v *View) Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error) 
 	return entries[(first-1)%block.Size:], nil
 }
 
-// Borrow gives whole block k, decoded into space unless it is in memory. Unlike
+// ReadBlock gives whole block k, decoded into space unless it is in memory. Unlike
 // Read, it leaves the cache as it is. The entries are read-only.
-func (v *View) Borrow(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error) {
+func (v *View) ReadBlock(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error) {
 	st := v.streams[s]
 	if err := st.mustHold(lastOf(k)); err != nil {
 		return nil, err

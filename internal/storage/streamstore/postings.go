@@ -9,17 +9,17 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
-// Mention is an entry that names an account.
-type Mention struct {
+// Posting is an entry that names an account.
+type Posting struct {
 	Number entry.Number
 	Entry  entry.Entry
 }
 
-// Mentions gives the entries of a stream, numbered within a range, that have
+// Postings gives the entries of a stream, numbered within a range, that have
 // the account as payer or payee. If the account is at Home, that includes the
 // early entries that pay it. An error is the last item.
-func (v *View) Mentions(s entry.Outpost, account entry.Account, within entry.Range, newestFirst bool) iter.Seq2[Mention, error] {
-	return func(yield func(Mention, error) bool) {
+func (v *View) Postings(s entry.Outpost, account entry.Account, within entry.Range, newestFirst bool) iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
 		if account.None() {
 			return
 		}
@@ -36,13 +36,13 @@ func (v *View) Mentions(s entry.Outpost, account entry.Account, within entry.Ran
 	}
 }
 
-// search is one run of Mentions. Its methods report whether to carry on.
+// search is one run of Postings. Its methods report whether to carry on.
 type search struct {
 	*state
 	account     entry.Account
 	within      entry.Range
 	newestFirst bool
-	yield       func(Mention, error) bool
+	yield       func(Posting, error) bool
 	space       *scratch
 
 	low, high uint64   // the blocks to search, both included
@@ -67,7 +67,7 @@ func (q *search) inOrder(n int) iter.Seq[int] {
 // ok passes an error on to the caller.
 func (q *search) ok(err error) bool {
 	if err != nil {
-		q.yield(Mention{}, err)
+		q.yield(Posting{}, err)
 	}
 	return err == nil
 }
@@ -143,11 +143,11 @@ func (q *search) flush() bool {
 }
 
 func (q *search) report(first entry.Number, entries []entry.Entry, payerToo bool) bool {
-	var found []Mention
+	var found []Posting
 	for i := range entries {
 		if e := &entries[i]; e.To == q.account || payerToo && e.From == q.account {
 			if n := first + entry.Number(i); n >= q.within.First && n <= q.within.Last {
-				found = append(found, Mention{n, *e})
+				found = append(found, Posting{n, *e})
 			}
 		}
 	}
