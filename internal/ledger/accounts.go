@@ -117,7 +117,7 @@ func (as *accounts) settle(flows []history.Flow) {
 		a.final += f.Net()
 		a.in, a.out = a.in.Minus(f.In), a.out.Minus(f.Out)
 		if f.Account.Home() == as.home {
-			a.available += f.FromAfar
+			a.available += f.RemoteIn
 		}
 	}
 }

@@ -236,7 +236,7 @@ func (as *accounts) unsettle(flows []history.Flow) {
 		a.final -= f.Net()
 		a.in, a.out = a.in.Plus(f.In), a.out.Plus(f.Out)
 		if f.Account.Home() == as.home {
-			a.available -= f.FromAfar
+			a.available -= f.RemoteIn
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 	})
 }
 
-func (m *machine) Lead(leading bool) {
+func (m *machine) SetLeading(leading bool) {
 	m.r.leading.Store(leading)
 	if leading {
 		m.startSending()

@@ -102,7 +102,7 @@ func (t *timekeeper) wall() entry.Time {
 }
 
 func (t *timekeeper) astray() (off time.Duration, alarm bool) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { off, alarm = c.Astray(uptime) })
+	t.with(func(c *clock.Clock, uptime time.Duration) { off, alarm = c.WallOffset(uptime) })
 	return off, alarm
 }
 

@@ -13,9 +13,9 @@ import (
 type Flow struct {
 	Account entry.Account
 	In, Out entry.Total
-	// FromAfar is the part of In that other outposts paid. It may wrap, as may
+	// RemoteIn is the part of In that other outposts paid. It may wrap, as may
 	// a balance on the way: only the sum of a whole step has to fit.
-	FromAfar entry.Amount
+	RemoteIn entry.Amount
 }
 
 // Net is the change to the account's balance.

@@ -17,7 +17,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 		want, got := map[entry.Account]Flow{}, map[entry.Account]Flow{}
 		add := func(sums map[entry.Account]Flow, f Flow) {
 			if old := sums[f.Account]; !f.Account.None() {
-				sums[f.Account] = Flow{f.Account, old.In.Plus(f.In), old.Out.Plus(f.Out), old.FromAfar + f.FromAfar}
+				sums[f.Account] = Flow{f.Account, old.In.Plus(f.In), old.Out.Plus(f.Out), old.RemoteIn + f.RemoteIn}
 			}
 		}
 		for range 1000 {
@@ -25,7 +25,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 			fs.Add([]entry.Entry{e})
 			credit := Flow{Account: e.To, In: entry.Total{Lo: uint64(e.Amount)}}
 			if !e.From.None() && e.From.Home() != e.To.Home() {
-				credit.FromAfar = e.Amount
+				credit.RemoteIn = e.Amount
 			}
 			add(want, credit)
 			add(want, Flow{Account: e.From, Out: credit.In})

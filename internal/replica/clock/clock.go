@@ -135,9 +135,9 @@ func (c *Clock) Wall(uptime time.Duration) entry.Time {
 	return walls[len(walls)-majority]
 }
 
-// Astray gives how far the majority's wall time is ahead of the clock, and
+// WallOffset gives how far the majority's wall time is ahead of the clock, and
 // whether that is beyond the bound, which calls for an operator.
-func (c *Clock) Astray(uptime time.Duration) (time.Duration, bool) {
+func (c *Clock) WallOffset(uptime time.Duration) (time.Duration, bool) {
 	wall := c.Wall(uptime)
 	if wall == 0 {
 		return 0, false

@@ -24,7 +24,7 @@ func after(offsets ...time.Duration) (off time.Duration, alarm bool) {
 		}
 		off = c.Now(uptime).Sub(start.Add(uptime))
 	}
-	_, alarm = c.Astray(uptime)
+	_, alarm = c.WallOffset(uptime)
 	return off, alarm
 }
 

@@ -115,7 +115,7 @@ func (r *replica) announce(term uint64) {
 		leading := term != 0 && !r.stopped.Load() && !r.broken.Load()
 		if leading != r.machineLeads {
 			r.machineLeads = leading
-			r.g.config.Machine.Lead(leading)
+			r.g.config.Machine.SetLeading(leading)
 		}
 	})
 }

@@ -62,9 +62,9 @@ type Machine interface {
 	Close()
 	// Apply applies entries in order.
 	Apply(entries []Committed) error
-	// Lead says that this replica leads and has applied all of earlier terms,
+	// SetLeading says that this replica leads and has applied all of earlier terms,
 	// or that it no longer leads.
-	Lead(leading bool)
+	SetLeading(leading bool)
 }
 
 // Lane is a class of traffic. No lane may hold up another.
@@ -87,8 +87,8 @@ type Transport interface {
 
 // Witness remembers how far the disk has got. Package witness has a real one and a simulated one.
 type Witness interface {
-	Last() (witness.Mark, bool)
-	Note(witness.Mark) error
+	Last() (witness.DiskState, bool)
+	Record(witness.DiskState) error
 }
 
 // Config is what a replica is made of.
@@ -104,8 +104,8 @@ type Config struct {
 	Log            *slog.Logger
 	// OnGossip, if set, gets what a fellow replica passed to Gossip. It runs in Deliver.
 	OnGossip func(slot int, data []byte)
-	// OnAside, if set, gets what a fellow replica passed to TellLeader. It must not block.
-	OnAside func(data []byte)
+	// OnForward, if set, gets what a fellow replica passed to ForwardToLeader. It must not block.
+	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
 	Space func(slot int) Space
 	// OnDigest, if set, gets what a fellow replica passed to SendDigest. It runs in Deliver.

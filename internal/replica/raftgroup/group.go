@@ -176,8 +176,8 @@ func (g *Group) receive(from int, e envelope) error {
 	case e.kind == kindChunk && r.logPaused(g.config.Slot):
 	case e.kind != kindAside:
 		r.onTransfer(from, e)
-	case g.config.OnAside != nil:
-		g.config.OnAside(e.body)
+	case g.config.OnForward != nil:
+		g.config.OnForward(e.body)
 	}
 	return nil
 }
@@ -196,8 +196,8 @@ func (g *Group) Gossip(data []byte) {
 	}
 }
 
-// TellLeader sends data to the leader outside the log, if another replica leads. It may be lost.
-func (g *Group) TellLeader(data []byte) {
+// ForwardToLeader sends data to the leader outside the log, if another replica leads. It may be lost.
+func (g *Group) ForwardToLeader(data []byte) {
 	g.post(func() {
 		if r := g.replica; r != nil && r.node != nil && g.isPeer(slotOf(r.soft.Lead)) && !r.logPaused(g.config.Slot) {
 			g.config.Transport.Send(slotOf(r.soft.Lead), LaneBulk, append(newEnvelope(kindAside, r.identity.lineage, len(data)), data...))

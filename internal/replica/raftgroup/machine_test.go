@@ -62,7 +62,7 @@ func (m *machine) Close() {
 	m.open = false
 }
 
-func (m *machine) Lead(leading bool) {
+func (m *machine) SetLeading(leading bool) {
 	m.c.require(m.open && leading != m.leading, "slot %d: Lead(%v) out of turn", m.n.slot, leading)
 	m.leading = leading
 }

@@ -38,8 +38,8 @@ func (c *counter) Open(_ string, snap *raftgroup.Snapshot) (err error) {
 	return err
 }
 
-func (c *counter) Close()            {}
-func (c *counter) Lead(leading bool) { c.leading.Store(leading) }
+func (c *counter) Close()                  {}
+func (c *counter) SetLeading(leading bool) { c.leading.Store(leading) }
 
 func (c *counter) Apply(entries []raftgroup.Committed) error {
 	for _, e := range entries {

@@ -55,7 +55,7 @@ func (t *trust) allows(last raftlog.Point) bool {
 
 // checkWitness reports whether the witness knows the disk to be current. A disk
 // that it knows to be old is damage.
-func checkWitness(w Witness, has witness.Mark) (bool, error) {
+func checkWitness(w Witness, has witness.DiskState) (bool, error) {
 	saw, ok := w.Last()
 	if !ok || saw.Lineage != has.Lineage {
 		return false, nil
@@ -196,7 +196,7 @@ func (g *Group) seekAdmission(lineage uint64, ms members) {
 		if err := g.folder.clear(); err != nil {
 			return err
 		}
-		if err := g.config.Witness.Note(witness.Mark{Lineage: id.lineage, ID: id.id}); err != nil {
+		if err := g.config.Witness.Record(witness.DiskState{Lineage: id.lineage, ID: id.id}); err != nil {
 			return err
 		}
 		return g.folder.format(id)

@@ -31,9 +31,9 @@ func (w *write) waiting() bool {
 	return w.sync || len(w.entries) > 0 || len(w.responses) > 0 || len(w.then) > 0
 }
 
-func (r *replica) mark() witness.Mark {
+func (r *replica) mark() witness.DiskState {
 	state := r.log.State()
-	return witness.Mark{
+	return witness.DiskState{
 		Lineage: r.identity.lineage, ID: r.identity.id, Seq: r.log.Seq(),
 		Term: state.Term, Vote: state.Vote, LastIndex: r.log.Last().Index,
 	}
@@ -62,7 +62,7 @@ func (r *replica) startWrite() {
 		}
 		err := r.log.Write(record)
 		if err == nil && current {
-			err = r.g.config.Witness.Note(mark)
+			err = r.g.config.Witness.Record(mark)
 		}
 		if err != nil {
 			r.g.logFailed(err)

@@ -103,8 +103,8 @@ func resolve(path string) string {
 
 // Last gives the last mark noted since the machine booted, if there is one.
 // Anything unreadable counts as none, which only makes the replica more careful.
-func (f *File) Last() (Mark, bool) {
-	var mark Mark
+func (f *File) Last() (DiskState, bool) {
+	var mark DiskState
 	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+markSize+disk.SumSize), 0)
 	if err != nil || !bytes.HasPrefix(content, f.tag) {
 		return mark, false
@@ -113,8 +113,8 @@ func (f *File) Last() (Mark, bool) {
 	return mark, err == nil
 }
 
-// Note remembers a mark.
-func (f *File) Note(mark Mark) error {
+// Record remembers a mark.
+func (f *File) Record(mark DiskState) error {
 	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, &mark)
 	if err != nil {
 		return err

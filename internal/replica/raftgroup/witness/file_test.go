@@ -14,7 +14,7 @@ func TestFile(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	noted := Mark{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}
+	noted := DiskState{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}
 	expect := func(network, dir string, want bool) {
 		t.Helper()
 		f, err := Open(network, dir)
@@ -29,8 +29,8 @@ func TestFile(t *testing.T) {
 	expect("one", dir, false)
 	f, err := Open("one", dir)
 	must(err)
-	must(f.Note(Mark{Seq: 1}))
-	must(f.Note(noted))
+	must(f.Record(DiskState{Seq: 1}))
+	must(f.Record(noted))
 	if _, err := Open("one", dir); err == nil {
 		t.Fatal("two processes share a witness")
 	}

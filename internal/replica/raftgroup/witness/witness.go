@@ -4,8 +4,8 @@
 // never give anything older than the last mark that it was told.
 package witness
 
-// Mark is the state of a replica's disk after a sync.
-type Mark struct {
+// DiskState is the state of a replica's disk after a sync.
+type DiskState struct {
 	// Lineage and ID say which replica the disk belongs to.
 	Lineage, ID uint64
 	// Seq counts the log's writes. Unlike the last index, it never falls.
@@ -16,15 +16,15 @@ type Mark struct {
 // Memory is the witness of a simulated machine. Its zero value has seen
 // nothing, so a reboot is a new Memory. One goroutine may use it at a time.
 type Memory struct {
-	mark Mark
+	mark DiskState
 	seen bool
 }
 
 // Last gives the last mark noted, if there is one.
-func (m *Memory) Last() (Mark, bool) { return m.mark, m.seen }
+func (m *Memory) Last() (DiskState, bool) { return m.mark, m.seen }
 
-// Note remembers a mark.
-func (m *Memory) Note(mark Mark) error {
+// Record remembers a mark.
+func (m *Memory) Record(mark DiskState) error {
 	m.mark, m.seen = mark, true
 	return nil
 }
