@@ -76,7 +76,7 @@ func (o *operator) sendAsEarth() func(block.Piece) {
 		const tagPiece = 1
 		parcel := p.Append([]byte{tagPiece})
 		group++
-		datagram := sealer.Seal(frame.Shard{Group: group, Data: 1, Bytes: append(parcel, make([]byte, len(parcel)%2)...)})
+		datagram := sealer.Seal(frame.Shard{Stripe: group, Data: 1, Bytes: append(parcel, make([]byte, len(parcel)%2)...)})
 		for _, conn := range conns {
 			_, err := conn.Write(datagram)
 			o.check(err)

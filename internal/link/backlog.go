@@ -115,7 +115,7 @@ func (s *sender) spare() float64 {
 
 // groupShards is the size of a full group, a power of two.
 func (s *sender) groupShards() int {
-	n := min(s.Options.GroupShards, int(max(groupTime, s.link.Delay/groupsPerDelay)/max(s.airtime(1), 1)))
+	n := min(s.Options.StripeShards, int(max(groupTime, s.link.Delay/groupsPerDelay)/max(s.airtime(1), 1)))
 	if !s.long() {
 		n = min(n, shortGroup)
 	}
@@ -172,7 +172,7 @@ func (s *sender) plan(now time.Duration) *order {
 // promise counts. Without them the promise is of no use, and the link will be
 // dark before a report could ask for them again.
 func (s *sender) promiseAtRisk() bool {
-	promise := s.news.marks[Mark{Stream: s.Home, Promise: true}.slot()]
+	promise := s.news.marks[StreamWatermark{Stream: s.Home, Promise: true}.slot()]
 	return promise != nil && s.farHolds(s.Home).Prefix() < promise.Watermark.Count
 }
 

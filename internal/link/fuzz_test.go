@@ -16,7 +16,7 @@ func FuzzParcel(f *testing.F) {
 	w.run(5 * time.Second)
 	peer := w.outposts[earth2]
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
-	f.Add(appendMark(nil, peer.holdings.Marks[0]))
+	f.Add(appendMark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.news.reports[earth2].append([]byte{tagReport}, w.now()))
 	f.Fuzz(func(t *testing.T, parcel []byte) {
 		if len(parcel) == 0 || len(parcel) > frame.MaxShard {

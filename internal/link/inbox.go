@@ -30,9 +30,9 @@ type inbox struct {
 	limit     int
 	bytes     int
 	pieces    []heardPiece // in the order heard
-	marks     []offer[Mark]
-	notes     []offer[Note]
-	outranked []offer[Note]
+	marks     []offer[StreamWatermark]
+	notes     []offer[PeerStatus]
+	outranked []offer[PeerStatus]
 	names     Names           // as last followed
 	sampled   []time.Duration // by stream: when next to look for a fork
 }
@@ -54,8 +54,8 @@ type offer[T any] struct {
 
 func newInbox(outposts, limit int) *inbox {
 	return &inbox{
-		limit: limit, marks: make([]offer[Mark], 2*outposts), notes: make([]offer[Note], outposts),
-		outranked: make([]offer[Note], outposts),
+		limit: limit, marks: make([]offer[StreamWatermark], 2*outposts), notes: make([]offer[PeerStatus], outposts),
+		outranked: make([]offer[PeerStatus], outposts),
 		sampled:   make([]time.Duration, outposts),
 	}
 }
@@ -115,24 +115,24 @@ func (b *inbox) leastNeeded() (least int) {
 	return least
 }
 
-func (b *inbox) addMark(m Mark, by labels) {
+func (b *inbox) addMark(m StreamWatermark, by labels) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if old := b.marks[m.slot()].value; b.names.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
-		b.marks[m.slot()] = offer[Mark]{value: &m}
+		b.marks[m.slot()] = offer[StreamWatermark]{value: &m}
 	}
 }
 
-func (b *inbox) addNote(n Note) {
+func (b *inbox) addNote(n PeerStatus) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.notes[n.From] = offer[Note]{value: &n}
+	b.notes[n.From] = offer[PeerStatus]{value: &n}
 }
 
-func (b *inbox) addOutranked(n Note) {
+func (b *inbox) addOutranked(n PeerStatus) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.outranked[n.From] = offer[Note]{value: &n}
+	b.outranked[n.From] = offer[PeerStatus]{value: &n}
 }
 
 func (b *inbox) sampleDue(s entry.Outpost, now, period time.Duration) bool {
@@ -167,7 +167,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Marks, in.Notes, in.Lineage = takeAll(b.marks), takeAll(b.notes), b.names.Lineage.ID()
+	in.Watermarks, in.Statuses, in.Lineage = takeAll(b.marks), takeAll(b.notes), b.names.Lineage.ID()
 	in.Outranked = takeAll(b.outranked)
 	return in, more && len(in.Pieces) > 0
 }
@@ -238,7 +238,7 @@ func (b *inbox) sweep(held []spans.Set, overdue time.Duration) {
 func (b *inbox) ready() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.marks, offer[Mark].waiting) ||
+	return slices.ContainsFunc(b.marks, offer[StreamWatermark].waiting) ||
 		slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return !p.taken })
 }
 

@@ -15,11 +15,11 @@ const (
 
 // lend sends the leader a parcel of pieces that it should have committed by now.
 func (l *Links) lend(now time.Duration) {
-	if l.leading || l.Lend == nil {
+	if l.leading || l.Forward == nil {
 		return
 	}
 	if parcel := l.inbox.overdue(now, l.timing.patience); parcel != nil {
-		l.Lend(parcel)
+		l.Forward(parcel)
 	}
 }
 
@@ -41,8 +41,8 @@ func (b *inbox) overdue(now, patience time.Duration) (parcel []byte) {
 	return b.names.appendLabels(parcel, len(b.notes))
 }
 
-// Borrow takes a parcel that a fellow replica gave to Config.Lend. It keeps data, and never changes it.
-func (l *Links) Borrow(data []byte) {
+// AcceptForwarded takes a parcel that a fellow replica gave to Config.Lend. It keeps data, and never changes it.
+func (l *Links) AcceptForwarded(data []byte) {
 	if l.waitingLoans.Add(1) > maxWaitingLoans {
 		l.waitingLoans.Add(-1)
 		return

@@ -60,7 +60,7 @@ func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
 			w.run(time.Minute)
 			lender.followNames(&Holdings{Names: test.lender})
 			lender.pieces = []heardPiece{{Piece: fakePiece(earth2, 1, 10)}}
-			o.leader.Borrow(lender.overdue(time.Hour, time.Minute))
+			o.leader.AcceptForwarded(lender.overdue(time.Hour, time.Minute))
 			w.run(time.Minute)
 			if taken := o.streams().Count(earth2) == 10; taken != test.taken {
 				t.Errorf("taken is %v", taken)
@@ -77,7 +77,7 @@ func TestALoanOfWhatTheLeaderHasIsNotTakenAgain(t *testing.T) {
 	w.grow(earth2, 1e6)
 	w.run(time.Minute)
 	heard := o.leader.inbox.bytes
-	o.leader.Borrow(appendPiece(nil, o.leader.inbox.pieces[0].Piece))
+	o.leader.AcceptForwarded(appendPiece(nil, o.leader.inbox.pieces[0].Piece))
 	w.run(time.Second)
 	if o.leader.inbox.bytes != heard {
 		t.Errorf("the inbox grew from %d bytes to %d", heard, o.leader.inbox.bytes)

@@ -46,16 +46,16 @@ type Ledger interface {
 // Holdings is committed state. It never changes.
 type Holdings struct {
 	Streams Streams
-	// Marks has the outpost's own watermark, and its promise if one is out.
-	// Marks of other streams are relayed too, so they outlive a restart.
-	Marks []Mark
+	// Watermarks has the outpost's own watermark, and its promise if one is out.
+	// Watermarks of other streams are relayed too, so they outlive a restart.
+	Watermarks []StreamWatermark
 	Names Names
 	// Withheld is by stream, or nil. It marks those of which nothing held may be sent yet.
 	Withheld   []bool
 	Rank       uint64 // rises when the outpost is restored from backup
 	Seq        uint64 // rises within a rank
 	Recovering bool   // the outpost wants its own stream back
-	Note       []byte // opaque, a few hundred bytes, flooded with reports
+	Status       []byte // opaque, a few hundred bytes, flooded with reports
 	Cursor     []byte // the last committed result of Links.Cursor
 }
 
@@ -76,16 +76,16 @@ type Streams interface {
 	Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error)
 }
 
-// Mark is a watermark as it travels.
-type Mark struct {
+// StreamWatermark is a watermark as it travels.
+type StreamWatermark struct {
 	Stream    entry.Outpost
 	Watermark entry.Watermark
 	Clock     entry.Time // the sender's clock when it made the mark
 	Promise   bool       // the watermark lies in the future
 }
 
-// Note is another outpost's Holdings.Note.
-type Note struct {
+// PeerStatus is another outpost's Holdings.PeerStatus.
+type PeerStatus struct {
 	From       entry.Outpost
 	Rank, Seq  uint64
 	Recovering bool
@@ -97,10 +97,10 @@ type Note struct {
 // Inbound is what has been heard and should be committed.
 type Inbound struct {
 	Pieces []block.Piece
-	Marks  []Mark
-	Notes  []Note
+	Watermarks  []StreamWatermark
+	Statuses  []PeerStatus
 	// Outranked is notes of a lower rank than one heard before. Either of the two may be from a life that has ended.
-	Outranked []Note
+	Outranked []PeerStatus
 	// Lineage is the ID of the lineage by which the pieces and marks were admitted.
 	Lineage uint64
 }
@@ -118,8 +118,8 @@ type Config struct {
 	Flush func()
 	// Wake, if set, tells the leader that Take has something.
 	Wake func()
-	// Lend, if set, should pass a parcel to the leader's Borrow. It may lose it.
-	Lend func(parcel []byte)
+	// Forward, if set, should pass a parcel to the leader's Borrow. It may lose it.
+	Forward func(parcel []byte)
 	// Damaged, if set, is given errors from reading held entries.
 	Damaged func(error)
 	Log     *slog.Logger
@@ -202,9 +202,9 @@ func Start(c Config) *Links {
 // Stop ends all sending and receiving.
 func (l *Links) Stop() { l.stopped.Store(true) }
 
-// Lead starts or stops sending. A new leader is offered again all that this
+// SetLeading starts or stops sending. A new leader is offered again all that this
 // replica has heard and Holdings lack.
-func (l *Links) Lead(leading bool) {
+func (l *Links) SetLeading(leading bool) {
 	if leading {
 		l.inbox.offerAgain()
 	}
@@ -312,7 +312,7 @@ func (l *Links) tick() {
 	if !l.leading {
 		return
 	}
-	for _, m := range h.Marks {
+	for _, m := range h.Watermarks {
 		l.news.hearMark(m)
 	}
 	l.cutLive(h, now)

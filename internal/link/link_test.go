@@ -60,7 +60,7 @@ func TestSteadyEntriesTakeLittleMoreThanLightTime(t *testing.T) {
 						continue
 					}
 					age := w.now() - time.Duration(o.marks[2*int(home.id)].Clock) - w.net.LightTime(home.id, o.id)
-					if age > 20*time.Second || !bytes.Equal(o.notes[home.id].Data, home.holdings.Note) {
+					if age > 20*time.Second || !bytes.Equal(o.notes[home.id].Data, home.holdings.Status) {
 						t.Errorf("%d has no note from %d, or a mark that is %v late", o.id, home.id, age)
 					}
 				}
@@ -94,7 +94,7 @@ func TestOneOutpostDoesNothing(t *testing.T) {
 	w.run(time.Minute)
 	l := w.outposts[0].leader
 	l.Deliver(noise[:100])
-	if in := l.Take(1 << 20); len(in.Pieces)+len(in.Marks)+len(l.Cursor())+len(l.Status().Links) > 0 {
+	if in := l.Take(1 << 20); len(in.Pieces)+len(in.Watermarks)+len(l.Cursor())+len(l.Status().Links) > 0 {
 		t.Fatalf("took %+v", in)
 	}
 }
@@ -262,8 +262,8 @@ func TestAPromiseOutlivesItsOutpostsBlackout(t *testing.T) {
 	w := newWorld(t, nearby(), 1, 1, Options{})
 	w.setDark(true, luna, earth1, earth2)
 	w.run(10 * time.Second)
-	promise := Mark{Stream: mars, Watermark: entry.Watermark{Count: 7, Time: 1e15}, Promise: true}
-	w.outposts[mars].holdings.Marks = append(w.outposts[mars].holdings.Marks, promise)
+	promise := StreamWatermark{Stream: mars, Watermark: entry.Watermark{Count: 7, Time: 1e15}, Promise: true}
+	w.outposts[mars].holdings.Watermarks = append(w.outposts[mars].holdings.Watermarks, promise)
 	w.run(10 * time.Second)
 	w.setDark(true, mars, earth1, ceres)
 	w.run(8 * time.Minute)

@@ -22,10 +22,10 @@ const (
 type news struct {
 	reports []*report
 	arrived []time.Duration // when each report came
-	marks   []*Mark         // by Mark.slot
+	marks   []*StreamWatermark         // by Mark.slot
 	growth  [][]sample      // each stream's length at its home
 	// latest is each stream's mark with the highest clock. Any goroutine may read it.
-	latest []atomic.Pointer[Mark]
+	latest []atomic.Pointer[StreamWatermark]
 }
 
 type sample struct {
@@ -36,8 +36,8 @@ type sample struct {
 func newNews(outposts int) *news {
 	return &news{
 		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts),
-		marks: make([]*Mark, 2*outposts), growth: make([][]sample, outposts),
-		latest: make([]atomic.Pointer[Mark], outposts),
+		marks: make([]*StreamWatermark, 2*outposts), growth: make([][]sample, outposts),
+		latest: make([]atomic.Pointer[StreamWatermark], outposts),
 	}
 }
 
@@ -56,7 +56,7 @@ func (n *news) hearReport(r *report, now time.Duration) bool {
 }
 
 // hearMark keeps m if it is news, and says whether it was.
-func (n *news) hearMark(m Mark) bool {
+func (n *news) hearMark(m StreamWatermark) bool {
 	// A promise keeps the count that it was made at, so it tells nothing of its clock's time.
 	if old := n.latest[m.Stream].Load(); !m.Promise && (old == nil || m.Clock > old.Clock) {
 		n.latest[m.Stream].Store(&m)
@@ -68,10 +68,10 @@ func (n *news) hearMark(m Mark) bool {
 	return true
 }
 
-// LatestMarks gives, by stream, the last watermark that its home is known to
+// LatestWatermarks gives, by stream, the last watermark that its home is known to
 // have made, or the zero Mark. It takes no lock.
-func (l *Links) LatestMarks() []Mark {
-	marks := make([]Mark, len(l.news.latest))
+func (l *Links) LatestWatermarks() []StreamWatermark {
+	marks := make([]StreamWatermark, len(l.news.latest))
 	for s := range marks {
 		if m := l.news.latest[s].Load(); m != nil {
 			marks[s] = *m
@@ -99,7 +99,7 @@ func (n *news) lengthAt(s entry.Outpost, t time.Duration) (length entry.Number, 
 func (l *Links) report(h *Holdings, now time.Duration) *report {
 	r := &report{
 		from: l.Home, rank: h.Rank, seq: h.Seq, made: now, lag: l.inbox.lag(now),
-		recovering: h.Recovering, note: h.Note,
+		recovering: h.Recovering, note: h.Status,
 	}
 	if old := l.news.reports[l.Home]; old != nil && old.rank == r.rank && old.seq == r.seq {
 		r.turn = old.turn + 1

@@ -10,8 +10,8 @@ import (
 
 // Options are sizes. Zero means the production default.
 type Options struct {
-	// GroupShards is the most shards, parity included, in a backlog group.
-	GroupShards int
+	// StripeShards is the most shards, parity included, in a backlog group.
+	StripeShards int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
 	// WallRate caps each link, in bytes a wall second. At 60x a 100 Mbit/s
@@ -20,7 +20,7 @@ type Options struct {
 }
 
 func (o Options) withDefaults() Options {
-	o.GroupShards = min(cmp.Or(o.GroupShards, 8192), erasure.MaxShards/2)
+	o.StripeShards = min(cmp.Or(o.StripeShards, 8192), erasure.MaxShards/2)
 	o.InboxBytes = cmp.Or(o.InboxBytes, 64<<20)
 	o.WallRate = cmp.Or(o.WallRate, 32<<20)
 	return o

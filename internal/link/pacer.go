@@ -54,7 +54,7 @@ func newGroup(lane frame.Lane, parcel []byte, parity int) *group {
 func (g *group) shards() int { return (len(g.data) + len(g.parity)) / g.size }
 
 func (g *group) shard(i int) frame.Shard {
-	s := frame.Shard{Lane: g.lane, Group: g.id, Index: i, Data: len(g.data) / g.size, Parity: len(g.parity) / g.size}
+	s := frame.Shard{Lane: g.lane, Stripe: g.id, Index: i, Data: len(g.data) / g.size, Parity: len(g.parity) / g.size}
 	if i < s.Data {
 		s.Bytes = g.data[i*g.size:][:g.size]
 	} else {

@@ -24,7 +24,7 @@ const (
 
 type parcel struct {
 	pieces  []block.Piece
-	marks   []Mark
+	marks   []StreamWatermark
 	reports []*report
 	labels
 }
@@ -57,8 +57,8 @@ func (r *report) newerThan(old *report) bool {
 	return old == nil || slices.Compare([]uint64{r.rank, r.seq, r.turn}, []uint64{old.rank, old.seq, old.turn}) > 0
 }
 
-func (r *report) asNote() Note {
-	return Note{From: r.from, Rank: r.rank, Seq: r.seq, Recovering: r.recovering, Data: r.note, Holds: r.held}
+func (r *report) asNote() PeerStatus {
+	return PeerStatus{From: r.from, Rank: r.rank, Seq: r.seq, Recovering: r.recovering, Data: r.note, Holds: r.held}
 }
 
 func (r *report) hearing(from entry.Outpost) (hearing, bool) {
@@ -80,15 +80,15 @@ func (r *report) holds(s entry.Outpost) spans.Set {
 	return r.held[s]
 }
 
-func (m Mark) newerThan(old Mark) bool {
-	order := func(m Mark) []int64 {
+func (m StreamWatermark) newerThan(old StreamWatermark) bool {
+	order := func(m StreamWatermark) []int64 {
 		return []int64{int64(m.Watermark.Time), int64(m.Watermark.Count), int64(m.Clock)}
 	}
 	return slices.Compare(order(m), order(old)) > 0
 }
 
 // slot is a mark's place in a table with each stream's watermark and promise.
-func (m Mark) slot() int {
+func (m StreamWatermark) slot() int {
 	if m.Promise {
 		return 2*int(m.Stream) + 1
 	}
@@ -97,14 +97,14 @@ func (m Mark) slot() int {
 
 func appendPiece(dst []byte, p block.Piece) []byte { return p.Append(append(dst, tagPiece)) }
 
-func appendMark(dst []byte, m Mark) []byte {
+func appendMark(dst []byte, m StreamWatermark) []byte {
 	dst = wire.Bool(wire.Uint(append(dst, tagMark), m.Stream), m.Promise)
 	dst = wire.Int(wire.Uint(dst, m.Watermark.Count), m.Watermark.Time)
 	return wire.Int(dst, m.Clock-entry.Time(m.Watermark.Time))
 }
 
-func readMark(r *wire.Reader, outposts int) Mark {
-	m := Mark{Stream: readOutpost(r, outposts), Promise: r.Bool()}
+func readMark(r *wire.Reader, outposts int) StreamWatermark {
+	m := StreamWatermark{Stream: readOutpost(r, outposts), Promise: r.Bool()}
 	m.Watermark = entry.Watermark{Count: entry.Number(r.Below(math.MaxInt64)), Time: entry.Stamp(r.Int())}
 	m.Clock = entry.Time(m.Watermark.Time) + entry.Time(r.Int())
 	return m

@@ -121,7 +121,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error
 func (r *receiver) assemblyOf(shard frame.Shard, now time.Duration) *assembly {
 	for _, a := range slices.Backward(r.assemblies) {
 		f := &a.first
-		if f.Group == shard.Group && f.Session == shard.Session && f.Data == shard.Data && f.Parity == shard.Parity && a.size == len(shard.Bytes) {
+		if f.Stripe == shard.Stripe && f.Session == shard.Session && f.Data == shard.Data && f.Parity == shard.Parity && a.size == len(shard.Bytes) {
 			return a
 		}
 	}

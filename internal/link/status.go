@@ -36,7 +36,7 @@ type OutboundStatus struct {
 
 // OutpostStatus is the newest word from another outpost.
 type OutpostStatus struct {
-	Note Note
+	Peer PeerStatus
 	Age  time.Duration  // light time included
 	Held []entry.Number // by stream, without a gap
 }
@@ -87,7 +87,7 @@ func (l *Links) publishStatus(now time.Duration) {
 		if r == nil || r.from == l.Home {
 			continue
 		}
-		o := OutpostStatus{Note: r.asNote(), Age: now - r.made}
+		o := OutpostStatus{Peer: r.asNote(), Age: now - r.made}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}

@@ -54,8 +54,8 @@ type outpost struct {
 	replicas []*replica
 	leader   *replica
 	owed     float64
-	marks    map[int]Mark
-	notes    map[entry.Outpost]Note
+	marks    map[int]StreamWatermark
+	notes    map[entry.Outpost]PeerStatus
 	forks    int
 	stalled  bool       // it takes nothing in
 	births   []birth    // of its own entries
@@ -92,8 +92,8 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 	for i := range net.Outposts {
 		n := len(net.Outposts)
 		o := &outpost{
-			world: w, id: entry.Outpost(i), holdings: Holdings{Streams: make(fakeStreams, n), Note: noise[:400]},
-			marks: map[int]Mark{}, notes: map[entry.Outpost]Note{}, seen: make([]progress, n), usable: make([]progress, n),
+			world: w, id: entry.Outpost(i), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
+			marks: map[int]StreamWatermark{}, notes: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
 		}
 		w.outposts = append(w.outposts, o)
 		for range replicas {
@@ -165,7 +165,7 @@ func (o *outpost) streams() fakeStreams { return o.holdings.Streams.(fakeStreams
 
 func (o *outpost) elect() {
 	o.leader = o.replicas[0]
-	o.leader.Lead(true)
+	o.leader.SetLeading(true)
 }
 
 // killLeader restarts the leader's process, and has the next replica take over after gap.
@@ -212,10 +212,10 @@ func (o *outpost) commit(in Inbound) {
 		}
 		streams[p.Stream] = streams[p.Stream].With(p.Range())
 	}
-	for _, m := range in.Marks {
+	for _, m := range in.Watermarks {
 		o.marks[m.slot()] = m
 	}
-	for _, n := range in.Notes {
+	for _, n := range in.Statuses {
 		o.notes[n.From] = n
 	}
 	count := streams.Count(o.id)
@@ -224,8 +224,8 @@ func (o *outpost) commit(in Inbound) {
 		o.owed -= float64(born.Last - count)
 		streams[o.id], o.births, count = streams[o.id].With(born), append(o.births, birth{born, now}), born.Last
 	}
-	mark := Mark{Stream: o.id, Watermark: entry.Watermark{Count: count, Time: entry.Stamp(now)}, Clock: entry.Time(now)}
-	o.holdings.Marks = append([]Mark{mark}, o.holdings.Marks[min(1, len(o.holdings.Marks)):]...)
+	mark := StreamWatermark{Stream: o.id, Watermark: entry.Watermark{Count: count, Time: entry.Stamp(now)}, Clock: entry.Time(now)}
+	o.holdings.Watermarks = append([]StreamWatermark{mark}, o.holdings.Watermarks[min(1, len(o.holdings.Watermarks)):]...)
 	o.holdings.Streams = streams
 	o.holdings.Seq++
 	for s, held := range streams {

@@ -38,7 +38,7 @@ func newCloser(r *Replica) *closer {
 }
 
 // hearRank takes in the rank of a peer's report. It must be echoed even if the report has no note, since the links ignore lower ones.
-func (c *closer) hearRank(heard link.Note) {
+func (c *closer) hearRank(heard link.PeerStatus) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ranks[heard.From], c.restored = max(c.ranks[heard.From], heard.Rank), c.restored || heard.Recovering
@@ -60,7 +60,7 @@ func (c *closer) hearEchoes(a *closing.Answer) {
 }
 
 // hear takes in a peer's note.
-func (c *closer) hear(heard link.Note, n *note) {
+func (c *closer) hear(heard link.PeerStatus, n *note) {
 	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2)}
 	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // in a restore by format 1, which starts again
 	for s, count := range n.Held {

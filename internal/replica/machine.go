@@ -148,6 +148,6 @@ func (m *machine) startSending() {
 
 func (m *machine) send(on bool) {
 	m.sending = on
-	m.r.links.Lead(on)
+	m.r.links.SetLeading(on)
 	m.r.stepper.lead(on)
 }

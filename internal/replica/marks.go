@@ -6,7 +6,7 @@ import "meridian.example/meridian/internal/ledger"
 // are kept in memory only, so a stream that was not heard since the start has none.
 func (r *Replica) ClockMarks() []ledger.ClockMark {
 	var all []ledger.ClockMark
-	for _, m := range r.links.LatestMarks() {
+	for _, m := range r.links.LatestWatermarks() {
 		all = append(all, ledger.ClockMark{Count: m.Watermark.Count, Clock: m.Clock})
 	}
 	return all

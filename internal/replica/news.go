@@ -60,7 +60,7 @@ func (n *news) publish(s *ledger.Summary) {
 		n.note, n.noteAt, n.noteOf = n.write(s), now, s
 	}
 	n.holdings.Store(&link.Holdings{
-		Streams: s.View, Marks: n.marks(s), Seq: s.Index, Note: n.note, Cursor: s.LinkCursor,
+		Streams: s.View, Watermarks: n.marks(s), Seq: s.Index, Status: n.note, Cursor: s.LinkCursor,
 		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering,
 	})
 	if s.Answer.Frozen() {
@@ -70,18 +70,18 @@ func (n *news) publish(s *ledger.Summary) {
 
 // marks includes other streams' usable watermarks, with no clock. The links keep
 // those only in memory, and a dark outpost can't repeat its promise.
-func (n *news) marks(s *ledger.Summary) []link.Mark {
+func (n *news) marks(s *ledger.Summary) []link.StreamWatermark {
 	if s.Recovering { // a backup's watermarks may be of entries that are lost
 		return nil
 	}
 	home := n.r.config.Home
-	marks := []link.Mark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading}}
+	marks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading}}
 	if s.Promise.Time != 0 {
-		marks = append(marks, link.Mark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
+		marks = append(marks, link.StreamWatermark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
 	}
 	for stream := range entry.Outpost(len(s.Usable)) {
 		if stream != home {
-			marks = append(marks, link.Mark{Stream: stream, Watermark: entry.Watermark{Count: s.View.Count(stream), Time: s.Usable[stream]}})
+			marks = append(marks, link.StreamWatermark{Stream: stream, Watermark: entry.Watermark{Count: s.View.Count(stream), Time: s.Usable[stream]}})
 		}
 	}
 	return marks
@@ -101,7 +101,7 @@ func (n *news) write(s *ledger.Summary) []byte {
 }
 
 // audit compares peers' notes with this outpost's own history (R5), and passes on their answers (R14).
-func (n *news) audit(notes, outranked []link.Note) {
+func (n *news) audit(notes, outranked []link.PeerStatus) {
 	if len(notes)+len(outranked) == 0 {
 		return
 	}
@@ -130,7 +130,7 @@ func isNews(fork *ledger.Fork, s *ledger.Summary) bool {
 	return s.Fork == "" || fork.Own && !s.Halted
 }
 
-func (n *news) compare(l *ledger.Ledger, heard link.Note, peer *note) *ledger.Fork {
+func (n *news) compare(l *ledger.Ledger, heard link.PeerStatus, peer *note) *ledger.Fork {
 	own := l.Summary()
 	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
 	lacks := peer.answer.Lineage != own.Lineage.ID() && peer.answer.Closings <= len(own.Lineage)
@@ -144,7 +144,7 @@ func (n *news) compare(l *ledger.Ledger, heard link.Note, peer *note) *ledger.Fo
 	return fork
 }
 
-func (n *news) difference(l *ledger.Ledger, own *ledger.Summary, heard link.Note, peer *note) *ledger.Fork {
+func (n *news) difference(l *ledger.Ledger, own *ledger.Summary, heard link.PeerStatus, peer *note) *ledger.Fork {
 	c := &n.r.config
 	name := c.Network.Name(heard.From)
 	// Only committed state leaves an outpost, so no peer can know more of it than its leader.

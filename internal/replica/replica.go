@@ -107,7 +107,7 @@ func Start(c Config) (*Replica, error) {
 	r.links = link.Start(link.Config{
 		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.news,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
-		Wake: r.stepper.onNews, Lend: func(parcel []byte) { r.Group().ForwardToLeader(parcel) },
+		Wake: r.stepper.onNews, Forward: func(parcel []byte) { r.Group().ForwardToLeader(parcel) },
 		Log: c.Log, Options: c.Options.Link,
 	})
 	// The group may call the machine at once, so hold the apply loop until it can be reached.
@@ -116,7 +116,7 @@ func Start(c Config) (*Replica, error) {
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: replicas,
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Space: r.space.ofReplica,
 		Machine: &machine{r: r, apply: apply, loops: ledger.NewLoops(c.Runtime)},
-		Log:     c.Log, OnGossip: r.fellows.hear, OnForward: r.links.Borrow, OnDigest: r.digests.hear,
+		Log:     c.Log, OnGossip: r.fellows.hear, OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear,
 		OnFatal: c.OnFatal, Options: c.Options.Group,
 	})
 	if err != nil {

@@ -48,9 +48,9 @@ func (r *Replica) outposts() []OutpostStatus {
 	all := make([]OutpostStatus, len(r.config.Network.Outposts))
 	own := r.ownStatus(r.news.summary())
 	for _, heard := range r.links.Status().Outposts {
-		if o, err := decodeNote(heard.Note.Data, len(all)); err == nil {
+		if o, err := decodeNote(heard.Peer.Data, len(all)); err == nil {
 			o.Age = max(own.Clock.Sub(o.Clock), 0)
-			all[heard.Note.From] = o.OutpostStatus
+			all[heard.Peer.From] = o.OutpostStatus
 		}
 	}
 	all[r.config.Home] = own

@@ -137,13 +137,13 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		size += len(p.Data)
 	}
 	s.full = size > stepBytes/2
-	for _, m := range in.Marks {
+	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
 		s.r.time.pull(m.Clock)
 		step.Marks = append(step.Marks, ledger.Mark{Stream: m.Stream, Watermark: m.Watermark})
 	}
 	s.r.time.confirm()
-	s.r.news.audit(in.Notes, in.Outranked)
+	s.r.news.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= c.Network.Wall(cursorEvery) {
 		s.cursorAt = now
 		if cursor := s.r.links.Cursor(); !bytes.Equal(cursor, summary.LinkCursor) {

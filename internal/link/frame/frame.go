@@ -58,7 +58,7 @@ const (
 type Shard struct {
 	Lane         Lane
 	Session      uint64 // set by Open
-	Group        uint16 // counts up within the session, and wraps
+	Stripe        uint16 // counts up within the session, and wraps
 	Index        int    // data shards first, then parity
 	Data, Parity int    // how many shards of each kind the group has
 	Bytes        []byte
@@ -111,7 +111,7 @@ func (s *Sealer) Seal(shard Shard) []byte {
 	d = binary.LittleEndian.AppendUint32(d, s.counter)
 	s.counter++
 	d = append(d, byte(shard.Lane))
-	for _, v := range [...]int{int(shard.Group), shard.Index, shard.Data, shard.Parity} {
+	for _, v := range [...]int{int(shard.Stripe), shard.Index, shard.Data, shard.Parity} {
 		d = binary.LittleEndian.AppendUint16(d, uint16(v))
 	}
 	d = append(d, shard.Bytes...)
@@ -187,7 +187,7 @@ func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
 func readShard(session uint64, plain []byte) (Shard, error) {
 	field := func(i int) int { return int(binary.LittleEndian.Uint16(plain[1+2*i:])) }
 	s := Shard{
-		Lane: Lane(plain[0]), Session: session, Group: uint16(field(0)),
+		Lane: Lane(plain[0]), Session: session, Stripe: uint16(field(0)),
 		Index: field(1), Data: field(2), Parity: field(3), Bytes: plain[headerBytes:],
 	}
 	if n := s.Data + s.Parity; s.Lane > Backlog || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {

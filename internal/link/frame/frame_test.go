@@ -19,7 +19,7 @@ import (
 
 var (
 	key   = Key{Network: "test", Link: network.LinkID{From: 1, To: 2}, Secret: [32]byte{3}}
-	shard = Shard{Lane: Backlog, Group: 5, Index: 6, Data: 7, Parity: 8, Bytes: []byte("payments")}
+	shard = Shard{Lane: Backlog, Stripe: 5, Index: 6, Data: 7, Parity: 8, Bytes: []byte("payments")}
 	prior = erasure.Loss{Rate: 0.02}
 )
 
@@ -41,7 +41,7 @@ func TestVersion1StillOpens(t *testing.T) {
 		t.Errorf("sealed as %x", sealed)
 	}
 	got, err := open(o, stored, 0)
-	if err != nil || got.Group != 5 || got.Index != 6 || got.Data != 7 || got.Parity != 8 || string(got.Bytes) != "payments" {
+	if err != nil || got.Stripe != 5 || got.Index != 6 || got.Data != 7 || got.Parity != 8 || string(got.Bytes) != "payments" {
 		t.Fatalf("opened as %+v, %v", got, err)
 	}
 	stored[0]++
