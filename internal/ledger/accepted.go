@@ -82,10 +82,10 @@ func (l *Ledger) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, e
 	return result, err
 }
 
-// ClockMark is an outpost's word that the first Count entries of its stream are
+// ClockReport is an outpost's word that the first Count entries of its stream are
 // all that it accepted before Clock. A watermark can't say that, since a lead
 // or a promise puts it ahead of the clock.
-type ClockMark struct {
+type ClockReport struct {
 	Count entry.Number
 	Clock entry.Time
 }
@@ -102,7 +102,7 @@ type Coverage struct {
 
 // Coverage judges the entries accepted up to and including last, given the
 // latest mark heard of each stream. It holds for every read made after it.
-func (l *Ledger) Coverage(last entry.Time, heard []ClockMark) (Coverage, error) {
+func (l *Ledger) Coverage(last entry.Time, heard []ClockReport) (Coverage, error) {
 	summary := l.Summary()
 	view := summary.View
 	result := Coverage{CompleteBefore: math.MaxInt64, Final: true}

@@ -12,17 +12,17 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-// clockMarks is what every outpost would say of itself now.
-func clockMarks(all []*outpost) (marks []ledger.ClockMark) {
+// clockReports is what every outpost would say of itself now.
+func clockReports(all []*outpost) (marks []ledger.ClockReport) {
 	for _, o := range all {
 		s := o.Summary()
-		marks = append(marks, ledger.ClockMark{Count: s.Watermark.Count, Clock: s.Reading})
+		marks = append(marks, ledger.ClockReport{Count: s.Watermark.Count, Clock: s.Reading})
 	}
 	return marks
 }
 
 // readAccepted makes every read of a period by acceptance time. Its result judges them, given the whole history.
-func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockMark, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
+func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockReport, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
 	period := ledger.Period{Since: ledger.Bound{Accepted: since}, Until: ledger.Bound{Accepted: until}}
 	coverage, err := o.Coverage(until-1, heard)
 	must(t, err)
@@ -109,7 +109,7 @@ func TestReadsByAcceptanceAgreeWithWhatBecomesFinal(t *testing.T) {
 				}
 				until := o.clock.Add(time.Duration(2-rng.IntN(20)) * time.Millisecond)
 				since := until.Add(-time.Duration(1+rng.IntN(8)) * time.Millisecond)
-				coverage, verdict := readAccepted(t, o, clockMarks(all), since, until, account(entry.Outpost(rng.IntN(3)), 1))
+				coverage, verdict := readAccepted(t, o, clockReports(all), since, until, account(entry.Outpost(rng.IntN(3)), 1))
 				verdicts = append(verdicts, verdict)
 				seen[[2]bool{len(coverage.Awaited) == 0, coverage.Final}]++
 			})
@@ -127,13 +127,13 @@ func TestAQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
 	at := all[earth].clock
 	must(t, all[mars].control(ledger.Control{Plan: new(ledger.NewPlan(at, 24*time.Hour, 0, 0))}))
 	converge(all)
-	awaited := func(heard []ledger.ClockMark) string {
+	awaited := func(heard []ledger.ClockReport) string {
 		coverage, err := all[earth].Coverage(at, heard)
 		must(t, err)
 		return fmt.Sprintf("%d", coverage.Awaited)
 	}
 	want(t, "with watermarks alone", awaited(nil), "[1 2]")
-	want(t, "with their clocks", awaited(clockMarks(all)), "[]")
+	want(t, "with their clocks", awaited(clockReports(all)), "[]")
 	all[mars].tick(32 * 24 * time.Hour)
 	converge(all)
 	want(t, "once no promise could reach so far", awaited(nil), "[]")

@@ -117,7 +117,7 @@ func TestUnreadablePiecesWaitForAnUpgrade(t *testing.T) {
 				first++
 			}
 			step := m.entries(first)
-			if step.Marks = m.watermark().Marks; what == "kind 9" {
+			if step.Watermarks = m.watermark().Watermarks; what == "kind 9" {
 				step.Pieces[0] = withKind9(t, m, first)
 			} else {
 				step.Pieces[0].Data[0] += 1 << 4

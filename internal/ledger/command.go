@@ -287,8 +287,8 @@ func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	return append(header(format, controlCommand, reading, len(body)), body...), err
 }
 
-// Mark is a watermark heard of a stream.
-type Mark struct {
+// StreamWatermark is a watermark heard of a stream.
+type StreamWatermark struct {
 	Stream entry.Outpost
 	entry.Watermark
 }
@@ -302,7 +302,7 @@ type Step struct {
 	FileLead time.Duration
 	// LinkCursor replaces the stored hint, unless it is empty.
 	LinkCursor []byte
-	Marks      []Mark
+	Watermarks []StreamWatermark
 	Pieces     []block.Piece
 
 	// The rest is carried from Format2 on.
@@ -313,7 +313,7 @@ type Step struct {
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format Format, reading entry.Time) []byte {
-	size := len(s.LinkCursor) + 24*len(s.Marks)
+	size := len(s.LinkCursor) + 24*len(s.Watermarks)
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
 	}
@@ -325,8 +325,8 @@ func (s *Step) append(buf []byte, format Format) []byte {
 	if format >= Format2 {
 		buf = wire.Uint(buf, s.Lineage)
 	}
-	buf = wire.Uint(buf, len(s.Marks))
-	for _, m := range s.Marks {
+	buf = wire.Uint(buf, len(s.Watermarks))
+	for _, m := range s.Watermarks {
 		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
 	}
 	for _, p := range s.Pieces {
@@ -343,7 +343,7 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 	}
 	for range r.Count() {
 		stream := entry.Outpost(r.Below(uint64(outposts)))
-		s.Marks = append(s.Marks, Mark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})
+		s.Watermarks = append(s.Watermarks, StreamWatermark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})
 	}
 	for len(r.Rest) > 0 {
 		piece, rest, err := block.ReadPiece(r.Rest)

@@ -45,8 +45,8 @@ type Control struct {
 	// Restore begins a recovery, and Move is a step of a closing (R14).
 	Restore *Restore      `json:",omitempty"`
 	Move    *closing.Move `json:",omitempty"`
-	// Era is found only in logs of format 1.
-	Era *EraNews `json:",omitempty"`
+	// V1Update is found only in logs of format 1.
+	V1Update *V1RestoreUpdate `json:"Era,omitempty"`
 }
 
 // Fork is evidence of a fork (R5).

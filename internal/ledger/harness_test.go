@@ -177,7 +177,7 @@ func (o *outpost) tick(d time.Duration) {
 
 // watermark is what the outpost advertises.
 func (o *outpost) watermark() ledger.Step {
-	return ledger.Step{Marks: []ledger.Mark{{Stream: o.home, Watermark: o.Summary().Watermark}}}
+	return ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: o.home, Watermark: o.Summary().Watermark}}}
 }
 
 // entries is the outpost's stream from first, as a link would carry it.
@@ -197,7 +197,7 @@ func (o *outpost) hear(others ...*outpost) {
 	for _, from := range others {
 		if from != o {
 			s := from.entries(o.Summary().View.Count(from.home) + 1)
-			s.Marks = from.watermark().Marks
+			s.Watermarks = from.watermark().Watermarks
 			o.step(s)
 		}
 	}

@@ -51,7 +51,7 @@ type Config struct {
 }
 
 // Loops are where background work runs.
-type Loops struct{ Intake, Final, Streams, Keys, Snapshots loop.Loop }
+type Loops struct{ Ingest, Final, Streams, Keys, Snapshots loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
@@ -243,7 +243,9 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error { return l.move(c.Move) })
 	}
-	return l.control(c), nil
+	answer = l.control(c)
+	l.publishSettings(index)
+	return answer, nil
 }
 
 // control gives the answer to any command but a Restore or a Move.
@@ -251,9 +253,9 @@ func (l *Ledger) control(c *Control) (answer error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case c.Era != nil:
+	case c.V1Update != nil:
 		if l.state.Format == Format1 {
-			l.followEra(c.Era)
+			l.followEra(c.V1Update)
 		}
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovering(): // peers are expected to hold more
 	default:

@@ -60,7 +60,7 @@ func TestReissuedStreamNumberIsCaught(t *testing.T) {
 		"the same number": func(m *outpost) ledger.Step { return m.entries(accountsEach + 1) },
 		"the next number": func(m *outpost) ledger.Step { return m.entries(accountsEach + 3) },
 		"a watermark alone": func(m *outpost) ledger.Step {
-			return ledger.Step{Marks: []ledger.Mark{{Stream: mars, Watermark: entry.Watermark{Count: accountsEach, Time: entry.Stamp(m.clock)}}}}
+			return ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: mars, Watermark: entry.Watermark{Count: accountsEach, Time: entry.Stamp(m.clock)}}}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -217,7 +217,7 @@ func TestRestoreDoesNotCarryTheHistoryPastAnOverdraft(t *testing.T) {
 	want(t, "stopped by the overdraft", old.Summary().Fork != "", true)
 	must(t, old.control(ledger.Control{Fork: &ledger.Fork{Own: true, Why: "its disks are from the past"}}))
 
-	must(t, old.control(ledger.Control{Restore: &ledger.Restore{Era: 1}}))
+	must(t, old.control(ledger.Control{Restore: &ledger.Restore{V1ID: 1}}))
 	old.step(ledger.Step{})
 	want(t, "final position", old.FinalPosition(), openings)
 	want(t, "stopped again", old.Summary().Fork != "", true)

@@ -21,8 +21,8 @@ type Restore struct {
 	KeepTokens bool `json:",omitempty"`
 	// Revoke lists tokens that were revoked after the backup was made.
 	Revoke []TokenID `json:",omitempty"`
-	// Era is set in place of Life by format 1.
-	Era uint64 `json:",omitempty"`
+	// V1ID is set in place of Life by format 1.
+	V1ID uint64 `json:"Era,omitempty"`
 }
 
 // Restoration is what one restore cost this outpost.
@@ -104,7 +104,7 @@ func (l *Ledger) restore(r *Restore) error {
 		s.revoke(id)
 	}
 	if r.Life == 0 {
-		s.beginEra(l.home, r.Era)
+		s.beginEra(l.home, r.V1ID)
 	} else {
 		l.beginLife(r.Life, r.Rank)
 		l.restoreTokens(r)

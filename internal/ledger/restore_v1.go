@@ -26,9 +26,9 @@ const (
 	Reopened
 )
 
-// Era is a stream's latest restoration, as far as this outpost knows. It is
+// V1Restore is a stream's latest restoration, as far as this outpost knows. It is
 // zero if there has been none.
-type Era struct {
+type V1Restore struct {
 	// ID rises with each restoration.
 	ID    uint64
 	Phase Phase
@@ -45,41 +45,41 @@ type Era struct {
 }
 
 // LastCleared is the latest era to have been cleared here, or 0.
-func (e Era) LastCleared() uint64 {
+func (e V1Restore) LastCleared() uint64 {
 	if e.Cleared {
 		return e.ID
 	}
 	return e.Earlier
 }
 
-func (e Era) recovering() bool { return e.ID != 0 && (e.Phase != Reopened || !e.Cleared) }
+func (e V1Restore) recovering() bool { return e.ID != 0 && (e.Phase != Reopened || !e.Cleared) }
 
-func (e Era) after(old Era) bool {
+func (e V1Restore) after(old V1Restore) bool {
 	return cmp.Or(cmp.Compare(e.ID, old.ID), cmp.Compare(e.Phase, old.Phase), cmp.Compare(e.Limit, old.Limit)) > 0
 }
 
-// EraNews moves a stream on to a later era or phase.
-type EraNews struct {
+// V1RestoreUpdate moves a stream on to a later era or phase.
+type V1RestoreUpdate struct {
 	Stream entry.Outpost
-	Era
+	V1Restore
 }
 
-func (s *state) era(stream entry.Outpost) Era {
-	if s.Eras == nil {
-		return Era{}
+func (s *state) era(stream entry.Outpost) V1Restore {
+	if s.V1Restores == nil {
+		return V1Restore{}
 	}
-	return s.Eras[stream]
+	return s.V1Restores[stream]
 }
 
-func (s *state) setEra(stream entry.Outpost, e Era) {
-	eras := make([]Era, len(s.Marks))
-	copy(eras, s.Eras)
-	eras[stream], s.Eras = e, eras
+func (s *state) setEra(stream entry.Outpost, e V1Restore) {
+	eras := make([]V1Restore, len(s.Marks))
+	copy(eras, s.V1Restores)
+	eras[stream], s.V1Restores = e, eras
 }
 
 func (s *state) beginEra(home entry.Outpost, id uint64) {
 	old := s.era(home)
-	s.setEra(home, Era{ID: max(id, old.ID+1), Phase: Gathering, Earlier: old.LastCleared()})
+	s.setEra(home, V1Restore{ID: max(id, old.ID+1), Phase: Gathering, Earlier: old.LastCleared()})
 	if s.Halted {
 		s.Halted, s.Fork = false, ""
 	}
@@ -95,11 +95,11 @@ func (l *Ledger) restartEra() {
 }
 
 // followEra ignores news that is out of date, as its proposer may have been.
-func (l *Ledger) followEra(news *EraNews) {
+func (l *Ledger) followEra(news *V1RestoreUpdate) {
 	if int(news.Stream) >= l.outposts {
 		return
 	}
-	old, next := l.state.era(news.Stream), news.Era
+	old, next := l.state.era(news.Stream), news.V1Restore
 	if !next.after(old) {
 		return
 	}
@@ -120,7 +120,7 @@ func (l *Ledger) clearStreams() error {
 	if l.state.Format != Format1 {
 		return nil
 	}
-	for i, e := range l.state.Eras {
+	for i, e := range l.state.V1Restores {
 		stream := entry.Outpost(i)
 		if e.Cleared || e.Phase < Sealed || stream == l.home && e.Phase == Sealed {
 			continue
@@ -138,7 +138,7 @@ func (l *Ledger) clearStreams() error {
 	return nil
 }
 
-func (l *Ledger) reopen(e Era) {
+func (l *Ledger) reopen(e V1Restore) {
 	s, count := &l.state, l.view.Count(l.home)
 	s.Watermark = max(s.Watermark, e.Heard.Time)
 	r := Restoration{Ended: s.Reading, Backup: s.KeysUpTo, Recovered: count, Issued: max(count, e.Heard.Count)}
@@ -152,5 +152,5 @@ func (s *state) screenSealed(next *Step) {
 		e := s.era(p.Stream)
 		return e.Phase == Sealed && p.Last() > e.Limit
 	})
-	next.Marks = slices.DeleteFunc(next.Marks, func(m Mark) bool { return s.era(m.Stream).Phase == Sealed })
+	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return s.era(m.Stream).Phase == Sealed })
 }

@@ -25,22 +25,22 @@ func TestAVersion1RestoreWithAGapReplays(t *testing.T) {
 	}
 	lost.tick(time.Second)
 	beyond := lost.entries(limit + 2)
-	beyond.Marks = lost.watermark().Marks
+	beyond.Watermarks = lost.watermark().Watermarks
 	e.step(beyond)
 	want(t, "the pieces behind the gap", len(e.Summary().View.Ahead(mars)), 1)
 
-	move := func(o *outpost, era ledger.Era) {
-		era.ID = 7
-		must(t, o.control(ledger.Control{Era: &ledger.EraNews{Stream: mars, Era: era}}))
+	move := func(o *outpost, restore ledger.V1Restore) {
+		restore.ID = 7
+		must(t, o.control(ledger.Control{V1Update: &ledger.V1RestoreUpdate{Stream: mars, V1Restore: restore}}))
 		o.tick(0)
 	}
-	must(t, restored.control(ledger.Control{Restore: &ledger.Restore{Era: 7}}))
+	must(t, restored.control(ledger.Control{Restore: &ledger.Restore{V1ID: 7}}))
 	for _, o := range []*outpost{restored, e} {
-		move(o, ledger.Era{Phase: ledger.Sealed, Limit: limit})
+		move(o, ledger.V1Restore{Phase: ledger.Sealed, Limit: limit})
 	}
 	e.step(lost.entries(limit + 1))
 	want(t, "what is held under the seal", int(e.Summary().View.Count(mars))+len(e.Summary().View.Ahead(mars)), limit)
-	reopened := ledger.Era{Phase: ledger.Reopened, Limit: limit, Heard: lost.Summary().Watermark}
+	reopened := ledger.V1Restore{Phase: ledger.Reopened, Limit: limit, Heard: lost.Summary().Watermark}
 	move(restored, reopened)
 	want(t, "whether it serves without its stream", restored.Summary().Serves(), false)
 	piece, err := e.Summary().View.Piece(mars, 1, limit, true)

@@ -221,7 +221,7 @@ func TestTheHistoryMovesBackBeforeAnEntryThatComesLate(t *testing.T) {
 	view := m.Summary().View
 	start, err := view.Piece(mars, accountsEach+1, 150, true)
 	must(t, err)
-	e.step(ledger.Step{Pieces: []block.Piece{start}, Marks: []ledger.Mark{{Stream: mars, Watermark: entry.Watermark{Count: 150, Time: m.Summary().Watermark.Time}}}})
+	e.step(ledger.Step{Pieces: []block.Piece{start}, Watermarks: []ledger.StreamWatermark{{Stream: mars, Watermark: entry.Watermark{Count: 150, Time: m.Summary().Watermark.Time}}}})
 	e.hear(c)
 	before := e.history(ledger.Period{})
 	reader, err := e.History(ledger.Period{})

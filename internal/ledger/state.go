@@ -41,8 +41,8 @@ type state struct {
 	// Lineage is the closings that this outpost knows to be decided (R14).
 	Lineage closing.Lineage `json:",omitempty"`
 	recovery
-	// Eras holds each stream's latest restoration by format 1, or is nil if none is known.
-	Eras []Era `json:",omitempty"`
+	// V1Restores holds each stream's latest restoration by format 1, or is nil if none is known.
+	V1Restores []V1Restore `json:"Eras,omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.
 	KeysUpTo     entry.Number  `json:",omitempty"`
 	Restorations []Restoration `json:",omitempty"`

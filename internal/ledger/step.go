@@ -118,7 +118,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		}
 	}
 	known, tip := l.state.Marks, l.tip
-	s.intake = loop.Start(l.config.Loops.Intake, func() intake { return l.takeIn(next, known) }, done)
+	s.intake = loop.Start(l.config.Loops.Ingest, func() intake { return l.takeIn(next, known) }, done)
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
 		if summary.Fork != "" || summary.Answer.Frozen() {
 			return finality{Step: history.Step{Tip: tip}}
@@ -201,7 +201,7 @@ func (l *Ledger) takeEffect(in *intake, final *finality) error {
 // screen removes from a step what this outpost must not take in.
 func (l *Ledger) screen(next *Step) {
 	if next.Lineage != l.state.Lineage.ID() { // a closing has been committed since the leader gathered it
-		next.Pieces, next.Marks = nil, nil
+		next.Pieces, next.Watermarks = nil, nil
 	}
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
 		return int(p.Stream) >= l.outposts || p.Stream == l.home && !l.recovering()
@@ -255,7 +255,7 @@ func (l *Ledger) takeIn(next *Step, known []marks) (in intake) {
 			}
 		}
 	}
-	for _, m := range next.Marks {
+	for _, m := range next.Watermarks {
 		in.marks[m.Stream] = in.marks[m.Stream].with(m.Watermark)
 	}
 	view := l.store.View()

@@ -9,10 +9,11 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
-// Summary is the committed state as of a Step, a Restore or a Move. It is never changed,
-// and it is all that the links may tell other outposts.
+// Summary is the committed state as of a Step, a Restore or a Move. Any other
+// Control brings only Index, Lead and Plans up to date. A Summary is never
+// changed, and it is all that the links may tell other outposts.
 type Summary struct {
-	// Index is that command's index in the log.
+	// Index is the log index of the last command that the Summary shows.
 	Index   uint64
 	Format  Format
 	Reading entry.Time
@@ -41,8 +42,8 @@ type Summary struct {
 	Rank                   uint64
 	// Unchecked is by stream, or nil: no survivor has yet borne out what the backup has of it.
 	Unchecked []bool
-	// Eras is by stream, or nil. Restorations are this outpost's own, oldest first.
-	Eras         []Era
+	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.
+	V1Restores   []V1Restore
 	Restorations []Restoration
 	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
 	Unclaimed []entry.Account
@@ -66,7 +67,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
 		Usable:    st.usable(l.home),
 		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: st.LinkCursor,
-		Lineage: st.Lineage, Eras: st.Eras, Restorations: st.Restorations, Unclaimed: l.unclaimed(),
+		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.unclaimed(),
 		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(), serves: !l.unfit(),
 	}
 	s.Unreadable = l.describeUnreadable()
@@ -80,4 +81,12 @@ func (l *Ledger) publish(index uint64) *Summary {
 	l.unpublished.Store(false)
 	l.summary.Store(s)
 	return s
+}
+
+// publishSettings shows an operator's change at once. The rest of the Summary
+// stays as it was, because it describes the step whose work may still be running.
+func (l *Ledger) publishSettings(index uint64) {
+	s := *l.Summary()
+	s.Index, s.Lead, s.Plans = index, l.state.Lead, l.state.Plans
+	l.summary.Store(&s)
 }

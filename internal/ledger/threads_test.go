@@ -169,7 +169,7 @@ func TestLongMergesOnRealThreadsAgreeWithASort(t *testing.T) {
 		for _, from := range all {
 			if from != o {
 				s := from.entries(accountsEach + 1)
-				s.Marks, s.Limit = from.watermark().Marks, 1<<18
+				s.Watermarks, s.Limit = from.watermark().Watermarks, 1<<18
 				o.commit(s.Command(o.format, o.clock), nil)
 			}
 		}

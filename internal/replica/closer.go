@@ -184,7 +184,7 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 // names tells the links which incarnations to carry.
 func names(s *ledger.Summary) link.Names {
 	n := link.Names{Lineage: s.Lineage, Closing: s.Answer.HasPromised(), Recovering: s.Answer.Recovering}
-	for _, e := range s.Eras {
+	for _, e := range s.V1Restores {
 		var stage link.Stage
 		if cleared := e.LastCleared(); cleared != 0 {
 			stage.Least = 2*cleared + 1

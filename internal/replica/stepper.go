@@ -140,7 +140,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
 		s.r.time.pull(m.Clock)
-		step.Marks = append(step.Marks, ledger.Mark{Stream: m.Stream, Watermark: m.Watermark})
+		step.Watermarks = append(step.Watermarks, ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark})
 	}
 	s.r.time.confirm()
 	s.r.news.audit(in.Statuses, in.Outranked)

@@ -52,7 +52,7 @@ type Node interface {
 	Now() entry.Time
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
-	ClockMarks() []ledger.ClockMark
+	ClockMarks() []ledger.ClockReport
 	Status() replica.Status
 }
 
