@@ -26,9 +26,11 @@ archives=()
 for platform in "${platforms[@]}"; do
   name=meridian-$version-${platform/\//-}
   mkdir "$stage/$name"
-  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
+  export CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/}
+  go build -trimpath \
     -ldflags "-s -w -X meridian.example/meridian/internal/cli.release=$version" \
     -o "$stage/$name/meridian" ./cmd/meridian
+  scripts/licenses.sh "$stage/$name/licenses"
   cp -R ./*.md docs deploy examples "$stage/$name/"
   mkdir "$stage/$name/proto"
   cp -R api/meridian "$stage/$name/proto/"

@@ -3,10 +3,13 @@
 package main
 
 import (
+	"debug/buildinfo"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -33,6 +36,33 @@ func demo(t *testing.T, program string) {
 	}
 }
 
+// requireNotices requires dir to hold a licence for Go, and for every module that the linker recorded in the program.
+func requireNotices(t *testing.T, program, dir string) {
+	t.Helper()
+	build, err := buildinfo.ReadFile(program)
+	if err != nil || len(build.Deps) == 0 {
+		t.Fatalf("the program lists no modules: %v", err)
+	}
+	licenseName := regexp.MustCompile(`(?i)^(licen[cs]e|copying)`)
+	for _, module := range build.Deps {
+		files, err := os.ReadDir(filepath.Join(dir, module.Path))
+		if !slices.ContainsFunc(files, func(f os.DirEntry) bool { return licenseName.MatchString(f.Name()) }) {
+			t.Errorf("the archive has no licence for %s: %v", module.Path, err)
+		}
+	}
+	for file, text := range map[string]string{
+		"go/LICENSE": "The Go Authors",
+		// The Apache licence requires a NOTICE file to be passed on too.
+		"github.com/prometheus/client_golang/NOTICE": "The Prometheus Authors",
+		// This package has another author and licence than its module.
+		"github.com/klauspost/compress/zstd/internal/xxhash/LICENSE.txt": "Permission is hereby granted",
+	} {
+		if got, err := os.ReadFile(filepath.Join(dir, file)); !strings.Contains(string(got), text) {
+			t.Errorf("%s lacks %q: %v", file, text, err)
+		}
+	}
+}
+
 func TestReleaseArchive(t *testing.T) {
 	dist := t.TempDir()
 	run(t, "../..", nil, "scripts/release.sh", "v0.0.1-test", dist, runtime.GOOS+"/"+runtime.GOARCH)
@@ -44,6 +74,7 @@ func TestReleaseArchive(t *testing.T) {
 	if out := run(t, dist, nil, program, "version"); !strings.Contains(out, "v0.0.1-test") {
 		t.Errorf("the version is %q", out)
 	}
+	requireNotices(t, program, filepath.Join(dist, name, "licenses"))
 	demo(t, program)
 }
 
