@@ -12,7 +12,7 @@ type Report struct {
 	Latest, Confirmed Point
 	// Ready is the index of the last step whose background work has ended there.
 	Ready uint64
-	// Asks for a report in return, once the receiver has confirmed Latest's index.
+	// Asks requests a report in return, once the receiver has confirmed Latest's index.
 	Asks bool
 }
 

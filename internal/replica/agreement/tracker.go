@@ -6,10 +6,9 @@
 // same at every earlier one. An index is confirmed once a majority is known to
 // share this replica's digest there.
 //
-// A Tracker does no I/O and reads no clock. Its caller tells it of each digest
-// and each report, sends the reports that it asks for, and lets nothing leave
-// the replica that comes from a state later than the confirmed index. Reports
-// may be lost, repeated and reordered.
+// A Tracker does no I/O and reads no clock. The caller must give it each digest and each report,
+// and send the replies that it asks for. The caller must also hold back any output that depends on
+// a state later than the confirmed index. Reports may be lost, repeated and reordered.
 package agreement
 
 import (
@@ -91,10 +90,10 @@ func (t *Tracker) Disputed() bool {
 	return t.count(func(p *peer) bool { return p.differed > p.agreed }) > 0
 }
 
-// Outvoted reports whether this replica must rebuild. That takes the word of
-// each replica of a majority, and not one replica's word for the rest: a replica
-// that restarts may come to another state than before, and two sides that each
-// remembered its vote would both give up their data.
+// Outvoted reports whether this replica must rebuild. Each replica of a majority must itself have
+// reported a different confirmed digest. One replica's report that a majority agrees is not
+// enough: a replica that restarts may reach a different state than before, and if both sides still
+// counted it, both would give up their data.
 func (t *Tracker) Outvoted() bool {
 	return t.count(func(p *peer) bool { return p.outvoted > p.agreed }) >= t.majority()
 }
@@ -127,13 +126,15 @@ func (t *Tracker) Hear(slot int, r Report) {
 	}
 	for _, c := range [...]claim{{r.Confirmed, true}, {r.Latest, false}} {
 		if !t.compare(from, c) && !slices.Contains(from.ahead, c) {
-			// The oldest are kept, or a replica that stayed behind would never reach one.
+			// Keep the oldest claims. A replica that always lags would never reach the index of
+			// the newest.
 			from.ahead = append(from.ahead[:min(len(from.ahead), maxClaims-2)], c)
 		}
 	}
 }
 
-// compare weighs a claim, unless it is too early for that.
+// compare checks a claim against this replica's digest. It returns false if the replica has not
+// reached that index yet.
 func (t *Tracker) compare(from *peer, c claim) (done bool) {
 	if c.Index > t.Latest() {
 		return false

@@ -1,14 +1,16 @@
 // Package clock keeps an outpost's clock, as one replica sees it.
 //
-// Clocks affect only how long payments wait, never their order, and this one
-// is built so that a bad wall clock causes little waiting. It is the last
-// committed reading plus the uptime since. It follows the highest wall time
-// that a majority of the replicas has reached, unless that is more than Bound
-// away: forward at once, and backward by running slow. It never goes back.
+// Clocks affect only how long payments wait, never their order, and this one is built so that a
+// bad wall clock causes little waiting. Its time is the last committed reading plus the uptime
+// since, and it never goes back. It follows the highest wall time that a majority of the replicas
+// has reached, unless that is more than Bound away. It jumps forward to follow, or runs slow if it
+// is ahead.
 //
-// So the first reading matters most, and it is judged against the genesis. Wall
-// clocks further than Bound from that may be wrong, or the outpost may be
-// starting late. Its readings stay at the genesis until other outposts tell which.
+// Every reading builds on the first, which is therefore checked against the genesis. If the wall
+// clocks are further than Bound from the genesis, either they are wrong or the outpost is starting
+// late. Readings then stay at the genesis until the clocks of other outposts settle the question.
+//
+// The ledger chooses stamps from these readings. journal/clocks.md has the reasoning.
 //
 // A Clock reads no time itself. The caller passes in its uptime, which must be
 // monotonic and on the mission scale, and must serialize calls.
@@ -24,7 +26,7 @@ import (
 // Bound is how far a wall clock may be from the outpost's clock and still be believed.
 const Bound = time.Hour
 
-// slowdown is the share of its rate that the clock gives up while it is ahead.
+// While the clock is ahead of the wall time, it runs slower by one part in slowdown.
 const slowdown = 20
 
 // Clock is one replica's view of the outpost's clock.
@@ -48,14 +50,14 @@ func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
 	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), keepFor: keepFor}
 }
 
-// Heard notes a replica's wall time, this replica's own included.
+// Heard records a replica's wall time, this replica's own included.
 func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
 	c.walls[slot] = sample{wall, uptime}
 }
 
-// Reach moves the clock forward to t, whatever the bound. It is for committed
-// readings, a peer outpost's reading as it was sent, and an operator's word.
-// The genesis itself doesn't set a clock, since it is the reading of one that is not set.
+// Reach moves the clock forward to t, even by more than Bound. It is for committed readings,
+// another outpost's reading as it was sent, and a time that an operator has accepted. The genesis
+// itself doesn't set a clock, because that is what an unset clock reads.
 func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 	if c.now != 0 {
 		c.advance(uptime)
@@ -77,9 +79,9 @@ func (c *Clock) Unconfirmed(uptime time.Duration) bool {
 	return wall != 0 && wall.Sub(c.genesis).Abs() > Bound
 }
 
-// Confirm sets an unconfirmed clock to its wall time if a majority of the
-// outposts, counting this one, have come within Bound of it. peers has the
-// least that each other outpost's clock can show by now, or 0 if that is unknown.
+// Confirm sets an unconfirmed clock to its wall time if a majority of the outposts, counting this
+// one, have come within Bound of it. peers has a lower bound on each other outpost's clock, or 0
+// if none is known.
 func (c *Clock) Confirm(peers []entry.Time, uptime time.Duration) {
 	wall, agreeing := c.Wall(uptime), 1
 	for _, t := range peers {
@@ -100,9 +102,9 @@ func (c *Clock) Reading(uptime time.Duration) entry.Time {
 	return c.Now(uptime)
 }
 
-// Now is the time to show, and to tell other outposts. Until the clock is set it is
-// the majority's wall time, or 0 if that is unknown. That is not remembered: a
-// replica that is about to catch up must not learn a leap.
+// Now is the time to show, and to tell other outposts. Until the clock is set it is the majority's
+// wall time, or 0 if that is unknown. The clock doesn't adopt that wall time, because it may have
+// leapt, and a replica that is catching up will soon get a committed reading.
 func (c *Clock) Now(uptime time.Duration) entry.Time {
 	if c.now == 0 {
 		return c.Wall(uptime)

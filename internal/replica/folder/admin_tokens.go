@@ -11,8 +11,9 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
-// replacedFile lists the admin folder's earlier tokens, which are good until they
-// expire. No outpost is asked to issue them, so nothing else may know their ids.
+// replacedFile lists the admin folder's earlier tokens, which stay valid until they expire. They
+// were issued without asking an outpost, so this may be the only record of the ids needed to
+// revoke them.
 const replacedFile = "replaced-tokens.toml"
 
 type replacedTokens struct {
@@ -58,7 +59,8 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 	return tokens, nil
 }
 
-// currentToken is nil if the outpost's file is missing or spoilt, which renewing mends.
+// currentToken returns nil if the outpost's token file is missing or damaged. Renewing the token
+// repairs that.
 func (a *Admin) currentToken(home entry.Outpost) (*token.Claims, error) {
 	text, err := os.ReadFile(a.TokenPath(home))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

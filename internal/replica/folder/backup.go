@@ -58,7 +58,7 @@ func (r *Replica) BackUp(to string, serving bool) (b Backup, err error) {
 }
 
 // ReadBackup describes the backup in dir, which must be of the replica's outpost.
-// A data folder within a replica's folder will do, and has no Made or Index.
+// dir may also be the data folder inside a replica's folder. The result then has no Made or Index.
 func (r *Replica) ReadBackup(dir string) (b Backup, err error) {
 	b.Data = filepath.Join(dir, DataFolder)
 	if err = ReadTOML(filepath.Join(dir, backupFile), &b); errors.Is(err, os.ErrNotExist) {
@@ -77,7 +77,8 @@ func (r *Replica) ReadBackup(dir string) (b Backup, err error) {
 	return b, nil
 }
 
-// readDataFolder asks the folder around dir whose data it is, since the data itself may not say.
+// readDataFolder finds whose data dir holds from the replica's folder around it, since the data
+// itself may not say.
 func readDataFolder(dir string) (Backup, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -90,10 +91,9 @@ func readDataFolder(dir string) (Backup, error) {
 	return Backup{Network: secrets.Network, Outpost: secrets.Outpost, Data: dir}, err
 }
 
-// Restore makes the replica the first of a new group, with a backup's data and
-// then one more command. The zero Backup stands for the network's genesis. The
-// caller holds the folder's lock. Data that was there is set aside, and only
-// once the backup has proved sound.
+// Restore makes the replica the first of a new Raft group, whose log is the backup's followed by
+// command. The zero Backup stands for the network's genesis. The caller must hold the folder's
+// lock. Existing data is set aside, but only once the backup has proved sound.
 func (r *Replica) Restore(from Backup, command []byte) (aside string, err error) {
 	partial := r.DataDir + ".restoring"
 	if err := os.RemoveAll(partial); err != nil {

@@ -41,13 +41,13 @@ func ReadAnchor(dir string) (a Anchor, err error) {
 // WriteAnchor replaces it.
 func WriteAnchor(dir string, a Anchor) error { return WriteTOML(filepath.Join(dir, anchorFile), a) }
 
-// Faults are the emulated faults that a replica acts out itself. It reads them
-// at start and on SIGUSR1, and only in an emulated network.
+// Faults are the emulated faults that a replica injects into itself. It reads them at start and on
+// SIGUSR1, and only in an emulated network.
 type Faults struct {
 	ClockOffset time.Duration `toml:"clock_offset_ns"` // mission time added to its wall clock
-	IsolateIn   bool          `toml:"isolate_in"`      // it hears no fellow replica
-	IsolateOut  bool          `toml:"isolate_out"`     // no fellow replica hears it
-	FreeDisk    *int64        `toml:"free_disk_bytes"` // what to take for the free space; nil for the truth
+	IsolateIn   bool          `toml:"isolate_in"`      // it hears no other replica
+	IsolateOut  bool          `toml:"isolate_out"`     // no other replica hears it
+	FreeDisk    *int64        `toml:"free_disk_bytes"` // the free space to pretend; nil for the real figure
 	FailFsync   bool          `toml:"fail_fsync"`      // every fsync fails
 	Serial      uint64        `toml:"serial"`          // rises with each change; see ConfirmFaults
 }
@@ -70,8 +70,8 @@ func (r *Replica) Faults() (Faults, error) {
 	return ReadFaults(r.Dir)
 }
 
-// ConfirmFaults records that the replica now acts f out, so that whoever asked
-// for a fault can wait until it has begun.
+// ConfirmFaults records that the faults in f are now in effect, so that whoever asked for a fault
+// can wait until it has begun.
 func ConfirmFaults(dir string, f Faults) error { return WriteTOML(filepath.Join(dir, appliedFile), f) }
 
 // ConfirmedFaults reads what ConfirmFaults last recorded.

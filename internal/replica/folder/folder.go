@@ -4,8 +4,8 @@
 // secrets, one for the emulator if there is one, and an admin folder from which
 // all the others can be made again. Each can be moved to a machine of its own.
 //
-// A process that runs from a folder calls Lock first and holds the lock until
-// it exits: that is how the others learn that it runs, and its pid.
+// A process that runs from a folder must call Lock first, and hold the lock until it exits. Other
+// processes use the lock to find out whether it is running, and its pid.
 package folder
 
 import (
@@ -119,9 +119,9 @@ func readOptional(path string, v any) error {
 	return nil
 }
 
-// identity is what may never change in a network file once folders are made
-// from it: accounts, stamps and hashes all depend on it. Every folder keeps
-// it beside its secrets.
+// identity sums up the parts of a network file that must never change once folders are made from
+// it, because accounts, stamps and hashes depend on them. Every folder keeps it beside its
+// secrets.
 func identity(n *network.Network) string {
 	id := bytes.NewBufferString(fmt.Sprintf("%s %d", n.ID, n.Genesis.UnixNano()))
 	if n.Emulator != nil {

@@ -104,7 +104,7 @@ func TestMutualTLSIsScopedToTheOutpost(t *testing.T) {
 	first, third := admin.load(network.Mars, 0).TLS, admin.load(network.Mars, 2).TLS
 	state, err := handshake(third.PeerClient(0), first.PeerServer())
 	if slot, _ := first.PeerSlot(state); err != nil || slot != 2 {
-		t.Fatalf("a fellow replica was taken for slot %d: %v", slot, err)
+		t.Fatalf("another replica was taken for slot %d: %v", slot, err)
 	}
 	if _, err := handshake(&tls.Config{RootCAs: must(admin.CA()), ServerName: "mars-1.example"}, first.Server()); err != nil {
 		t.Errorf("a client of the API: %v", err)

@@ -111,7 +111,7 @@ func (t *TLS) PeerServer() *tls.Config {
 	return c
 }
 
-// PeerClient dials the fellow replica in a slot, at its Raft or API address, and accepts no other.
+// PeerClient dials the outpost's replica in a slot, at its Raft or API address, and accepts no other.
 func (t *TLS) PeerClient(slot int) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: peerName(t.outpost, slot),
@@ -119,7 +119,7 @@ func (t *TLS) PeerClient(slot int) *tls.Config {
 	}
 }
 
-// PeerSlot says which fellow replica is at the far end of a connection.
+// PeerSlot says which of the outpost's replicas is at the far end of a connection.
 func (t *TLS) PeerSlot(state tls.ConnectionState) (int, error) {
 	for slot := range t.replicas {
 		if len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].VerifyHostname(peerName(t.outpost, slot)) == nil {

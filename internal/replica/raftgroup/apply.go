@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
-// onMachine runs a task on the apply loop, or skipped if the replica has
-// stopped by then. An error stops the replica at once, so no later task runs.
+// onMachine runs task on the apply loop. If the replica has stopped by then, it calls skipped
+// instead. An error from task stops the replica at once, so no later task runs.
 func (r *replica) onMachine(task func() error, skipped func()) {
 	r.g.config.ApplyLoop.Post(func() {
 		if r.stopped.Load() || r.broken.Load() {
@@ -25,9 +25,9 @@ func (r *replica) onMachine(task func() error, skipped func()) {
 	})
 }
 
-// replay applies what the log knows to be committed while the replica waits outside
-// Raft, so that an operator who must vouch for the disk sees how far it reaches.
-// Even on an old copy of a disk, what is committed is part of the history.
+// replay applies the entries that the log knows to be committed, while the replica is still
+// waiting to join Raft. An operator who must vouch for the disk can then see how far it reaches.
+// This is safe even on an old copy of a disk, because a committed entry stays committed.
 func (r *replica) replay() {
 	if r.node != nil || r.dispatched.Index >= r.state.Commit {
 		return
@@ -41,8 +41,9 @@ func (r *replica) replay() {
 	}
 }
 
-// justRestored reports whether no replica has joined since the folder was restored from
-// a backup. Its log counts as committed, but is no part of the history if the old group lives.
+// justRestored reports whether the folder was restored from a backup and no other replica has
+// joined it yet. Its log is marked as committed, but must not be replayed early: if the old group
+// is still alive, these entries may never become part of the history.
 func (r *replica) justRestored() bool {
 	for next := r.dispatched.Index + 1; !r.members().durable(); {
 		entries, err := r.log.Entries(next, r.state.Commit+1, maxApplyingBytes)
@@ -70,7 +71,7 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 	var own []proposal
 	for _, e := range committed {
 		r.dispatched = raftlog.Point{Term: e.GetTerm(), Index: e.GetIndex()}
-		p, proposed := r.claim(r.dispatched)
+		p, proposed := r.settleProposal(r.dispatched)
 		if proposed {
 			own = append(own, p)
 		}
@@ -97,24 +98,25 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 		}
 	})
 	if r.leading() && r.dispatched.Term == r.state.Term && r.members().durable() {
-		r.announce(r.state.Term)
+		r.setLeaderTerm(r.state.Term)
 	} else {
-		r.announce(0)
+		r.setLeaderTerm(0)
 	}
 	return nil
 }
 
-// announce tells the machine that it leads in a term, or with zero that it doesn't.
-func (r *replica) announce(term uint64) {
-	if term == r.announced {
+// setLeaderTerm tells the machine that this replica is the leader of a term. Zero means that it is
+// not the leader.
+func (r *replica) setLeaderTerm(term uint64) {
+	if term == r.leaderTerm {
 		return
 	}
-	r.announced = term
+	r.leaderTerm = term
 	r.reader.sent = false
 	r.g.config.ApplyLoop.Post(func() {
 		leading := term != 0 && !r.stopped.Load() && !r.broken.Load()
-		if leading != r.machineLeads {
-			r.machineLeads = leading
+		if leading != r.machineIsLeader {
+			r.machineIsLeader = leading
 			r.g.config.Machine.SetLeading(leading)
 		}
 	})

@@ -25,10 +25,10 @@ func Export(fs vfs.FS, dir, to string) (index uint64, err error) {
 	return export(fs, dir, to, copying{})
 }
 
-// Salvage is Export for a replica that may be the last of its group. It copies
-// the whole log, since a disk learns that an entry is committed only after the
-// leader has answered for it. If the others committed something else in that
-// entry's place, the machine must find that out after the restoration.
+// Salvage is Export for a replica that may be the last of its group. It copies the whole log,
+// because the leader may have acknowledged entries that this disk has not yet marked as committed.
+// The copy can therefore end in entries that the group never committed, and the machine must
+// detect those after the restoration.
 func Salvage(fs vfs.FS, dir, to string) (index uint64, err error) {
 	return export(fs, dir, to, copying{wholeLog: true})
 }
@@ -61,9 +61,9 @@ type Restoration struct {
 	Entry []byte
 }
 
-// Restore makes dir the only voter of a new group. The other replicas must be
-// started with empty folders, and the group leads once enough have joined.
-// Replicas of the old group neither follow the new one nor lose their data to it.
+// Restore makes dir the only voter of a new group. The other replicas must be started with empty
+// folders, and the group takes proposals once enough of them have joined. Replicas of the old
+// group neither follow the new one nor lose their data to it.
 func Restore(fs vfs.FS, dir string, r Restoration) error {
 	target := folder{fs, dir}
 	if err := errors.Join(checkSlot(r.Slot, r.Replicas), target.checkVacant()); err != nil {
@@ -123,7 +123,7 @@ func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) e
 	return nil
 }
 
-// copying says how a copy differs from its source. All that it has counts as committed.
+// copying says how a copy differs from its source. Every entry in a copy is marked as committed.
 type copying struct {
 	wholeLog bool
 	members  members // nil keeps those of the source
@@ -141,7 +141,7 @@ func (c copying) fromGenesis(to folder) error {
 	return to.writeSnapshot(&stored{members: c.members})
 }
 
-// copy writes the snapshot last, so a copy that was cut short is never taken for whole.
+// copy writes the snapshot last, so an interrupted copy is never mistaken for a complete one.
 func (c copying) copy(from, to folder) (index uint64, err error) {
 	s, err := from.readSnapshot(from.path(snapshotName))
 	if err != nil {

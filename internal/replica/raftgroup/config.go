@@ -36,9 +36,9 @@ type Snapshot struct {
 	State []byte
 	// Files are relative to the machine's folder, and may be in sub-folders.
 	Files []disk.File
-	// Verify, if set, fails if Files are no longer as the machine wrote them.
-	// SaveSnapshot calls it once it has taken their checksums, which would
-	// otherwise vouch for any damage since the last snapshot.
+	// Verify, if set, fails if Files are no longer as the machine wrote them. SaveSnapshot calls
+	// it after it has computed their checksums. Otherwise damage since the last snapshot would be
+	// checksummed as if it were good data.
 	Verify func() error
 }
 
@@ -47,7 +47,7 @@ type Committed struct {
 	Index uint64
 	// Data is read-only, and may be kept.
 	Data []byte
-	// Tag is the proposer's, on the replica that proposed the entry.
+	// Tag is the value given to Propose. It is set only on the replica that proposed the entry.
 	Tag any
 }
 
@@ -57,13 +57,13 @@ type Machine interface {
 	// Open is called at start, after a snapshot is installed and after
 	// rejoining. dir exists. snap is nil at genesis.
 	Open(dir string, snap *Snapshot) error
-	// Close follows a successful Open. Once it returns, the machine must not
-	// touch its files, nor call SaveSnapshot or Damaged on their account.
+	// Close follows a successful Open. Once it returns, the machine must not touch its files, nor
+	// call SaveSnapshot or Damaged about them.
 	Close()
 	// Apply applies entries in order.
 	Apply(entries []Committed) error
-	// SetLeading says that this replica leads and has applied all of earlier terms,
-	// or that it no longer leads.
+	// SetLeading(true) says that this replica is the leader, and has applied every entry of
+	// earlier terms. SetLeading(false) says that it is no longer the leader.
 	SetLeading(leading bool)
 }
 
@@ -74,7 +74,7 @@ type Lane uint8
 const (
 	LaneControl Lane = iota // heartbeats, votes, acknowledgements and gossip
 	LaneLog                 // entries
-	LaneBulk                // snapshots and asides
+	LaneBulk                // snapshots, and data forwarded to the leader
 	Lanes       = iota
 )
 
@@ -85,7 +85,8 @@ type Transport interface {
 	Send(to int, lane Lane, msg []byte)
 }
 
-// Witness remembers how far the disk has got. Package witness has a real one and a simulated one.
+// Witness remembers the disk's latest state somewhere outside the disk, so that an old copy can be
+// recognized. Package witness has a real one and a simulated one.
 type Witness interface {
 	Last() (witness.DiskState, bool)
 	Record(witness.DiskState) error
@@ -102,13 +103,13 @@ type Config struct {
 	Machine        Machine
 	ApplyLoop      loop.Loop
 	Log            *slog.Logger
-	// OnGossip, if set, gets what a fellow replica passed to Gossip. It runs in Deliver.
+	// OnGossip, if set, gets what another replica of the group passed to Gossip. It runs in Deliver.
 	OnGossip func(slot int, data []byte)
-	// OnForward, if set, gets what a fellow replica passed to ForwardToLeader. It must not block.
+	// OnForward, if set, gets what another replica of the group passed to ForwardToLeader. It must not block.
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.
 	Space func(slot int) Space
-	// OnDigest, if set, gets what a fellow replica passed to SendDigest. It runs in Deliver.
+	// OnDigest, if set, gets what another replica of the group passed to SendDigest. It runs in Deliver.
 	OnDigest func(slot int, data []byte)
 	// OnFatal is called once, when the replica has halted on an error such as
 	// a failed sync. The process should exit.
@@ -124,8 +125,8 @@ type Options struct {
 	CacheBytes int
 	// PendingBytes bounds the proposals that await their outcome.
 	PendingBytes int64
-	// RetainBytes of log are kept behind the snapshot for a peer that lacks
-	// them. A leader keeps CatchUpBytes while that peer is up.
+	// RetainBytes bounds the log that is kept behind the snapshot for a peer that lacks it. While
+	// that peer is up, the leader uses the larger bound CatchUpBytes.
 	RetainBytes, CatchUpBytes int64
 	// Snapshots are copied in chunks of ChunkBytes, at TransferRate bytes a second.
 	ChunkBytes, TransferRate int64

@@ -1,50 +1,52 @@
 package raftgroup
 
 import (
-	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Only a leader's Raft is ticked. Followers are timed here, so that elections
-// are staggered instead of random, and can start the moment a connection
-// closes. Standing too early is harmless: pre-votes fail while a majority
-// still hears the leader.
+// Only the leader's Raft node is ticked. Followers are timed here instead, so that they campaign
+// in turns and not at random, and can start the moment that the leader's connection closes.
+// Campaigning too early is harmless, because pre-votes fail while a majority still hears the
+// leader. journal/elections.md has the failover times that these numbers give.
 const (
-	// silentTicks without a word from the leader start an election.
+	// silentTicks without a message from the leader start an election. Fewer would replace a
+	// paused leader sooner, but would also depose one that is only busy.
 	silentTicks = 8
 	// retryTicks separate rounds of pre-votes, which cost no write.
 	retryTicks = 2
 	// maxBackoff bounds how often the wait for votes doubles. Votes are synced,
 	// so a slow disk needs a long wait.
 	maxBackoff = 4
-	// stagger separates the replicas' turns to stand.
+	// stagger separates the replicas' turns to campaign.
 	stagger = 15 * time.Millisecond
-	// maxReplayBytes is how far behind its log a machine may be when its replica stands.
+	// maxReplayBytes is how far a machine may lag its log for its replica to campaign. A new
+	// leader serves nothing until it has applied the backlog.
 	maxReplayBytes = 32 << 20
-	handOverTicks  = 20
+	// handOverTicks is how long a leader waits for its successor to take over.
+	handOverTicks = 20
 )
 
 type election struct {
-	// patience is how many more ticks pass before this replica stands.
-	patience int
-	// turn cancels a scheduled campaign, by changing.
+	// ticksLeft is how many more ticks pass before this replica campaigns.
+	ticksLeft int
+	// turn is incremented to cancel a scheduled campaign.
 	turn     uint64
 	backoff  int
 	leader   int // the slot of the last leader
 	handOver []func()
-	// leavingUntil is the tick at which a hand-over is given up.
-	leavingUntil int
+	// handOverUntil is the tick at which a hand-over is given up.
+	handOverUntil int
 }
 
 func (e *election) wait(ticks int) {
-	e.patience = ticks
+	e.ticksLeft = ticks
 	e.turn++
 }
 
-// observe times elections by a message that Raft has just seen.
+// observe adjusts the election timer for a message that Raft has just been given.
 func (r *replica) observe(m *pb.Message) {
 	e := &r.election
 	switch t := m.GetType(); {
@@ -71,7 +73,7 @@ func (r *replica) awaitVotes() {
 func (r *replica) onRoleChange() {
 	e := &r.election
 	r.reader.sent = false
-	r.pace.restart()
+	r.diskTimer.restart()
 	switch {
 	case r.soft.Lead != raft.None:
 		e.leader, e.backoff = slotOf(r.soft.Lead), 0
@@ -88,7 +90,7 @@ func (r *replica) watchLeader() {
 	if r.writing && r.soft.Lead == raft.None {
 		return // a vote may be on its way to the disk
 	}
-	if e.patience--; e.patience <= 0 {
+	if e.ticksLeft--; e.ticksLeft <= 0 {
 		r.forgetLeader()
 	}
 }
@@ -102,8 +104,8 @@ func (r *replica) onPeerDown(slot int) {
 	}
 }
 
-// forgetLeader frees this replica's vote, and has it stand in its turn. The
-// slot after the last leader's goes first.
+// forgetLeader lets this replica vote for another leader, and schedules its own campaign. The slot
+// after the last leader's goes first.
 func (r *replica) forgetLeader() {
 	_ = r.node.ForgetLeader() // never fails
 	n := r.identity.replicas
@@ -117,87 +119,14 @@ func (r *replica) campaignSoon(turns int) {
 	// The jitter gives the other replicas time to notice what this one has.
 	jitter := time.Millisecond + time.Duration(r.g.config.Runtime.Uint64()%uint64(stagger/4))
 	r.g.after(time.Duration(turns)*stagger+jitter, func() {
-		if r.g.replica == r && e.turn == turn && r.mayStand() {
+		if r.g.replica == r && e.turn == turn && r.mayCampaign() {
 			_ = r.node.Campaign() // never fails
 		}
 	})
 }
 
-func (r *replica) mayStand() bool {
+func (r *replica) mayCampaign() bool {
 	g := r.g
-	return g.trust.current && !r.writing && g.ticks >= r.election.leavingUntil && !r.standsAside(g.config.Slot) &&
+	return g.trust.current && !r.writing && g.ticks >= r.election.handOverUntil && !r.standsAside(g.config.Slot) &&
 		r.log.Bytes(g.applied.Load(), r.state.Commit) <= maxReplayBytes
-}
-
-// successor is the current voter that is best placed to lead, or -1: of those
-// with the most space, the one that is furthest along.
-func (r *replica) successor() int {
-	g, best, progress := r.g, -1, r.progress()
-	for slot, m := range r.members() {
-		h := &g.peers[slot].hello
-		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
-			(best < 0 || cmp.Or(cmp.Compare(g.space(best), g.space(slot)), cmp.Compare(progress[slot].Match, progress[best].Match)) > 0) {
-			best = slot
-		}
-	}
-	return best
-}
-
-// transferLead reports whether there is a successor to pass the lead to.
-func (r *replica) transferLead() bool {
-	slot := r.successor()
-	if slot >= 0 {
-		r.node.TransferLeader(r.members()[slot].id)
-	}
-	return slot >= 0
-}
-
-// stepAside hands the lead over if the successor has caught up, and has no less than the given space.
-// Proposals wait during a hand-over, so one to a replica that is behind would stop the group.
-func (r *replica) stepAside(least Space, why string) bool {
-	g, slot := r.g, r.successor()
-	if g.ticks < r.election.leavingUntil || slot < 0 || g.space(slot) > least || r.progress()[slot].Match < r.earlierCommit {
-		return false
-	}
-	g.log.Warn(why + "; handing the lead over")
-	r.election.leavingUntil = g.ticks + handOverTicks
-	return r.transferLead()
-}
-
-// HandOver passes the lead to another replica, ahead of a planned stop. It
-// calls done once that replica leads and this one's proposals are settled, or
-// after a second.
-func (g *Group) HandOver(done func()) {
-	if g.halted.Load() {
-		done()
-		return
-	}
-	g.post(func() {
-		r := g.replica
-		if r == nil || !r.leading() || !r.transferLead() {
-			done()
-			return
-		}
-		r.election.handOver = append(r.election.handOver, done)
-		r.election.leavingUntil = g.ticks + handOverTicks
-	})
-}
-
-func (r *replica) checkHandOver() {
-	e := &r.election
-	if len(e.handOver) == 0 {
-		return
-	}
-	succeeded := !r.leading() && r.dispatched.Term == r.state.Term && r.soft.Lead != raft.None
-	if succeeded || r.g.ticks >= e.leavingUntil {
-		r.endHandOver()
-	}
-}
-
-// endHandOver goes through the apply loop, behind the last proposals' answers.
-func (r *replica) endHandOver() {
-	for _, done := range r.election.handOver {
-		r.g.config.ApplyLoop.Post(done)
-	}
-	r.election.handOver = nil
 }

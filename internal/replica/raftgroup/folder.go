@@ -43,8 +43,8 @@ func (f folder) state(generation uint64) string {
 // identity says whose disk this is. It is written last and removed first, so a
 // folder that has one is complete.
 type identity struct {
-	// lineage is zero until the outpost is restored from a backup. Replicas of
-	// different lineages share no history, and ignore each other.
+	// lineage identifies the restoration that this group began with, and is zero if there was
+	// none. Replicas of different lineages share no history, and ignore each other.
 	lineage  uint64
 	id       uint64
 	replicas int
@@ -178,8 +178,8 @@ func (f folder) states() ([]string, error) {
 	return paths, err
 }
 
-// tidy makes what the last process left durable, and then leaves the machine
-// just the folder of the given generation.
+// tidy makes what the last process left durable, and then removes every machine folder but that of
+// the given generation.
 func (f folder) tidy(generation uint64) error {
 	if err := disk.SyncDir(f.fs, f.dir); err != nil {
 		return err
@@ -216,8 +216,8 @@ func (f folder) dropIncoming() error {
 	return errors.Join(f.fs.RemoveAll(f.path(incomingName)), f.fs.RemoveAll(f.path(offeredName)))
 }
 
-// clear discards the replica. The machine's files become the start of the next
-// fetch, which keeps only the bytes that match its source.
+// clear discards the replica's data. It moves the machine's files to where the next snapshot will
+// be fetched, so that only the chunks that differ have to be copied.
 func (f folder) clear() error {
 	if err := disk.MakeDir(f.fs, f.dir); err != nil {
 		return err

@@ -1,15 +1,3 @@
-// Package raftgroup is an outpost's Raft group, as one replica runs it: the log,
-// snapshots and their transfer, linearizable reads, elections, and the rule
-// that a replica votes only from a disk known to be current (R10).
-//
-// Replicas have fixed slots. A replica whose disk can't be trusted gives up its
-// Raft id, and rejoins in the same slot under the next.
-//
-// The caller supplies the threads, the disk, the network and the state
-// machine. It passes what the network receives to Deliver, and calls
-// SaveSnapshot now and then, or the log grows for ever. Any goroutine may call
-// a Group's methods, and none of them waits. Callbacks run on the group's loops
-// or within the call, so they must not block.
 package raftgroup
 
 import (
@@ -23,8 +11,8 @@ import (
 )
 
 const (
-	// tick is the heartbeat interval. Timeouts count ticks and not time, so a
-	// replica that was itself held up doesn't blame the others.
+	// tick is the heartbeat interval. Timeouts count the ticks that actually ran, so a replica
+	// that was itself paused doesn't conclude that the others are down.
 	tick = 50 * time.Millisecond
 	// maxInbound bounds the bytes that have been delivered and not yet handled.
 	maxInbound = 32 << 20
@@ -41,8 +29,8 @@ type Group struct {
 	filesLoop loop.Loop // writes and copies snapshots
 	spareLoop loop.Loop // prepares and frees log segments
 
-	proposals intake[proposal]
-	reads     intake[read]
+	proposals requestQueue[proposal]
+	reads     requestQueue[read]
 	proposed  atomic.Int64 // bytes of proposals that await their outcome
 	inbound   atomic.Int64
 	applied   atomic.Uint64
@@ -53,14 +41,14 @@ type Group struct {
 	// held is the replica whose files are open.
 	held atomic.Pointer[replica]
 
-	replica *replica // nil while rejoining, or while the folder is being changed
-	rejoin  *rejoin
-	trust   trust
-	peers   []peer
-	run     uint64 // tells this process's hellos from those of earlier ones
-	hellos  uint64
-	ticks   int
-	ledAt   int // the last tick at which there was a leader
+	replica      *replica // nil while rejoining, or while the folder is being changed
+	rejoin       *rejoin
+	trust        trust
+	peers        []peer
+	run          uint64 // tells this process's hellos from those of earlier ones
+	hellos       uint64
+	ticks        int
+	leaderSeenAt int // the last tick at which there was a leader
 }
 
 // Start starts a replica. A folder that is missing, damaged or out of date is
@@ -123,100 +111,12 @@ func (g *Group) onTick() {
 	g.after(tick, g.onTick)
 	g.ticks++
 	if g.ticks%helloTicks == 1 {
-		g.greetAll()
+		g.sendHellos()
 	}
 	if r := g.replica; r != nil && r.node != nil {
 		r.onTick()
 	}
 	g.publish()
-}
-
-// Deliver takes a message from the replica in slot from. It keeps msg, and never changes it.
-func (g *Group) Deliver(from int, msg []byte) {
-	if !g.isPeer(from) || g.halted.Load() {
-		return
-	}
-	e, err := openEnvelope(msg)
-	if err == nil && e.kind == kindGossip {
-		if g.config.OnGossip != nil {
-			g.config.OnGossip(from, e.body)
-		}
-		return
-	}
-	if err == nil && e.kind == kindDigest {
-		g.receiveDigest(from, e)
-		return
-	}
-	const taskSize = 256
-	size := int64(len(msg) + taskSize)
-	if g.inbound.Load() > maxInbound {
-		return
-	}
-	g.inbound.Add(size)
-	g.post(func() {
-		g.inbound.Add(-size)
-		if err == nil {
-			err = g.receive(from, e)
-		}
-		if err != nil {
-			g.peers[from].trouble = err.Error()
-		}
-	})
-}
-
-func (g *Group) receive(from int, e envelope) error {
-	r := g.replica
-	switch {
-	case e.kind == kindHello:
-		return g.onHello(from, e)
-	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
-		return nil
-	case e.kind == kindRaft:
-		return r.onMessage(from, e.body)
-	case e.kind == kindChunk && r.logPaused(g.config.Slot):
-	case e.kind != kindAside:
-		r.onTransfer(from, e)
-	case g.config.OnForward != nil:
-		g.config.OnForward(e.body)
-	}
-	return nil
-}
-
-func (g *Group) isPeer(slot int) bool {
-	return slot >= 0 && slot < g.config.Replicas && slot != g.config.Slot
-}
-
-// Gossip sends data to the fellow replicas, at most once and whatever state the group is in.
-func (g *Group) Gossip(data []byte) {
-	msg := append(newEnvelope(kindGossip, 0, len(data)), data...)
-	for slot := range g.config.Replicas {
-		if g.isPeer(slot) {
-			g.config.Transport.Send(slot, LaneControl, msg)
-		}
-	}
-}
-
-// ForwardToLeader sends data to the leader outside the log, if another replica leads. It may be lost.
-func (g *Group) ForwardToLeader(data []byte) {
-	g.post(func() {
-		if r := g.replica; r != nil && r.node != nil && g.isPeer(slotOf(r.soft.Lead)) && !r.logPaused(g.config.Slot) {
-			g.config.Transport.Send(slotOf(r.soft.Lead), LaneBulk, append(newEnvelope(kindAside, r.identity.lineage, len(data)), data...))
-		}
-	})
-}
-
-// PeerDown says that a connection from the replica in slot has closed. It is
-// only a hint, and a false one does no harm.
-func (g *Group) PeerDown(slot int) {
-	if !g.isPeer(slot) {
-		return
-	}
-	g.post(func() {
-		g.peers[slot].upUntil = 0
-		if r := g.replica; r != nil && r.node != nil {
-			r.onPeerDown(slot)
-		}
-	})
 }
 
 // Damaged says that the machine has found its files damaged. The replica stops

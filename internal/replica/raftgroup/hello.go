@@ -11,8 +11,8 @@ const (
 	helloTicks = 2
 	// upTicks is how long a peer counts as up after its last hello.
 	upTicks = 12
-	// steadyTicks is how long a process must keep asking to rejoin. A late
-	// message from one that has since been replaced then removes nobody.
+	// steadyTicks is how long a process must keep asking to rejoin before the leader acts.
+	// Otherwise one late message from a process that is long gone could remove a healthy member.
 	steadyTicks = 3
 )
 
@@ -22,15 +22,17 @@ type standing byte
 const (
 	standingEmpty   standing = iota // it has nothing that it trusts, and is rejoining
 	standingUnsure                  // it has no witness
-	standingCurrent                 // it has all that it ever answered for
+	standingCurrent                 // it has every vote and entry that it ever acknowledged
 	standings
 )
 
-// hello is what replicas keep telling each other outside Raft.
+// hello is the message that replicas send each other every helloTicks, outside Raft. It shows that
+// the sender is up, and how far its disk has got.
 type hello struct {
+	// run is a random id of the sender's process, and serial counts its hellos.
 	run, serial uint64
-	// echo is the receiver's run. It proves that the rest is no older than the
-	// receiver's process, and covers all that the sender had by then.
+	// echo repeats the receiver's run. It proves that this hello was made after the receiver's
+	// process started, and that it covers everything that the sender had received by then.
 	echo     uint64
 	standing standing
 
@@ -41,7 +43,7 @@ type hello struct {
 	leading  bool
 	members  members
 
-	// A rejoining replica asks, with ticket, to replace this id.
+	// A rejoining replica asks to replace the member whose id is replaces. See member.ticket.
 	ticket, replaces uint64
 }
 
@@ -69,25 +71,26 @@ func decodeHello(body []byte) (hello, error) {
 // peer is what is known of the replica in another slot.
 type peer struct {
 	hello hello
-	// since is the tick at which its run was first heard.
+	// since is the tick at which its current run was first heard. It counts as up until the tick
+	// upUntil.
 	since, upUntil int
-	// echo is the peer's run, once this replica's disk has all that it had been sent before.
+	// echo is the run to repeat in hellos to the peer. See replica.echo.
 	echo uint64
-	// trouble is why the peer's last message was refused.
-	trouble string
+	// refusal is why the peer's last message was refused.
+	refusal string
 }
 
 func (g *Group) isUp(slot int) bool { return g.ticks < g.peers[slot].upUntil }
 
-func (g *Group) greetAll() {
+func (g *Group) sendHellos() {
 	for slot := range g.peers {
 		if g.isPeer(slot) {
-			g.greet(slot)
+			g.sendHello(slot)
 		}
 	}
 }
 
-func (g *Group) greet(slot int) {
+func (g *Group) sendHello(slot int) {
 	p := &g.peers[slot]
 	g.hellos++
 	h := hello{run: g.run, serial: g.hellos, echo: p.echo}
@@ -108,8 +111,8 @@ func (g *Group) greet(slot int) {
 	default:
 		return // between two replicas, with a disk that is neither open nor given up
 	}
-	const roomy = 160
-	g.config.Transport.Send(slot, LaneControl, h.append(newEnvelope(kindHello, lineage, roomy)))
+	const helloSize = 160
+	g.config.Transport.Send(slot, LaneControl, h.append(newEnvelope(kindHello, lineage, helloSize)))
 }
 
 func (g *Group) onHello(from int, e envelope) error {
@@ -132,11 +135,11 @@ func (g *Group) onHello(from int, e envelope) error {
 	if isNew {
 		p.since = g.ticks
 	}
-	p.hello, p.upUntil, p.trouble = h, g.ticks+upTicks, ""
+	p.hello, p.upUntil, p.refusal = h, g.ticks+upTicks, ""
 	switch {
 	case g.rejoin != nil:
 		if isNew {
-			g.greet(from)
+			g.sendHello(from)
 		}
 		g.seekAdmission(e.lineage, h.members)
 	case r == nil:
@@ -151,15 +154,15 @@ func (g *Group) onHello(from int, e envelope) error {
 		}
 		if h.echo == g.run && !g.trust.current {
 			g.trust.hear(from, &h)
-			g.weighTrust()
+			g.updateTrust()
 		}
 	}
 	return nil
 }
 
-// echo answers a peer's new run once every write queued so far is on disk. An
-// answer that the peer gave in an earlier life may still be counted, and this
-// way the hello shows whatever that answer was about.
+// echo starts to repeat a peer's new run in hellos, once every write queued so far is on disk. A
+// vote or acknowledgement from the peer's previous process may still be counted. Waiting for the
+// disk ensures that the hello shows the term or entries that it was about.
 func (r *replica) echo(slot int) {
 	p := &r.g.peers[slot]
 	run := p.hello.run
@@ -170,6 +173,6 @@ func (r *replica) echo(slot int) {
 	r.flush()
 	r.queued.then = append(r.queued.then, func() {
 		r.echoing[slot], p.echo = false, run
-		r.g.greet(slot)
+		r.g.sendHello(slot)
 	})
 }

@@ -30,7 +30,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		return nil, nil, err
 	}
 	r := newReplica(g, id, log, stored)
-	r.witnessed, err = checkWitness(c.Witness, r.mark())
+	r.witnessed, err = checkWitness(c.Witness, r.diskState())
 	if err == nil {
 		err = g.folder.tidy(stored.generation)
 	}
@@ -59,16 +59,16 @@ func (g *Group) begin(r *replica, snap *Snapshot) {
 		g.applied.Store(index)
 		return nil
 	}, nil)
-	g.weighTrust()
-	g.greetAll()
+	g.updateTrust()
+	g.sendHellos()
 	if r.node == nil && !r.justRestored() {
 		r.replay()
 	}
 }
 
-// retire stops the replica, if there is one. Once every loop has let go of the
-// folder, it calls then on the files loop.
-func (g *Group) retire(then func()) {
+// closeReplica stops the replica, if there is one. Once no loop uses the folder any more, it runs
+// the function then on the files loop.
+func (g *Group) closeReplica(then func()) {
 	if r := g.replica; r != nil {
 		g.replica = nil
 		r.stop()
@@ -94,7 +94,7 @@ func (g *Group) retire(then func()) {
 
 // reopen stops the replica, changes the folder, and starts a replica from it.
 func (g *Group) reopen(change func() error) {
-	g.retire(func() {
+	g.closeReplica(func() {
 		if err := change(); err != nil {
 			g.post(func() { g.fail(err) })
 			return

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -79,8 +77,8 @@ func (ms members) voters() (n int) {
 	return n
 }
 
-// durable reports whether a majority of the voters is a majority of the slots,
-// which is what an acknowledgement promises.
+// durable reports whether there are enough voters for any majority of them to be a majority of the
+// slots too. An acknowledgement promises that many disks.
 func (ms members) durable() bool { return ms.voters()/2 == len(ms)/2 }
 
 func (ms members) append(dst []byte) []byte {
@@ -109,31 +107,31 @@ func (m member) change() *pb.ConfChange {
 	return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(m.id)}
 }
 
-// era is the members from one index of the log on.
-type era struct {
+// configuration is the group's members from one index of the log on.
+type configuration struct {
 	from    uint64
 	members members
 }
 
-func (r *replica) members() members { return r.eras[len(r.eras)-1].members }
+func (r *replica) members() members { return r.configurations[len(r.configurations)-1].members }
 
 func (r *replica) isLearner() bool {
 	own := r.members()[r.g.config.Slot]
 	return own.id != r.identity.id || own.learner
 }
 
-// eraAt finds the era of an index that is at or after the snapshot's.
-func (r *replica) eraAt(index uint64) int {
-	i := len(r.eras) - 1
-	for r.eras[i].from > index {
+// configurationAt finds the configuration of an index that is at or after the snapshot's.
+func (r *replica) configurationAt(index uint64) int {
+	i := len(r.configurations) - 1
+	for r.configurations[i].from > index {
 		i--
 	}
 	return i
 }
 
-// proposeMember gives a slot to m, which adds or removes one voter at most.
-// Raft ignores the proposal unless every earlier change has been applied, so
-// one that takes effect was made from the members that it replaces.
+// proposeMember proposes to give a slot to m, which adds or removes at most one voter. Raft
+// ignores the proposal unless every earlier change has been applied, so a change never takes
+// effect on top of members other than those it was computed from.
 func (r *replica) proposeMember(m member) {
 	if r.g.ticks < r.nextChange {
 		return
@@ -141,7 +139,7 @@ func (r *replica) proposeMember(m member) {
 	r.nextChange = r.g.ticks + changeTicks
 	change := m.change()
 	change.Context = r.members().with(m).append(nil)
-	_ = r.node.ProposeConfChange(change) // tried again until it shows
+	_ = r.node.ProposeConfChange(change) // the caller retries until the members change
 }
 
 func (r *replica) applyMembers(e *pb.Entry) error {
@@ -165,71 +163,7 @@ func (r *replica) applyMembers(e *pb.Entry) error {
 			r.g.log.Info("members changed", "slot", slot, "id", m.id, "learner", m.learner, "index", e.GetIndex())
 		}
 	}
-	r.eras = append(r.eras, era{e.GetIndex(), next})
+	r.configurations = append(r.configurations, configuration{e.GetIndex(), next})
 	r.g.publish()
 	return nil
-}
-
-// admit replaces a slot's member with the learner that a rejoining peer asks to be.
-func (r *replica) admit(slot int, h *hello) {
-	ms := r.members()
-	was := ms[slot]
-	if h.replaces != was.id || h.ticket == was.ticket {
-		return
-	}
-	// Voters leave one at a time, or a majority of the rest would be too few disks.
-	if was.learner || ms.voters() == len(ms) {
-		r.proposeMember(member{id: was.id + idStep, ticket: h.ticket, learner: true})
-	}
-}
-
-// promote makes a voter of a learner that has what was committed a tick ago.
-func (r *replica) promote(slot int, progress tracker.Progress) {
-	m, p := r.members()[slot], &r.g.peers[slot]
-	if m.learner && r.g.isUp(slot) && p.hello.id == m.id && progress.Match > 0 && progress.Match >= r.earlierCommit {
-		m.learner = false
-		r.proposeMember(m)
-	}
-}
-
-// feedLearners sends learners only what is committed. After a power loss the
-// replicas vote only for the furthest log, which must therefore never be that of
-// a learner alone, since a learner can't stand.
-func (r *replica) feedLearners() {
-	if !r.leading() || len(r.forLearners) > maxReplicas*maxInflight {
-		r.forLearners = nil
-	}
-	var behind [maxReplicas]bool
-	r.forLearners = slices.DeleteFunc(r.forLearners, func(m *pb.Message) bool {
-		slot := slotOf(m.GetTo())
-		if m.GetTerm() != r.state.Term {
-			return true
-		}
-		if r.members()[slot].learner && (behind[slot] || m.GetIndex()+uint64(len(m.Entries)) > r.state.Commit) {
-			behind[slot] = true
-			return false
-		}
-		m.Commit = new(r.state.Commit) // so that one who has been promoted knows it
-		r.send(m)
-		return true
-	})
-}
-
-// learnCommit takes the commit index from a peer while there is no leader to
-// give it. If the leader died just after a promotion, the replicas that missed
-// it would otherwise never ask the new voter for its vote.
-func (r *replica) learnCommit(h *hello) {
-	// The terms must be equal, so that no leader from before the commit is ever followed again.
-	if r.node == nil || r.soft.Lead != raft.None || r.writing || h.standing == standingEmpty || h.term != r.state.Term {
-		return
-	}
-	known := h.commit
-	if last := r.log.Last(); last.Term == known.Term {
-		known.Index = min(known.Index, last.Index)
-	}
-	if known.Index > r.state.Commit && r.log.Has(known) {
-		// Only a heartbeat can tell Raft. Its answer, being for nobody, is dropped.
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(nobody), Term: new(h.term), Commit: new(known.Index)})
-		_ = r.node.ForgetLeader() // never fails
-	}
 }

@@ -17,7 +17,7 @@ const (
 	kindGossip
 	kindAsk
 	kindChunk
-	kindAside
+	kindForward
 	kindDigest
 	kinds
 )

@@ -68,7 +68,8 @@ func (g *Group) takeProposals() {
 	}
 }
 
-// propose relies on the flush after every task: lastIndex is Raft's own.
+// propose predicts each entry's index from lastIndex. That matches Raft's own, because the replica
+// is flushed after every task.
 func (r *replica) propose(batch []proposal) {
 	// Proposals of an earlier term whose entries were replaced here may yet
 	// commit from another replica's log.
@@ -82,7 +83,7 @@ func (r *replica) propose(batch []proposal) {
 		p.data, p.at = nil, raftlog.Point{Term: r.state.Term, Index: r.lastIndex + 1 + uint64(i)}
 	}
 	r.pending = append(r.pending, batch...)
-	if err := r.node.Step(m); err != nil { // the lead is being handed over
+	if err := r.node.Step(m); err != nil { // leadership is being handed over
 		r.pending = r.pending[:len(r.pending)-len(batch)]
 		for _, p := range batch {
 			r.g.refuse(p, ErrNotLeader)
@@ -90,8 +91,8 @@ func (r *replica) propose(batch []proposal) {
 	}
 }
 
-// claim settles the proposal, if any, that was made for a committed entry's index.
-func (r *replica) claim(committed raftlog.Point) (proposal, bool) {
+// settleProposal settles the proposal, if any, that was made for a committed entry's index.
+func (r *replica) settleProposal(committed raftlog.Point) (proposal, bool) {
 	if len(r.pending) == 0 || r.pending[0].at.Index != committed.Index {
 		return proposal{}, false
 	}

@@ -45,8 +45,8 @@ func TestSameSeedSameRun(t *testing.T) {
 	}
 }
 
-// storm is the state of the faults in one run.
-type storm struct {
+// faultRun is the state of the faults in one run.
+type faultRun struct {
 	*cluster
 	calm   bool
 	copies map[int]*vfs.MemFS
@@ -59,7 +59,7 @@ type storm struct {
 
 func runStorm(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
-	s := &storm{cluster: c, copies: map[int]*vfs.MemFS{}, lost: map[*node]int{}, latent: map[*node]bool{}}
+	s := &faultRun{cluster: c, copies: map[int]*vfs.MemFS{}, lost: map[*node]int{}, latent: map[*node]bool{}}
 	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
 	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
 	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
@@ -90,7 +90,7 @@ func runStorm(t *testing.T, seed uint64) *cluster {
 }
 
 // load sends proposals and reads to anyone who will take them, deposed leaders above all.
-func (s *storm) load() {
+func (s *faultRun) load() {
 	if s.calm {
 		return
 	}
@@ -107,7 +107,7 @@ func (s *storm) load() {
 }
 
 // forgive clears the replicas that are voters again, and have applied something new.
-func (s *storm) forgive() {
+func (s *faultRun) forgive() {
 	for n, then := range s.lost {
 		if n.process == nil || s.latent[n] || len(n.machine.values) <= then+20 {
 			continue
@@ -118,7 +118,7 @@ func (s *storm) forgive() {
 	}
 }
 
-func (s *storm) heal() {
+func (s *faultRun) heal() {
 	for _, n := range s.nodes {
 		n.isolate(false)
 		n.onWrite, n.diskDelay = nil, 0
@@ -129,7 +129,7 @@ func (s *storm) heal() {
 	}
 }
 
-func (s *storm) revive(n *node) {
+func (s *faultRun) revive(n *node) {
 	if n.process != nil {
 		return
 	}
@@ -140,7 +140,7 @@ func (s *storm) revive(n *node) {
 	delete(s.latent, n)
 }
 
-func (s *storm) note(n *node, what string) {
+func (s *faultRun) logFault(n *node, what string) {
 	if *trace {
 		fmt.Printf("at=%v FAULT slot %d: %s\n", s.sim.Now(), n.slot, what)
 	}
@@ -151,7 +151,7 @@ type fault struct {
 	do   func()
 }
 
-func (s *storm) strike(n *node) {
+func (s *faultRun) strike(n *node) {
 	faults := []fault{
 		{"heal", s.heal},
 		{"heal", s.heal},
@@ -178,25 +178,25 @@ func (s *storm) strike(n *node) {
 		faults = append(faults, s.diskFaults(n)...)
 	}
 	f := faults[s.rand.IntN(len(faults))]
-	s.note(n, f.name)
+	s.logFault(n, f.name)
 	f.do()
 }
 
 // atWrite fails one of the node's next few operations on its disk.
-func (s *storm) atWrite(n *node, also func()) {
+func (s *faultRun) atWrite(n *node, also func()) {
 	left := s.rand.IntN(60)
 	n.onWrite = func(op errorfs.Op) error {
 		if left--; left >= 0 {
 			return nil
 		}
-		s.note(n, "failing on "+op.Path)
+		s.logFault(n, "failing on "+op.Path)
 		n.onWrite = nil
 		also()
 		return errorfs.ErrInjected
 	}
 }
 
-func (s *storm) diskFaults(n *node) []fault {
+func (s *faultRun) diskFaults(n *node) []fault {
 	harm := func(do func()) func() {
 		return func() {
 			s.lost[n] = len(s.history)
@@ -212,7 +212,7 @@ func (s *storm) diskFaults(n *node) []fault {
 		return func() {
 			if paths := s.files(n.disk, dataDir); len(paths) > 0 {
 				path := paths[s.rand.IntN(len(paths))]
-				s.note(n, path)
+				s.logFault(n, path)
 				do(n.disk, path)
 			}
 		}

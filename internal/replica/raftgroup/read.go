@@ -20,8 +20,8 @@ type read struct {
 	index    uint64 // once a majority has confirmed it
 }
 
-// reader has one ReadIndex request out at a time. The reads that arrive
-// meanwhile share the next, since only a later request can answer for them.
+// reader keeps one ReadIndex request in flight at a time. Reads that arrive meanwhile share the
+// next request, because an earlier one could miss entries that were committed before they arrived.
 type reader struct {
 	queued, asked, confirmed []read
 	// request is random, so that no answer meant for an earlier process matches it.
@@ -78,7 +78,7 @@ func (r *replica) askForReads() {
 	}
 	rd.sent = true
 	// A sole voter would answer at once, with a commit index from before its restart.
-	if !r.leading() || r.announced != 0 {
+	if !r.leading() || r.leaderTerm != 0 {
 		r.node.ReadIndex(rd.request)
 	}
 }
@@ -94,7 +94,8 @@ func (rd *reader) confirm(s raft.ReadState) {
 	rd.asked = nil
 }
 
-// releaseReads queues the reads whose entries are queued, behind those entries.
+// releaseReads posts each confirmed read to the apply loop, once the entries that it must see have
+// been posted there.
 func (r *replica) releaseReads() {
 	ready := takeWhile(&r.reader.confirmed, func(rd read) bool { return rd.index <= r.dispatched.Index })
 	if len(ready) == 0 {

@@ -35,8 +35,8 @@ type replica struct {
 	stopped atomic.Bool
 	// broken says that the machine has failed, and must be given nothing more.
 	broken atomic.Bool
-	// machineLeads belongs to the apply loop.
-	machineLeads bool
+	// machineIsLeader belongs to the apply loop.
+	machineIsLeader bool
 
 	// node is nil until the replica may take part in Raft.
 	node *raft.RawNode
@@ -49,31 +49,31 @@ type replica struct {
 	writing bool
 	echoing [maxReplicas]bool
 
-	eras          []era
-	nextChange    int
-	earlierCommit uint64
-	forLearners   []*pb.Message
+	configurations []configuration
+	nextChange     int
+	earlierCommit  uint64
+	forLearners    []*pb.Message
 
 	// dispatched is the last entry handed to the apply loop.
 	dispatched raftlog.Point
-	// announced is the term for which the machine has been told to lead.
-	announced uint64
-	pending   []proposal
-	reader    reader
-	election  election
-	pace      pace
+	// leaderTerm is the term in which the machine has been told that it is the leader, or zero.
+	leaderTerm uint64
+	pending    []proposal
+	reader     reader
+	election   election
+	diskTimer  diskTimer
 	snapshots
 }
 
 func newReplica(g *Group, id identity, log *raftlog.Log, s *stored) *replica {
-	r := &replica{g: g, identity: id, log: log, eras: []era{{s.point.Index, s.members}}, dispatched: s.point}
+	r := &replica{g: g, identity: id, log: log, configurations: []configuration{{s.point.Index, s.members}}, dispatched: s.point}
 	r.snapshot, r.generation = s.point, s.generation
 	r.startTransfers(s)
 	return r
 }
 
-// resume takes up Raft's state where the log has it. The commit index is
-// written only along with other things, so the snapshot may be ahead of it.
+// resume loads Raft's state from the log. A new commit index is written only along with other
+// changes, so the snapshot may be ahead of it.
 func (r *replica) resume() {
 	r.state, r.lastIndex = r.log.State(), r.log.Last().Index
 	r.state.Commit = max(r.state.Commit, r.snapshot.Index)
@@ -110,7 +110,7 @@ func (r *replica) report(err error) { r.post(func() { r.g.fail(err) }) }
 
 func (r *replica) stop() {
 	r.stopped.Store(true)
-	r.announce(0)
+	r.setLeaderTerm(0)
 	r.abandon(len(r.pending), ErrUnknown)
 	r.reader.fail(ErrNoMajority)
 	r.endHandOver()
@@ -151,8 +151,8 @@ func (r *replica) onReady(ready raft.Ready) {
 	if ready.SoftState != nil {
 		r.soft = *ready.SoftState
 	}
-	if !r.leading() || r.announced != r.state.Term {
-		r.announce(0)
+	if !r.leading() || r.leaderTerm != r.state.Term {
+		r.setLeaderTerm(0)
 	}
 	for _, m := range ready.Messages {
 		switch {
@@ -165,7 +165,8 @@ func (r *replica) onReady(ready raft.Ready) {
 			}
 		case m.GetTo() == nobody:
 		case m.GetType() == pb.MsgVote:
-			// A peer with no witness learns from the candidates' disks which terms it may have voted in.
+			// Vote requests wait until the new term is on disk, because a peer with no witness
+			// learns from the candidates' disks which terms it may have voted in.
 			r.queued.responses = append(r.queued.responses, m)
 		case m.GetType() == pb.MsgApp && r.members()[slotOf(m.GetTo())].learner:
 			r.forLearners = append(r.forLearners, m)
@@ -205,7 +206,8 @@ func (r *replica) send(m *pb.Message) {
 	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, m))
 }
 
-// step ignores Raft's refusals, which are all of messages from removed members.
+// step gives Raft a message. It ignores the error, since Raft refuses only messages from removed
+// members.
 func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 
 func (r *replica) onMessage(from int, body []byte) error {
@@ -216,15 +218,15 @@ func (r *replica) onMessage(from int, body []byte) error {
 	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
 		return nil
 	}
-	if !r.dropsWhilePaused(m) && r.admits(m) {
+	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {
 		r.step(m)
 		r.observe(m)
 	}
 	return nil
 }
 
-// admits decides whether Raft sees a message.
-func (r *replica) admits(m *pb.Message) bool {
+// passesToRaft decides whether Raft sees a message.
+func (r *replica) passesToRaft(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		acknowledged := raftlog.Point{Term: m.GetLogTerm(), Index: m.GetCommit()}
@@ -239,7 +241,7 @@ func (r *replica) admits(m *pb.Message) bool {
 	case pb.MsgTimeoutNow:
 		return r.g.trust.current
 	case pb.MsgReadIndex:
-		return len(m.Entries) == 1 && r.announced != 0
+		return len(m.Entries) == 1 && r.leaderTerm != 0
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp, pb.MsgReadIndexResp:
 	default:
 		return false
@@ -261,14 +263,14 @@ func (r *replica) onTick() {
 			r.promote(slot, progress)
 		}
 		r.watchOwnDisk()
-		r.leaveIfShortOfSpace()
+		r.yieldIfShortOfSpace()
 		r.earlierCommit = r.state.Commit
 	} else {
 		r.watchLeader()
 	}
 	r.expireProposals()
 	r.expireReads()
-	r.leaveIfSpoilt()
+	r.rejoinIfDamaged()
 }
 
 // progress is the leader's view of each slot.

@@ -40,14 +40,14 @@ func TestOneSlowDiskCostsNoThroughput(t *testing.T) {
 					took, after := c.sim.Now()-began, c.sequential(3*time.Second)/3
 					t.Logf("%d a second before, and %d after %v", before, after, took)
 					c.require(after > before*3/4, "%d values a second fell to %d", before, after)
-					c.require(c.leader().group.Status().Term == term, "the lead moved more than it had to")
+					c.require(c.leader().group.Status().Term == term, "leadership moved more than it had to")
 				})
 			}
 		}
 	}
 }
 
-func TestLeaderKeepsTheLeadUnlessItsDiskIsFarSlower(t *testing.T) {
+func TestLeaderKeepsLeadershipUnlessItsDiskIsFarSlower(t *testing.T) {
 	for name, delay := range map[string]func(c *cluster, leader, n *node) time.Duration{
 		"all slow":    func(*cluster, *node, *node) time.Duration { return 200 * ms },
 		"all erratic": func(c *cluster, _, _ *node) time.Duration { return c.upTo(300 * ms) },
@@ -68,7 +68,7 @@ func TestLeaderKeepsTheLeadUnlessItsDiskIsFarSlower(t *testing.T) {
 			t.Parallel()
 			c := startedCluster(t, 1, 3)
 			leader := c.leader()
-			c.require(c.termsWithDisks(20*time.Second, func(n *node) time.Duration { return delay(c, leader, n) }) == 0, "the lead moved")
+			c.require(c.termsWithDisks(20*time.Second, func(n *node) time.Duration { return delay(c, leader, n) }) == 0, "leadership moved")
 		})
 	}
 }

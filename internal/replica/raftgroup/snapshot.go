@@ -5,16 +5,9 @@ import (
 	"fmt"
 	"syscall"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
-
-// maxTransferTasks bounds the transfer messages that wait for the files loop.
-const maxTransferTasks = 4 * maxReplicas
 
 // snapshots is a replica's part in saving, serving and fetching snapshots.
 type snapshots struct {
@@ -25,8 +18,8 @@ type snapshots struct {
 	transferTasks int
 	// failures counts the fetches that came to nothing.
 	failures int
-	// spoilt is damage that serving a snapshot has brought to light.
-	spoilt error
+	// snapshotDamage is set when serving a snapshot has found its files damaged.
+	snapshotDamage error
 
 	// These belong to the files loop.
 	files   []transfer.File // of the snapshot on disk
@@ -54,8 +47,8 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 			done(ErrSuperseded)
 			return
 		}
-		r.eras = r.eras[r.eraAt(snap.Index):]
-		s := &stored{point: raftlog.Point{Index: snap.Index}, state: snap.State, generation: r.generation, members: r.eras[0].members}
+		r.configurations = r.configurations[r.configurationAt(snap.Index):]
+		s := &stored{point: raftlog.Point{Index: snap.Index}, state: snap.State, generation: r.generation, members: r.configurations[0].members}
 		s.point.Term, _ = r.log.Term(snap.Index)
 		r.snapshot = s.point
 		fetching := r.fetching
@@ -63,8 +56,8 @@ func (g *Group) SaveSnapshot(snap Snapshot, done func(error)) {
 	})
 }
 
-// save runs on the files loop. fetching is the Raft loop's word, since a fetch
-// that has ended here may still be waiting there to be installed.
+// save runs on the files loop. The Raft loop supplies fetching, because a fetch that has ended on
+// this loop may still be waiting there to be installed.
 func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 	if r.stopped.Load() {
 		return ErrSuperseded
@@ -112,144 +105,7 @@ func (r *replica) compact(covered uint64) {
 	})
 }
 
-// offerSnapshot tells a follower that the log no longer has what it needs. The
-// follower fetches a snapshot by itself and restarts from it. It then accepts
-// the repeated offer like an empty append, and Raft carries on from there. So
-// the leader keeps no state about a transfer.
-func (r *replica) offerSnapshot(slot int, progress tracker.Progress) {
-	if base := r.log.Base(); r.g.isUp(slot) && progress.Next <= base.Index {
-		r.send(&pb.Message{
-			Type: pb.MsgSnap.Enum(), From: new(r.identity.id), To: new(r.members()[slot].id), Term: new(r.state.Term),
-			Index: new(base.Index), LogTerm: new(base.Term), Commit: new(base.Index),
-		})
-	}
-}
-
-// onOffer turns an offer into an empty append, and starts a fetch if it is needed.
-func (r *replica) onOffer(m *pb.Message) {
-	m.Type = pb.MsgApp.Enum()
-	if r.fetching || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
-		return
-	}
-	r.fetching = true
-	from := r.pickSource(slotOf(m.GetFrom()))
-	r.g.log.Info("fetching a snapshot", "from", from)
-	r.onFiles(func() { r.fetcher.Start(from) })
-}
-
-// pickSource starts with the leader, and moves on after each failure, since
-// the leader's copy may be the damaged one.
-func (r *replica) pickSource(leader int) int {
-	sources := []int{leader}
-	for slot := range r.g.peers {
-		if h := &r.g.peers[slot].hello; slot != leader && r.g.isUp(slot) && h.applied > r.state.Commit {
-			sources = append(sources, slot)
-		}
-	}
-	return sources[r.failures%len(sources)]
-}
-
-func (r *replica) lacks(p raftlog.Point) bool { return p.Index > r.state.Commit && !r.log.Has(p) }
-
-func (r *replica) onFiles(task func()) {
-	r.g.filesLoop.Post(func() {
-		if !r.stopped.Load() {
-			task()
-		}
-	})
-}
-
-func (r *replica) onTransfer(from int, e envelope) {
-	if r.transferTasks >= maxTransferTasks {
-		return
-	}
-	r.transferTasks++
-	r.onFiles(func() {
-		defer r.post(func() { r.transferTasks-- })
-		if e.kind == kindChunk {
-			r.fetcher.Deliver(from, e.body)
-			return
-		}
-		reply, err := r.source.Serve(from, newEnvelope(kindChunk, r.identity.lineage, 0), e.body)
-		if errors.Is(err, disk.ErrCorrupt) {
-			r.post(func() { r.spoilt = err })
-		} else if err != nil {
-			r.report(fmt.Errorf("serve a snapshot: %w", err))
-		}
-		if reply != nil {
-			r.g.config.Transport.Send(from, LaneBulk, reply)
-		}
-	})
-}
-
-// leaveIfSpoilt rejoins once the others can spare this replica. A peer was
-// fetching from it, so leaving at once could take the majority away for good.
-// Meanwhile its log is sound, and another replica can lead and serve that peer.
-func (r *replica) leaveIfSpoilt() {
-	if r.spoilt == nil {
-		return
-	}
-	g, ready := r.g, 0
-	for slot := range g.peers {
-		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.commit.Index >= r.snapshot.Index {
-			ready++
-		}
-	}
-	if ready > len(g.peers)/2 && r.members().voters() == len(g.peers) {
-		g.fail(r.spoilt)
-	} else if r.leading() && g.ticks%stalledTicks == 0 {
-		r.transferLead()
-	}
-}
-
 func (r *replica) publishSnapshot(s *stored) {
 	r.files = s.files
 	r.source.Publish(s.point.Index, r.g.folder.path(snapshotName), r.g.folder.state(s.generation), s.files)
-}
-
-func (r *replica) startTransfers(s *stored) {
-	c, f := &r.g.config, r.g.folder
-	r.source = transfer.NewSource(c.FS, r.g.filesLoop)
-	r.publishSnapshot(s)
-	var offered raftlog.Point
-	r.fetcher = transfer.NewFetcher(transfer.Config{
-		FS: c.FS, Loop: r.g.filesLoop, Runtime: c.Runtime,
-		Head: f.path(offeredName), Dir: f.path(incomingName),
-		ChunkBytes: c.Options.ChunkBytes, Rate: c.Options.TransferRate,
-		Send: func(to int, ask []byte) {
-			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
-		},
-		List: func() ([]transfer.File, error) {
-			s, err := f.readSnapshot(f.path(offeredName))
-			if err != nil {
-				return nil, err
-			}
-			offered = s.point
-			return s.files, nil
-		},
-		Done: func(err error) {
-			point := offered
-			r.post(func() { r.onFetched(point, err) })
-		},
-	})
-}
-
-func (r *replica) onFetched(point raftlog.Point, err error) {
-	g := r.g
-	switch {
-	case errors.Is(err, transfer.ErrInterrupted) || errors.Is(err, disk.ErrCorrupt) || errors.Is(err, syscall.ENOSPC):
-		g.log.Warn("the snapshot will be fetched again", "error", err)
-		r.failures++
-		g.after(upTicks*tick, func() { r.fetching = false })
-	case err != nil:
-		g.fail(fmt.Errorf("fetch a snapshot: %w", err))
-	case !r.lacks(point) || r.leading():
-		r.failures++
-		r.fetching = false
-	default:
-		// The log is kept if it turns out to hold the snapshot's last entry,
-		// so nothing that could be committed is dropped.
-		g.log.Info("installing a snapshot", "index", point.Index)
-		g.reopen(func() error { return g.folder.install(r.generation + 1) })
-	}
 }

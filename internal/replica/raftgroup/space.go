@@ -14,7 +14,7 @@ type Space uint8
 // The levels of space, from best to worst.
 const (
 	SpaceEnough Space = iota
-	// SpaceLow has the replica give up the lead.
+	// SpaceLow makes the replica hand over leadership.
 	SpaceLow
 	// SpaceCritical also pauses its log. It still votes.
 	SpaceCritical
@@ -42,8 +42,9 @@ func (r *replica) standsAside(slot int) bool {
 	return able > len(g.peers)/2
 }
 
-// seemsCurrent gives a peer that has had no time to say hello the benefit of the
-// doubt, so that a replica which restarts on a full disk writes nothing meanwhile.
+// seemsCurrent reports whether a slot's disk is up and current. Just after a start it assumes so
+// of peers that have not been heard yet, so that a replica which restarts on a full disk writes
+// nothing meanwhile.
 func (g *Group) seemsCurrent(slot int) bool {
 	p := &g.peers[slot]
 	switch {
@@ -61,7 +62,7 @@ func (r *replica) logPaused(slot int) bool {
 }
 
 // dropsWhilePaused reports whether a message to or from this replica is dropped
-// because its log is paused. Heartbeats still tell it who leads. It leaves them
+// because its log is paused. Heartbeats still tell it who the leader is. It leaves them
 // unanswered, since each answer would have the leader send entries again.
 func (r *replica) dropsWhilePaused(m *pb.Message) bool {
 	switch m.GetType() {
@@ -71,8 +72,8 @@ func (r *replica) dropsWhilePaused(m *pb.Message) bool {
 	return false
 }
 
-func (r *replica) leaveIfShortOfSpace() {
+func (r *replica) yieldIfShortOfSpace() {
 	if r.standsAside(r.g.config.Slot) {
-		r.stepAside(SpaceEnough, "the disk is nearly full")
+		r.yieldLeadership(SpaceEnough, "the disk is nearly full")
 	}
 }

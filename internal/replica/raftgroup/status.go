@@ -67,7 +67,7 @@ func (g *Group) hasMajority() bool {
 			up++
 		}
 	}
-	return up > len(g.peers)/2 && (r.leading() || g.ticks-g.ledAt < electionTicks)
+	return up > len(g.peers)/2 && (r.leading() || g.ticks-g.leaderSeenAt < electionTicks)
 }
 
 func (g *Group) publish() {
@@ -79,13 +79,13 @@ func (g *Group) publish() {
 		s.Role = RoleRejoining
 	}
 	if s.Leader >= 0 {
-		g.ledAt = g.ticks
+		g.leaderSeenAt = g.ticks
 	}
 	s.HasMajority = g.hasMajority()
 	s.Why = g.why(s)
 	for slot := range g.peers {
-		if p := &g.peers[slot]; g.isPeer(slot) && p.trouble != "" {
-			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.trouble), "; ")
+		if p := &g.peers[slot]; g.isPeer(slot) && p.refusal != "" {
+			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.refusal), "; ")
 		}
 	}
 	g.status.Store(s)

@@ -14,7 +14,7 @@ import (
 // Raft, which has no way to return one.
 type unreadable struct{ err error }
 
-// storage shows Raft the log.
+// storage implements raft.Storage on top of the log.
 type storage struct{ r *replica }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {

@@ -10,10 +10,11 @@ import (
 
 // trust is what a replica knows about whether its disk is current (R10).
 //
-// Without a witness, the disk may be an old copy that has forgotten votes and
-// acknowledgements. The replica then stays out of Raft until its peers have
-// shown it enough. From then on it votes in no term that they had reached and
-// for no log behind theirs. Once its own log is level with theirs, it is current.
+// If the witness has no record of the disk, as after a reboot, the disk may be an old copy that
+// has forgotten votes and acknowledgements. The replica then stays out of Raft until it has heard
+// from every peer, or until oldCampaignsLost holds. From then on it casts no vote in a term that
+// the peers had already reached, nor for a log that is behind theirs. Once its own log has caught
+// up with theirs, it is current. journal/current-disks.md has the argument.
 type trust struct {
 	current bool
 	// shown is each peer's disk, as seen since this process started.
@@ -26,8 +27,9 @@ type shown struct {
 	last  raftlog.Point
 }
 
-// hear keeps the least that a peer has shown. Any one hello covers what this
-// replica may have forgotten, and a peer can lose an uncommitted tail.
+// hear records the highest term and the shortest log that a peer has shown. The shortest is
+// enough, because every hello covers all that this replica may have forgotten. A longer one might
+// never be reached, because a peer can lose an uncommitted tail.
 func (t *trust) hear(slot int, h *hello) {
 	s := &t.shown[slot]
 	if !s.heard || h.last.Less(s.last) {
@@ -53,8 +55,8 @@ func (t *trust) allows(last raftlog.Point) bool {
 	return t.current || !last.Less(floor)
 }
 
-// checkWitness reports whether the witness knows the disk to be current. A disk
-// that it knows to be old is damage.
+// checkWitness reports whether the witness knows the disk to be current. If it knows the disk to
+// be old, the error wraps disk.ErrCorrupt.
 func checkWitness(w Witness, has witness.DiskState) (bool, error) {
 	saw, ok := w.Last()
 	if !ok || saw.Lineage != has.Lineage {
@@ -80,9 +82,9 @@ func (g *Group) unheard() (slots []int) {
 // oldCampaignsLost reports whether no campaign from before this process can still be won,
 // so that a vote which this replica has forgotten elects nobody.
 //
-// It needs a majority of current voters, all in one term, to hold an entry that their leader
-// made after it first showed its log here. A candidate from before then lacks that entry.
-// None of them has voted in a later term, and now none will vote for that candidate's log.
+// That holds once a majority of current voters, all in one term, have an entry that their leader
+// made after this process first saw the leader's log. Any earlier candidate lacks that entry.
+// Those voters have not voted in a later term, and will now refuse that candidate for its log.
 func (g *Group) oldCampaignsLost() bool {
 	term, _ := g.trust.floor()
 	backs := func(slot int) bool {
@@ -105,9 +107,9 @@ func (g *Group) oldCampaignsLost() bool {
 	return false
 }
 
-// outdateOldCampaigns has an idle leader add an empty entry, which a peer with no witness
-// may be waiting for in oldCampaignsLost. It is of use only if a majority can leave out
-// both that peer and another, and only once the peer has been shown the log without it.
+// outdateOldCampaigns makes an idle leader add an empty entry, which a peer with no witness may be
+// waiting for in oldCampaignsLost. That helps only in a group that has a majority without that
+// peer and one other. The entry must also come after the peer has seen the leader's log.
 func (r *replica) outdateOldCampaigns(slot int) {
 	p, n := &r.g.peers[slot], r.identity.replicas
 	if r.leading() && p.hello.standing == standingUnsure && n-2 > n/2 &&
@@ -116,8 +118,8 @@ func (r *replica) outdateOldCampaigns(slot int) {
 	}
 }
 
-// weighTrust lets the replica do as much as what is known of its disk allows.
-func (g *Group) weighTrust() {
+// updateTrust lets the replica do as much as what is known of its disk allows.
+func (g *Group) updateTrust() {
 	r, t := g.replica, &g.trust
 	term, floor := t.floor()
 	if r.node == nil {
@@ -133,20 +135,20 @@ func (g *Group) weighTrust() {
 		t.current = true
 		g.log.Info("the disk is current", "term", r.state.Term, "index", r.log.Last().Index)
 		r.queued.sync = true // so that the witness hears of it
-		r.queued.then = append(r.queued.then, g.greetAll)
+		r.queued.then = append(r.queued.then, g.sendHellos)
 	}
 }
 
-// spendVote moves up to the peers' term and votes for itself there, since it
-// may have forgotten a vote for another.
+// spendVote moves up to the peers' term and votes for this replica in it. It may have voted for
+// another in that term and forgotten, so it must not be free to vote again.
 func (r *replica) spendVote(term uint64) {
 	if term > r.state.Term || r.state.Term > 0 && r.state.Vote == 0 {
 		r.state.Term, r.state.Vote = max(term, r.state.Term), r.identity.id
 	}
 }
 
-// Vouch is an operator's word that this replica's disk is current, for when a
-// peer that it waits for is gone for good. If that is untrue, acknowledged
+// Vouch declares, on an operator's authority, that this replica's disk is current. It is for when
+// a peer that the replica waits for is gone for good. If the disk is in fact old, acknowledged
 // entries can be lost. It does nothing to a replica that is current already.
 func (g *Group) Vouch(done func(error)) {
 	g.post(func() {
@@ -158,47 +160,12 @@ func (g *Group) Vouch(done func(error)) {
 		if !g.trust.current {
 			g.log.Warn("an operator has vouched for the disk")
 			g.trust.current = true
-			g.weighTrust()
+			g.updateTrust()
 		}
 		r.queued.sync = true
 		r.queued.then = append(r.queued.then, func() {
 			g.publish()
 			done(nil)
 		})
-	})
-}
-
-// rejoin is the state of a replica that has given up its id.
-type rejoin struct {
-	cause    error
-	ticket   uint64
-	admitted bool
-}
-
-// startRejoin goes silent in Raft. The folder stays as it is until the others
-// have committed the removal, which proves that they can do without it.
-func (g *Group) startRejoin(cause error) {
-	g.log.Warn("rejoining the group", "cause", cause)
-	g.rejoin, g.trust = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}
-	g.retire(func() {})
-	g.greetAll()
-}
-
-// seekAdmission starts afresh once a peer's committed members carry this replica's ticket.
-func (g *Group) seekAdmission(lineage uint64, ms members) {
-	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket {
-		return
-	}
-	g.rejoin.admitted = true
-	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
-	g.log.Info("admitted as a learner", "id", id.id)
-	g.reopen(func() error {
-		if err := g.folder.clear(); err != nil {
-			return err
-		}
-		if err := g.config.Witness.Record(witness.DiskState{Lineage: id.lineage, ID: id.id}); err != nil {
-			return err
-		}
-		return g.folder.format(id)
 	})
 }

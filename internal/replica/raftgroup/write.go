@@ -7,13 +7,14 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
-// write is all that has gathered while the last write was syncing. It becomes
-// one record and one sync.
+// write collects what Raft asks to persist while the previous write is syncing. It becomes one
+// record and one sync.
 type write struct {
 	entries []*pb.Entry
 	// sync asks for a record even if nothing in it is new.
 	sync bool
-	// responses and then wait until the record is durable and witnessed.
+	// responses are sent, and the functions in then are called, once the record is durable and the
+	// witness has recorded it.
 	responses []*pb.Message
 	then      []func()
 }
@@ -31,7 +32,7 @@ func (w *write) waiting() bool {
 	return w.sync || len(w.entries) > 0 || len(w.responses) > 0 || len(w.then) > 0
 }
 
-func (r *replica) mark() witness.DiskState {
+func (r *replica) diskState() witness.DiskState {
 	state := r.log.State()
 	return witness.DiskState{
 		Lineage: r.identity.lineage, ID: r.identity.id, Seq: r.log.Seq(),
@@ -51,9 +52,9 @@ func (r *replica) startWrite() {
 		record.Prev.Index = w.entries[0].GetIndex() - 1
 		record.Prev.Term, _ = r.log.Term(record.Prev.Index)
 	}
-	mark := r.mark()
-	mark.Seq++
-	mark.Term, mark.Vote, mark.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
+	after := r.diskState()
+	after.Seq++
+	after.Term, after.Vote, after.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
 	current := r.g.trust.current
 	r.writing = true
 	r.g.logLoop.Post(func() {
@@ -62,7 +63,7 @@ func (r *replica) startWrite() {
 		}
 		err := r.log.Write(record)
 		if err == nil && current {
-			err = r.g.config.Witness.Record(mark)
+			err = r.g.config.Witness.Record(after)
 		}
 		if err != nil {
 			r.g.logFailed(err)
@@ -71,10 +72,10 @@ func (r *replica) startWrite() {
 		r.post(func() {
 			r.log.Publish(record)
 			r.writing = false
-			r.pace.written(r.log.Last().Index, r.g.config.Runtime.Now())
+			r.diskTimer.written(r.log.Last().Index, r.g.config.Runtime.Now())
 			r.finishWrite(&w)
 			if !r.g.trust.current {
-				r.g.weighTrust()
+				r.g.updateTrust()
 			}
 		})
 	})

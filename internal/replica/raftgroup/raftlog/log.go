@@ -32,8 +32,9 @@ const (
 	// cachedOverhead is about what a cached entry takes beyond its data.
 	cachedOverhead = 160
 	maxKeptBuffer  = 2 << 20
-	// quietRate is the log's growth, in bytes a second, up to which the disk has
-	// bandwidth to spare for filling the next segment with zeros.
+	// quietRate is the log's growth, in bytes a second, up to which the next segment is filled
+	// with zeros. Filling makes syncs quicker but doubles the bytes written, which a busy disk
+	// can't afford. journal/raft-log.md has the measurements.
 	quietRate = 8 << 20
 )
 
@@ -46,7 +47,7 @@ type Config struct {
 	Now  func() time.Duration
 	// Background prepares segments ahead of need.
 	Background loop.Loop
-	// Failed hears at once of an error there, which a later Write returns too.
+	// Failed is called as soon as preparing a segment fails. A later Write returns the error too.
 	Failed       func(error)
 	SegmentBytes int64
 	CacheBytes   int
@@ -234,8 +235,8 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	return entries, nil
 }
 
-// Retain gives the index to compact to if the entries after wanted are to be
-// kept, as far as those up to covered fit in maxBytes.
+// Retain gives the index to compact to, given a snapshot up to covered. It keeps the entries after
+// wanted, but no more than maxBytes or maxRetained of those that the snapshot covers.
 func (l *Log) Retain(wanted, covered uint64, maxBytes int64) uint64 {
 	held := int(covered - l.base.Index)
 	return l.base.Index + uint64(sort.Search(held, func(i int) bool {

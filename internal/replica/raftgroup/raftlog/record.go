@@ -71,8 +71,8 @@ func (r *Record) encode(buf []byte, s *segment, offset int64) []byte {
 	return buf
 }
 
-// foldSum adds the checksum that ends sealed to sums. The result ties entries
-// to their header: a torn write may leave intact entries of an older record.
+// foldSum mixes the checksum at the end of sealed into sums. The header stores the result, because
+// a torn write may leave intact entries of an older record behind a new header.
 func foldSum(sums uint32, sealed []byte) uint32 {
 	const odd = 0x9e3779b1
 	return sums*odd + le.Uint32(sealed[len(sealed)-disk.SumSize:])

@@ -47,7 +47,7 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 		return
 	}
 	t.running.Go(func() {
-		for sleep(ctx, pulse) {
+		for sleep(ctx, keepAliveEvery) {
 			if _, err := conn.Write([]byte{version}); err != nil {
 				return
 			}
@@ -59,7 +59,7 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 		}
 	})
 	if errors.Is(err, disk.ErrVersion) {
-		t.config.Log.Error("refused a fellow replica", "slot", from, "error", err)
+		t.config.Log.Error("refused another replica", "slot", from, "error", err)
 		sleep(ctx, deadAfter) // or its next try would fill the log
 	}
 	if !t.deaf.Load() {

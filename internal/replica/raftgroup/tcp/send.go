@@ -46,7 +46,7 @@ func (s *sender) enqueue(msg []byte) {
 	}
 }
 
-// take empties the queue, which then reuses spent.
+// take removes and returns the queued messages. The queue reuses the memory of spent.
 func (s *sender) take(spent [][]byte) [][]byte {
 	clear(spent)
 	s.mu.Lock()
@@ -84,7 +84,7 @@ func (s *sender) run() {
 		hangUp()
 		if s.lane == raftgroup.LaneControl && t.ctx.Err() == nil && cause(err) != logged {
 			logged = cause(err)
-			t.config.Log.Warn("no connection to a fellow replica", "slot", s.slot, "address", address, "error", err)
+			t.config.Log.Warn("no connection to another replica", "slot", s.slot, "address", address, "error", err)
 		}
 		s.take(nil) // stale by the time there is a connection
 		// Dial again when there is something to send, so a dead peer costs little.
@@ -93,7 +93,7 @@ func (s *sender) run() {
 		}
 		select {
 		case <-s.wake:
-		case <-time.After(pulse):
+		case <-time.After(keepAliveEvery):
 		case <-t.ctx.Done():
 			return
 		}
@@ -105,7 +105,7 @@ func (s *sender) write(ctx context.Context, conn *tls.Conn) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	s.transport.running.Go(func() { fail(awaitPulses(conn)) })
+	s.transport.running.Go(func() { fail(awaitKeepAlives(conn)) })
 
 	// A bufio.Writer keeps its first error for Flush.
 	out := bufio.NewWriterSize(conn, bufferSize)
@@ -129,7 +129,7 @@ func (s *sender) write(ctx context.Context, conn *tls.Conn) error {
 	}
 }
 
-func awaitPulses(conn net.Conn) error {
+func awaitKeepAlives(conn net.Conn) error {
 	buf := make([]byte, 16)
 	for {
 		if err := conn.SetReadDeadline(time.Now().Add(deadAfter)); err != nil {

@@ -22,10 +22,10 @@ const (
 	// connectTimeout bounds a dial or a handshake.
 	connectTimeout = 2 * time.Second
 	redialAfter    = 40 * time.Millisecond
-	// The receiver writes a byte every pulse. A sender that hears none for
-	// deadAfter dials again: after a partition, TCP's own retries take minutes.
-	pulse     = 500 * time.Millisecond
-	deadAfter = 3 * time.Second
+	// The receiver writes a keep-alive byte at this interval. A sender that hears none for
+	// deadAfter dials again, because after a partition TCP's own retries take minutes.
+	keepAliveEvery = 500 * time.Millisecond
+	deadAfter      = 3 * time.Second
 )
 
 // Credentials prove which slot each end holds. *folder.TLS has these methods.
@@ -35,7 +35,7 @@ type Credentials interface {
 	PeerSlot(tls.ConnectionState) (int, error)
 }
 
-// Receiver is where messages go. *group.Group has these methods.
+// Receiver is where messages go. *raftgroup.Group has these methods.
 type Receiver interface {
 	Deliver(from int, msg []byte)
 	PeerDown(slot int)
@@ -52,7 +52,7 @@ type Config struct {
 	Log         *slog.Logger
 }
 
-// Transport is a group.Transport. All its methods are safe for concurrent use.
+// Transport is a raftgroup.Transport. All its methods are safe for concurrent use.
 type Transport struct {
 	config  Config
 	ctx     context.Context
@@ -83,7 +83,7 @@ func New(c Config) *Transport {
 	return t
 }
 
-// Send implements group.Transport.
+// Send implements raftgroup.Transport.
 func (t *Transport) Send(to int, lane raftgroup.Lane, msg []byte) {
 	if !t.mute.Load() {
 		t.senders[to][lane].enqueue(msg)

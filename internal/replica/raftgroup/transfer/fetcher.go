@@ -56,7 +56,8 @@ type Fetcher struct {
 	file    vfs.File
 	// had is how many bytes the open file started with.
 	had int64
-	// own is the local bytes of the chunk asked for, and seen sums the file so far.
+	// own is this replica's copy of the chunk asked for, and seen is the checksum of the file so
+	// far.
 	own         []byte
 	seen        File
 	done, total atomic.Int64
@@ -140,7 +141,7 @@ func (f *Fetcher) send(tries int) error {
 	return nil
 }
 
-// open keeps what is in the file, unless it is too long to be a start of the one wanted.
+// open keeps the file's contents for reuse, unless it is longer than the file wanted.
 func (f *Fetcher) open(want File) (err error) {
 	fs := f.config.FS
 	f.seen = File{}

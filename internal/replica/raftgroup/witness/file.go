@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	version  = 1
-	markSize = 6 * 8
+	version   = 1
+	stateSize = 6 * 8
 )
 
 // File is the witness of a real machine: a small file in memory-backed
@@ -101,21 +101,21 @@ func resolve(path string) string {
 	return path
 }
 
-// Last gives the last mark noted since the machine booted, if there is one.
+// Last gives the last state recorded since the machine booted, if there is one.
 // Anything unreadable counts as none, which only makes the replica more careful.
 func (f *File) Last() (DiskState, bool) {
-	var mark DiskState
-	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+markSize+disk.SumSize), 0)
+	var state DiskState
+	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+stateSize+disk.SumSize), 0)
 	if err != nil || !bytes.HasPrefix(content, f.tag) {
-		return mark, false
+		return state, false
 	}
-	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, &mark)
-	return mark, err == nil
+	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, &state)
+	return state, err == nil
 }
 
-// Record remembers a mark.
-func (f *File) Record(mark DiskState) error {
-	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, &mark)
+// Record remembers the disk's state.
+func (f *File) Record(state DiskState) error {
+	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, &state)
 	if err != nil {
 		return err
 	}

@@ -14,14 +14,14 @@ func TestFile(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	noted := DiskState{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}
+	recorded := DiskState{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}
 	expect := func(network, dir string, want bool) {
 		t.Helper()
 		f, err := Open(network, dir)
 		must(err)
 		defer f.Close()
-		if mark, seen := f.Last(); seen != want || seen && mark != noted {
-			t.Fatalf("%s in %s: got %+v, %v", network, dir, mark, seen)
+		if state, seen := f.Last(); seen != want || seen && state != recorded {
+			t.Fatalf("%s in %s: got %+v, %v", network, dir, state, seen)
 		}
 	}
 	t.Cleanup(func() { must(Forget(dir)) })
@@ -30,7 +30,7 @@ func TestFile(t *testing.T) {
 	f, err := Open("one", dir)
 	must(err)
 	must(f.Record(DiskState{Seq: 1}))
-	must(f.Record(noted))
+	must(f.Record(recorded))
 	if _, err := Open("one", dir); err == nil {
 		t.Fatal("two processes share a witness")
 	}

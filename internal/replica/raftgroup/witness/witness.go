@@ -1,7 +1,7 @@
-// Package witness remembers, outside a replica's disk, how far that disk has
-// got (R10). An old copy of a disk looks valid from inside, so only such a
-// memory can expose it. A witness may forget, as it does at a reboot, but must
-// never give anything older than the last mark that it was told.
+// Package witness remembers, outside a replica's disk, how far that disk has got (R10). An old
+// copy of a disk looks valid by itself, so only an outside record can expose it. A witness may
+// forget everything, as it does at a reboot, but must never return a state older than the last one
+// recorded.
 package witness
 
 // DiskState is the state of a replica's disk after a sync.
@@ -16,15 +16,15 @@ type DiskState struct {
 // Memory is the witness of a simulated machine. Its zero value has seen
 // nothing, so a reboot is a new Memory. One goroutine may use it at a time.
 type Memory struct {
-	mark DiskState
-	seen bool
+	state DiskState
+	seen  bool
 }
 
-// Last gives the last mark noted, if there is one.
-func (m *Memory) Last() (DiskState, bool) { return m.mark, m.seen }
+// Last gives the last state recorded, if there is one.
+func (m *Memory) Last() (DiskState, bool) { return m.state, m.seen }
 
-// Record remembers a mark.
-func (m *Memory) Record(mark DiskState) error {
-	m.mark, m.seen = mark, true
+// Record remembers the disk's state.
+func (m *Memory) Record(state DiskState) error {
+	m.state, m.seen = state, true
 	return nil
 }

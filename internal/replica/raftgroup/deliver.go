@@ -1,0 +1,90 @@
+package raftgroup
+
+// Deliver takes a message from the replica in slot from. It keeps msg, and never changes it.
+func (g *Group) Deliver(from int, msg []byte) {
+	if !g.isPeer(from) || g.halted.Load() {
+		return
+	}
+	e, err := openEnvelope(msg)
+	if err == nil && e.kind == kindGossip {
+		if g.config.OnGossip != nil {
+			g.config.OnGossip(from, e.body)
+		}
+		return
+	}
+	if err == nil && e.kind == kindDigest {
+		g.receiveDigest(from, e)
+		return
+	}
+	const taskSize = 256
+	size := int64(len(msg) + taskSize)
+	if g.inbound.Load() > maxInbound {
+		return
+	}
+	g.inbound.Add(size)
+	g.post(func() {
+		g.inbound.Add(-size)
+		if err == nil {
+			err = g.receive(from, e)
+		}
+		if err != nil {
+			g.peers[from].refusal = err.Error()
+		}
+	})
+}
+
+func (g *Group) receive(from int, e envelope) error {
+	r := g.replica
+	switch {
+	case e.kind == kindHello:
+		return g.onHello(from, e)
+	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
+		return nil
+	case e.kind == kindRaft:
+		return r.onMessage(from, e.body)
+	case e.kind == kindChunk && r.logPaused(g.config.Slot):
+	case e.kind != kindForward:
+		r.onTransfer(from, e)
+	case g.config.OnForward != nil:
+		g.config.OnForward(e.body)
+	}
+	return nil
+}
+
+func (g *Group) isPeer(slot int) bool {
+	return slot >= 0 && slot < g.config.Replicas && slot != g.config.Slot
+}
+
+// Gossip sends data to the outpost's other replicas, at most once and whatever state the group is
+// in.
+func (g *Group) Gossip(data []byte) {
+	msg := append(newEnvelope(kindGossip, 0, len(data)), data...)
+	for slot := range g.config.Replicas {
+		if g.isPeer(slot) {
+			g.config.Transport.Send(slot, LaneControl, msg)
+		}
+	}
+}
+
+// ForwardToLeader sends data to the leader outside the log, if that is another replica. It may be lost.
+func (g *Group) ForwardToLeader(data []byte) {
+	g.post(func() {
+		if r := g.replica; r != nil && r.node != nil && g.isPeer(slotOf(r.soft.Lead)) && !r.logPaused(g.config.Slot) {
+			g.config.Transport.Send(slotOf(r.soft.Lead), LaneBulk, append(newEnvelope(kindForward, r.identity.lineage, len(data)), data...))
+		}
+	})
+}
+
+// PeerDown says that a connection from the replica in slot has closed. It is
+// only a hint, and a false one does no harm.
+func (g *Group) PeerDown(slot int) {
+	if !g.isPeer(slot) {
+		return
+	}
+	g.post(func() {
+		g.peers[slot].upUntil = 0
+		if r := g.replica; r != nil && r.node != nil {
+			r.onPeerDown(slot)
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package raftgroup
+
+import (
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
+)
+
+// rejoin is the state of a replica that has given up its id.
+type rejoin struct {
+	cause    error
+	ticket   uint64
+	admitted bool
+}
+
+// startRejoin withdraws the replica from Raft and asks the others for a new id. The folder stays
+// as it is until they have committed the removal of the old id, which proves that they can do
+// without it.
+func (g *Group) startRejoin(cause error) {
+	g.log.Warn("rejoining the group", "cause", cause)
+	g.rejoin, g.trust = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}
+	g.closeReplica(func() {})
+	g.sendHellos()
+}
+
+// seekAdmission empties the folder and takes the new id, once a peer's committed members carry
+// this replica's ticket.
+func (g *Group) seekAdmission(lineage uint64, ms members) {
+	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket {
+		return
+	}
+	g.rejoin.admitted = true
+	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
+	g.log.Info("admitted as a learner", "id", id.id)
+	g.reopen(func() error {
+		if err := g.folder.clear(); err != nil {
+			return err
+		}
+		if err := g.config.Witness.Record(witness.DiskState{Lineage: id.lineage, ID: id.id}); err != nil {
+			return err
+		}
+		return g.folder.format(id)
+	})
+}
