@@ -14,7 +14,7 @@ inline forgetAnswers(b) {
 	}
 }
 
-/* leave takes a process off its ballot. A closer gives its own up. */
+/* leave takes a process off the ballot that it promised. If it is the closer, that ballot is abandoned. */
 inline leave(p) {
 	if
 	:: at[p].promised && PROMISED(p).closer == p ->
@@ -48,7 +48,7 @@ inline halt(p) {
 	stop(p)
 }
 
-/* restore begins a new life. The backup's entries that weren't final come in as replays do. */
+/* restore begins a new life. The backup's entries that weren't final arrive later, like replayed messages. */
 inline restore(p, from, history) {
 	stop(p);
 	lives[HOME(p)] = lives[HOME(p)] + (RULE(NEW_LIFE) || lives[HOME(p)] == 1);
@@ -137,13 +137,13 @@ inline follow(p, b) {
 #define HEARD(p) answers[at[p].promised]
 
 /*
- * The highest accepted closing is adopted unless a witness proves that it was never decided. A
- * witness is a life that the closing leaves running or opens. It was in the quorum of every
+ * The highest accepted closing is adopted unless a refuter proves that it was never decided. A
+ * refuter is a life that the closing leaves running or opens. It was in the quorum of every
  * ballot for the closing, and yet has not accepted it.
  */
 #define LATEST(p) ballot[HEARD(p).accepted]
-#define SURVIVES(p, s) (HAS(HEARD(p).survivors, s) && !(RULE(WITNESS_NOT_CUT) && HAS(closing[LATEST(p).value].cuts, s)))
-#define REMEMBERS(p, s) (SURVIVES(p, s) || HEARD(p).lives[s] == closing[LATEST(p).value].lives[s] || !RULE(WITNESS_REMEMBERS))
+#define SURVIVES(p, s) (HAS(HEARD(p).survivors, s) && !(RULE(REFUTER_NOT_CUT) && HAS(closing[LATEST(p).value].cuts, s)))
+#define REMEMBERS(p, s) (SURVIVES(p, s) || HEARD(p).lives[s] == closing[LATEST(p).value].lives[s] || !RULE(REFUTER_REMEMBERS))
 #define REFUTES(s, p) (HAS(HEARD(p).from & ~LATEST(p).excused, s) && REMEMBERS(p, s) && HEARD(p).values[s] != LATEST(p).value)
 #define ADOPTS(p) (RULE(ADOPT) && HEARD(p).accepted && !OUTPOSTS(||, REFUTES, p))
 
@@ -182,7 +182,7 @@ inline invent(p) {
 	closing[n].needs = set;
 	closing[n].valid = LINEAGE(p).valid & (set | ~STREAMS(CUTS(p)));
 
-	/* No lost outpost's frontier was above `stamp`, or else nothing that is kept lies between. */
+	/* If a lost outpost's frontier was above `stamp`, then no kept entry lies between the two. */
 	stamp = HEARD(p).shown;
 	for (i : 0 .. entries - 1) {
 		stamp = (RULE(SHOWN_WITHOUT_SURVIVORS) && !HEARD(p).survivors && HAS(set, i) && entry[i].stamp > stamp -> entry[i].stamp : stamp)
@@ -291,7 +291,7 @@ inline learn(p, c) {
 	fi
 }
 
-/* An outpost halts if a lineage of its own root is longer than it can have helped to make. Any may have been reported. */
+/* An outpost halts on hearing of a lineage with its own root that was decided without it. It may hear of any lineage. */
 #define KNOWN(p) (LINEAGE(p).length + (RULE(COUNT_ACCEPTED) && at[p].accepted))
 #define MISSED(p, c) (at[p].up && !at[p].recovering && HAS(decided, c) && closing[c].length > KNOWN(p) && (closing[c].root == LINEAGE(p).root || !RULE(SAME_ROOT)))
 

@@ -16,8 +16,8 @@
 #define SURVIVOR_FIRST 3
 #define SHUN_LOSERS 4
 
-/* Note is the last word from a peer. At first it is a dead life's, which only has a lineage. */
-typedef Note {
+/* PeerStatus is the latest that was heard from a peer. At first it is from a dead life, and has only a lineage. */
+typedef PeerStatus {
 	byte lineage;
 	bool survivor;
 	bool teaches;
@@ -27,7 +27,7 @@ typedef Outpost {
 	byte lineage;
 	bool survivor;
 	bool gaveWay;
-	Note from[3]
+	PeerStatus from[3]
 }
 Outpost at[3];
 byte best; /* the lineage that must stand */
@@ -39,26 +39,26 @@ hidden byte date[4], i, j;
 #define RIGHT_CLOCKS (date[1] == 1 && date[2] == 2)
 #define NEWER(x, y) (RULE(BY_DATE) -> date[x] > date[y] : date[x] % 3 > date[y] % 3)
 
-/* An outpost's note from itself is always current. */
-#define NOTE(p, q) at[p].from[q]
-#define OUTRANKS(p, q, r) (RULE(SURVIVOR_FIRST) && NOTE(p, q).survivor != NOTE(p, r).survivor -> NOTE(p, q).survivor : NEWER(NOTE(p, q).lineage, NOTE(p, r).lineage))
-#define DIVERGED(p, q) (!PREFIX(NOTE(p, q).lineage, at[p].lineage) && !PREFIX(at[p].lineage, NOTE(p, q).lineage))
+/* An outpost's status of itself is always current. */
+#define STATUS(p, q) at[p].from[q]
+#define OUTRANKS(p, q, r) (RULE(SURVIVOR_FIRST) && STATUS(p, q).survivor != STATUS(p, r).survivor -> STATUS(p, q).survivor : NEWER(STATUS(p, q).lineage, STATUS(p, r).lineage))
+#define DIVERGED(p, q) (!PREFIX(STATUS(p, q).lineage, at[p].lineage) && !PREFIX(at[p].lineage, STATUS(p, q).lineage))
 #define WINS(p, q) (DIVERGED(p, q) && !OUTRANKS(p, 0, q) && !OUTRANKS(p, 1, q) && !OUTRANKS(p, 2, q))
-#define ECHOED(p) (!RULE(AWAIT_ECHOES) || NOTE(p, 0).echoes && NOTE(p, 1).echoes && NOTE(p, 2).echoes)
+#define ECHOED(p) (!RULE(AWAIT_ECHOES) || STATUS(p, 0).echoes && STATUS(p, 1).echoes && STATUS(p, 2).echoes)
 #define MUST_GIVE_WAY(p) (!at[p].survivor && ECHOED(p) && (WINS(p, 0) || WINS(p, 1) || WINS(p, 2)))
 
-#define RIVAL(p, r, q) (RULE(SHUN_LOSERS) && NOTE(p, r).lineage != at[p].lineage && OUTRANKS(p, r, q))
-#define AHEAD(p, q) (NOTE(p, q).lineage != at[p].lineage && PREFIX(at[p].lineage, NOTE(p, q).lineage))
-#define CAN_LEARN(p, q) (!at[p].survivor && NOTE(p, q).teaches && AHEAD(p, q) && !RIVAL(p, 0, q) && !RIVAL(p, 1, q) && !RIVAL(p, 2, q))
+#define RIVAL(p, r, q) (RULE(SHUN_LOSERS) && STATUS(p, r).lineage != at[p].lineage && OUTRANKS(p, r, q))
+#define AHEAD(p, q) (STATUS(p, q).lineage != at[p].lineage && PREFIX(at[p].lineage, STATUS(p, q).lineage))
+#define CAN_LEARN(p, q) (!at[p].survivor && STATUS(p, q).teaches && AHEAD(p, q) && !RIVAL(p, 0, q) && !RIVAL(p, 1, q) && !RIVAL(p, 2, q))
 
-#define LACKS(q, p) (LENGTH(NOTE(q, p).lineage) < LENGTH(at[q].lineage))
-#define NEWS(p, q) (p != q && (!NOTE(p, q).echoes || NOTE(p, q).lineage != at[q].lineage || NOTE(p, q).teaches != LACKS(q, p)))
+#define LACKS(q, p) (LENGTH(STATUS(q, p).lineage) < LENGTH(at[q].lineage))
+#define CAN_HEAR(p, q) (p != q && (!STATUS(p, q).echoes || STATUS(p, q).lineage != at[q].lineage || STATUS(p, q).teaches != LACKS(q, p)))
 
 inline hear(p, q) {
-	NOTE(p, q).lineage = at[q].lineage;
-	NOTE(p, q).survivor = at[q].survivor;
-	NOTE(p, q).teaches = LACKS(q, p);
-	NOTE(p, q).echoes = true
+	STATUS(p, q).lineage = at[q].lineage;
+	STATUS(p, q).survivor = at[q].survivor;
+	STATUS(p, q).teaches = LACKS(q, p);
+	STATUS(p, q).echoes = true
 }
 
 inline become(p, l) {
@@ -72,7 +72,7 @@ inline giveWay(p) {
 	check(GIVES_WAY_ONCE, !at[p].gaveWay || !RIGHT_CLOCKS);
 	at[p].gaveWay = RIGHT_CLOCKS;
 	for (i : 0 .. 2) {
-		NOTE(p, i).echoes = false
+		STATUS(p, i).echoes = false
 	}
 	become(p, 0)
 }
@@ -86,8 +86,8 @@ inline begin(ghost) {
 	for (i : 0 .. 2) {
 		best = (!at[0].survivor && at[i].lineage > best || i == 0 -> at[i].lineage : best);
 		for (j : 0 .. 2) {
-			NOTE(i, j).lineage = ghost;
-			NOTE(i, j).survivor = ghost != 0
+			STATUS(i, j).lineage = ghost;
+			STATUS(i, j).survivor = ghost != 0
 		}
 		hear(i, i)
 	}
@@ -96,8 +96,8 @@ inline begin(ghost) {
 
 #define me _pid
 #define FROM(q) \
-	STEP(NEWS(me, q) -> hear(me, q)) \
-	STEP(CAN_LEARN(me, q) -> j = (NOTE(me, q).lineage == 3 && at[me].lineage == 0 -> 1 : NOTE(me, q).lineage); become(me, j))
+	STEP(CAN_HEAR(me, q) -> hear(me, q)) \
+	STEP(CAN_LEARN(me, q) -> j = (STATUS(me, q).lineage == 3 && at[me].lineage == 0 -> 1 : STATUS(me, q).lineage); become(me, j))
 
 active [3] proctype outpost() provided (begun) {
 end:	do
@@ -106,7 +106,7 @@ end:	do
 	od
 }
 
-#define SURE_FROM(p, q) (NEWS(p, q) || CAN_LEARN(p, q))
+#define SURE_FROM(p, q) (CAN_HEAR(p, q) || CAN_LEARN(p, q))
 #define SURE(p) (SURE_FROM(p, 0) || SURE_FROM(p, 1) || SURE_FROM(p, 2) || MUST_GIVE_WAY(p))
 #define AGREED (at[0].lineage == at[1].lineage && at[1].lineage == at[2].lineage)
 #define PICK(x) if :: x = 0 :: x = 1 :: x = 2 :: x = 3 fi

@@ -26,7 +26,7 @@ hidden byte i;
 #define REACHES(p, q) (p != q && (p == 1 || q == 1 || CURRENT(1, q)))
 #define READS(p, q, s) ((RULE(READ_OUTRANKED) || CURRENT(p, q)) && at[q].echo[s] > at[p].echo[s])
 #define UNECHOED(p, q) (RULE(ECHO_THE_CURSOR) && at[p].cursor[q] > at[p].echo[q])
-#define NEWS(p, q) (REACHES(p, q) && (at[q].rank > at[p].cursor[q] || READS(p, q, 0) || READS(p, q, 1) || READS(p, q, 2)))
+#define CAN_HEAR(p, q) (REACHES(p, q) && (at[q].rank > at[p].cursor[q] || READS(p, q, 0) || READS(p, q, 1) || READS(p, q, 2)))
 #define OUTRANKED(p) (at[p].echo[p] > at[p].rank)
 
 inline see(p, q, seen) {
@@ -58,7 +58,7 @@ inline begin() {
 
 #define me _pid
 #define FROM(q) \
-	STEP(begun && NEWS(me, q) -> hear(me, q)) \
+	STEP(begun && CAN_HEAR(me, q) -> hear(me, q)) \
 	STEP(begun && me != q -> see(me, q, DEAD)) \
 	STEP(UNECHOED(me, q) -> at[me].echo[q] = at[me].cursor[q])
 
@@ -71,10 +71,10 @@ end:	do
 	od
 }
 
-/* Every step but a replay and the restart raises a bounded number, so it is enough that one is open. */
+/* Every step but a replay and the restart raises a bounded number, so it is enough to show that one such step is possible. */
 #define ANY_PAIR(F) (F(0, 1) || F(0, 2) || F(1, 0) || F(1, 2) || F(2, 0) || F(2, 1))
 #define IGNORES(p, q) (!CURRENT(p, q))
-#define SURE(p, q) (NEWS(p, q) || UNECHOED(p, q) || OUTRANKED(p))
+#define SURE(p, q) (CAN_HEAR(p, q) || UNECHOED(p, q) || OUTRANKED(p))
 
 active proctype properties() {
 end:	do

@@ -187,8 +187,8 @@ hidden byte i, j, n, set, stamp, other;
 #define NEW_LIFE 4
 #define NAME_LIVES 5
 #define ADOPT 6
-#define WITNESS_REMEMBERS 7
-#define WITNESS_NOT_CUT 8
+#define REFUTER_REMEMBERS 7
+#define REFUTER_NOT_CUT 8
 #define GATHER 9
 #define REHEARSE 10
 #define FLOOR_ABOVE_FINAL 11

@@ -81,7 +81,7 @@ inline finalize(p, e) {
 	remember(p)
 }
 
-/* remember notes what a backup made now would show, if anyone can still want one. */
+/* remember records what a backup made now would show, if anyone can still want one. */
 inline remember(p) {
 	if
 	:: HAS(losable[losses] | losable[losses + 1], HOME(p)) || losable[losses + 2] || COPIES && HOME(p) == 0 -> LINEAGE(p).backup[HOME(p)] = at[p].final

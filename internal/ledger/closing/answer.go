@@ -12,24 +12,28 @@ type Answer struct {
 	// Closings and Lineage are the length and the ID of its lineage.
 	Closings int
 	Lineage  uint64
-	// Root is the lineage's. Outposts with different roots may be on different branches, so neither can judge the other.
+	// Root is its lineage's Root. Outposts with different roots may be on different branches, so
+	// the lengths of their lineages can't be compared.
 	Root uint64
-	// Extended is the lineage's too.
+	// Extended is when its lineage's last closing was proposed.
 	Extended entry.Time
 	// Halted means that its disks can't be trusted, so it takes no part until it is restored.
 	Halted bool
 	// Checking has a bit for each stream in which a recovering outpost has yet to check its backup.
 	Checking uint64
 
-	// These are set while it has promised a ballot. Final and Heard are by stream:
-	// the entries that are final, and the highest number and watermark heard of.
+	// The fields from Final to Relied are set only while it has promised a ballot. Final is the
+	// number of final entries in each stream. Heard is the highest number and watermark that it
+	// has heard of in each stream.
 	Final      []entry.Number
 	FinalStamp entry.Stamp
 	Heard      []entry.Watermark
-	// Relied is by stream too: the watermark that it relies on, or else the first that an entry has broken.
+	// Relied is the watermark that it relies on for each stream. If an entry has broken one of the
+	// stream's watermarks, it is the first that was broken.
 	Relied []entry.Watermark
 
-	// Teaches is the end of its lineage, as far back as some peer lacks it. It follows the lineage After.
+	// Teaches is the closings at the end of its lineage that some peer still lacks. After is the
+	// ID of the lineage that they follow.
 	Teaches Lineage
 	After   uint64
 	// Ranks is by outpost: the highest rank that it has heard of.

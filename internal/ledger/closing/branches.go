@@ -10,8 +10,8 @@ import (
 // depend on the choice, since only a recovering outpost gives its lineage up, and
 // no closing is decided until all have the same one.
 
-// outranks reports whether a has the better claim that its lineage should stand. A
-// survivor's must, as it can't be given up. Otherwise the one that was extended last does.
+// outranks reports whether a's lineage should win over b's. A survivor's lineage wins, because a
+// survivor can't give it up. Otherwise the one that was extended last wins.
 func (a *Answer) outranks(b *Answer) bool {
 	switch {
 	case a.Halted != b.Halted:
@@ -22,9 +22,10 @@ func (a *Answer) outranks(b *Answer) bool {
 	return cmp.Or(cmp.Compare(a.Extended, b.Extended), cmp.Compare(a.Lineage, b.Lineage)) > 0
 }
 
-// overruled reports whether a recovering outpost must give its branch up, and how many closings
-// it keeps. That costs the payments made under the rest, so the outpost first waits until every
-// peer has echoed its rank. An earlier answer may be a dead life's, of a branch that no backup has.
+// overruled reports whether a recovering outpost must give its branch up, and how many closings it
+// keeps. Giving up loses the payments made under the other closings, so the outpost first waits
+// until every peer has echoed its rank. An answer without the echo may come from a life that has
+// since been lost, on a branch that no backup has.
 func (l *Leader) overruled() (shared int, _ bool) {
 	best := l.self()
 	for _, p := range l.Peers {
@@ -38,8 +39,8 @@ func (l *Leader) overruled() (shared int, _ bool) {
 	return l.diverged(best)
 }
 
-// diverged reports whether p has taught enough to show that its lineage parts
-// from this outpost's, and after how many closings.
+// diverged reports whether the closings that p has sent show its lineage to differ from this
+// outpost's, and how many closings the two share.
 func (l *Leader) diverged(p *Peer) (shared int, _ bool) {
 	shared = p.Closings - len(p.Teaches)
 	if shared < 0 || shared > len(l.Lineage) || l.Lineage[:shared].ID() != p.After {
@@ -54,8 +55,9 @@ func (l *Leader) diverged(p *Peer) (shared int, _ bool) {
 	return 0, false
 }
 
-// Knows is how many of a lineage's closings need not be taught to the outpost that gave this answer.
-// A recovering one that may be on another branch needs them all, to find where the two part.
+// Knows is how many of a lineage's closings need not be sent to the outpost that gave this answer.
+// A recovering outpost that may be on another branch needs them all, to find where the branches
+// diverge.
 func (a *Answer) Knows(lineage Lineage) int {
 	if _, prefix := lineage.Since(a.Lineage); a.Recovering && !prefix {
 		return 0
@@ -63,11 +65,11 @@ func (a *Answer) Knows(lineage Lineage) int {
 	return a.Closings
 }
 
-// mayBeOverruled reports whether p's lineage may have to give way to another peer's.
-// A recovering outpost doesn't learn from such a peer, or else two that gave
-// a branch up in turn could teach it to each other for ever.
+// mayBeOverruled reports whether p's lineage may have to give way to another peer's. A recovering
+// outpost doesn't learn closings from such a peer. Otherwise two outposts could take turns to give
+// a branch up and to learn it back from each other, for ever.
 func (l *Leader) mayBeOverruled(p *Peer) bool {
 	return slices.ContainsFunc(l.Peers, func(rival *Peer) bool {
-		return rival != nil && !l.level(rival) && rival.Root != p.Root && rival.outranks(&p.Answer)
+		return rival != nil && !l.sameLineage(rival) && rival.Root != p.Root && rival.outranks(&p.Answer)
 	})
 }

@@ -1,14 +1,18 @@
-// Package closing is the protocol by which the network ends the incarnations of
-// outposts that have lost their disks, and opens new ones (R14). It guarantees
-// that all outposts agree on where each old incarnation ends, that no survivor
-// loses a final entry, and that no kept entry spends a lost credit. No step of
-// that depends on time.
+// Package closing is the protocol by which the network ends the incarnations of outposts that have
+// lost their disks, and opens new ones (R14). It guarantees that all outposts agree on where each
+// old incarnation ends, that no survivor loses a final entry, and that no kept entry spends a lost
+// credit. None of these guarantees depends on timing.
 //
-// Each Closing is one round of Paxos whose quorum is every outpost. A restored
-// outpost opens a Ballot. Every outpost promises it, which stops its finality,
-// and answers with what it holds. The closer gathers the lost streams, and
-// proposes their cuts. An outpost accepts once it holds them. When all have, the
-// closing is decided. model/ has the same protocol for Spin.
+// Each Closing is one instance of Paxos whose quorum is every outpost. A restored outpost, called
+// the closer, opens a Ballot. Every outpost promises it, stops making entries final, and answers
+// with what it holds. The closer gathers the lost streams, and proposes a Cut for each. An outpost
+// accepts once it holds the entries that are kept. When all have accepted, the closing is decided.
+// model/ has the same protocol for Spin.
+//
+// A life is one run of an outpost from a restore on, and becomes an incarnation when a closing
+// opens it. An outpost is recovering from its restore until then. A survivor is an outpost that is
+// neither recovering nor halted. A reference is an outpost against whose copy of a stream a backup
+// is checked.
 //
 // The package does no I/O of its own. The caller must:
 //

@@ -14,7 +14,7 @@ type Streams interface {
 	Get(s entry.Outpost, n entry.Number) (_ entry.Entry, found bool, err error)
 }
 
-// Peer is the newest word from an outpost.
+// Peer is the newest information from an outpost.
 type Peer struct {
 	Answer
 	// Outdated means that it runs a release that knows no closings.
@@ -32,7 +32,8 @@ type Leader struct {
 	// Peers is by outpost, and nil where nothing has been heard. Peers[Home] needs only its Answer.
 	Peers   []*Peer
 	Streams Streams
-	// Unchecked is by stream, or nil. It marks those whose entries from the backup no witness has borne out yet.
+	// Unchecked is by stream, or nil. It is true where the references have not yet confirmed the
+	// backup's entries.
 	Unchecked []bool
 	Random    func() uint64
 	// Wall is the wall clock. It dates a closing, and decides nothing else.
@@ -47,7 +48,7 @@ type Reason uint8
 
 // The reasons, roughly in the order that they come up.
 const (
-	Unheard    Reason = iota + 1 // no word has come from the outposts
+	Unheard    Reason = iota + 1 // the outposts have not been heard from
 	Outdated                     // they must be upgraded
 	Halted                       // they must be restored
 	Unanswered                   // they have not promised the ballot
@@ -64,12 +65,12 @@ type Wait struct {
 
 func (l *Leader) self() *Peer { return l.Peers[l.Home] }
 
-// level reports whether p has been heard, and knows the same closings as this outpost.
-func (l *Leader) level(p *Peer) bool { return p != nil && p.Lineage == l.Lineage.ID() }
+// sameLineage reports whether p has been heard, and knows the same closings as this outpost.
+func (l *Leader) sameLineage(p *Peer) bool { return p != nil && p.Lineage == l.Lineage.ID() }
 
-func (l *Leader) survivor(p *Peer) bool { return l.level(p) && !p.Recovering && !p.Halted }
+func (l *Leader) survivor(p *Peer) bool { return l.sameLineage(p) && !p.Recovering && !p.Halted }
 
-// await names the outposts of which lacking is true.
+// await gives a Wait that lists the outposts for which lacking returns true.
 func (l *Leader) await(reason Reason, lacking func(o entry.Outpost, p *Peer) bool) (w Wait) {
 	for o, p := range l.Peers {
 		if lacking(entry.Outpost(o), p) {
@@ -118,7 +119,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 	}
 	switch {
 	case self.Recovering && named != self.Life:
-		if wait := l.awaitReaders(); wait.Reason != 0 {
+		if wait := l.awaitUpgrades(); wait.Reason != 0 {
 			return nil, wait, nil
 		}
 		return &Move{Promise: l.outbid(call)}, Wait{}, nil
@@ -127,12 +128,12 @@ func (l *Leader) next() (*Move, Wait, error) {
 	case highest == Ballot{}:
 		return nil, Wait{}, nil
 	case self.hasAccepted(highest):
-		return nil, l.await(Unaccepted, func(_ entry.Outpost, p *Peer) bool { return !l.level(p) || !p.hasAccepted(highest) }), nil
+		return nil, l.await(Unaccepted, func(_ entry.Outpost, p *Peer) bool { return !l.sameLineage(p) || !p.hasAccepted(highest) }), nil
 	case highest.Closer == l.Home:
 		return l.propose()
 	}
 	for _, p := range l.Peers {
-		if l.level(p) && p.hasAccepted(highest) {
+		if l.sameLineage(p) && p.hasAccepted(highest) {
 			return l.accept(p.Accepted)
 		}
 	}
@@ -143,7 +144,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 func (l *Leader) decided() *Closing {
 	accepted := l.self().Accepted
 	for _, p := range l.Peers {
-		if !l.level(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
+		if !l.sameLineage(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
 			accepted = nil
 		}
 		if p == nil || l.self().Recovering && l.mayBeOverruled(p) {
@@ -174,7 +175,7 @@ func (l *Leader) taughtBy(p *Peer) *Closing {
 func (l *Leader) highestCall() Call {
 	highest := Call{Lives: make([]entry.Incarnation, len(l.Peers))}
 	for _, p := range l.Peers {
-		if l.level(p) && p.Promised.Above(highest.Ballot) {
+		if l.sameLineage(p) && p.Promised.Above(highest.Ballot) {
 			highest = p.Promised
 		}
 	}
@@ -185,7 +186,7 @@ func (l *Leader) highestCall() Call {
 func (l *Leader) outbid(highest Call) *Call {
 	call := &Call{Ballot{Round: highest.Round + 1, Life: l.self().Life, Closer: l.Home}, slices.Clone(highest.Lives)}
 	for o, p := range l.Peers {
-		if l.level(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
+		if l.sameLineage(p) && p.Recovering && (call.Lives[o] == 0 || p == l.self()) {
 			call.Lives[o] = p.Life
 		}
 	}
@@ -209,9 +210,10 @@ func (l *Leader) rankAt(p *Peer) uint64 {
 	return p.Ranks[l.Home]
 }
 
-// awaitReaders holds a ballot back until every outpost is known to understand
-// one. Until then the others lose nothing by this outpost's restore.
-func (l *Leader) awaitReaders() Wait {
+// awaitUpgrades holds a ballot back until every outpost is known to run a release that understands
+// ballots. Promising one stops finality, so no outpost should promise a ballot that can't be
+// decided yet.
+func (l *Leader) awaitUpgrades() Wait {
 	if wait := l.await(Unheard, func(_ entry.Outpost, p *Peer) bool { return p == nil }); wait.Reason != 0 {
 		return wait
 	}

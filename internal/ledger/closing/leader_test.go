@@ -121,7 +121,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 			l.Peers[earth].Closings, l.Peers[earth].Lineage, l.Peers[earth].Teaches = 1, 3, Lineage{marsClosing(3)}
 		}, &Move{Lineage: decided.ID, Forget: NewLife(1000)}, Wait{}},
 
-		{"a backup is trusted once all survivors bear it out", atRest(mars), func(l *Leader) {
+		{"a backup is trusted once all references confirm it", atRest(mars), func(l *Leader) {
 			l.Unchecked = []bool{true, true, false}
 			l.Peers[ceres].Prefixes[earth] = Evidence{earth, 6, []byte{6}}
 		}, &Move{Trust: []entry.Outpost{mars}}, Wait{}},

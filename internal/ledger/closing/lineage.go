@@ -16,7 +16,8 @@ type Cut struct {
 	// Count entries are kept. Later numbers belong to the incarnation Opens.
 	Count entry.Number
 	Opens entry.Incarnation
-	// Floor is at or above every kept stamp and every watermark that anyone used. Opens stamps above it.
+	// Floor is at or above every kept stamp and every watermark that anyone used. The new
+	// incarnation stamps above it.
 	Floor entry.Stamp
 	// Issued is the highest number that the old incarnation is known to have given out. It may have given out more.
 	Issued entry.Number
@@ -35,7 +36,8 @@ type Closing struct {
 	// Proposed is the closer's wall clock, which may be wrong. It only ranks branches.
 	Proposed entry.Time
 	Cuts     []Cut
-	// Needs is by stream. A cut stream ends there. Of any other, it is all that a lost outpost can have seen.
+	// Needs is by stream. For a stream that is cut, it is the part that is kept. For any other, it
+	// covers all that a lost outpost can have seen.
 	Needs []Prefix
 	// Shown is at or above every frontier that a lost outpost can have had.
 	Shown entry.Stamp

@@ -11,7 +11,7 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	ballot := l.self().Promised.Ballot
 	for _, wait := range []Wait{
 		l.await(Halted, func(_ entry.Outpost, p *Peer) bool { return p != nil && p.Halted }),
-		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.level(p) || p.Promised.Ballot != ballot }),
+		l.await(Unanswered, func(_ entry.Outpost, p *Peer) bool { return !l.sameLineage(p) || p.Promised.Ballot != ballot }),
 	} {
 		if wait.Reason != 0 {
 			return nil, wait, nil
@@ -30,9 +30,9 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
 }
 
-// mayBeDecided gives the closing that an earlier ballot may have decided. That
-// took every outpost's acceptance, so one that has forgotten nothing since, and
-// has not accepted it, proves that it wasn't.
+// mayBeDecided gives the closing that an earlier ballot may have decided, or nil. A decision needs
+// every outpost's acceptance. So if an outpost that has lost nothing since has not accepted the
+// closing, it was not decided.
 func (l *Leader) mayBeDecided() *Closing {
 	var latest *Proposal
 	for _, p := range l.Peers {
@@ -44,7 +44,8 @@ func (l *Leader) mayBeDecided() *Closing {
 		return nil
 	}
 	for o, p := range l.Peers {
-		// An outpost that it cuts, and that isn't recovering, is an old copy that still runs.
+		// An outpost that the closing cuts, and that isn't recovering, is an old copy that still
+		// runs. It proves nothing.
 		_, cut := latest.Cut(entry.Outpost(o))
 		remembers := !p.Recovering && !cut || p.Opens(&latest.Closing, entry.Outpost(o))
 		if remembers && (p.Accepted == nil || p.Accepted.ID != latest.ID) {
@@ -54,8 +55,9 @@ func (l *Leader) mayBeDecided() *Closing {
 	return &latest.Closing
 }
 
-// seen is how much of a survivor's stream a lost outpost can have spent: what
-// there was at the promise, and whatever an old copy has made final since.
+// seen bounds how much of a survivor's stream a lost outpost can have spent from. That is the
+// stream's length when the survivor promised, or more if an old copy of an outpost has since made
+// more of it final.
 func (l *Leader) seen(s entry.Outpost) entry.Number {
 	count := l.Peers[s].AtPromise.Count
 	for _, p := range l.Peers {
@@ -66,7 +68,8 @@ func (l *Leader) seen(s entry.Outpost) entry.Number {
 	return count
 }
 
-// incomplete reports whether more of a stream is needed, or is to be had.
+// incomplete reports whether the closer must wait for more of a stream: because it needs more, or
+// because a peer holds the next entry of a lost stream.
 func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 	count := l.Streams.Count(s)
 	if l.unchecked(s) || !home.Recovering {
@@ -88,7 +91,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	for i, p := range l.Peers {
 		if s := entry.Outpost(i); !p.Recovering {
 			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)
-		} else if counts[s], err = l.inOrder(s); err != nil {
+		} else if counts[s], err = l.consistentCount(s); err != nil {
 			return nil, Wait{}, err
 		} else {
 			lost = append(lost, s)
@@ -124,10 +127,10 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	return c, Wait{}, nil
 }
 
-// inOrder is how much of a lost stream fits every survivor's final history and
+// consistentCount is how much of a lost stream fits every survivor's final history and
 // watermarks. It falls short of what is held if the stream's home had forked,
 // or if its last disk had entries that the other replicas never committed.
-func (l *Leader) inOrder(s entry.Outpost) (count entry.Number, err error) {
+func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error) {
 	var final entry.Number
 	for _, p := range l.Peers {
 		if !p.Recovering {

@@ -22,8 +22,9 @@ func (b Ballot) Above(other Ballot) bool {
 // Call is a ballot, and the lives that it would open.
 type Call struct {
 	Ballot
-	// Lives is by outpost, and 0 for a survivor. A life promises only a ballot that names
-	// it, so every promise that it relies on was made after its predecessor was lost.
+	// Lives is by outpost, and 0 for a survivor. A recovering outpost promises only a ballot that
+	// names its life. So every promise that it relies on was made after its previous life was
+	// lost.
 	Lives []entry.Incarnation
 }
 
@@ -66,17 +67,20 @@ type Move struct {
 	Learn *Closing `json:",omitempty"`
 	// Superseded means that another copy of this outpost has been restored, so this one must halt.
 	Superseded bool `json:",omitempty"`
-	// Missed is how many closings a peer knows. Not all had this copy's acceptance, so it must halt.
+	// Missed is how many closings a peer knows. Some were decided without this copy of the
+	// outpost, so it must halt.
 	Missed int `json:",omitempty"`
 
-	// Trust says that survivors bear out what the backup has of these streams, and Doubt that one contradicts it.
+	// Trust lists streams of the backup that all their references have confirmed. Doubt is a
+	// reference's evidence against a stream of the backup.
 	Trust []entry.Outpost `json:",omitempty"`
 	Doubt *Evidence       `json:",omitempty"`
 	// Forget is the life under which a recovering outpost begins again, with only the first
 	// Shared closings of its lineage. The rest were lost along with every outpost.
 	Forget entry.Incarnation `json:",omitempty"`
 	Shared int               `json:",omitempty"`
-	// Rank is the outpost's new place among its own lives, by which peers tell the newest report.
+	// Rank is the outpost's new rank. Later lives take higher ranks, so that peers can tell which
+	// report is the newest.
 	Rank uint64 `json:",omitempty"`
 }
 
@@ -87,7 +91,7 @@ type Evidence struct {
 	Chain  []byte
 }
 
-// Allows reports whether a move is still in order.
+// Allows reports whether a move is still valid.
 func (s *State) Allows(m *Move, lineage Lineage) bool {
 	switch {
 	case m.Lineage != lineage.ID():
@@ -121,7 +125,7 @@ func (s *State) Opens(c *Closing, home entry.Outpost) bool {
 	return ok && s.Recovering && cut.Opens == s.Life
 }
 
-// Learn ends the round that decided c.
+// Learn resets the state for the next closing, now that c is decided.
 func (s *State) Learn(c *Closing, home entry.Outpost) {
 	*s = State{Life: s.Life, Recovering: s.Recovering && !s.Opens(c, home)}
 }

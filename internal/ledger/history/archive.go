@@ -27,17 +27,17 @@ type Options struct {
 	BalancesEvery entry.Position
 }
 
-// Sheet locates a stored set of all final balances. The zero Sheet is the
+// BalanceSet locates a stored set of all final balances. The zero BalanceSet is the
 // empty set at position 0.
-type Sheet struct {
+type BalanceSet struct {
 	Position     entry.Position
 	Offset, Size int64
 }
 
-const sheetSize = 24
+const balanceSetSize = 24
 
-// Archive stores points and balances of the past. Reads are safe beside the
-// Finalizer, for positions that it has returned.
+// Archive stores points and balances of the past. It may be read while the Finalizer runs, for
+// positions that the Finalizer has already returned.
 type Archive struct {
 	fs               vfs.FS
 	dir              string
@@ -93,9 +93,9 @@ func (a *Archive) open() (err error) {
 
 // Check reads the point and the balances stored last before position, to find damage.
 func (a *Archive) Check(tip Tip, position entry.Position) error {
-	_, sheet, err := a.stored(min(position, tip.Position) / a.options.PointEvery)
+	_, set, err := a.stored(min(position, tip.Position) / a.options.PointEvery)
 	if err == nil {
-		_, err = a.balanceIn(sheet, 0)
+		_, err = a.balanceIn(set, 0)
 	}
 	return err
 }
@@ -112,22 +112,24 @@ func (a *Archive) Sync(tip Tip) ([]disk.File, error) {
 func (a *Archive) Files(tip Tip) []disk.File {
 	return []disk.File{
 		{Name: disk.Rewritten(pointsFile, a.rewinds), Size: int64(tip.Position/a.options.PointEvery) * a.recordSize()},
-		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Sheet.Offset + tip.Sheet.Size},
+		{Name: disk.Rewritten(balancesFile, a.rewinds), Size: tip.Balances.Offset + tip.Balances.Size},
 	}
 }
 
-func (a *Archive) recordSize() int64 { return int64(pointSize(a.streams) + sheetSize + disk.SumSize) }
+func (a *Archive) recordSize() int64 {
+	return int64(pointSize(a.streams) + balanceSetSize + disk.SumSize)
+}
 
-func (a *Archive) putPoint(p Point, latest Sheet) error {
+func (a *Archive) putPoint(p Point, latest BalanceSet) error {
 	record, _ := binary.Append(p.append(nil), binary.LittleEndian, latest) // has a fixed size
 	_, err := a.points.WriteAt(disk.Seal(record, 0), int64(p.Position/a.options.PointEvery-1)*a.recordSize())
 	return err
 }
 
 // stored reads the point at position i*PointEvery.
-func (a *Archive) stored(i entry.Position) (p Point, latest Sheet, err error) {
+func (a *Archive) stored(i entry.Position) (p Point, latest BalanceSet, err error) {
 	if i == 0 {
-		return Origin(a.streams), Sheet{}, nil
+		return Origin(a.streams), BalanceSet{}, nil
 	}
 	record, err := disk.ReadSealed(a.points, "a point of the history", make([]byte, a.recordSize()), int64(i-1)*a.recordSize())
 	if err != nil {
@@ -140,7 +142,7 @@ func (a *Archive) stored(i entry.Position) (p Point, latest Sheet, err error) {
 	return p, latest, err
 }
 
-func (a *Archive) putBalances(at entry.Position, after Sheet, balances iter.Seq2[entry.Account, entry.Amount]) (Sheet, error) {
+func (a *Archive) putBalances(at entry.Position, after BalanceSet, balances iter.Seq2[entry.Account, entry.Amount]) (BalanceSet, error) {
 	buf := wire.Uint(nil, at)
 	var previous entry.Account
 	for account, balance := range balances {
@@ -148,23 +150,23 @@ func (a *Archive) putBalances(at entry.Position, after Sheet, balances iter.Seq2
 		previous = account
 	}
 	buf = disk.Seal(buf, 0)
-	sheet := Sheet{Position: at, Offset: after.Offset + after.Size, Size: int64(len(buf))}
-	_, err := a.balances.WriteAt(buf, sheet.Offset)
-	return sheet, err
+	set := BalanceSet{Position: at, Offset: after.Offset + after.Size, Size: int64(len(buf))}
+	_, err := a.balances.WriteAt(buf, set.Offset)
+	return set, err
 }
 
-// scanSheet goes through a stored set of balances until visit returns false.
-func (a *Archive) scanSheet(sheet Sheet, visit func(entry.Account, entry.Amount) bool) error {
-	if sheet.Size == 0 {
+// scanBalances goes through a stored set of balances until visit returns false.
+func (a *Archive) scanBalances(set BalanceSet, visit func(entry.Account, entry.Amount) bool) error {
+	if set.Size == 0 {
 		return nil
 	}
-	data, err := disk.ReadSealed(a.balances, "a set of past balances", make([]byte, sheet.Size), sheet.Offset)
+	data, err := disk.ReadSealed(a.balances, "a set of past balances", make([]byte, set.Size), set.Offset)
 	if err != nil {
 		return err
 	}
 	r := wire.Reader{Rest: data}
-	if entry.Position(r.Uint()) != sheet.Position {
-		return disk.Corruptf("the balances of position %d are out of place", sheet.Position)
+	if entry.Position(r.Uint()) != set.Position {
+		return disk.Corruptf("the balances of position %d are out of place", set.Position)
 	}
 	for account := entry.Account(0); len(r.Rest) > 0; {
 		account += entry.Account(r.Int())
@@ -175,8 +177,8 @@ func (a *Archive) scanSheet(sheet Sheet, visit func(entry.Account, entry.Amount)
 	return r.Err()
 }
 
-func (a *Archive) balanceIn(sheet Sheet, account entry.Account) (balance entry.Amount, err error) {
-	err = a.scanSheet(sheet, func(other entry.Account, amount entry.Amount) bool {
+func (a *Archive) balanceIn(set BalanceSet, account entry.Account) (balance entry.Amount, err error) {
+	err = a.scanBalances(set, func(other entry.Account, amount entry.Amount) bool {
 		if other == account {
 			balance = amount
 		}
@@ -185,18 +187,18 @@ func (a *Archive) balanceIn(sheet Sheet, account entry.Account) (balance entry.A
 	return balance, err
 }
 
-// BalanceBefore gives an account's balance at the latest stored point, at or
-// before position, that has balances, and that point.
+// BalanceBefore finds the latest stored point, at or before position, that has a set of balances.
+// It gives the account's balance there, and the point.
 func (a *Archive) BalanceBefore(position entry.Position, account entry.Account) (entry.Amount, Point, error) {
-	_, sheet, err := a.stored(position / a.options.PointEvery)
+	_, set, err := a.stored(position / a.options.PointEvery)
 	if err != nil {
 		return 0, Point{}, err
 	}
-	p, _, err := a.stored(sheet.Position / a.options.PointEvery)
+	p, _, err := a.stored(set.Position / a.options.PointEvery)
 	if err != nil {
 		return 0, Point{}, err
 	}
-	balance, err := a.balanceIn(sheet, account)
+	balance, err := a.balanceIn(set, account)
 	return balance, p, err
 }
 

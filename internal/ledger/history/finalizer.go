@@ -10,7 +10,8 @@ import (
 // Tip is the end of the final history: all that a snapshot needs of it.
 type Tip struct {
 	Point
-	Sheet Sheet
+	// Balances is the latest stored set of balances. Snapshots know it by the name in the tag.
+	Balances BalanceSet `json:"Sheet"`
 	// Rewinds counts the times that the history has moved back. It names the archive's files.
 	Rewinds uint64 `json:",omitempty"`
 }
@@ -22,13 +23,13 @@ type Step struct {
 	Flows []Flow
 	// More means that the step stopped at its limit, short of the frontier.
 	More bool
-	// Fault is set if an entry would break a promise, which takes a fork or a
-	// bug elsewhere. The step then adds nothing, and the Finalizer is spent.
+	// Fault is set if an entry would break a promise, which only a fork or a bug elsewhere can
+	// cause. The step then adds nothing, and the Finalizer must not be used again.
 	Fault string
 }
 
-// worthSharing is the least number of entries for which other threads are worth waking.
-const worthSharing = 2048
+// minParallelEntries is the least number of entries that repays the cost of waking other threads.
+const minParallelEntries = 2048
 
 // Finalizer extends the final history, one step at a time.
 type Finalizer struct {
@@ -70,8 +71,8 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (S
 	}
 	for merge(); err == nil && len(items) > 0; {
 		taken, run := items, f.parallel
-		if len(taken) < worthSharing {
-			run = inTurn
+		if len(taken) < minParallelEntries {
+			run = sequentially
 		}
 		jobs := [...]func(){merge, func() { f.tally.add(taken) }, func() { fault = f.settle(taken) }}
 		if run(len(jobs), func(i int) { jobs[i]() }); fault != "" {
@@ -108,10 +109,10 @@ func (f *Finalizer) settle(items []Item) (fault string) {
 func (f *Finalizer) store() (err error) {
 	p := f.tally.point()
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
-	if gap := p.Position - f.tip.Sheet.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.sums.Len()) {
-		if f.tip.Sheet, err = f.archive.putBalances(p.Position, f.tip.Sheet, f.flows.balances()); err != nil {
+	if gap := p.Position - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.sums.Len()) {
+		if f.tip.Balances, err = f.archive.putBalances(p.Position, f.tip.Balances, f.flows.balances()); err != nil {
 			return err
 		}
 	}
-	return f.archive.putPoint(p, f.tip.Sheet)
+	return f.archive.putPoint(p, f.tip.Balances)
 }

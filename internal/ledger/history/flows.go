@@ -13,8 +13,8 @@ import (
 type Flow struct {
 	Account entry.Account
 	In, Out entry.Total
-	// RemoteIn is the part of In that other outposts paid. It may wrap, as may
-	// a balance on the way: only the sum of a whole step has to fit.
+	// RemoteIn is the part of In that other outposts paid. It may overflow partway through a step,
+	// as may a balance. Only the sum of the whole step has to fit.
 	RemoteIn entry.Amount
 }
 
@@ -24,10 +24,10 @@ func (f *Flow) Net() entry.Amount { return entry.Amount(f.In.Lo - f.Out.Lo) }
 // Flows sums entries by account. That is done in the background, so that giving
 // a step its effect costs one update for each account, not two for each entry.
 //
-// Its cost is cache misses. So an account's sums take half a cache line, and are
+// Most of the time goes on cache misses. So an account's sums take half a cache line, and are
 // updated in a loop that knows every address beforehand, which lets the misses overlap.
 type Flows struct {
-	// sums also has the account that is none, which saves a branch for each entry.
+	// sums also has a row for "no account", which saves a branch for each entry.
 	sums    table.Table[sums]
 	touched []uint64 // a bit for each index in sums
 	list    []Flow
@@ -35,23 +35,25 @@ type Flows struct {
 }
 
 type sums struct {
-	// in and out are low words. A carry goes straight to the list, as a flow of its own.
+	// in and out are the low 64 bits of the totals. A carry is appended to Flows.list as a flow of
+	// its own.
 	in, out  uint64
-	fromAfar entry.Amount
-	// balance is the sum of all that was ever added. Only a Finalizer adds every entry, so only its own are true.
+	remoteIn entry.Amount
+	// balance is the sum of all that was ever added. It is the account's real balance only in a
+	// Finalizer, which adds every entry.
 	balance entry.Amount
 }
 
 // move is an entry whose accounts have been looked up.
 type move struct {
 	from, to         uint32
-	amount, fromAfar entry.Amount
+	amount, remoteIn entry.Amount
 }
 
 const movesAtOnce = 256
 
-// Begin gives accounts their balances. Take lists accounts in the order in
-// which they became known, so give them in that of the table that it will update.
+// Begin sets the accounts' starting balances. Take lists accounts in the order in which they were
+// first seen, so pass them in the order of the table that the flows will update.
 func (fs *Flows) Begin(balances iter.Seq2[entry.Account, entry.Amount]) {
 	for account, balance := range balances {
 		fs.sums.At(account).balance = balance
@@ -86,7 +88,7 @@ func (fs *Flows) lookUp(e *entry.Entry) move {
 	m := move{from: uint32(from), to: uint32(to), amount: e.Amount}
 	if !e.From.None() {
 		// The mask is all ones if the homes differ.
-		m.fromAfar = e.Amount & (-entry.Amount(e.From.Home()^e.To.Home()) >> 63)
+		m.remoteIn = e.Amount & (-entry.Amount(e.From.Home()^e.To.Home()) >> 63)
 	}
 	return m
 }
@@ -109,7 +111,7 @@ func (fs *Flows) apply(n int) (overdraft int) {
 			fs.list = append(fs.list, Flow{Account: accounts[m.from], Out: entry.Total{Hi: 1}})
 		}
 		to.balance += m.amount
-		to.fromAfar += m.fromAfar
+		to.remoteIn += m.remoteIn
 		if to.in += uint64(m.amount); to.in < uint64(m.amount) {
 			fs.list = append(fs.list, Flow{Account: accounts[m.to], In: entry.Total{Hi: 1}})
 		}
@@ -125,7 +127,7 @@ func (fs *Flows) Take() []Flow {
 		for ; set != 0; set &= set - 1 {
 			i := word<<6 + bits.TrailingZeros64(set)
 			s := &all[i]
-			list = append(list, Flow{accounts[i], entry.Total{Lo: s.in}, entry.Total{Lo: s.out}, s.fromAfar})
+			list = append(list, Flow{accounts[i], entry.Total{Lo: s.in}, entry.Total{Lo: s.out}, s.remoteIn})
 			*s = sums{balance: s.balance}
 		}
 	}

@@ -40,7 +40,7 @@ func addPayment(gross []entry.Total, e *entry.Entry) {
 	}
 }
 
-// lastBefore gives the last stored point, up to tip, before those that are too late.
+// lastBefore gives the last stored point, up to tip, for which tooLate is false.
 func (a *Archive) lastBefore(tip Point, tooLate func(Point) bool) (Point, error) {
 	var failure error
 	below := sort.Search(int(tip.Position/a.options.PointEvery), func(i int) bool {

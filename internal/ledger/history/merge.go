@@ -1,11 +1,3 @@
-// Package history computes the final history: the merge of all streams by
-// (stamp, outpost), with one running hash (R4).
-//
-// The history is a view of the streams, not a copy. A Point is all that it
-// takes to resume the merge, and the Archive keeps one at regular positions,
-// so that any part of the past can be replayed. The Finalizer extends the
-// history. Its caller must give it only frontiers up to which every stream is
-// complete.
 package history
 
 import (
@@ -48,7 +40,7 @@ const readAhead = 4
 // Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
 type Parallel func(n int, f func(i int))
 
-func inTurn(n int, f func(i int)) {
+func sequentially(n int, f func(i int)) {
 	for i := range n {
 		f(i)
 	}
@@ -59,15 +51,15 @@ type Merge struct {
 	streams  Streams
 	counts   []entry.Number
 	runs     [][]entry.Entry
-	ahead    [][]lent // by stream: the current run, if it was read ahead, and those after it
+	ahead    [][]aheadBlock // by stream: the current run, if it was read ahead, and those after it
 	heads    []entry.Stamp
 	parallel Parallel
 	results  [2]result // of the last two calls of Next
 }
 
-// lent is a block that was read ahead. A long merge would otherwise allocate
-// gigabytes a second, and push all else out of the streams' cache.
-type lent struct {
+// aheadBlock is a block that was read ahead into pooled space. Without the pool, a long merge
+// would allocate gigabytes a second, and push everything else out of the streams' cache.
+type aheadBlock struct {
 	entries []entry.Entry
 	space   *space
 }
@@ -76,7 +68,8 @@ type space = [block.Size]entry.Entry
 
 var spaces = sync.Pool{New: func() any { return new(space) }}
 
-// result is items, and the spaces that no later item points into.
+// result is what one call of Next returned, and the spaces that can be reused once those items are
+// no longer needed.
 type result struct {
 	items []Item
 	spent []*space
@@ -87,7 +80,7 @@ type result struct {
 func NewMerge(streams Streams, counts []entry.Number, parallel Parallel) (*Merge, error) {
 	n := len(counts)
 	m := &Merge{streams: streams, counts: slices.Clone(counts), runs: make([][]entry.Entry, n), heads: make([]entry.Stamp, n)}
-	m.ahead, m.parallel = make([][]lent, n), parallel
+	m.ahead, m.parallel = make([][]aheadBlock, n), parallel
 	return m, m.Follow(streams)
 }
 
@@ -112,7 +105,7 @@ func (m *Merge) load(s int) (err error) {
 		m.ahead[s] = slices.Delete(m.ahead[s], 0, 1)
 	}
 	if len(m.ahead[s]) == 0 && m.parallel != nil && first%block.Size == 1 && m.streams.Count(stream) >= first+readAhead*block.Size {
-		m.ahead[s], err = m.borrow(stream, block.Of(first))
+		m.ahead[s], err = m.loadAhead(stream, block.Of(first))
 	}
 	switch m.runs[s], m.heads[s] = nil, exhausted; {
 	case err != nil:
@@ -127,9 +120,9 @@ func (m *Merge) load(s int) (err error) {
 	return err
 }
 
-// borrow reads ahead from block k.
-func (m *Merge) borrow(s entry.Outpost, k uint64) ([]lent, error) {
-	blocks, errs := make([]lent, readAhead), make([]error, readAhead)
+// loadAhead reads ahead from block k.
+func (m *Merge) loadAhead(s entry.Outpost, k uint64) ([]aheadBlock, error) {
+	blocks, errs := make([]aheadBlock, readAhead), make([]error, readAhead)
 	m.parallel(readAhead, func(i int) {
 		b := &blocks[i]
 		b.space = spaces.Get().(*space)

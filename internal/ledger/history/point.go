@@ -66,7 +66,7 @@ func readPoint(src []byte, streams int) Point {
 	return p
 }
 
-// tally is a Point in motion.
+// tally is a mutable Point, to which entries can be added.
 type tally struct {
 	at     Point
 	hasher hash.Hash

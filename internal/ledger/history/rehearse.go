@@ -8,12 +8,14 @@ import (
 	"meridian.example/meridian/internal/base/table"
 )
 
-// Rehearse plays the history forward from a point, over the first counts entries
-// of each stream, given the balance there of every account whose opening is held.
-// It cuts each of the lost streams before its first entry that needs one that is
-// gone: it would overdraw an account, or pay one that was never opened. It gives
-// the counts that are left. The first judged entries of each stream were kept by an
-// earlier closing, and so stand even if that closing dropped their payee's opening.
+// Rehearse finds how much of the lost streams can be kept. It plays the history forward from a
+// point, over the first counts entries of each stream. balances has the balance at that point of
+// every account whose opening entry is held.
+//
+// It cuts each lost stream before the first entry that depends on a missing one, because it would
+// overdraw an account or pay one that was never opened. It gives the counts that are left. The
+// first judged entries of each stream were kept by an earlier closing, so they stay even if that
+// closing dropped their payee's opening.
 func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount], counts, judged []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
 	var accounts table.Table[struct {
 		money entry.Amount
@@ -23,7 +25,7 @@ func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, ent
 		a := accounts.At(id)
 		a.money, a.open = balance, true
 	}
-	merge, err := NewMerge(streams, from.Counts, inTurn)
+	merge, err := NewMerge(streams, from.Counts, sequentially)
 	if err != nil {
 		return nil, err
 	}

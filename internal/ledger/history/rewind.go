@@ -19,7 +19,7 @@ func (a *Archive) Rewind(streams Streams, from Tip, position entry.Position) (_ 
 	if tip.Point, err = a.AtPosition(streams, from.Point, position); err != nil {
 		return nil, tip, err
 	}
-	if _, tip.Sheet, err = a.stored(position / a.options.PointEvery); err != nil {
+	if _, tip.Balances, err = a.stored(position / a.options.PointEvery); err != nil {
 		return nil, tip, err
 	}
 	next := *a
@@ -51,11 +51,11 @@ func (a *Archive) Release() error {
 	return a.removeFiles(func(rewinds uint64) bool { return rewinds < a.rewinds })
 }
 
-func (a *Archive) removeFiles(doomed func(rewinds uint64) bool) error {
+func (a *Archive) removeFiles(obsolete func(rewinds uint64) bool) error {
 	names, err := a.fs.List(a.dir)
 	slices.Sort(names)
 	for _, name := range names {
-		if doomed(disk.Rewrites(name)) {
+		if obsolete(disk.Rewrites(name)) {
 			err = errors.Join(err, a.fs.Remove(a.fs.PathJoin(a.dir, name)))
 		}
 	}

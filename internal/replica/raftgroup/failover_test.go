@@ -77,7 +77,7 @@ func TestHandOverLeavesNothingInDoubt(t *testing.T) {
 }
 
 func TestNoFalseElections(t *testing.T) {
-	for name, refusal := range map[string]func(*cluster){
+	for name, disturb := range map[string]func(*cluster){
 		"slow disks":      func(c *cluster) { c.diskDelay = 700 * ms },
 		"false hint":      func(c *cluster) { c.followers()[0].group.PeerDown(c.leader().slot) },
 		"deaf follower":   func(c *cluster) { c.followers()[0].deaf = true },
@@ -91,7 +91,7 @@ func TestNoFalseElections(t *testing.T) {
 			leader := c.leader()
 			term := leader.group.Status().Term
 			c.trickle()
-			refusal(c)
+			disturb(c)
 			c.sim.Run(4 * time.Second)
 			c.require(c.leader() == leader && leader.group.Status().Term == term, "there was an election")
 		})

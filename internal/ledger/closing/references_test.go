@@ -23,7 +23,7 @@ func TestWhoseBackupGivesWay(t *testing.T) {
 	}{
 		"the home gives way to a shorter copy":            {home: mars, a: same(2), b: other(3), want: doubt(other(3))},
 		"but not before its holder has checked it":        {home: mars, a: same(2), b: other(3), bIsChecking: true},
-		"nor if a survivor bears the home out as far":     {home: mars, a: same(3), aIsSurvivor: true, b: other(3), want: trust},
+		"nor if a survivor confirms as much of the home":  {home: mars, a: same(3), aIsSurvivor: true, b: other(3), want: trust},
 		"nor if the last closing kept the home's":         {home: mars, a: same(2), b: other(4), closingKeeps: 4, want: trust},
 		"the home waits for a longer copy's next piece":   {home: mars, a: same(2), b: other(6)},
 		"a copy doesn't give way to the home":             {home: earth, a: other(5), b: same(2), want: trust},
