@@ -54,7 +54,74 @@ After the changes to summing flows, on the same kind of machine, in turns. All w
 
 ## On a faster host, at da0d6fe
 
-[Performance](../docs/performance.md) has these figures. The host had the same description and was about twice as fast, and
+The host had the same description and was about twice as fast, and
 that shrank most gains: the baseline's `steady` p99 was 3.3 ms there, not 12.5, and it met every target of `steady`, `failover`
 and `capacity`. Its five outposts already fill the link to Mars. What the later work bought on such a host is the catch-up,
 reads at full backlog, 16 outposts, and 20% in batches. It cost 1.5 mission seconds of finality and 125 MiB at peak load.
+
+The two versions took turns, with nothing else running. This is the code of the first release.
+
+| `bench` | Field | Target | First release | `baseline` |
+|---|---|---|---|---|
+| `steady --duration 30s` | `ack_p50_ms` | | 1.1, 1.1, 1.1 | 1.1, 1.2, 1.2 |
+| | `ack_p99_ms` | 10 | 2.0, 2.1, 2.0 | 2.9, 3.3, 3.4 |
+| | `finality_excess_p99_s` | 15 | 7.7, 7.7, 7.6 | 6.2, 6.4, 6.1 |
+| `failover --duration 33s` | `kill_gap_ms` | 150 | 27, 26, 24 | 20, 26, 29 |
+| | `pause_gap_ms` | 750 | 432, 435, 434 | 436, 434, 434 |
+| | `finality_excess_p99_s` | 120 | 32, 33, 29 | 28, 31, 30 |
+| `capacity --outposts 1`, 16 cores | Million a second | 1 | 4.15, 3.91, 3.87 | 3.51, 3.11, 3.35 |
+| with `--keys random` | Million a second | 0.3 | 1.76, 1.62, 1.64 | 1.58, 1.48, 1.55 |
+| with `--batch 1` | Thousand a second | 50 | 228, 209, 206 | 206, 202, 209 |
+| with `--overload` | Goodput over peak | 0.8 | 0.90, 0.90, 0.97 | |
+| `capacity` | Million a second | 1 | 3.37, 3.38, 3.35 | 3.23, 3.30, 3.17 |
+
+| `steady --duration 20s` with | `ack_p99_ms` (target 20), first release | `baseline` |
+|---|---|---|
+| `--accounts 600000` | 2.5, 3.3, 3.4 | 3.6 |
+| `--replicas 5` | 3.2, 3.4, 3.6 | 6.7 |
+| `--rate 4000 --batch 100` | 2.4, 2.8, 2.7 | 2.9 |
+| `--outposts 16`, which puts 48 replicas on the host | 8.7, 9.5, 7.7 | **62** |
+
+| | Target | A conjunction of 120,000,000, first release | The same, `baseline` |
+|---|---|---|---|
+| Catch-up, mission hours | 3.25 at full size | 1.03, 1.07, 1.06 | 1.27, 1.24 |
+| The same, corrected to stamps spaced as in real traffic | | 1.12, 1.15, 1.15 | 1.44, 1.41 |
+| Light time plus 5 bytes a payment, for comparison | | 0.94 | 0.93 |
+| Wire bytes a payment | 6.0 | 5.11, 5.11, 5.07 | **11.0, 10.8** |
+| A new payment shows at Mars: p99 beyond light time, mission s | 60 | 23, 24, 23 | 23, 25 |
+| Largest replica's memory, MiB | 512 | 436, 436, 436 | 489, 442 |
+| The same at 10 million pending, then at full backlog | flat | 428 to 429, 428 to 433, 419 to 426 | 388 to 416, 376 to 399 |
+| History, bytes a payment with indexes | 8 | 4.97 | 4.97 |
+| Keys, bytes a payment | 32 | 22.6 | 22.6 |
+| Balance, p99 ms | 5 | 1.7, 2.5, 1.8 | **11.5, 10.9** |
+| Statement of 50 rows, p99 ms | 50 | 14, 13, 12 | 29, 23 |
+| Restart, wall s | 5 | 0.1, 0.2, 0.2 | 0.5, 0.4 |
+| Acknowledgement during catch-up, p99 ms | 25 | 8.0, 8.8, 9.1 | 15.2, 15.6 |
+
+- The baseline's benchmark doesn't wait for the lit outposts to catch up with each other before it times reads and
+  brings the link back. Part of the gap comes from that.
+- The baseline's load generator pauses more for its own garbage, so part of the gain in `ack_p99_ms` is the instrument's.
+- Replicas collect garbage less often than in the baseline, so `steady` takes 350 MiB where that took 225.
+
+## With digests and shares, beside the first release
+
+These were recorded in 18ab3d0, on the slower host with nothing else running. The two versions took turns.
+
+| `bench` | Field | Limit | With digests and shares | First release |
+|---|---|---|---|---|
+| `steady --duration 20s` | `ack_p99_ms` | 10 | 8.8, 6.5, 6.9 | 6.1, 6.9, 5.2 |
+| | `finality_excess_p99_s` | 15 | 8.0, 7.9, 9.2 | 7.8, 7.9, 7.9 |
+| `failover --duration 35s` | `kill_gap_ms` | 150 | 54, 63, 53 | 54, 31, 32 |
+| | `pause_gap_ms` | 750 | 562, 437, 434 | 438, 437, 440 |
+| `capacity --outposts 1` | Million a second | 0.8 times | 1.31, 1.25, 1.31 | 1.42, 1.55, 1.52 |
+| with `--batch 1 --payments 600000`, 16 cores | Thousand a second | 50 | 78, 83, 83 | 109, 122, 118 |
+| `conjunction --payments 20000000` | `catchup_s` | | 3,246, 3,119, 3,159 | 3,301, 3,093, 3,221 |
+| | `ack_p99_ms` | 25 | 20, 24, 21 | 23, 15, 25 |
+| | `read_p99_ms` | 5 | **5.5**, 4.1, 4.8 | **6.5**, 3.4, **5.1** |
+| | `statement_p99_ms` | 50 | 24, 25, 22 | 28, 21, 25 |
+| | `restart_s` | 5 | 0.5, 1.4, 0.5 | 1.4, 0.6, 0.4 |
+| | `live_excess_p99_s` | 60 | 26, 30, 29 | 31, 25, 33 |
+| | Largest replica's memory, MiB | 512 | 439, 439, 439 | 436, 436, 436 |
+
+Most of the cost in batches is [comparing replicas' digests](digests.md). Single payments now go by ordinary HTTP,
+where the first release's benchmark used a path of its own.

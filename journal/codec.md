@@ -19,7 +19,7 @@ Bytes an entry, over all five streams, after 512 blocks of training:
 
 Rows were the first codec, in 7bf49bf; the rows measured here are a tighter form, without kind and
 stamp, that the tests keep as their yardstick. The other losers are in
-`internal/storage/block/rivals_test.go` at 1c2ee2f. With a moving hot set the encoder finds the model stale
+`internal/block/rivals_test.go` at 1c2ee2f. With a moving hot set the encoder finds the model stale
 and writes plain blocks, which is why the last three agree.
 
 4.7 is out of reach. We priced a million payments of each stream with the generator's true

@@ -20,7 +20,7 @@ a time, and every harness was run against it. None of them was committed.
 One run of each. "Seeds" is `sim.TestRandomFaults`, seeds 1 to 20, which all pass without a bug.
 "Replay" is `trial.TestReplayOfARandomTrace`, and "trial" is `trial.TestStorm` with 30 s of load. A dash is a miss.
 
-| Bug | `ledger` and `group` tests | Named tests in `sim` | Seeds | Replay | Trial |
+| Bug | `ledger` and `raftgroup` tests | Named tests in `sim` | Seeds | Replay | Trial |
 |---|---|---|---|---|---|
 | Clock alone | `SlowClockCannotStampBelowAWatermark`, `PlannedConjunction` | `FastLeaderDies…`, `LeaderAThenBThenAAgain` | 16 | - | Fork alarm, at 2.8 s |
 | Uncommitted watermark | - | Only the new `UncommittedWatermarkNeverLeaves` | 0 | - | - |
@@ -32,11 +32,11 @@ One run of each. "Seeds" is `sim.TestRandomFaults`, seeds 1 to 20, which all pas
 
 Three variants were run against the first three harnesses only:
 
-| Variant | `ledger` and `group` tests | Named tests in `sim` | Seeds |
+| Variant | `ledger` and `raftgroup` tests | Named tests in `sim` | Seeds |
 |---|---|---|---|
 | The ledger ignores the watermark, but the node's clock still never goes back | The same two | - | 11 |
 | Every replica advertises its clock as its watermark, even with payments in flight | - | 11 | 20 |
-| Only the leader skips ReadIndex | Four in `group` | `DeposedLeaderKeepsItsSpaceLinks`, `LeaderAThenBThenAAgain` | 5 |
+| Only the leader skips ReadIndex | Four in `raftgroup` | `DeposedLeaderKeepsItsSpaceLinks`, `LeaderAThenBThenAAgain` | 5 |
 
 ## What it taught
 

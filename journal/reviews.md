@@ -28,7 +28,7 @@ outpost reports that it has it, which costs Mars another round trip for every cr
 
 Four more models in turn each listed the promises, and ran `internal/lab/trial` against 15 machines at peak load with partitions,
 power cuts, slow disks, clock steps and a replaced machine. None of the recorded runs, of 5 to 7 million payments each, showed a breach. What the
-checks found came from reading while the runs went on: [a hole across two restores](restore.md#wrong-guess-an-eras-fence-ends-with-the-era), two
+checks found came from reading while the runs went on: [a hole across two restores](restore.md#what-858b617-did-and-why-it-had-to-go), two
 faults in its first fix, and its mirror case.
 
 ## A lead that was not shown

@@ -84,6 +84,22 @@ median was 2.8 and 2.4 times that alone in the third row, and about the same as 
 A lone token never yields. `bench capacity --outposts 1` made 880,000 and 821,000 a second, against 904,000 and 871,000 before.
 With `--batch 1` it made 31,000 and 41,200, against 39,200 and 32,100.
 
+### On a quiet machine
+
+`BenchmarkCarelessToken` on a quiet 32-core machine, before yielding (2e29c8e) and after it (43b2982). The commits took turns,
+three runs each. Each pair is others' payment p99 in ms, alone and then beside the careless token.
+
+| Habit | Before | After |
+|---|---|---|
+| A holder's balances | 2.5/3.3, 2.1/2.7, 2.3/3.0 | 2.4/2.8, 2.5/2.9, 2.2/3.0 |
+| A holder's idle feeds | 2.1/2.7, 2.2/2.6, 2.3/2.5 | 2.3/2.5, 2.7/2.8, 2.2/2.6 |
+| A gateway's balances | 2.2/13.7, 2.6/16.3, 2.3/19.3 | 2.2/3.0, 2.5/3.1, 2.5/**5.2** |
+| A gateway's long memos | 2.2/31, 2.2/46, 2.4/27 | 2.3/3.6, 2.2/3.6, 2.8/**6.4** |
+
+A holder met the target with or without yielding, so its two misses on the busy host did not recur. Beside a gateway, the ratio
+fell from between 6 and 21 to between 1.2 and 1.6 in two runs. The third run missed the target, at 2.1 and 2.3. During it the host held
+the machine's CPUs back for 16 s in all, against under 1 s in the other two. With yielding, peak memory was at most 422 MiB.
+
 ## Decisions
 
 | Question | Chosen | Instead of |
@@ -117,4 +133,4 @@ Express connections were taken over from net/http, where connections are now cou
 
 With shares and the replicas' digests too, at a load average of 30 to 38, it made 42,600, 44,000 and 43,600 a second,
 where the first release made 54,200, 71,500 and 74,400. The gate is about a tenth of the leader's CPU. In batches, seven
-pairs at loads of 33 to 56 gave from 0.65 to 1.19 times the first release, with a median of 0.77. Neither has been run on a quiet machine.
+pairs at loads of 33 to 56 gave from 0.65 to 1.19 times the first release, with a median of 0.77. [baseline.md](baseline.md#with-digests-and-shares-beside-the-first-release) has both on a quiet machine.

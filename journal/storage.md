@@ -12,7 +12,7 @@ shared it, at a load average of 26 to 130 unless stated, so times are noisy. Siz
 
 A reference to each entry would take two references a payment, which is more than the bytes left. So
 the index names blocks, and a reader decodes a block to find the row. Four designs indexed one segment
-of earth-1's stream (16.8 million payments). They are in `internal/storage/streamstore/index/rivals_test.go` at commit
+of earth-1's stream (16.8 million payments). They are in `internal/store/index/rivals_test.go` at commit
 67317eb. Each cell gives 60,000 accounts, then 600,000.
 
 | Design | Bytes an entry | Build, ns an entry | All blocks of a quiet account, µs | Of an account with none, µs |
