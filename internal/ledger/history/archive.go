@@ -21,9 +21,11 @@ const (
 
 // Options sizes the archive. Zero values are the defaults, which stored data depends on.
 type Options struct {
-	// PointEvery is the number of positions between stored points.
+	// PointEvery is the number of positions between stored points. A larger one saves disk, and
+	// makes a query about the past replay more entries.
 	PointEvery entry.Position
-	// BalancesEvery is the least number of positions between stored sets of balances.
+	// BalancesEvery is the least number of positions between stored sets of balances. It makes the
+	// same trade for queries about past balances.
 	BalancesEvery entry.Position
 }
 

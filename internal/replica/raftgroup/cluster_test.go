@@ -287,7 +287,7 @@ func (c *cluster) outcome(p *proposal) error {
 	return p.err
 }
 
-// leader is the reachable replica that leads in the highest term, if there is one.
+// leader is the reachable replica that is the leader in the highest term, if there is one.
 func (c *cluster) leader() (leader *node) {
 	for _, n := range c.nodes {
 		if n.process != nil && !n.paused && !n.mute && n.machine.leading && (leader == nil || n.group.Status().Term > leader.group.Status().Term) {

@@ -10,7 +10,7 @@ import (
 
 // The limits here are in simulated time, so they test the protocol and not the machine.
 
-// trickle proposes to whoever leads, every millisecond until the test ends.
+// trickle proposes to the leader, every millisecond until the test ends.
 func (c *cluster) trickle() {
 	if leader := c.leader(); leader != nil {
 		c.propose(leader)
@@ -68,7 +68,7 @@ func TestHandOverLeavesNothingInDoubt(t *testing.T) {
 		n, done := c.awaitLeader(), false
 		n.group.HandOver(func() { done = true })
 		c.await(time.Second, "the hand-over", func() bool { return done })
-		c.require(!n.machine.leading, "slot %d still leads", n.slot)
+		c.require(!n.machine.leading, "slot %d is still the leader", n.slot)
 		c.sim.Run(50 * ms)
 	}
 	for _, p := range c.proposals {
@@ -122,7 +122,7 @@ func TestIsolatedLeaderFailsRequests(t *testing.T) {
 		p, read := c.propose(old), c.read(old)
 		c.sim.Run(2 * time.Second)
 		c.require(errors.Is(p.err, raftgroup.ErrUnknown) && errors.Is(read.err, raftgroup.ErrNoMajority), "got %v and %v", p.err, read.err)
-		c.require(!old.machine.leading && !old.group.Status().HasMajority, "it still leads")
+		c.require(!old.machine.leading && !old.group.Status().HasMajority, "it is still the leader")
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 
 const (
 	helloTicks = 2
-	// upTicks is how long a peer counts as up after its last hello.
+	// upTicks is how long a peer counts as up after its last hello. It spans several hellos, so
+	// that one lost message doesn't make a peer look down.
 	upTicks = 12
 	// steadyTicks is how long a process must keep asking to rejoin before the leader acts.
 	// Otherwise one late message from a process that is long gone could remove a healthy member.

@@ -63,7 +63,7 @@ func (m *machine) Close() {
 }
 
 func (m *machine) SetLeading(leading bool) {
-	m.c.require(m.open && leading != m.leading, "slot %d: Lead(%v) out of turn", m.n.slot, leading)
+	m.c.require(m.open && leading != m.leading, "slot %d: SetLeading(%v) out of turn", m.n.slot, leading)
 	m.leading = leading
 }
 

@@ -11,7 +11,8 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 )
 
-// pinTime is how long a snapshot is held for a receiver that has gone quiet.
+// pinTime is how long a snapshot is held for a receiver that has gone quiet. It outlasts the
+// receiver's retries, and until it ends the disk space of deleted files is not freed.
 const pinTime = 10 * time.Second
 
 // Source serves a replica's snapshots.
