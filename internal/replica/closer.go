@@ -16,9 +16,15 @@ import (
 // closer plays the outpost's part in closings (R14): it keeps the newest answer
 // from each peer, and at the leader commits the moves that they call for.
 type closer struct {
-	r *Replica
-	// consider looks for a move. It has a loop of its own, as a rehearsal can take minutes.
-	consider func()
+	place
+	state  *state
+	random func() uint64
+	wall   func() entry.Time
+	commit func(ledger.Control, func(error))
+	check  func(error) error
+
+	// wake makes the closer look for a move.
+	wake func()
 
 	mu    sync.Mutex
 	peers []*closing.Peer
@@ -30,14 +36,14 @@ type closer struct {
 	wait   closing.Wait
 }
 
-func newCloser(r *Replica) *closer {
-	outposts := len(r.config.Network.Outposts)
-	c := &closer{r: r, peers: make([]*closing.Peer, outposts), ranks: make([]uint64, outposts)}
-	c.consider = loop.Trigger(r.config.Runtime.NewLoop("closing"), c.move)
+// newCloser completes c, whose dependencies are set. It looks for moves on l.
+func newCloser(l loop.Loop, c *closer) *closer {
+	c.peers, c.ranks = make([]*closing.Peer, len(c.net.Outposts)), make([]uint64, len(c.net.Outposts))
+	c.wake = loop.Trigger(l, c.move)
 	return c
 }
 
-// hearRank takes in the rank of a peer's report. It must be echoed even if the report has no note, since the links ignore lower ones.
+// hearRank takes in the rank of a peer's report. It must be echoed even if the report has no status, since the links ignore lower ones.
 func (c *closer) hearRank(heard link.PeerStatus) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -56,13 +62,13 @@ func (c *closer) hearEchoes(a *closing.Answer) {
 	}
 	c.restored = true
 	c.mu.Unlock()
-	c.consider()
+	c.wake()
 }
 
-// hear takes in a peer's note.
-func (c *closer) hear(heard link.PeerStatus, n *note) {
+// hear takes in a peer's status.
+func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
 	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2)}
-	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // in a restore by format 1, which starts again
+	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // a restore that began in format 1 must start again
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
 		peer.Holds = append(peer.Holds, heard.Holds[s])
@@ -73,7 +79,7 @@ func (c *closer) hear(heard link.PeerStatus, n *note) {
 	c.hearEchoes(&peer.Answer)
 }
 
-// answer adds to the outpost's own answer what its peers lack.
+// answer gives the outpost's own answer, with the closings that some peer lacks and the ranks that it has heard.
 func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -97,26 +103,27 @@ func (c *closer) answer(s *ledger.Summary) closing.Answer {
 	return a
 }
 
+// move commits the next move of a closing, if this replica is the leader and there is one.
 func (c *closer) move() {
-	l := c.r.ledger.Load()
+	l := c.state.ledger.Load()
 	c.mu.Lock()
 	peers, ranks, moving := slices.Clone(c.peers), slices.Clone(c.ranks), c.moving
 	c.mu.Unlock()
-	if moving || l == nil || !c.r.leading.Load() || l.Format() < ledger.Format2 {
+	if moving || l == nil || !c.state.leading.Load() || l.Format() < ledger.Format2 {
 		return
 	}
-	config, s := &c.r.config, l.Summary()
-	peers[config.Home] = &closing.Peer{Answer: s.Answer}
-	peers[config.Home].Ranks = ranks
+	s := l.Summary()
+	peers[c.home] = &closing.Peer{Answer: s.Answer}
+	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
-		peers[config.Home].Holds = append(peers[config.Home].Holds, s.View.Ahead(stream))
+		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))
 	}
 	leader := closing.Leader{
-		Home: config.Home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
-		Streams: s.View, Unchecked: s.Unchecked, Random: config.Runtime.Uint64, Wall: c.r.Wall(), Rehearse: l.Rehearse,
+		Home: c.home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
+		Streams: s.View, Unchecked: s.Unchecked, Random: c.random, Wall: c.wall(), Rehearse: l.Rehearse,
 	}
 	move, wait, err := leader.Next()
-	if c.r.Check(err) != nil {
+	if c.check(err) != nil {
 		return
 	}
 	c.mu.Lock()
@@ -125,12 +132,12 @@ func (c *closer) move() {
 	if move == nil {
 		return
 	}
-	c.r.ControlAsync(ledger.Control{Move: move}, func(err error) {
+	c.commit(ledger.Control{Move: move}, func(err error) {
 		c.mu.Lock()
 		c.moving = false
 		c.mu.Unlock()
-		if err == nil { // or else the next note or step brings it up again
-			c.consider()
+		if err == nil { // or else the next status or step brings it up again
+			c.wake()
 		}
 	})
 }
@@ -145,17 +152,17 @@ var awaited = map[closing.Reason]string{
 	closing.Unaccepted: "step 3 of 3, waiting for %s to accept where the lost entries begin",
 }
 
-// progress says what a closing is waiting for. Only the leader reads notes, so only it knows.
+// progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
 func (c *closer) progress() string {
 	c.mu.Lock()
 	wait := c.wait
 	c.mu.Unlock()
-	if wait.Reason == 0 || !c.r.leading.Load() {
+	if wait.Reason == 0 || !c.state.leading.Load() {
 		return ""
 	}
 	var names []string
 	for _, o := range wait.Outposts {
-		names = append(names, c.r.config.Network.Name(o))
+		names = append(names, c.net.Name(o))
 	}
 	return "; " + fmt.Sprintf(awaited[wait.Reason], strings.Join(names, ", "))
 }
@@ -173,24 +180,10 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 		var lost []string
 		for o, life := range s.Answer.Promised.Lives {
 			if life != 0 {
-				lost = append(lost, c.r.config.Network.Name(entry.Outpost(o)))
+				lost = append(lost, c.net.Name(entry.Outpost(o)))
 			}
 		}
 		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
 	}
 	return Alarm{}, false
-}
-
-// names tells the links which incarnations to carry.
-func names(s *ledger.Summary) link.Names {
-	n := link.Names{Lineage: s.Lineage, Closing: s.Answer.HasPromised(), Recovering: s.Answer.Recovering}
-	for _, e := range s.V1Restores {
-		var stage link.Stage
-		if cleared := e.LastCleared(); cleared != 0 {
-			stage.Least = 2*cleared + 1
-		}
-		stage.Own = max(2*e.ID, stage.Least)
-		n.Stages = append(n.Stages, stage)
-	}
-	return n
 }

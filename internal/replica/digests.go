@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,8 @@ const (
 	// compareEvery is the wall time after which a replica that still lacks
 	// confirmation asks all the others. That makes up for lost reports, and settles disputes.
 	compareEvery = 50 * time.Millisecond
-	// stalledAfter is how many such rounds pass without progress before callers are turned away: as long as a read may take.
+	// stalledAfter is how many such rounds pass without progress before callers are turned away.
+	// Together they last as long as a read may take.
 	stalledAfter = 30
 )
 
@@ -25,16 +27,22 @@ var (
 	errOutvoted = errors.New("this replica's state differs from that of the majority")
 )
 
-// unapplied lists the outcomes of a proposal that this replica has not applied.
-var unapplied = []error{ErrUnknown, ErrNotLeader, ErrNoMajority, ErrOverloaded, errDisputed}
-
-// digests compares the replica's digests with its fellows', and holds back
+// digests compares the replica's digests with those of the outpost's other replicas. It holds back
 // whatever would leave the replica until a majority has confirmed its state (R13).
 //
 // Followers report to the leader after they apply. The leader replies only to
-// those that ask, which they do when something of theirs is waiting.
+// those that ask, which a follower does when one of its callers is waiting.
 type digests struct {
-	r *Replica
+	place
+	leading func() bool
+	log     *slog.Logger
+	leader  func() int
+	sendTo  func(slot int, report []byte)
+	// rebuild discards this replica's state, and copies the majority's.
+	rebuild func(cause error)
+	// onMayStep is called when mayStep becomes true.
+	onMayStep func()
+
 	// stall says why nothing is being confirmed, or is nil.
 	stall atomic.Pointer[error]
 
@@ -45,7 +53,8 @@ type digests struct {
 	waiters []waiter
 	// ready is the last step whose work has ended, and asked the last index that the leader was asked to confirm.
 	ready, asked uint64
-	// idle counts the rounds in which the confirmed index has been progress, and short of the latest.
+	// progress is the highest confirmed index so far. idle counts the rounds of compare
+	// for which it has not moved although later commands were applied.
 	idle     int
 	progress uint64
 	outvoted bool
@@ -53,16 +62,16 @@ type digests struct {
 
 type waiter struct {
 	index uint64
-	// A patient waiter sits out a stall.
+	// A patient waiter keeps waiting through a stall, where others get an error.
 	patient bool
 	done    func(error)
 }
 
-// follow begins afresh with a ledger that was just opened, or with none.
+// follow starts over with a ledger that was just opened, or with nil. It fails those who waited on the last one.
 func (d *digests) follow(l *ledger.Ledger) {
 	d.mu.Lock()
 	abandoned := d.waiters
-	d.ledger, d.tracker, d.waiters = l, agreement.New(d.r.replicas()), nil
+	d.ledger, d.tracker, d.waiters = l, agreement.New(d.replicas()), nil
 	d.ready, d.asked, d.idle, d.progress, d.outvoted = 0, 0, 0, 0, false
 	d.stall.Store(nil)
 	d.mu.Unlock()
@@ -83,28 +92,13 @@ func (d *digests) stalled() error {
 	return nil
 }
 
-// ConfirmAsync calls done once a majority is known to have had the state of l
-// as it is now. Call it after reading l, and before passing on what was read.
-func (r *Replica) ConfirmAsync(l *ledger.Ledger, done func(error)) {
+// confirm calls done once a majority is known to have had the state of l as it is now.
+func (d *digests) confirm(l *ledger.Ledger, done func(error)) {
 	if l == nil {
 		done(ErrUnavailable)
 		return
 	}
-	r.digests.await(l, waiter{index: l.Applying(), done: done})
-}
-
-// confirmOutcome passes on the outcome of a proposal. One that comes from applying it must be confirmed first.
-func (r *Replica) confirmOutcome(outcome error, done func(error)) {
-	if slices.ContainsFunc(unapplied, func(e error) bool { return errors.Is(outcome, e) }) {
-		done(outcome)
-		return
-	}
-	r.ConfirmAsync(r.ledger.Load(), func(err error) {
-		if err != nil {
-			outcome = ErrUnknown
-		}
-		done(outcome)
-	})
+	d.await(l, waiter{index: l.Applying(), done: done})
 }
 
 func (d *digests) await(l *ledger.Ledger, w waiter) {
@@ -125,7 +119,7 @@ func (d *digests) await(l *ledger.Ledger, w waiter) {
 	w.done(err)
 }
 
-// applied takes a command's digest.
+// applied records the digest after a command, and tells the leader if report is set.
 func (d *digests) applied(p agreement.Point, report bool) {
 	d.update(func() {
 		if d.tracker.Applied(p); report {
@@ -159,7 +153,7 @@ func (d *digests) hear(slot int, data []byte) {
 	d.update(func() { d.tracker.Hear(slot, report) })
 }
 
-// update changes the tracker, and acts on what has come of it.
+// update changes the tracker, and then sends the replies and releases the waiters that are due.
 func (d *digests) update(change func()) {
 	d.mu.Lock()
 	if d.ledger == nil {
@@ -171,7 +165,7 @@ func (d *digests) update(change func()) {
 	held := !d.tracker.Ready(step)
 	change()
 	freed := held && d.tracker.Ready(step)
-	for slot := range d.r.replicas() {
+	for slot := range d.replicas() {
 		if reply, due := d.tracker.Reply(slot); due {
 			d.send(slot, reply)
 		}
@@ -185,13 +179,13 @@ func (d *digests) update(change func()) {
 	}
 	if !d.outvoted && d.tracker.Outvoted() {
 		d.outvoted = true
-		d.r.log.Error("replicas disagree, so this one rebuilds", "agreed_up_to", confirmed, "applied", d.tracker.Latest())
-		d.r.Group().Damaged(errOutvoted)
+		d.log.Error("replicas disagree, so this one rebuilds", "agreed_up_to", confirmed, "applied", d.tracker.Latest())
+		d.rebuild(errOutvoted)
 	}
 	d.mu.Unlock()
 	finish(released, nil)
 	if freed {
-		d.r.stepper.consider()
+		d.onMayStep()
 	}
 }
 
@@ -207,7 +201,7 @@ func (d *digests) take(due func(waiter) bool) (taken []waiter) {
 }
 
 func (d *digests) tellLeader() {
-	if leader := d.r.Leader(); leader >= 0 && leader != d.r.config.Slot {
+	if leader := d.leader(); leader >= 0 && leader != d.slot {
 		report := d.tracker.Report()
 		if report.Asks = len(d.waiters) > 0; report.Asks {
 			d.asked = report.Latest.Index
@@ -221,7 +215,7 @@ func (d *digests) send(slot int, report agreement.Report) {
 		d.ready = step
 	}
 	report.Ready = d.ready
-	d.r.Group().SendDigest(slot, report.Append(make([]byte, 0, 48)))
+	d.sendTo(slot, report.Append(make([]byte, 0, 48)))
 }
 
 // compare runs every compareEvery.
@@ -233,22 +227,22 @@ func (d *digests) compare() {
 	finish(refused, err)
 }
 
-// askAll gives the waiters that have waited too long.
+// askAll asks every other replica for its digest if confirmation is late. It removes and returns the waiters that have waited too long.
 func (d *digests) askAll() []waiter {
 	t := d.tracker
 	if d.ledger == nil || t.Latest() == 0 {
 		return nil
 	}
 	unconfirmed := t.Confirmed() < t.Latest()
-	if !unconfirmed && (!d.r.leading.Load() || t.Ready(d.ledger.Summary().Index)) {
+	if !unconfirmed && (!d.leading() || t.Ready(d.ledger.Summary().Index)) {
 		d.idle = 0
 		return nil
 	}
 	if d.idle++; d.idle > 1 {
 		report := t.Report()
 		report.Asks = true
-		for slot := range d.r.replicas() {
-			if slot != d.r.config.Slot {
+		for slot := range d.replicas() {
+			if slot != d.slot {
 				d.send(slot, report)
 			}
 		}

@@ -1,7 +1,31 @@
 // Package replica wires one replica together: its Raft group, its ledger, its
-// links and its clock.
+// links and its clock. Start is the wiring diagram.
 //
-// A Replica does that with no goroutine, socket or clock of its own, so the
-// simulator runs it as it is. A Node is a Replica in a real process, with
-// blocking calls for the API server.
+// A Replica is the logic alone. It has no goroutine, socket or clock of its own,
+// and answers through callbacks, so the simulator runs it unchanged. A Node is a
+// Replica running in a real process. It adds the threads, sockets and disks, and
+// blocking calls for the API.
+//
+// A write is answered only when a majority of the outpost's replicas has it on
+// disk and has reached the same state by applying it (R8, R13). The links send
+// only state that was confirmed in the same way. After ErrUnknown a write may or
+// may not have happened, and the caller must retry it with the same key.
+//
+// To read, the caller gets the ledger from ReadAsync, reads it, and then waits for
+// ConfirmAsync before it passes on what it read. It gives the error of a read to
+// Check, which starts a rebuild if the data is damaged. Callbacks must not block.
+//
+// The parts, each in the file of its name:
+//
+//	proposer    gathers clients' batches into commands
+//	stepper     proposes the steps, which take in what the links have brought
+//	controller  says whether this replica may propose, and commits control commands
+//	machine     applies committed commands to the ledger
+//	digests     holds results back until a majority has the same state
+//	announcer   gives the links this outpost's watermarks and status
+//	auditor     checks other outposts' statuses against this one's history
+//	closer      plays this outpost's part in a restore
+//	gossip      trades wall clocks and health with the outpost's other replicas
+//	timekeeper  keeps the outpost's clock, whose readings the ledger turns into stamps
+//	diskspace   says which replicas are short of disk
 package replica

@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// Why a request was not settled (R8). All but ErrUnknown mean that this attempt
+// These errors say why a request was not settled (R8). All but ErrUnknown mean that this attempt
 // had no effect, which says nothing about earlier ones.
 var (
 	ErrNotLeader   = raftgroup.ErrNotLeader

@@ -14,7 +14,7 @@ import (
 const (
 	// handling allows for ticks, jitter and relays beyond the light time.
 	handling = 5 * time.Second
-	// overdueAfter is how late an outpost's news must be for it to count as silent.
+	// overdueAfter is how late an outpost's status must be for it to count as silent.
 	overdueAfter = 5 * time.Minute
 	// promiseLateAfter is how late a promise must be to count as lost.
 	promiseLateAfter = 30 * time.Second
@@ -25,27 +25,27 @@ const backlogBits = 5.5 * 8
 
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
-	return estimate(r.config.Network, r.config.Home, r.outposts(), row, at)
+	return estimate(r.net, r.home, r.outposts(), row, at)
 }
 
-// outlook is what one outpost knows of the network, from news of different ages.
+// outlook is what one outpost knows of the network, from statuses of different ages.
 type outlook struct {
-	net  *network.Network
-	home entry.Outpost
-	now  entry.Time
-	news []OutpostStatus
+	net      *network.Network
+	home     entry.Outpost
+	now      entry.Time
+	statuses []OutpostStatus
 }
 
 // estimate finds when the last thing that the entry needs will reach at: the
 // entry itself, a watermark past its stamp from every other outpost, and all
 // the entries that sort before it.
-func estimate(net *network.Network, home entry.Outpost, news []OutpostStatus, row ledger.Row, at entry.Outpost) Estimate {
+func estimate(net *network.Network, home entry.Outpost, statuses []OutpostStatus, row ledger.Row, at entry.Outpost) Estimate {
 	var e Estimate
-	o := outlook{net, home, news[home].Clock, news}
+	o := outlook{net, home, statuses[home].Clock, statuses}
 	// All streams queue for the way in. Each also queues for the way out of its home.
 	var queued float64
 	queueMoves := entry.Time(0)
-	for s := range entry.Outpost(len(news)) {
+	for s := range entry.Outpost(len(statuses)) {
 		if o.watermark(s, at) >= row.Stamp {
 			continue
 		}
@@ -78,7 +78,7 @@ func estimate(net *network.Network, home entry.Outpost, news []OutpostStatus, ro
 
 // watermark is stream s's usable watermark at an outpost, or 0 if that is not known.
 func (o *outlook) watermark(s, at entry.Outpost) entry.Stamp {
-	if marks := o.news[at].Watermarks; len(marks) > 0 {
+	if marks := o.statuses[at].Watermarks; len(marks) > 0 {
 		return marks[s]
 	}
 	return 0
@@ -90,11 +90,11 @@ func (o *outlook) passes(s entry.Outpost, row ledger.Row) entry.Time {
 		return row.AcceptedAt
 	}
 	lead := o.net.Outposts[s].Lead
-	if o.news[s].Heard {
-		lead = o.news[s].Lead
+	if o.statuses[s].Heard {
+		lead = o.statuses[s].Lead
 	}
 	when := entry.Time(row.Stamp).Add(-lead)
-	for _, p := range o.news[s].Plans {
+	for _, p := range o.statuses[s].Plans {
 		if entry.Time(row.Stamp) > p.Until {
 			continue
 		}
@@ -110,10 +110,10 @@ func (o *outlook) passes(s entry.Outpost, row ledger.Row) entry.Time {
 // lacking is how many entries of s up to stamp an outpost lacked when it was
 // last heard from. It takes them to be evenly spread over their stamps.
 func (o *outlook) lacking(s, at entry.Outpost, stamp entry.Stamp) float64 {
-	if len(o.news[s].Held) == 0 || len(o.news[at].Held) == 0 || o.news[s].Held[s] <= o.news[at].Held[s] {
+	if len(o.statuses[s].Held) == 0 || len(o.statuses[at].Held) == 0 || o.statuses[s].Held[s] <= o.statuses[at].Held[s] {
 		return 0
 	}
-	all, from, to := float64(o.news[s].Held[s]-o.news[at].Held[s]), o.watermark(s, at), o.watermark(s, s)
+	all, from, to := float64(o.statuses[s].Held[s]-o.statuses[at].Held[s]), o.watermark(s, at), o.watermark(s, s)
 	if stamp >= to {
 		return all
 	}
@@ -123,7 +123,7 @@ func (o *outlook) lacking(s, at entry.Outpost, stamp entry.Stamp) float64 {
 // queueMoves is when at starts to get what it lacks of s: when it was last heard
 // from, or after the last planned blackout that began by the time given.
 func (o *outlook) queueMoves(s, at entry.Outpost, by entry.Time) entry.Time {
-	when := o.news[at].Clock
+	when := o.statuses[at].Clock
 	for p := range o.blackouts(s, at) {
 		if p.Start <= by {
 			when = max(when, p.End.Add(o.net.LightTime(s, at)))
@@ -145,15 +145,15 @@ func (o *outlook) airtime(entries float64, among func(network.Link) bool) time.D
 
 // overdue reports whether an outpost's silence is longer than its distance and the plans explain.
 func (o *outlook) overdue(s entry.Outpost) bool {
-	expected := o.lastWord(s).Add(overdueAfter)
+	expected := o.lastHeard(s).Add(overdueAfter)
 	if lit := o.nextLit(expected, s, o.home); lit > expected {
 		expected = lit.Add(overdueAfter)
 	}
 	return s != o.home && o.now.Sub(expected) > o.net.LightTime(s, o.home)
 }
 
-func (o *outlook) lastWord(s entry.Outpost) entry.Time {
-	return max(o.news[s].Clock, entry.TimeOf(o.net.Genesis))
+func (o *outlook) lastHeard(s entry.Outpost) entry.Time {
+	return max(o.statuses[s].Clock, entry.TimeOf(o.net.Genesis))
 }
 
 // nextLit gives the first time from t when none of the outposts is in a planned blackout.
@@ -166,11 +166,11 @@ func (o *outlook) nextLit(t entry.Time, outposts ...entry.Outpost) entry.Time {
 	return t
 }
 
-// blackouts yields the outposts' plans, but for those that the news belies.
+// blackouts yields the outposts' plans, except those that a status contradicts.
 func (o *outlook) blackouts(outposts ...entry.Outpost) iter.Seq[ledger.Plan] {
 	return func(yield func(ledger.Plan) bool) {
 		for _, s := range outposts {
-			for _, p := range o.news[s].Plans {
+			for _, p := range o.statuses[s].Plans {
 				if !o.litDespite(s, p) && !yield(p) {
 					return
 				}
@@ -179,11 +179,11 @@ func (o *outlook) blackouts(outposts ...entry.Outpost) iter.Seq[ledger.Plan] {
 	}
 }
 
-// litDespite reports whether fresh news shows that s's blackout never began, or ended early.
+// litDespite reports whether a fresh status shows that s's blackout never began, or ended early.
 func (o *outlook) litDespite(s entry.Outpost, p ledger.Plan) bool {
-	for peer := range entry.Outpost(len(o.news)) {
+	for peer := range entry.Outpost(len(o.statuses)) {
 		crossed := peer != o.home && (peer == s || o.home == s)
-		if word := o.lastWord(peer); crossed && word > p.Start.Add(overdueAfter) && o.now.Sub(word) < o.net.LightTime(peer, o.home)+overdueAfter {
+		if heard := o.lastHeard(peer); crossed && heard > p.Start.Add(overdueAfter) && o.now.Sub(heard) < o.net.LightTime(peer, o.home)+overdueAfter {
 			return true
 		}
 	}

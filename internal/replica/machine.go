@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"log/slog"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
@@ -10,90 +12,120 @@ import (
 
 // machine is the ledger as the Raft group drives it, on the apply loop.
 type machine struct {
-	r     *Replica
+	state *state
 	apply loop.Loop
-	loops ledger.Loops
+	log   *slog.Logger
+	// config opens the ledger, once Open has added the folder and its callbacks.
+	config ledger.Config
+
+	clock        committedClock
+	digests      digestTracker
+	announcer    publisher
+	saveSnapshot func(raftgroup.Snapshot, func(error))
+	// onChange is called when the ledger has changed, and onUnpublished when the leader has entries for a step to publish.
+	onChange, onUnpublished func()
+	wakeStepper             func()
+	// setSending starts or stops the leader's work in the links and the stepper.
+	setSending func(on bool)
+
 	// publishing is the summary that waits to be confirmed, if any.
 	publishing *ledger.Summary
-	// sending says that the links and the stepper have been told to lead.
+	// sending says that the links and the stepper are doing the leader's work.
 	sending bool
 }
 
-// reportLast is how many of a run of commands a follower reports singly. While it is further behind, nothing waits for it.
+// committedClock is what the machine needs of the timekeeper.
+type committedClock interface {
+	recall(dir string)
+	reach(reading entry.Time)
+}
+
+// digestTracker is what the machine needs of digests.
+type digestTracker interface {
+	follow(*ledger.Ledger)
+	applied(p agreement.Point, report bool)
+	stepEnded()
+	await(*ledger.Ledger, waiter)
+}
+
+// publisher is what the machine needs of the announcer.
+type publisher interface {
+	summary() *ledger.Summary
+	publish(*ledger.Summary)
+}
+
+// reportLast is how many commands at the end of a run a follower reports to the leader.
+// It skips the earlier ones, since the leader does not wait for a follower that far behind.
 const reportLast = 8
 
 func (m *machine) Open(dir string, snapshot *raftgroup.Snapshot) error {
-	r, c := m.r, &m.r.config
 	var l *ledger.Ledger
-	l, err := ledger.Open(ledger.Config{
-		FS: c.FS, Dir: dir, Names: c.Network.Names(), Home: c.Home,
-		Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
-		Loops: m.loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger,
-		OnReady: func() {
-			r.digests.stepEnded()
-			r.stepper.consider()
-		},
-		OnError: r.fail,
-		// A state that was never confirmed must not be copied to a replica that joins, which would make it a majority's.
-		OnSnapshot: func(s ledger.Snapshot, done func(error)) {
-			m.onceConfirmed(l, s.Index, func() { r.Group().SaveSnapshot(raftgroup.Snapshot(s), done) })
-		},
-	}, (*ledger.Snapshot)(snapshot))
+	config := m.config
+	config.Dir = dir
+	config.OnReady = func() {
+		m.digests.stepEnded()
+		m.wakeStepper()
+	}
+	// A snapshot waits to be confirmed. If a wrong state were copied to a replica that joins, it could become the majority's.
+	config.OnSnapshot = func(s ledger.Snapshot, done func(error)) {
+		m.onceConfirmed(l, s.Index, func() { m.saveSnapshot(raftgroup.Snapshot(s), done) })
+	}
+	l, err := ledger.Open(config, (*ledger.Snapshot)(snapshot))
 	if err != nil {
 		return err
 	}
-	r.time.recall(dir)
-	r.ledger.Store(l)
-	r.digests.follow(l)
-	m.noteDigest(l, true)
+	m.clock.recall(dir)
+	m.state.ledger.Store(l)
+	m.digests.follow(l)
+	m.recordDigest(l, true)
 	m.publishing = nil
-	r.time.reach(l.Summary().Reading)
-	r.news.publish(l.Summary()) // it was confirmed before it was saved
-	r.announce()
+	m.clock.reach(l.Summary().Reading)
+	m.announcer.publish(l.Summary()) // it was confirmed before it was saved
+	m.onChange()
 	return nil
 }
 
 // onceConfirmed runs a task on the apply loop once the state at index is confirmed, unless l has been closed by then.
 func (m *machine) onceConfirmed(l *ledger.Ledger, index uint64, task func()) {
-	m.r.digests.await(l, waiter{index: min(index, l.Applying()), patient: true, done: func(err error) {
+	m.digests.await(l, waiter{index: min(index, l.Applying()), patient: true, done: func(err error) {
 		m.apply.Post(func() {
-			if err == nil && m.r.ledger.Load() == l {
+			if err == nil && m.state.ledger.Load() == l {
 				task()
 			}
 		})
 	}})
 }
 
-func (m *machine) noteDigest(l *ledger.Ledger, report bool) {
+func (m *machine) recordDigest(l *ledger.Ledger, report bool) {
 	if index := l.Applying(); index != 0 {
-		m.r.digests.applied(agreement.Point{Index: index, Digest: l.Digest()}, report)
+		m.digests.applied(agreement.Point{Index: index, Digest: l.Digest()}, report)
 	}
 }
 
 func (m *machine) Close() {
-	if l := m.r.ledger.Swap(nil); l != nil {
-		m.r.digests.follow(nil)
-		m.r.time.recall("")
+	if l := m.state.ledger.Swap(nil); l != nil {
+		m.digests.follow(nil)
+		m.clock.recall("")
 		if err := l.Close(); err != nil {
-			m.r.log.Warn("closing the ledger", "err", err)
+			m.log.Warn("closing the ledger", "err", err)
 		}
-		m.r.announce()
+		m.onChange()
 	}
 }
 
 func (m *machine) Apply(entries []raftgroup.Committed) error {
-	l := m.r.ledger.Load()
+	l := m.state.ledger.Load()
 	for i, e := range entries {
 		if err := l.Apply(e.Index, e.Data, e.Tag); err != nil {
 			abandon(entries[i:])
 			return err
 		}
 		m.publish(l)
-		m.noteDigest(l, len(entries)-i <= reportLast)
+		m.recordDigest(l, len(entries)-i <= reportLast)
 	}
-	m.r.announce()
-	if m.r.leading.Load() && l.Unpublished() {
-		m.r.stepper.onNews()
+	m.onChange()
+	if m.state.leading.Load() && l.Unpublished() {
+		m.onUnpublished()
 	}
 	return nil
 }
@@ -113,25 +145,25 @@ func abandon(entries []raftgroup.Committed) {
 // publish shows the links the latest summary, once it is confirmed.
 func (m *machine) publish(l *ledger.Ledger) {
 	s := l.Summary()
-	if s == m.r.news.summary() {
+	if s == m.announcer.summary() {
 		return
 	}
-	m.r.time.reach(s.Reading)
+	m.clock.reach(s.Reading)
 	if m.publishing != nil {
 		return
 	}
 	m.publishing = s
 	m.onceConfirmed(l, s.Index, func() {
 		m.publishing = nil
-		m.r.news.publish(s)
+		m.announcer.publish(s)
 		m.publish(l)
 		m.startSending()
-		m.r.stepper.consider()
+		m.wakeStepper()
 	})
 }
 
 func (m *machine) SetLeading(leading bool) {
-	m.r.leading.Store(leading)
+	m.state.leading.Store(leading)
 	if leading {
 		m.startSending()
 	} else if m.sending {
@@ -141,13 +173,12 @@ func (m *machine) SetLeading(leading bool) {
 
 // startSending waits for the latest summary, so that the links resume from where the last leader's left off.
 func (m *machine) startSending() {
-	if m.r.leading.Load() && !m.sending && m.publishing == nil {
+	if m.state.leading.Load() && !m.sending && m.publishing == nil {
 		m.send(true)
 	}
 }
 
 func (m *machine) send(on bool) {
 	m.sending = on
-	m.r.links.SetLeading(on)
-	m.r.stepper.lead(on)
+	m.setSending(on)
 }

@@ -21,7 +21,8 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
-// Node is a replica with real threads, sockets and disks.
+// Node is a Replica running in a real process. It owns the threads, sockets and
+// disks that the Replica is given, and turns its callbacks into blocking calls.
 type Node struct {
 	*Replica
 	host      *host
@@ -57,7 +58,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.resources = append(n.resources, seen)
 	listener, err := net.Listen("tcp", network.ListenAddress(f.Self().Raft))
 	if err != nil {
-		return nil, fmt.Errorf("listen for fellow replicas: %w", err)
+		return nil, fmt.Errorf("listen for the outpost's other replicas: %w", err)
 	}
 	n.transport = tcp.New(tcp.Config{Slot: f.Slot, Listener: listener, Addresses: raftAddresses(f.Peers()), Credentials: f.TLS, Log: log})
 	n.resources = append(n.resources, n.transport)
@@ -84,7 +85,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 // SetAddresses reaches other replicas at their addresses in moved from now on.
 func (n *Node) SetAddresses(moved *network.Network) error {
 	n.socket.SetAddresses(moved)
-	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.config.Home].Replicas))
+	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.home].Replicas))
 }
 
 func raftAddresses(peers []network.Replica) (addresses []string) {
@@ -114,19 +115,19 @@ func (n *Node) SetFaults(f folder.Faults) {
 // TokenTime is the time by which tokens expire.
 func (n *Node) TokenTime() time.Time {
 	if !n.host.folder.Anchor.Wall.IsZero() {
-		return time.Now() // mission time is emulated, and so are its faults
+		return time.Now() // an emulated network's tokens expire in real time, whatever its clocks show
 	}
 	return n.Wall().UTC()
 }
 
-// HandOver passes the lead on, if this replica has it, ahead of a planned stop.
+// HandOver hands over leadership, if this replica has it, ahead of a planned stop.
 func (n *Node) HandOver() {
 	_, _ = await(context.Background(), n, nil, func(done func(struct{}, error)) {
 		n.Group().HandOver(func() { done(struct{}{}, nil) })
 	})
 }
 
-// Close hands the lead over and stops.
+// Close hands over leadership and stops.
 func (n *Node) Close() error {
 	n.HandOver()
 	n.links.Stop()
@@ -137,7 +138,7 @@ func (n *Node) Close() error {
 	if l := n.ledger.Swap(nil); l != nil {
 		err = l.Close()
 	}
-	n.announce()
+	n.changed.wake()
 	return errors.Join(err, n.release())
 }
 
@@ -148,8 +149,8 @@ func (n *Node) release() (err error) {
 	return err
 }
 
-// await makes a call with a callback blocking. If the caller or the replica
-// gives up first, the error is unsettled.
+// await makes a call and blocks until its callback runs. If ctx ends or the
+// replica stops first, it returns the error given as unsettled.
 func await[T any](ctx context.Context, n *Node, unsettled error, call func(done func(T, error))) (T, error) {
 	type result struct {
 		value T
@@ -203,7 +204,7 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 	return awaitError(ctx, n, func(done func(error)) { n.ControlAsync(c, done) })
 }
 
-// Vouch is an operator's word that this replica's disk is current (R10).
+// Vouch is how an operator declares that this replica's disk is current (R10).
 func (n *Node) Vouch(ctx context.Context) error { return awaitError(ctx, n, n.Group().Vouch) }
 
 // AcceptClock is AcceptClockAsync, blocking.

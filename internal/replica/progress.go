@@ -9,19 +9,19 @@ import (
 )
 
 // explainProgress says of each outpost what holds its finality back, and which streams it is behind on.
-func explainProgress(net *network.Network, news []OutpostStatus) {
-	for at := range entry.Outpost(len(news)) {
-		o := &news[at]
+func explainProgress(net *network.Network, statuses []OutpostStatus) {
+	for at := range entry.Outpost(len(statuses)) {
+		o := &statuses[at]
 		if !o.Heard {
 			continue
 		}
-		// Its watermarks all stand still, so the lowest says nothing about whose fault that is.
+		// An outpost that can't finalize has stopped all its watermarks, so the lowest one does not show the cause.
 		if len(o.Watermarks) == 0 || slices.ContainsFunc(o.Alarms, stopsFinality) {
 			o.HeldBackBy = at
 		}
 		o.Behind = make([]bool, len(o.Held))
 		for s := range entry.Outpost(len(o.Held)) {
-			if home := &news[s]; len(home.Held) > 0 && home.Held[s] > o.Held[s] {
+			if home := &statuses[s]; len(home.Held) > 0 && home.Held[s] > o.Held[s] {
 				age := o.Clock.Sub(entry.Time(o.Watermarks[s])) + home.Lead
 				o.Behind[s] = age-overdueAfter > net.LightTime(s, at)
 			}
@@ -33,17 +33,17 @@ func stopsFinality(a Alarm) bool {
 	return slices.Contains([]AlarmKind{AlarmNoMajority, AlarmRecovering, AlarmFork, AlarmDiverged, AlarmUpgrade}, a.Kind)
 }
 
-// describeLink adds the far end's news to what a link's sender knows.
+// describeLink adds the far end's status to what a link's sender knows.
 //
 // A sender leaves out of its backlog all that is on its way. After a blackout that can
 // be the whole backlog, since a dark link keeps sending it. So while the far end says
 // that it is behind, the backlog is everything that it has yet to confirm.
-func describeLink(net *network.Network, news []OutpostStatus, l link.OutboundStatus) LinkStatus {
+func describeLink(net *network.Network, statuses []OutpostStatus, l link.OutboundStatus) LinkStatus {
 	out := LinkStatus{
 		To: l.ID.To, Dark: l.Dark, BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
 		UnconfirmedEntries: l.BacklogEntries, Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp, SentBytes: l.SentLive + l.SentBacklog,
 	}
-	here, far := &news[l.ID.From], &news[l.ID.To]
+	here, far := &statuses[l.ID.From], &statuses[l.ID.To]
 	if l.Dark || len(far.Held) == 0 {
 		return out
 	}

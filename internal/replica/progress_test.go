@@ -10,7 +10,7 @@ import (
 )
 
 // farPair is two outposts 20 minutes apart, as the first sees them. The second's
-// news left it with 400 of the first's 1,000 entries, and a watermark of the given age.
+// status left it with 400 of the first's 1,000 entries, and a watermark of the given age.
 func farPair(age time.Duration) (*network.Network, []OutpostStatus) {
 	net := network.Scaled(2, 1)
 	for i := range net.Links {
@@ -25,10 +25,10 @@ func farPair(age time.Duration) (*network.Network, []OutpostStatus) {
 
 func TestAnOutpostThatCannotFinalizeBlamesItself(t *testing.T) {
 	for kind, want := range map[AlarmKind]entry.Outpost{AlarmNoMajority: 0, AlarmRecovering: 0, AlarmFork: 0, AlarmDiverged: 0, AlarmUpgrade: 0, AlarmCertificates: 1} {
-		net, news := farPair(20 * time.Minute)
-		news[0].Alarms = []Alarm{{Kind: kind}}
-		if explainProgress(net, news); news[0].HeldBackBy != want {
-			t.Errorf("with the alarm %s it is held back by outpost %d, want %d", kind, news[0].HeldBackBy, want)
+		net, statuses := farPair(20 * time.Minute)
+		statuses[0].Alarms = []Alarm{{Kind: kind}}
+		if explainProgress(net, statuses); statuses[0].HeldBackBy != want {
+			t.Errorf("with the alarm %s it is held back by outpost %d, want %d", kind, statuses[0].HeldBackBy, want)
 		}
 	}
 }
@@ -43,13 +43,13 @@ func TestABacklogLastsUntilTheFarEndHasCaughtUp(t *testing.T) {
 		"after a blackout":             {age: time.Hour, backlog: 600},
 		"after a blackout, and a lead": {age: 10 * time.Minute, lead: 20 * time.Minute, backlog: 600},
 	} {
-		net, news := farPair(c.age)
-		news[0].Lead = c.lead
-		explainProgress(net, news)
-		got := describeLink(net, news, link.OutboundStatus{ID: network.LinkID{From: 0, To: 1}}) // all is on its way
+		net, statuses := farPair(c.age)
+		statuses[0].Lead = c.lead
+		explainProgress(net, statuses)
+		got := describeLink(net, statuses, link.OutboundStatus{ID: network.LinkID{From: 0, To: 1}}) // all is on its way
 		behind := c.backlog > 0
-		if got.BacklogEntries != c.backlog || got.UnconfirmedEntries != 600 || (got.CatchUp > 0) != behind || news[1].Behind[0] != behind || news[0].Behind[1] {
-			t.Errorf("%s: %+v, and behind %v and %v", name, got, news[0].Behind, news[1].Behind)
+		if got.BacklogEntries != c.backlog || got.UnconfirmedEntries != 600 || (got.CatchUp > 0) != behind || statuses[1].Behind[0] != behind || statuses[0].Behind[1] {
+			t.Errorf("%s: %+v, and behind %v and %v", name, got, statuses[0].Behind, statuses[1].Behind)
 		}
 	}
 }

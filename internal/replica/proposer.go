@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 // Bounds on what waits for the log. A full queue is about 100 ms of work at
@@ -18,11 +18,12 @@ const (
 	maxQueuedBatches = 8192
 )
 
-// A command costs every replica an fsync and a dozen wake-ups, whatever it
-// holds. So batches that come close together share one. It leaves a while after
-// the last, or as soon as it has enough. That while grows with the time by which
-// commits exceed a quick one, so commands get fewer as the machine gets busier.
-// A lone client never waits.
+// A command costs every replica an fsync and a dozen wake-ups, whatever it holds,
+// so batches that arrive close together share one. A command is sent after a
+// batching delay, or as soon as it has enough batches or bytes. The delay is
+// gatherFactor times the amount by which commit latency exceeds quickCommit, up to
+// maxGather, so a busy machine does fewer, larger fsyncs. A lone client never waits.
+// The values trade median latency against CPU, and were measured in journal/bottlenecks.md.
 const (
 	quickCommit           = 750 * time.Microsecond
 	gatherFactor          = 3
@@ -30,13 +31,20 @@ const (
 	enoughBatches         = 64
 	enoughBytes           = 8 << 10
 	smallCommandsInFlight = 2
-	// A full command leaves however many are in flight.
+	// A full command is sent at once, however many are in flight.
 	fullCommandBytes = 128 << 10
 )
 
 // proposer gathers batches into commands.
 type proposer struct {
-	r     *Replica
+	// loop sends the commands, and chores resubmits a batch whose verdicts went stale.
+	loop, chores   loop.Loop
+	now            func() time.Duration
+	state          *state
+	mayPropose     func() (entry.Time, error)
+	propose        proposeFunc
+	confirmOutcome func(outcome error, done func(error))
+
 	flush func()
 	// rows and batches count what is queued or in flight.
 	rows, batches atomic.Int64
@@ -48,68 +56,32 @@ type proposer struct {
 	crowded bool
 	// prompt says that a queued batch is not to be held for others.
 	prompt bool
-	// holdUntil is when the next command may leave without having enough. holding says that a timer is set for then.
+	// holdUntil is when the next command may be sent even if it is small. holding says that a timer is set for that time.
 	holdUntil time.Duration
 	holding   bool
 	// commitTime is how long a command takes, smoothed.
 	commitTime time.Duration
 }
 
-func newProposer(r *Replica) *proposer {
-	p := &proposer{r: r}
-	p.flush = loop.Trigger(r.lead, p.send)
+// newProposer completes p, whose dependencies are set.
+func newProposer(p *proposer) *proposer {
+	p.flush = loop.Trigger(p.loop, p.send)
 	return p
 }
 
-// Overloaded reports whether a batch would be turned away for lack of room.
-func (r *Replica) Overloaded() bool {
-	return r.proposer.rows.Load() >= maxQueuedRows || r.proposer.batches.Load() >= maxQueuedBatches
+// full reports whether the queue has reached one of its bounds.
+func (p *proposer) full() bool {
+	return p.rows.Load() >= maxQueuedRows || p.batches.Load() >= maxQueuedBatches
 }
 
-// SubmitAsync settles a batch, or says why it couldn't. It keeps no reference to b.
-func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error)) {
-	err := r.admit(isUrgent(b))
-	var proposal *ledger.Proposal
-	if err == nil {
-		proposal, err = ledger.Prepare(b, r.config.Home, len(r.config.Network.Outposts))
-	}
-	switch {
-	case err != nil:
-		done(ledger.Receipt{}, err)
-	case proposal.Size() == 0:
-		proposal.Receipt.FinalPosition = r.news.summary().Final.Position
-		done(proposal.Receipt, nil)
-	default:
-		r.propose(proposal, b.Prompt, done)
-	}
-}
+// busy reports whether any batch is queued or in flight.
+func (p *proposer) busy() bool { return p.batches.Load() > 0 }
 
-func (r *Replica) propose(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
-	if l := r.ledger.Load(); l != nil {
+// submit queues a batch, and calls done with its confirmed outcome.
+func (p *proposer) submit(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
+	if l := p.state.ledger.Load(); l != nil {
 		l.JudgeNames(proposal)
 	}
-	r.proposer.add(proposal, prompt, done)
-}
-
-func (r *Replica) admit(urgent bool) error {
-	switch {
-	case !r.leading.Load():
-		if _, err := r.mayPropose(); err != nil {
-			return err
-		}
-	case r.Overloaded() && !urgent:
-		return ErrOverloaded
-	}
-	switch l := r.ledger.Load(); {
-	case r.space.ofOutpost() != raftgroup.SpaceEnough && !urgent:
-		return ErrDiskFull
-	case l != nil && !l.Summary().Serves():
-		return ErrHalted
-	}
-	return nil
-}
-
-func (p *proposer) add(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
 	rows := int64(len(proposal.Receipt.Answers))
 	p.rows.Add(rows)
 	alone := p.batches.Add(1) == 1
@@ -120,12 +92,12 @@ func (p *proposer) add(proposal *ledger.Proposal, prompt bool, done func(ledger.
 		case err == nil:
 			done(proposal.Receipt, nil)
 		case errors.Is(err, ledger.ErrStaleVerdict):
-			p.r.chores.Post(func() { p.r.propose(proposal, prompt, done) })
+			p.chores.Post(func() { p.submit(proposal, prompt, done) })
 		default:
 			done(ledger.Receipt{}, err)
 		}
 	}
-	proposal.Err, proposal.Done = nil, func() { p.r.confirmOutcome(proposal.Err, answer) }
+	proposal.Err, proposal.Done = nil, func() { p.confirmOutcome(proposal.Err, answer) }
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
 	p.crowded, p.prompt = p.crowded || !alone, p.prompt || prompt
@@ -151,7 +123,7 @@ func (p *proposer) take() ledger.Proposals {
 	if n == 0 || size < fullCommandBytes && p.inFlight >= smallCommandsInFlight {
 		return nil
 	}
-	now := p.r.config.Runtime.Now()
+	now := p.now()
 	if p.crowded && !p.prompt && now < p.holdUntil && n < enoughBatches && size < enoughBytes {
 		p.hold(p.holdUntil - now)
 		return nil
@@ -170,7 +142,7 @@ func (p *proposer) hold(d time.Duration) {
 		return
 	}
 	p.holding = true
-	p.r.lead.After(d, func() {
+	p.loop.After(d, func() {
 		p.mu.Lock()
 		p.holding = false
 		p.mu.Unlock()
@@ -181,11 +153,11 @@ func (p *proposer) hold(d time.Duration) {
 func (p *proposer) send() {
 	for proposals := p.take(); proposals != nil; proposals = p.take() {
 		first := proposals[0]
-		done, sent := first.Done, p.r.config.Runtime.Now()
+		done, sent := first.Done, p.now()
 		first.Done = func() {
 			p.mu.Lock()
 			p.inFlight--
-			p.commitTime += (min(p.r.config.Runtime.Now()-sent, maxGather) - p.commitTime) / 16
+			p.commitTime += (min(p.now()-sent, maxGather) - p.commitTime) / 16
 			due := len(p.queue) > 0 && p.mayLeave()
 			p.mu.Unlock()
 			if due {
@@ -193,10 +165,10 @@ func (p *proposer) send() {
 			}
 			done()
 		}
-		if now, err := p.r.mayPropose(); err != nil {
+		if now, err := p.mayPropose(); err != nil {
 			proposals.Fail(err)
 		} else {
-			p.r.Group().Propose(proposals.Command(p.r.format(), now), proposals, proposals.Fail)
+			p.propose(proposals.Command(p.state.format(), now), proposals, proposals.Fail)
 		}
 	}
 }

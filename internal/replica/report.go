@@ -21,47 +21,47 @@ const unclaimedListed = 20
 
 // Status describes the replica, its outpost and what it has heard of the others.
 func (r *Replica) Status() Status {
-	c, links := &r.config, r.links.Status()
+	links := r.links.Status()
 	s := Status{
-		Home: c.Home, Self: r.fellows.self(), Replicas: r.fellows.all(),
+		Home: r.home, Self: r.gossip.self(), Replicas: r.gossip.all(),
 		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
 	}
-	s.Replicas[c.Slot] = s.Self
+	s.Replicas[r.slot] = s.Self
 	if l := r.ledger.Load(); l != nil {
-		if s.Self.Role == string(raftgroup.RoleWaiting) { // no majority can confirm its state, so its news is stale
-			s.Outposts[c.Home] = r.ownStatus(l.Summary())
+		if s.Self.Role == string(raftgroup.RoleWaiting) { // no majority can confirm its state, so its last published summary is stale
+			s.Outposts[r.home] = r.ownStatus(l.Summary())
 		}
 		// A summary shows an operator's command only from the next step on.
-		s.Outposts[c.Home].Lead, s.Outposts[c.Home].Plans = l.Lead(), l.Plans()
+		s.Outposts[r.home].Lead, s.Outposts[r.home].Plans = l.Lead(), l.Plans()
 	}
-	explainProgress(c.Network, s.Outposts)
+	explainProgress(r.net, s.Outposts)
 	if r.leading.Load() {
 		for _, l := range links.Links {
-			s.Links = append(s.Links, describeLink(c.Network, s.Outposts, l))
+			s.Links = append(s.Links, describeLink(r.net, s.Outposts, l))
 		}
 	}
 	return s
 }
 
-// outposts gives the newest news of every outpost.
+// outposts gives the newest status of every outpost.
 func (r *Replica) outposts() []OutpostStatus {
-	all := make([]OutpostStatus, len(r.config.Network.Outposts))
-	own := r.ownStatus(r.news.summary())
+	all := make([]OutpostStatus, len(r.net.Outposts))
+	own := r.ownStatus(r.announcer.summary())
 	for _, heard := range r.links.Status().Outposts {
-		if o, err := decodeNote(heard.Peer.Data, len(all)); err == nil {
+		if o, err := decodePeerStatus(heard.Peer.Data, len(all)); err == nil {
 			o.Age = max(own.Clock.Sub(o.Clock), 0)
 			all[heard.Peer.From] = o.OutpostStatus
 		}
 	}
-	all[r.config.Home] = own
+	all[r.home] = own
 	return all
 }
 
 // ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
 func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
-	g, replicas := r.Group().Status(), r.fellows.all()
-	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.config.Slot].Version, DiskDays: r.fellows.diskDays()}
-	replicas[r.config.Slot].Role = string(g.Role)
+	g, replicas := r.Group().Status(), r.gossip.all()
+	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.diskDays(r.space.spare())}
+	replicas[r.slot].Role = string(g.Role)
 	o.ReadsFormat = link.Format
 	for _, replica := range replicas {
 		o.ReadsFormat = min(o.ReadsFormat, max(replica.ReadsFormat, 1)) // one that was never heard may run any release
@@ -95,7 +95,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if n := len(s.Unclaimed); n > 0 {
 			var names []string
 			for _, id := range s.Unclaimed[:min(n, unclaimedListed)] {
-				names = append(names, r.config.Network.FormatAccount(id))
+				names = append(names, r.net.FormatAccount(id))
 			}
 			if n > len(names) {
 				names = append(names, fmt.Sprintf("and %d more", n-len(names)))
@@ -106,11 +106,11 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if errors.Is(r.digests.stalled(), errDisputed) {
 		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}
-	if off, astray := r.time.astray(); r.time.unconfirmed() {
+	if off, tooFar := r.time.wallOffset(); r.time.unconfirmed() {
 		alarm(AlarmClock, "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`")
-	} else if astray && off > 0 {
+	} else if tooFar && off > 0 {
 		alarm(AlarmClock, "the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
-	} else if astray {
+	} else if tooFar {
 		alarm(AlarmClock, "the replicas' wall clocks are %v behind the outpost's clock, which never goes back; set them", -off.Round(time.Second))
 	}
 	if detail := r.space.alarm(); detail != "" {

@@ -15,7 +15,7 @@ type Status struct {
 	// Replicas holds the outpost's replicas by slot, Self among them.
 	Replicas    []ReplicaStatus
 	HasMajority bool
-	// Outposts holds the news of every outpost by index, this one's included.
+	// Outposts holds the newest status of every outpost by index, this one's included.
 	Outposts []OutpostStatus
 	// Links holds this outpost's outgoing links. Only the leader sends, so only it fills this.
 	Links []LinkStatus
@@ -46,11 +46,11 @@ type ReplicaStatus struct {
 	Wall entry.Time
 }
 
-// OutpostStatus is the newest news of an outpost.
+// OutpostStatus is the newest status that an outpost has announced.
 type OutpostStatus struct {
-	// Heard is false if there is no news yet.
+	// Heard is false if no status has arrived yet.
 	Heard bool
-	// Clock is the outpost's clock when the news left it, and Age is the mission time since.
+	// Clock is the outpost's clock when the status left it, and Age is the mission time since.
 	Clock entry.Time
 	Age   time.Duration
 
@@ -65,7 +65,7 @@ type OutpostStatus struct {
 	// Held and Watermarks give, for each stream, the entries held without a gap and the usable watermark.
 	Held       []entry.Number
 	Watermarks []entry.Stamp
-	// Behind says, for each stream, that it lacks entries that are overdue. It doesn't cross links.
+	// Behind says, for each stream, whether the outpost lacks entries that are overdue. It doesn't cross links.
 	Behind []bool
 	Lead   time.Duration
 	Plans  []ledger.Plan

@@ -5,56 +5,90 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 // How soon one step follows another. Each costs an fsync on every replica, so
-// they come only as fast as there is something to gain.
+// they come only as often as there is something to gain. The pauses trade CPU against the
+// delay of finality, and were measured in journal/bottlenecks.md.
 const (
 	idleStepEvery = time.Second           // mission time: an idle outpost's watermark (R2)
-	newsStepEvery = 50 * time.Millisecond // wall time: there is something to take in or send out
+	workStepEvery = 50 * time.Millisecond // wall time: there is something to take in or send out
 	busyStepEvery = 15 * time.Millisecond // wall time: entries are moving
-	cursorEvery   = 10 * time.Second      // mission time: the links' hint is committed
+	cursorEvery   = 10 * time.Second      // mission time: the links' cursor is committed, for the next leader to resume from
 )
 
-// stepBytes is the pieces in one step. The links give more when they pile up.
+// stepBytes is how many bytes of pieces a step asks for. The links give more when pieces pile up (journal/repair.md).
 const stepBytes = 512 << 10
 
 // stepRetry is the wall time after which a step that could not be proposed is tried again.
 const stepRetry = 5 * time.Millisecond
 
-// stepper is the leader proposing Steps, one at a time. It runs on the lead loop.
+// stepper proposes Steps, one at a time, while this replica is the leader.
 type stepper struct {
-	r        *Replica
-	consider func()
-	// news says that the links, or the outpost's own stream, have something for the next step.
-	news atomic.Bool
+	place
+	state *state
+	// loop runs the stepper, and wake posts a call of step to it.
+	loop loop.Loop
+	wake func()
+	now  func() time.Duration
+	// limit is the ledger.Step.Limit to propose.
+	limit int
 
-	// reign counts changes of leadership, so that late answers from an earlier one are ignored.
-	reign             int
+	links    inbox
+	clock    stepClock
+	outposts func() []OutpostStatus
+	space    func() raftgroup.Space
+	// readFormat is the newest format that every replica reads.
+	readFormat func() ledger.Format
+	// announced is the last summary that the links were given.
+	announced func() *ledger.Summary
+	// busy reports whether clients' batches are under way.
+	busy       func() bool
+	audit      func(statuses, outranked []link.PeerStatus)
+	mayStep    func(last *ledger.Summary) bool
+	mayPropose func() (entry.Time, error)
+	propose    proposeFunc
+
+	// hasWork says that the links, or the outpost's own stream, have something for the next step.
+	hasWork atomic.Bool
+
+	// generation counts changes of leadership, so that late answers from before a change are ignored.
+	generation        int
 	leading, inFlight bool
 	// full says that the last step left pieces with the links.
-	full                  bool
-	last, alarm, cursorAt time.Duration
+	full bool
+	// last is when the last step was proposed, timerAt when the earliest timer fires, and cursorAt when the cursor was last read.
+	last, timerAt, cursorAt time.Duration
 }
 
-func newStepper(r *Replica) *stepper {
-	s := &stepper{r: r}
-	s.consider = loop.Trigger(r.lead, s.step)
-	return s
+// inbox is what the stepper needs of the links.
+type inbox interface {
+	Take(maxBytes int) link.Inbound
+	Cursor() []byte
 }
 
-func (s *stepper) onNews() {
-	if !s.news.Swap(true) {
-		s.consider()
+// stepClock is what the stepper needs of the timekeeper.
+type stepClock interface {
+	reading() entry.Time
+	pull(reading entry.Time)
+	confirm(outposts func() []OutpostStatus)
+}
+
+// onWork says that there is something for the next step. It may be called from any loop.
+func (s *stepper) onWork() {
+	if !s.hasWork.Swap(true) {
+		s.wake()
 	}
 }
 
-func (s *stepper) lead(leading bool) {
-	s.r.lead.Post(func() {
-		s.reign++
+func (s *stepper) setLeading(leading bool) {
+	s.loop.Post(func() {
+		s.generation++
 		s.leading, s.inFlight = leading, false
 		s.step()
 	})
@@ -62,73 +96,73 @@ func (s *stepper) lead(leading bool) {
 
 // pause is how long after the last step the next is due.
 func (s *stepper) pause(l *ledger.Ledger) time.Duration {
-	idle := s.r.config.Network.Wall(idleStepEvery)
+	idle := s.net.Wall(idleStepEvery)
 	undone, result := l.Behind()
 	switch {
 	case undone || s.full:
 		return 0
-	case result || s.r.proposer.batches.Load() > 0:
+	case result || s.busy():
 		return min(busyStepEvery, idle)
-	case s.news.Load():
-		return min(newsStepEvery, idle)
+	case s.hasWork.Load():
+		return min(workStepEvery, idle)
 	}
 	return idle
 }
 
 func (s *stepper) step() {
-	l := s.r.ledger.Load()
+	l := s.state.ledger.Load()
 	if !s.leading || s.inFlight || l == nil || !l.Ready() {
 		return
 	}
-	if last := l.Summary(); last != s.r.news.summary() || !s.r.digests.mayStep(last) {
+	if last := l.Summary(); last != s.announced() || !s.mayStep(last) {
 		return
 	}
-	now := s.r.config.Runtime.Now()
+	now := s.now()
 	if due := s.last + s.pause(l); due > now {
 		s.wakeAt(due, now)
 		return
 	}
-	if _, err := s.r.mayPropose(); err != nil {
+	if _, err := s.mayPropose(); err != nil {
 		s.wakeAt(now+stepRetry, now)
 		return
 	}
 	step := s.gather(l, now)
 	s.last, s.inFlight = now, true
-	reign := s.reign
+	generation := s.generation
 	ended := func(err error) {
-		s.r.lead.Post(func() {
-			if s.reign != reign {
+		s.loop.Post(func() {
+			if s.generation != generation {
 				return
 			}
 			s.inFlight = false
 			if err != nil { // the links will offer its contents again
-				s.r.lead.After(stepRetry, s.step)
+				s.loop.After(stepRetry, s.step)
 				return
 			}
 			s.step()
 		})
 	}
-	format := max(l.Format(), s.r.fellows.readFormat()) // a step in a newer format raises the outpost's
-	s.r.Group().Propose(step.Command(format, s.r.time.reading()), ended, ended)
+	format := max(l.Format(), s.readFormat()) // a step in a newer format raises the outpost's
+	s.propose(step.Command(format, s.clock.reading()), ended, ended)
 }
 
 func (s *stepper) wakeAt(due, now time.Duration) {
-	if s.alarm <= now || due < s.alarm {
-		s.alarm = due
-		s.r.lead.After(due-now, s.step)
+	if s.timerAt <= now || due < s.timerAt {
+		s.timerAt = due
+		s.loop.After(due-now, s.step)
 	}
 }
 
 // gather builds a step from what the links have brought.
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
-	c, summary := &s.r.config, l.Summary()
+	summary := l.Summary()
 	room := stepBytes
-	if s.r.space.ofOutpost() == raftgroup.SpaceCritical {
+	if s.space() == raftgroup.SpaceCritical {
 		room = 0
 	}
-	s.news.Store(false)
-	in := s.r.links.Take(room)
-	step := &ledger.Step{Limit: c.Options.StepLimit, FileLead: c.Network.Outposts[c.Home].Lead, Lineage: in.Lineage}
+	s.hasWork.Store(false)
+	in := s.links.Take(room)
+	step := &ledger.Step{Limit: s.limit, FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
@@ -139,14 +173,14 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	s.full = size > stepBytes/2
 	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
-		s.r.time.pull(m.Clock)
+		s.clock.pull(m.Clock)
 		step.Watermarks = append(step.Watermarks, ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark})
 	}
-	s.r.time.confirm()
-	s.r.news.audit(in.Statuses, in.Outranked)
-	if now-s.cursorAt >= c.Network.Wall(cursorEvery) {
+	s.clock.confirm(s.outposts)
+	s.audit(in.Statuses, in.Outranked)
+	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now
-		if cursor := s.r.links.Cursor(); !bytes.Equal(cursor, summary.LinkCursor) {
+		if cursor := s.links.Cursor(); !bytes.Equal(cursor, summary.LinkCursor) {
 			step.LinkCursor = cursor
 		}
 	}

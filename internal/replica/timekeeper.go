@@ -2,8 +2,12 @@ package replica
 
 import (
 	"cmp"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -22,26 +26,42 @@ const (
 
 // timekeeper makes the outpost's clock safe to share, and keeps it across restarts.
 type timekeeper struct {
-	r *Replica
+	place
+	host Host
+	fs   vfs.FS
+	log  *slog.Logger
 
 	mu    sync.Mutex
 	clock *clock.Clock
+	// lastNow and lastMajority are the clock and the majority's wall time as of the
+	// last update. Gossip brings an update at least every gossipEvery.
+	lastNow, lastMajority runningTime
 
-	// file guards the clock file, whose folder the group may take away.
+	// file guards the clock file, whose folder the Raft group removes in a rebuild.
 	file  sync.Mutex
 	dir   string
 	saved entry.Time // the clock at uptime zero
 }
 
-func newTimekeeper(r *Replica, replicas int) *timekeeper {
-	return &timekeeper{r: r, clock: clock.New(entry.TimeOf(r.config.Network.Genesis), replicas, r.config.Network.Mission(silentAfter))}
+func newTimekeeper(here place, host Host, fs vfs.FS, log *slog.Logger) *timekeeper {
+	c := clock.New(entry.TimeOf(here.net.Genesis), here.replicas(), here.net.Mission(silentAfter))
+	return &timekeeper{place: here, host: host, fs: fs, log: log, clock: c}
 }
 
 // with calls f with the clock and the uptime.
 func (t *timekeeper) with(f func(c *clock.Clock, uptime time.Duration)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	f(t.clock, t.r.config.Host.Uptime())
+	f(t.clock, t.host.Uptime())
+}
+
+// update is like with, for an f that tells the clock something new.
+func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
+	t.with(func(c *clock.Clock, uptime time.Duration) {
+		f(c, uptime)
+		t.lastNow.set(c.Now(uptime), uptime)
+		t.lastMajority.set(c.Wall(uptime), uptime)
+	})
 }
 
 func (t *timekeeper) now() (now entry.Time) {
@@ -60,55 +80,53 @@ func (t *timekeeper) unconfirmed() (is bool) {
 	return is
 }
 
-// confirm sets an unconfirmed clock if other outposts' notes bear out the wall
-// clocks. Only the leader may, as only it knows that no reading was committed.
-func (t *timekeeper) confirm() {
+// confirm sets an unconfirmed clock if other outposts' statuses agree with the wall
+// clocks. Only the leader may call it, as only the leader knows that no reading was committed.
+func (t *timekeeper) confirm(outposts func() []OutpostStatus) {
 	if !t.unconfirmed() {
 		return
 	}
-	config := &t.r.config
 	var peers []entry.Time
-	for i, o := range t.r.outposts() {
-		if from := entry.Outpost(i); from != config.Home {
-			peers = append(peers, o.Clock.Add(config.Network.LightTime(from, config.Home)))
+	for i, o := range outposts() {
+		if from := entry.Outpost(i); from != t.home {
+			peers = append(peers, o.Clock.Add(t.net.LightTime(from, t.home)))
 		}
 	}
-	t.with(func(c *clock.Clock, uptime time.Duration) { c.Confirm(peers, uptime) })
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Confirm(peers, uptime) })
 }
 
 func (t *timekeeper) heard(slot int, wall entry.Time) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { c.Heard(slot, wall, uptime) })
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Heard(slot, wall, uptime) })
 }
 
 // reach takes in a committed reading, which is 0 at genesis.
 func (t *timekeeper) reach(reading entry.Time) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
 }
 
 // pull takes in a peer outpost's reading, which is a light time old. It is 0 for a watermark that was passed on.
 func (t *timekeeper) pull(reading entry.Time) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Reading(uptime)), uptime) })
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Reading(uptime)), uptime) })
 }
 
 // wall is the median of this machine's wall time, the majority's and the
-// outpost's clock. Any one of them can be years off.
+// outpost's clock, since any one of them can be years off. Every token check
+// calls it, so it takes no lock.
 func (t *timekeeper) wall() entry.Time {
-	own := t.r.config.Host.Wall()
-	var majority, now entry.Time
-	t.with(func(c *clock.Clock, uptime time.Duration) { majority, now = c.Wall(uptime), c.Now(uptime) })
-	now = cmp.Or(now, own)
-	majority = cmp.Or(majority, now)
+	own, uptime := t.host.Wall(), t.host.Uptime()
+	now := cmp.Or(t.lastNow.at(uptime), own)
+	majority := cmp.Or(t.lastMajority.at(uptime), now)
 	return max(min(own, now), min(max(own, now), majority))
 }
 
-func (t *timekeeper) astray() (off time.Duration, alarm bool) {
+func (t *timekeeper) wallOffset() (off time.Duration, alarm bool) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { off, alarm = c.WallOffset(uptime) })
 	return off, alarm
 }
 
-// accept is the operator's word that the majority's wall time is right.
+// accept moves the clock forward to the majority's wall time. It gives that time, and what the clock showed before.
 func (t *timekeeper) accept() (wall, was entry.Time) {
-	t.with(func(c *clock.Clock, uptime time.Duration) {
+	t.update(func(c *clock.Clock, uptime time.Duration) {
 		wall, was = c.Wall(uptime), c.Now(uptime)
 		c.Reach(wall, uptime)
 	})
@@ -119,18 +137,18 @@ func (t *timekeeper) accept() (wall, was entry.Time) {
 func (t *timekeeper) recall(dir string) {
 	t.file.Lock()
 	defer t.file.Unlock()
-	c := &t.r.config
 	if t.dir, t.saved = dir, 0; dir == "" {
 		return
 	}
-	data, err := disk.ReadFile(c.FS, c.FS.PathJoin(dir, clockFile), clockVersion)
+	data, err := disk.ReadFile(t.fs, t.fs.PathJoin(dir, clockFile), clockVersion)
 	r := wire.Reader{Rest: data}
-	if origin, boot := entry.Time(r.Int()), string(r.Bytes()); err == nil && r.Close() == nil && boot == c.Host.Boot() {
+	if origin, boot := entry.Time(r.Int()), string(r.Bytes()); err == nil && r.Close() == nil && boot == t.host.Boot() {
 		t.saved = origin
-		t.with(func(c *clock.Clock, uptime time.Duration) { c.Reach(origin.Add(uptime), uptime) })
+		t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(origin.Add(uptime), uptime) })
 	}
 }
 
+// remember writes the clock file, if the clock is set and the file is off by clockSlack.
 func (t *timekeeper) remember() {
 	var origin entry.Time
 	t.with(func(c *clock.Clock, uptime time.Duration) {
@@ -143,11 +161,29 @@ func (t *timekeeper) remember() {
 	if t.dir == "" || origin == 0 || origin.Sub(t.saved).Abs() < clockSlack {
 		return
 	}
-	c := &t.r.config
-	data := wire.Bytes(wire.Int(nil, origin), c.Host.Boot())
-	if err := disk.WriteFile(c.FS, c.FS.PathJoin(t.dir, clockFile), clockVersion, data); err != nil {
-		t.r.log.Warn("the clock file was not written", "err", err)
+	data := wire.Bytes(wire.Int(nil, origin), t.host.Boot())
+	if err := disk.WriteFile(t.fs, t.fs.PathJoin(t.dir, clockFile), clockVersion, data); err != nil {
+		t.log.Warn("the clock file was not written", "err", err)
 		return
 	}
 	t.saved = origin
+}
+
+// runningTime is a time that runs on with the uptime, and can be read without a lock. A time of 0 means unknown.
+type runningTime struct {
+	origin atomic.Int64 // the time at uptime zero
+}
+
+func (r *runningTime) set(t entry.Time, uptime time.Duration) {
+	if t != 0 {
+		t = t.Add(-uptime)
+	}
+	r.origin.Store(int64(t))
+}
+
+func (r *runningTime) at(uptime time.Duration) entry.Time {
+	if origin := entry.Time(r.origin.Load()); origin != 0 {
+		return origin.Add(uptime)
+	}
+	return 0
 }

@@ -12,19 +12,19 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
-// A note is an outpost's status as it crosses links, where bytes are dear.
 const (
-	// A note ends in an answer only if it has one to give, so that format 1 can read the others.
-	noteVersion, closingNoteVersion = 1, 2
-	// notePlans is how many of the nearest plans a note carries.
-	notePlans = 3
+	// A status has the second version only if it ends in a closing.Answer, so that releases of format 1 can read all the others.
+	statusVersion, closingStatusVersion = 1, 2
+	// statusPlans is how many of the nearest plans a status carries.
+	statusPlans = 3
 )
 
-// roles lists the roles by their code in a note.
+// roles lists the roles by their code in a status.
 var roles = []string{roleUnreachable, "leader", "follower", "candidate", "learner", "waiting", "rejoining"}
 
-// note is a status, and the start of each stream's chained hash at the count held.
-type note struct {
+// peerStatus is an outpost's status as it crosses the links, where every byte counts. It adds the
+// start of each stream's chained hash at the count held, and the outpost's part in a restore.
+type peerStatus struct {
 	OutpostStatus
 	chains []chainPrefix
 	answer closing.Answer
@@ -37,8 +37,8 @@ func chainOf(view *streamstore.View, s entry.Outpost, count entry.Number) (chain
 	return chainPrefix(chain[:]), err
 }
 
-func (o *note) encode() []byte {
-	buf := wire.Int([]byte{noteVersion}, o.Clock)
+func (o *peerStatus) encode() []byte {
+	buf := wire.Int([]byte{statusVersion}, o.Clock)
 	since := func(t entry.Time) { buf = wire.Int(buf, o.Clock.Sub(t)) }
 	buf = append(wire.Uint(buf, o.FinalPosition), o.FinalHash[:]...)
 	buf = wire.Uint(buf, o.HeldBackBy)
@@ -57,7 +57,7 @@ func (o *note) encode() []byte {
 	buf = wire.Int(wire.Bytes(wire.Uint(buf, alarms), o.Version), o.Lead)
 	buf = wire.Int(wire.Int(buf, int64(min(o.DiskDays, 1e6)*10)), o.CertsExpire.Unix())
 	plans := slices.SortedFunc(slices.Values(o.Plans), func(a, b ledger.Plan) int { return a.Start.UTC().Compare(b.Start.UTC()) })
-	plans = plans[:min(len(plans), notePlans)]
+	plans = plans[:min(len(plans), statusPlans)]
 	buf = wire.Uint(buf, len(plans))
 	for _, p := range plans {
 		buf = wire.Bool(wire.Uint(buf, p.ID), p.Promised)
@@ -67,19 +67,19 @@ func (o *note) encode() []byte {
 	}
 	buf = append(buf, o.ReadsFormat)
 	if o.answer.Involved() {
-		buf[0] = closingNoteVersion
+		buf[0] = closingStatusVersion
 		buf = o.answer.Append(buf)
 	}
 	return buf
 }
 
-func decodeNote(data []byte, outposts int) (note, error) {
+func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	r := wire.Reader{Rest: data}
 	version := r.Byte()
-	if err := disk.CheckVersion("an outpost's note", version, closingNoteVersion); err != nil && version != noteVersion {
-		return note{}, err
+	if err := disk.CheckVersion("an outpost's status", version, closingStatusVersion); err != nil && version != statusVersion {
+		return peerStatus{}, err
 	}
-	o := note{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
+	o := peerStatus{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))
@@ -100,11 +100,11 @@ func decodeNote(data []byte, outposts int) (note, error) {
 	}
 	o.Version, o.Lead = string(r.Bytes()), time.Duration(r.Int())
 	o.DiskDays, o.CertsExpire = float64(r.Int())/10, time.Unix(r.Int(), 0).UTC()
-	for range r.Below(notePlans + 1) {
+	for range r.Below(statusPlans + 1) {
 		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
 	}
 	o.ReadsFormat = r.Byte()
-	if version == closingNoteVersion { // what follows in version 1 is about that format's restores
+	if version == closingStatusVersion { // what follows in version 1 is about that format's restores
 		o.answer = closing.ReadAnswer(&r, outposts)
 	}
 	return o, r.Err()

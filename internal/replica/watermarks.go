@@ -2,8 +2,8 @@ package replica
 
 import "meridian.example/meridian/internal/ledger"
 
-// ClockMarks gives, by stream, the latest word of how far its home had come. They
-// are kept in memory only, so a stream that was not heard since the start has none.
+// ClockMarks gives, by stream, the count and the clock reading that its home last announced. They
+// are kept in memory only, so a stream that has not been heard since this replica started has none.
 func (r *Replica) ClockMarks() []ledger.ClockReport {
 	var all []ledger.ClockReport
 	for _, m := range r.links.LatestWatermarks() {

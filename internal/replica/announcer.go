@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/link"
+)
+
+// statusEvery is the mission time for which an encoded status is reused. It matches an idle outpost's steps.
+const statusEvery = idleStepEvery
+
+// announcer gives the links what this outpost tells the others: its streams, its watermarks and its status.
+type announcer struct {
+	place
+	leading func() bool
+	now     func() time.Duration
+	// describe and answer give the two parts of the outpost's status.
+	describe func(*ledger.Summary) OutpostStatus
+	answer   func(*ledger.Summary) closing.Answer
+	// onFrozen is called for each summary in which finality waits for a closing.
+	onFrozen func()
+	check    func(error) error
+
+	latest   atomic.Pointer[ledger.Summary]
+	holdings atomic.Pointer[link.Holdings]
+
+	// status is the last encoded status, made at statusAt from statusOf. They are used only on the apply loop.
+	status   []byte
+	statusAt time.Duration
+	statusOf *ledger.Summary
+}
+
+// Holdings implements link.Ledger. It is nil until the ledger has been opened.
+func (a *announcer) Holdings() *link.Holdings { return a.holdings.Load() }
+
+// summary is the last that was published, or nil.
+func (a *announcer) summary() *ledger.Summary { return a.latest.Load() }
+
+// publish shows the links a new committed state.
+func (a *announcer) publish(s *ledger.Summary) {
+	a.latest.Store(s)
+	if now := a.now(); !a.leading() {
+		a.status = nil
+	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Lineage) != len(a.statusOf.Lineage) {
+		a.status, a.statusAt, a.statusOf = a.encodeStatus(s), now, s
+	}
+	a.holdings.Store(&link.Holdings{
+		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
+		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering,
+	})
+	if s.Answer.Frozen() {
+		a.onFrozen()
+	}
+}
+
+// watermarks lists the watermarks to announce. It includes other streams' usable watermarks, with no
+// clock, because the links keep those only in memory and a dark outpost can't repeat its promise.
+func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
+	if s.Recovering { // a backup's watermarks may be of entries that are lost
+		return nil
+	}
+	home := a.home
+	watermarks := []link.StreamWatermark{{Stream: home, Watermark: s.Watermark, Clock: s.Reading}}
+	if s.Promise.Time != 0 {
+		watermarks = append(watermarks, link.StreamWatermark{Stream: home, Watermark: s.Promise, Clock: s.Reading, Promise: true})
+	}
+	for stream := range entry.Outpost(len(s.Usable)) {
+		if stream != home {
+			watermarks = append(watermarks, link.StreamWatermark{Stream: stream, Watermark: entry.Watermark{Count: s.View.Count(stream), Time: s.Usable[stream]}})
+		}
+	}
+	return watermarks
+}
+
+// encodeStatus gives the outpost's status, or nil if its streams can't be read.
+func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
+	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s)}
+	for stream, count := range own.Held {
+		chain, err := chainOf(s.View, entry.Outpost(stream), count)
+		if a.check(err) != nil {
+			return nil
+		}
+		own.chains = append(own.chains, chain)
+	}
+	return own.encode()
+}
+
+// names tells the links which incarnations to carry.
+func names(s *ledger.Summary) link.Names {
+	n := link.Names{Lineage: s.Lineage, Closing: s.Answer.HasPromised(), Recovering: s.Answer.Recovering}
+	for _, e := range s.V1Restores {
+		var stage link.Stage
+		if cleared := e.LastCleared(); cleared != 0 {
+			stage.Least = 2*cleared + 1
+		}
+		stage.Own = max(2*e.ID, stage.Least)
+		n.Stages = append(n.Stages, stage)
+	}
+	return n
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/link"
+)
+
+// auditEvery is the wall time between comparisons of hashes with one peer. Each one
+// replays a little history, so it trades CPU against how soon a fork is noticed.
+const auditEvery = time.Second
+
+// auditor compares other outposts' statuses with this one's own history, and commits a fork if they contradict it (R5).
+type auditor struct {
+	place
+	state  *state
+	loop   loop.Loop
+	now    func() time.Duration
+	closer closingListener
+	commit func(ledger.Control, func(error))
+	check  func(error) error
+
+	// claims is by outpost, and is used only on loop.
+	claims []claim
+}
+
+// closingListener takes the parts of other outposts' statuses that are about restores (R14).
+type closingListener interface {
+	hearRank(link.PeerStatus)
+	hearEchoes(*closing.Answer)
+	hear(link.PeerStatus, *peerStatus)
+}
+
+// claim is the hash that a peer reported for its final history. It is kept until this outpost's history is as long.
+type claim struct {
+	// rank and lineage are those under which it was made.
+	rank, lineage uint64
+	position      entry.Position
+	hash          entry.Hash
+	nextAt        time.Duration
+}
+
+// newAuditor completes a, whose dependencies are set.
+func newAuditor(a *auditor) *auditor {
+	a.claims = make([]claim, len(a.net.Outposts))
+	return a
+}
+
+// audit checks the statuses that a step took from the links, and passes their answers on to the closer.
+func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
+	if len(statuses)+len(outranked) == 0 {
+		return
+	}
+	a.loop.Post(func() {
+		for _, heard := range outranked {
+			if peer, err := decodePeerStatus(heard.Data, len(a.claims)); err == nil {
+				a.closer.hearEchoes(&peer.answer)
+			}
+		}
+		for _, heard := range statuses {
+			a.closer.hearRank(heard)
+			peer, err := decodePeerStatus(heard.Data, len(a.claims))
+			l := a.state.ledger.Load()
+			if err != nil || l == nil || heard.From == a.home {
+				continue
+			}
+			a.closer.hear(heard, &peer)
+			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
+				a.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
+			}
+		}
+	})
+}
+
+// isNewFork reports whether committing fork would tell the ledger anything that it does not know.
+func isNewFork(fork *ledger.Fork, s *ledger.Summary) bool {
+	return s.Fork == "" || fork.Own && !s.Halted
+}
+
+func (a *auditor) compare(l *ledger.Ledger, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
+	own := l.Summary()
+	// What an outpost holds may yet be cut, while it recovers or lacks a closing.
+	lacks := peer.answer.Lineage != own.Lineage.ID() && peer.answer.Closings <= len(own.Lineage)
+	if own.Recovering || heard.Recovering || lacks || peer.answer.Root != own.Answer.Root {
+		return nil
+	}
+	fork := a.difference(l, own, heard, peer)
+	if fork != nil && own.Format >= ledger.Format2 {
+		fork.Lineage, fork.Suspects = own.Lineage.ID(), []entry.Outpost{heard.From}
+	}
+	return fork
+}
+
+func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.PeerStatus, peer *peerStatus) *ledger.Fork {
+	name := a.net.Name(heard.From)
+	// Only committed state leaves an outpost, so no peer can know more of it than its leader.
+	if held := (entry.Watermark{Count: peer.Held[a.home], Time: peer.Watermarks[a.home]}); held.Count > own.Watermark.Count || held.Time > own.Watermark.Time {
+		return &ledger.Fork{Own: true, PeerHolds: &held, Why: name + " holds more of this outpost's stream than it does itself, so its disks are from the past"}
+	}
+	pending, now := &a.claims[heard.From], a.now()
+	// Before it was restored, a peer may have made entries final that are lost now.
+	if heard.Rank != pending.rank || own.Lineage.ID() != pending.lineage {
+		*pending = claim{rank: heard.Rank, lineage: own.Lineage.ID()}
+	}
+	if pending.position == 0 || peer.FinalPosition <= own.Final.Position {
+		pending.position, pending.hash = peer.FinalPosition, peer.FinalHash
+	}
+	if now < pending.nextAt {
+		return nil
+	}
+	pending.nextAt = now + auditEvery
+	if chain, err := chainOf(own.View, a.home, peer.Held[a.home]); a.check(err) == nil && chain != peer.chains[a.home] {
+		return &ledger.Fork{Own: true, Why: name + " holds other entries of this outpost's stream than it does itself, so its disks are from the past"}
+	}
+	position := pending.position
+	if position > own.Final.Position {
+		return nil
+	}
+	pending.position = 0
+	if hash, _, err := l.HashAt(position); a.check(err) != nil || hash == pending.hash {
+		return nil
+	}
+	return &ledger.Fork{Why: fmt.Sprintf("%s's history differs from this one by position %d", name, position)}
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// Host is the machine that a replica runs on. Its methods must be safe for concurrent use.
+type Host interface {
+	// Wall is the wall clock, in mission time. It may be wrong, and may jump.
+	Wall() entry.Time
+	// Uptime is monotonic mission time. It carries on across restarts for as long as Boot stays the same.
+	Uptime() time.Duration
+	Boot() string
+	// Describe fills in the version, pid, memory, free disk and certificate expiry.
+	Describe(*ReplicaStatus)
+}
+
+// Config is all that a Replica needs of the world.
+type Config struct {
+	Runtime loop.Runtime
+	Host    Host
+	FS      vfs.FS
+	Dir     string
+
+	Network  *network.Network
+	Home     entry.Outpost
+	Slot     int
+	Openings []network.Opening
+	LinkKeys map[network.LinkID][32]byte
+
+	Transport raftgroup.Transport
+	Witness   raftgroup.Witness
+	// SendDatagram may queue until FlushDatagrams, which is optional.
+	SendDatagram   func(network.LinkID, []byte)
+	FlushDatagrams func()
+
+	Log *slog.Logger
+	// OnFatal is called when the replica can't go on. The process should exit.
+	OnFatal func(error)
+	Options Options
+}
+
+// Options sizes a replica. Zero values are the defaults.
+type Options struct {
+	// Below LowDisk free bytes a replica hands over leadership, and below half of that it pauses its log.
+	// If no majority has LowDisk, the outpost turns payments away. Below half, it also stops taking in other streams (R9).
+	LowDisk int64
+	// StepLimit is the ledger.Step.Limit that this replica proposes.
+	StepLimit int
+	Ledger    ledger.Options
+	Group     raftgroup.Options
+	Link      link.Options
+}

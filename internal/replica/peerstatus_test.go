@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+var noon = entry.TimeOf(time.Date(2031, 1, 1, 12, 0, 0, 0, time.UTC))
+
+var sampleStatus = peerStatus{OutpostStatus{
+	Heard: true, Clock: noon, Leader: 1, Roles: []string{"follower", "leader", roleUnreachable}, Version: "v1",
+	FinalPosition: 9, FinalHash: entry.Hash{1, 2}, Frontier: entry.Stamp(noon) - 5, HeldBackBy: 1,
+	Held: []entry.Number{4, 7}, Watermarks: []entry.Stamp{entry.Stamp(noon), entry.Stamp(noon) - 5},
+	Lead: time.Minute, Plans: []ledger.Plan{ledger.NewPlan(noon, time.Hour, time.Minute, time.Second)},
+	Alarms: []Alarm{{Kind: AlarmDisk}}, DiskDays: -1, CertsExpire: noon.UTC(), ReadsFormat: 1,
+}, []chainPrefix{{1}, {2}}, closing.Answer{
+	State: closing.State{
+		Life: 5, Recovering: true, Promised: closing.Call{Ballot: sampleBallot, Lives: []entry.Incarnation{0, 5}},
+		AtPromise: entry.Watermark{Count: 4, Time: 8}, Accepted: &closing.Proposal{Ballot: sampleBallot, Closing: sampleClosing},
+	},
+	Closings: 2, Lineage: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
+	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
+	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
+}}
+
+var (
+	sampleBallot  = closing.Ballot{Round: 2, Life: 5, Closer: 1}
+	sampleClosing = closing.Closing{
+		ID: 11, Proposed: noon, Shown: 8, Cuts: []closing.Cut{{Stream: 1, Count: 7, Opens: 5, Floor: 8, Issued: 9}},
+		Needs: []closing.Prefix{{Count: 4, Chain: [16]byte{1}}, {Count: 7, Chain: [16]byte{2}}},
+	}
+)
+
+func TestAStatusWithNoAnswerIsOfVersion1(t *testing.T) {
+	plain := sampleStatus
+	plain.answer = closing.Answer{}
+	data := plain.encode()
+	got, err := decodePeerStatus(data, 2)
+	if err != nil || data[0] != 1 || !reflect.DeepEqual(got, plain) {
+		t.Fatalf("version %d gave %+v, %v", data[0], got, err)
+	}
+}
+
+func TestPeerStatusRoundTrip(t *testing.T) {
+	got, err := decodePeerStatus(sampleStatus.encode(), 2)
+	if err != nil || !reflect.DeepEqual(got, sampleStatus) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecodePeerStatus(f *testing.F) {
+	f.Add(sampleStatus.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if n, err := decodePeerStatus(data, 2); err == nil && (len(n.Held) != 2 || len(n.Roles) > len(data)) {
+			t.Fatalf("decoded %+v", n)
+		}
+	})
+}

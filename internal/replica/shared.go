@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// place says which replica of which outpost this is.
+type place struct {
+	net  *network.Network
+	home entry.Outpost
+	slot int
+}
+
+// replicas is how many replicas the outpost has.
+func (p place) replicas() int { return len(p.net.Outposts[p.home].Replicas) }
+
+// state is what the machine sets on the apply loop, and the other parts read from any loop.
+type state struct {
+	// ledger is nil while the Raft group replaces it.
+	ledger  atomic.Pointer[ledger.Ledger]
+	leading atomic.Bool
+}
+
+// format is the format in which to write a command. A stale answer is harmless, since the ledger reads older formats.
+func (s *state) format() ledger.Format {
+	if l := s.ledger.Load(); l != nil {
+		return l.Format()
+	}
+	return ledger.Format1
+}
+
+// proposeFunc is raftgroup.Group.Propose.
+type proposeFunc func(command []byte, tag any, failed func(error))
+
+// groupRef stands for the Raft group while the parts are wired. The group can
+// start only after them, because it calls them. No method may be called before it is set.
+type groupRef struct {
+	atomic.Pointer[raftgroup.Group]
+}
+
+func (g *groupRef) status() raftgroup.Status         { return g.Load().Status() }
+func (g *groupRef) leader() int                      { return g.status().Leader }
+func (g *groupRef) gossip(data []byte)               { g.Load().Gossip(data) }
+func (g *groupRef) forwardToLeader(payload []byte)   { g.Load().ForwardToLeader(payload) }
+func (g *groupRef) sendDigest(slot int, data []byte) { g.Load().SendDigest(slot, data) }
+func (g *groupRef) rebuild(cause error)              { g.Load().Damaged(cause) }
+
+func (g *groupRef) propose(command []byte, tag any, failed func(error)) {
+	g.Load().Propose(command, tag, failed)
+}
+
+func (g *groupRef) saveSnapshot(s raftgroup.Snapshot, done func(error)) {
+	g.Load().SaveSnapshot(s, done)
+}
+
+// broadcast wakes every goroutine that waits on it. The zero value is ready for use.
+type broadcast struct{ waiting atomic.Pointer[chan struct{}] }
+
+// next gives a channel that the next call of wake closes.
+func (b *broadcast) next() <-chan struct{} {
+	for {
+		if c := b.waiting.Load(); c != nil {
+			return *c
+		}
+		c := make(chan struct{})
+		b.waiting.CompareAndSwap(nil, &c)
+	}
+}
+
+func (b *broadcast) wake() {
+	if c := b.waiting.Swap(nil); c != nil {
+		close(*c)
+	}
+}

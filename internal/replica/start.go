@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// scrubEvery paces the search for damage in old data. At this pace it reads over 200 GB a day.
+const scrubEvery = time.Second
+
+// Start starts a replica on its data folder. It gives each part all that the part may use.
+func Start(c Config) (*Replica, error) {
+	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, 1<<30)
+	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
+	here := place{net: c.Network, home: c.Home, slot: c.Slot}
+	// The stepper is filled in last, but the parts that it uses must be able to wake it.
+	r := &Replica{place: here, onFatal: c.OnFatal, stepper: new(stepper)}
+	state, group, now := &r.state, &r.group, c.Runtime.Now
+
+	// Proposals have a loop to themselves, so that nothing slow delays them.
+	// So do closings, since rehearsing one can take minutes.
+	proposing, chores, closings := c.Runtime.NewLoop("lead"), c.Runtime.NewLoop("chores"), c.Runtime.NewLoop("closing")
+	wakeStepper := loop.Trigger(proposing, r.stepper.step)
+
+	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
+	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
+	r.gossip = newGossip(&gossip{
+		place: here, state: state, host: c.Host, now: now, log: c.Log,
+		groupStatus: group.status, send: group.gossip,
+		onWall: r.time.heard, onReplicas: r.space.update, onLogPaused: r.changed.wake,
+	})
+	r.digests = &digests{
+		place: here, leading: state.leading.Load, log: c.Log,
+		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper,
+	}
+	r.controller = &controller{
+		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,
+		leader: group.leader, propose: group.propose,
+	}
+	r.proposer = newProposer(&proposer{
+		loop: proposing, chores: chores, now: now, state: state,
+		mayPropose: r.controller.mayPropose, propose: group.propose, confirmOutcome: r.controller.confirmOutcome,
+	})
+	r.closer = newCloser(closings, &closer{
+		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,
+		commit: r.controller.commit, check: r.Check,
+	})
+	r.announcer = &announcer{
+		place: here, leading: state.leading.Load, now: now,
+		describe: r.ownStatus, answer: r.closer.answer, onFrozen: r.closer.wake, check: r.Check,
+	}
+	auditor := newAuditor(&auditor{
+		place: here, state: state, loop: chores, now: now,
+		closer: r.closer, commit: r.controller.commit, check: r.Check,
+	})
+	*r.stepper = stepper{
+		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
+		clock: r.time, outposts: r.outposts, space: r.space.ofOutpost, readFormat: r.gossip.readFormat,
+		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit,
+		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
+	}
+	r.links = link.Start(link.Config{
+		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer,
+		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
+		Wake: r.stepper.onWork, Forward: group.forwardToLeader,
+		Log: c.Log, Options: c.Options.Link,
+	})
+	r.stepper.links = r.links
+
+	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
+	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
+	machine := &machine{
+		state: state, apply: apply, log: c.Log,
+		config: ledger.Config{
+			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
+			Loops: ledger.NewLoops(c.Runtime), Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
+		},
+		clock: r.time, digests: r.digests, announcer: r.announcer,
+		saveSnapshot: group.saveSnapshot, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
+		setSending: func(on bool) {
+			r.links.SetLeading(on)
+			r.stepper.setLeading(on)
+		},
+	}
+	g, err := raftgroup.Start(raftgroup.Config{
+		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
+		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
+		OnGossip: r.gossip.hear, OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, OnFatal: c.OnFatal,
+		Log: c.Log, Options: c.Options.Group,
+	})
+	if err != nil {
+		r.links.Stop()
+		return nil, err
+	}
+	group.Store(g)
+	apply.resume()
+
+	chores.Post(r.gossip.tell)
+	loop.Every(chores, gossipEvery, r.gossip.tell)
+	loop.Every(proposing, compareEvery, r.digests.compare)
+	loop.Every(chores, scrubEvery, func() {
+		if l := state.ledger.Load(); l != nil {
+			l.Scrub()
+		}
+		r.time.remember()
+	})
+	return r, nil
+}

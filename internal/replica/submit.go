@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// Overloaded reports whether a batch would be turned away for lack of room.
+func (r *Replica) Overloaded() bool { return r.proposer.full() }
+
+// SubmitAsync settles a batch, or says why it couldn't. It keeps no reference to b.
+func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error)) {
+	err := r.admit(isUrgent(b))
+	var proposal *ledger.Proposal
+	if err == nil {
+		proposal, err = ledger.Prepare(b, r.home, len(r.net.Outposts))
+	}
+	switch {
+	case err != nil:
+		done(ledger.Receipt{}, err)
+	case proposal.Size() == 0:
+		proposal.Receipt.FinalPosition = r.announcer.summary().Final.Position
+		done(proposal.Receipt, nil)
+	default:
+		r.proposer.submit(proposal, b.Prompt, done)
+	}
+}
+
+// admit says why a batch must be turned away, if it must.
+func (r *Replica) admit(urgent bool) error {
+	switch {
+	case !r.leading.Load():
+		if _, err := r.controller.mayPropose(); err != nil {
+			return err
+		}
+	case r.Overloaded() && !urgent:
+		return ErrOverloaded
+	}
+	switch l := r.ledger.Load(); {
+	case r.space.ofOutpost() != raftgroup.SpaceEnough && !urgent:
+		return ErrDiskFull
+	case l != nil && !l.Summary().Serves():
+		return ErrHalted
+	}
+	return nil
+}
+
+// isUrgent reports whether a batch only freezes or unfreezes. An operator must be
+// able to stop an account whatever its payments have done to the disks or the queue.
+func isUrgent(b *ledger.Batch) bool {
+	return len(b.Requests) == 1 && (b.Requests[0].Kind == entry.Freeze || b.Requests[0].Kind == entry.Unfreeze)
+}
