@@ -13,16 +13,16 @@ import (
 
 const (
 	cursorVersion = 1
-	// A cursor merges a link's flights into this many for each light time.
+	// To stay small, a cursor merges a link's flights into cursorSteps for each light time.
 	cursorSteps = 12
-	// maxCursorRanges bounds each set in a cursor. Coarsening claims too much,
-	// which only leaves the gaps to be found by reports.
+	// maxCursorRanges bounds each set in a cursor. A coarsened set claims entries that were not
+	// sent, which only delays them until a report shows them missing.
 	maxCursorRanges = 8
 )
 
-// cursor is what a leader's successor needs in order not to send again the
-// round trip of data that no report shows yet. It is only a hint: a wrong or
-// missing one costs time, and nothing else.
+// cursor tells the next leader what is in flight. Without it, that leader would send again a whole
+// round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
+// time and nothing else.
 type cursor struct {
 	live  entry.Number // own entries up to here have left by the live lane
 	links []linkCursor
@@ -34,7 +34,7 @@ type linkCursor struct {
 	flights []flight
 }
 
-// Cursor is the hint to commit, to come back as Holdings.Cursor.
+// Cursor returns the hint that the leader should commit, and then show as Holdings.Cursor.
 func (l *Links) Cursor() []byte {
 	c := l.hint.Load()
 	if c != nil {
@@ -125,7 +125,8 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 	return c, r.Close()
 }
 
-// seenCursor dates the committed cursor, whose times are ages.
+// seenCursor records when the committed cursor was first seen. A cursor stores ages, which need
+// that time to be read.
 type seenCursor struct {
 	data []byte
 	at   time.Duration
@@ -137,7 +138,7 @@ func (c *seenCursor) observe(data []byte, now time.Duration) {
 	}
 }
 
-// resume takes over from the last leader.
+// resume restores the previous leader's sending state from the committed cursor.
 func (l *Links) resume(h *Holdings, now time.Duration) {
 	c, err := readCursor(l.committed.data, len(l.in), l.committed.at)
 	if err != nil {
@@ -145,20 +146,20 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 		c = &cursor{}
 	}
 	count := h.Streams.Count(l.Home)
-	cut := max(c.live, l.openings[l.Home].Prefix())
-	l.live = liveSource{started: true, cut: min(cut, count), count: count, flooded: make([]spans.Set, len(l.in))}
+	ownSent := max(c.live, l.openings[l.Home].Prefix())
+	l.live = liveSource{started: true, floodedUpTo: min(ownSent, count), count: count, flooded: make([]spans.Set, len(l.in))}
 	for _, s := range l.out {
 		for _, link := range c.links {
 			if link.to != s.link.To {
 				continue
 			}
-			if link.far != nil && link.far.from != l.Home && l.news.hearReport(link.far, now) {
-				l.inbox.addNote(link.far.asNote())
+			if link.far != nil && link.far.from != l.Home && l.announcer.hearReport(link.far, now) {
+				l.inbox.addStatus(link.far.asPeerStatus())
 			}
 			for i := range link.flights {
 				s.flights = append(s.flights, &link.flights[i])
 			}
 		}
-		s.wanting = true
+		s.planDue = true
 	}
 }

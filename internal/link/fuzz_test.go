@@ -9,17 +9,17 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-// FuzzParcel goes past the decoder: what a peer can say must not crash a
+// FuzzPayload goes past the decoder: what a peer can say must not crash a
 // sender that acts on it either.
-func FuzzParcel(f *testing.F) {
+func FuzzPayload(f *testing.F) {
 	w := newWorld(f, network.Scaled(2, 1), 1, 1, Options{})
 	w.run(5 * time.Second)
 	peer := w.outposts[earth2]
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
-	f.Add(appendMark(nil, peer.holdings.Watermarks[0]))
-	f.Add(peer.leader.news.reports[earth2].append([]byte{tagReport}, w.now()))
-	f.Fuzz(func(t *testing.T, parcel []byte) {
-		if len(parcel) == 0 || len(parcel) > frame.MaxShard {
+	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
+	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if len(payload) == 0 || len(payload) > frame.MaxShard {
 			return
 		}
 		w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
@@ -27,7 +27,7 @@ func FuzzParcel(f *testing.F) {
 			o.stalled = true
 		}
 		w.run(3 * time.Second)
-		w.inject(earth2Key(w.net, earth1), slices.Clone(parcel))
+		w.inject(earth2Key(w.net, earth1), slices.Clone(payload))
 		w.run(25 * time.Second)
 	})
 }

@@ -12,36 +12,37 @@ import (
 )
 
 const (
-	// pieceOverhead is charged for each piece, which bounds their number too.
+	// pieceOverhead is added to each piece's size, so that the limit in bytes also bounds their
+	// number.
 	pieceOverhead = 1024
-	// maxOffers is how often a piece is offered before it is left to
-	// retransmission. The store may have declined it.
+	// maxOffers is how many times Take offers a piece that doesn't get committed. The store may
+	// have declined it, so after that it is dropped and left to retransmission.
 	maxOffers = 3
-	// The link doesn't slow down when commits do, so a take grows to this part
-	// of what is waiting, up to maxTake.
+	// The link doesn't slow down when commits do. So Take returns at least 1/drainTakes of the
+	// waiting bytes, up to maxTake (journal/repair.md).
 	drainTakes = 10
 	maxTake    = 4 << 20
 )
 
-// inbox is what this replica has heard and its outpost has not yet committed.
-// Followers keep one too, for a failover and for what the leader misses.
+// inbox is what this replica has heard and its outpost has not yet committed. Followers keep one
+// too, in case they become the leader or the leader misses a piece.
 type inbox struct {
-	mu        sync.Mutex
-	limit     int
-	bytes     int
-	pieces    []heardPiece // in the order heard
-	marks     []offer[StreamWatermark]
-	notes     []offer[PeerStatus]
-	outranked []offer[PeerStatus]
-	names     Names           // as last followed
-	sampled   []time.Duration // by stream: when next to look for a fork
+	mu         sync.Mutex
+	limit      int
+	bytes      int
+	pieces     []heardPiece // in the order heard
+	watermarks []offer[StreamWatermark]
+	statuses   []offer[PeerStatus]
+	outranked  []offer[PeerStatus]
+	names      Names           // as of the last call of followNames
+	sampled    []time.Duration // by stream: when next to look for a fork
 }
 
 type heardPiece struct {
 	block.Piece
 	lane           frame.Lane
 	heard, takenAt time.Duration
-	lentAtAge      time.Duration
+	forwardedAtAge time.Duration
 	offers         int
 	taken          bool
 	suspect        bool // it contradicts what is held
@@ -54,7 +55,7 @@ type offer[T any] struct {
 
 func newInbox(outposts, limit int) *inbox {
 	return &inbox{
-		limit: limit, marks: make([]offer[StreamWatermark], 2*outposts), notes: make([]offer[PeerStatus], outposts),
+		limit: limit, watermarks: make([]offer[StreamWatermark], 2*outposts), statuses: make([]offer[PeerStatus], outposts),
 		outranked: make([]offer[PeerStatus], outposts),
 		sampled:   make([]time.Duration, outposts),
 	}
@@ -62,7 +63,8 @@ func newInbox(outposts, limit int) *inbox {
 
 func (p *heardPiece) weight() int { return len(p.Data) + pieceOverhead }
 
-// addPiece returns how many pieces it had to drop that were never taken.
+// addPiece adds a piece, and drops others if the inbox is full. It returns how many of the dropped
+// pieces had not been taken.
 func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -100,8 +102,9 @@ func listed(pieces []heardPiece, p block.Piece) bool {
 	return false
 }
 
-// leastNeeded is a piece that is being committed, or else the backlog piece with
-// the highest number, whose retransmission is the least likely to be waited for.
+// leastNeeded picks the piece to drop from a full inbox. It prefers one that is already being
+// committed, and then the backlog piece with the highest number, since finality is least likely to
+// wait for that one's retransmission.
 func (b *inbox) leastNeeded() (least int) {
 	for i := range b.pieces {
 		p, q := &b.pieces[i], &b.pieces[least]
@@ -115,18 +118,18 @@ func (b *inbox) leastNeeded() (least int) {
 	return least
 }
 
-func (b *inbox) addMark(m StreamWatermark, by labels) {
+func (b *inbox) addWatermark(m StreamWatermark, by labels) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.marks[m.slot()].value; b.names.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
-		b.marks[m.slot()] = offer[StreamWatermark]{value: &m}
+	if old := b.watermarks[m.slot()].value; b.names.admits(by, m.Stream) && (old == nil || !old.newerThan(m)) {
+		b.watermarks[m.slot()] = offer[StreamWatermark]{value: &m}
 	}
 }
 
-func (b *inbox) addNote(n PeerStatus) {
+func (b *inbox) addStatus(n PeerStatus) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.notes[n.From] = offer[PeerStatus]{value: &n}
+	b.statuses[n.From] = offer[PeerStatus]{value: &n}
 }
 
 func (b *inbox) addOutranked(n PeerStatus) {
@@ -151,7 +154,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 	if maxBytes > 0 {
 		maxBytes = max(maxBytes, min(b.untakenBytes()/drainTakes, maxTake))
 	}
-	// A backlog group arrives all at once, and live pieces must not wait for it.
+	// A backlog stripe arrives all at once, and live pieces must not wait for it.
 	for _, lane := range [...]frame.Lane{frame.Live, frame.Backlog} {
 		for i := range b.pieces {
 			p := &b.pieces[i]
@@ -167,7 +170,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Watermarks, in.Statuses, in.Lineage = takeAll(b.marks), takeAll(b.notes), b.names.Lineage.ID()
+	in.Watermarks, in.Statuses, in.Lineage = takeAll(b.watermarks), takeAll(b.statuses), b.names.Lineage.ID()
 	in.Outranked = takeAll(b.outranked)
 	return in, more && len(in.Pieces) > 0
 }
@@ -204,19 +207,20 @@ func (b *inbox) offerAgain() {
 	for i := range b.pieces {
 		b.pieces[i].taken, b.pieces[i].offers = false, 0
 	}
-	untake(b.marks)
-	untake(b.notes)
+	untake(b.watermarks)
+	untake(b.statuses)
 }
 
-// repeatMarks offers the marks again, in case a proposal was lost. It matters
-// for the last mark of an outpost that has gone dark, which nothing replaces.
-func (b *inbox) repeatMarks() {
+// repeatWatermarks offers the watermarks again, in case a proposal was lost. This matters for the
+// last watermark of an outpost that has gone dark, because no newer one will replace it.
+func (b *inbox) repeatWatermarks() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	untake(b.marks)
+	untake(b.watermarks)
 }
 
-// sweep forgets what is held, and offers again what was taken before overdue.
+// sweep drops the pieces that are now held. A piece that was taken before the time overdue and is
+// still not held is offered again.
 func (b *inbox) sweep(held []spans.Set, overdue time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -234,16 +238,17 @@ func (b *inbox) sweep(held []spans.Set, overdue time.Duration) {
 	}
 }
 
-// ready says whether there is more than notes, which can wait for the next take.
+// ready reports whether pieces or watermarks are waiting. Statuses don't count, because they can
+// wait for the next Take.
 func (b *inbox) ready() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.marks, offer[StreamWatermark].waiting) ||
+	return slices.ContainsFunc(b.watermarks, offer[StreamWatermark].waiting) ||
 		slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return !p.taken })
 }
 
-// lag is how long the oldest piece has waited. A report says so, or a sender
-// would take a slow disk here for loss, and send everything twice.
+// lag is how long the oldest piece has waited to be committed. Reports include it, because a
+// sender would otherwise mistake a slow disk here for loss, and send everything twice.
 func (b *inbox) lag(now time.Duration) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -1,21 +1,3 @@
-// Package link carries streams, marks and reports between outposts over
-// one-way datagram links (R11), and repairs loss without round trips (R12).
-//
-// All that is sent goes in groups: a parcel of records, cut into shards, with
-// parity sized to the link's loss. Two lanes share each link. The live lane
-// floods what is new, once. The backlog lane sends whatever the far end has not
-// reported and is not on its way, so it is also the retransmission that never
-// gives up.
-//
-// Every replica runs a Links and hears every datagram, but only the leader
-// sends. The caller must:
-//
-//   - show only committed state in Holdings, which is polled;
-//   - call Lead as it gains and loses the lead;
-//   - while it leads, commit what Take returns, and commit Cursor about every
-//     ten mission seconds.
-//
-// Durations in this package are mission time unless they say otherwise.
 package link
 
 import (
@@ -28,82 +10,12 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
-	"meridian.example/meridian/internal/storage/block"
 )
 
-// Format is the newest format that this release reads on links. It stands for
-// the versions of all that crosses them. docs/formats/README.md has the rule
-// for when a sender may move on to a new one.
+// Format is the newest format that this release reads on links. The one number covers every record
+// and datagram that crosses them. docs/formats/README.md says when a sender may move on to a new
+// format.
 const Format = 2
-
-// Ledger is what the links see of their outpost.
-type Ledger interface {
-	// Holdings must be cheap and safe for concurrent use. It may give nil
-	// while the replica has no state.
-	Holdings() *Holdings
-}
-
-// Holdings is committed state. It never changes.
-type Holdings struct {
-	Streams Streams
-	// Watermarks has the outpost's own watermark, and its promise if one is out.
-	// Watermarks of other streams are relayed too, so they outlive a restart.
-	Watermarks []StreamWatermark
-	Names Names
-	// Withheld is by stream, or nil. It marks those of which nothing held may be sent yet.
-	Withheld   []bool
-	Rank       uint64 // rises when the outpost is restored from backup
-	Seq        uint64 // rises within a rank
-	Recovering bool   // the outpost wants its own stream back
-	Status       []byte // opaque, a few hundred bytes, flooded with reports
-	Cursor     []byte // the last committed result of Links.Cursor
-}
-
-// Streams is a view of every stream, safe for concurrent use.
-type Streams interface {
-	// Count is how many entries are held without a gap.
-	Count(s entry.Outpost) entry.Number
-	// CountAt is how many of those have stamps up to stamp.
-	CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
-	// Ahead is what is held behind a gap, merged and in order.
-	Ahead(s entry.Outpost) []entry.Range
-	// StampNear is a stamp close to entry n's, found without I/O.
-	StampNear(s entry.Outpost, n entry.Number) entry.Stamp
-	// Chain is the chained hash after n entries.
-	Chain(s entry.Outpost, n entry.Number) ([16]byte, error)
-	// Piece gives a piece that contains first, and goes no further than it
-	// must to reach last. It serves what is behind a gap too.
-	Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error)
-}
-
-// StreamWatermark is a watermark as it travels.
-type StreamWatermark struct {
-	Stream    entry.Outpost
-	Watermark entry.Watermark
-	Clock     entry.Time // the sender's clock when it made the mark
-	Promise   bool       // the watermark lies in the future
-}
-
-// PeerStatus is another outpost's Holdings.PeerStatus.
-type PeerStatus struct {
-	From       entry.Outpost
-	Rank, Seq  uint64
-	Recovering bool
-	Data       []byte
-	// Holds is what From holds of each stream, behind a gap too.
-	Holds []spans.Set
-}
-
-// Inbound is what has been heard and should be committed.
-type Inbound struct {
-	Pieces []block.Piece
-	Watermarks  []StreamWatermark
-	Statuses  []PeerStatus
-	// Outranked is notes of a lower rank than one heard before. Either of the two may be from a life that has ended.
-	Outranked []PeerStatus
-	// Lineage is the ID of the lineage by which the pieces and marks were admitted.
-	Lineage uint64
-}
 
 // Config is what Start needs.
 type Config struct {
@@ -112,14 +24,15 @@ type Config struct {
 	Home    entry.Outpost
 	Keys    map[network.LinkID][32]byte // for each link to or from Home
 	Ledger  Ledger
-	// Send is given each datagram to keep. Flush, if set, is called after a
-	// run of them, on the same loop.
+	// Send is given each datagram, and may keep it. Flush, if set, is called after each run of
+	// datagrams, on the same loop.
 	Send  func(link network.LinkID, datagram []byte)
 	Flush func()
 	// Wake, if set, tells the leader that Take has something.
 	Wake func()
-	// Forward, if set, should pass a parcel to the leader's Borrow. It may lose it.
-	Forward func(parcel []byte)
+	// Forward, if set, should pass a payload to the leader's AcceptForwarded. Delivery need not be
+	// reliable.
+	Forward func(payload []byte)
 	// Damaged, if set, is given errors from reading held entries.
 	Damaged func(error)
 	Log     *slog.Logger
@@ -131,38 +44,38 @@ type Config struct {
 type Links struct {
 	Config
 	timing timing
-	// control owns the fields below the blank line. Reading blocks, repairing
-	// groups and pacing each have a loop, so that none holds up the others.
+	// The control loop owns the fields below the blank line. Building stripes, repairing them and
+	// pacing datagrams each have a loop of their own, so that none delays the others.
 	control, building, repairing loop.Loop
 	pacer                        *pacer
 	in                           []*receiver // by the far outpost; nil where there is no link
 	inbox                        *inbox
 	stopped                      atomic.Bool
-	waitingLoans                 atomic.Int32
+	waitingForwards              atomic.Int32
 	refused                      refusals
 	warnings                     warnings
 	status                       atomic.Pointer[Status]
 	hint                         atomic.Pointer[cursor]
 
 	out         []*sender
-	news        *news
+	announcer   *announcer
 	routes      *routes
 	live        liveSource
-	streams     Streams // as of the last survey
+	streams     Streams // as of the last call of refreshHeld
 	labels      []byte  // the records that name its incarnations
 	labelled    bool
 	withheld    []bool
 	held        []spans.Set // in streams, by stream, with what is behind a gap
 	openings    []spans.Set // by stream: what every outpost has from genesis
 	aged, aging []spans.Set // what was held two rounds and one round ago
-	names       Names       // as last followed
+	names       Names       // as of the last call of followNames
 	leading     bool
 	nextReport  time.Duration
 	nextRound   time.Duration
 	committed   seenCursor
 }
 
-// Start begins as a follower.
+// Start starts the links of a replica, as a follower.
 func Start(c Config) *Links {
 	c.Options = c.Options.withDefaults()
 	if c.Log == nil {
@@ -173,7 +86,7 @@ func Start(c Config) *Links {
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
-		news: newNews(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
+		announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
 	l.pacer = &pacer{links: l, loop: c.Runtime.NewLoop("link-pace")}
 	for _, link := range c.Network.Links {
@@ -202,8 +115,8 @@ func Start(c Config) *Links {
 // Stop ends all sending and receiving.
 func (l *Links) Stop() { l.stopped.Store(true) }
 
-// SetLeading starts or stops sending. A new leader is offered again all that this
-// replica has heard and Holdings lack.
+// SetLeading starts or stops sending. When the replica becomes the leader, Take offers again
+// everything that it has heard and that Holdings still lack.
 func (l *Links) SetLeading(leading bool) {
 	if leading {
 		l.inbox.offerAgain()
@@ -222,9 +135,9 @@ func (l *Links) SetLeading(leading bool) {
 	})
 }
 
-// Take returns what the leader should commit next: marks and notes that it has
-// not yet been given, and about maxBytes of pieces, live ones first. When pieces
-// pile up it gives more, up to 4 MiB, unless maxBytes is zero.
+// Take returns what the leader should commit next: the watermarks and statuses that it has not yet
+// been given, and about maxBytes of pieces, live ones first. When pieces pile up it returns more
+// than maxBytes, up to 4 MiB. If maxBytes is zero it returns no pieces.
 func (l *Links) Take(maxBytes int) Inbound {
 	l.inbox.followNames(l.Ledger.Holdings())
 	in, more := l.inbox.take(maxBytes, l.now())
@@ -241,86 +154,3 @@ func (l *Links) wake() {
 }
 
 func (l *Links) now() time.Duration { return l.Network.Mission(l.Runtime.Now()) }
-
-// survey notes what is held, clears it from the inbox, and makes a report. It
-// is not done at every commit, since a catch-up parks tens of thousands of pieces.
-func (l *Links) survey(h *Holdings, now time.Duration) {
-	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
-	l.streams, l.held = h.Streams, make([]spans.Set, len(l.in))
-	for s := range l.held {
-		stream := entry.Outpost(s)
-		l.held[s] = spans.Set(h.Streams.Ahead(stream)).With(entry.Range{First: 1, Last: h.Streams.Count(stream)})
-	}
-	l.inbox.sweep(l.held, now-l.timing.patience)
-	l.news.hearReport(l.report(h, now), now)
-}
-
-// findOpenings notes the entries that need cross no link. Those of a stream
-// that can't be read are sent like any others.
-func (l *Links) findOpenings(streams Streams) {
-	l.openings = make([]spans.Set, len(l.in))
-	for s := range l.openings {
-		count, err := streams.CountAt(entry.Outpost(s), entry.OpeningsEnd(entry.TimeOf(l.Network.Genesis)))
-		if err != nil {
-			l.damaged(err)
-			continue
-		}
-		l.openings[s] = spans.Of(entry.Range{First: 1, Last: count})
-	}
-}
-
-// tick is the heartbeat of the control loop.
-func (l *Links) tick() {
-	if l.stopped.Load() {
-		return
-	}
-	l.control.After(l.Network.Wall(l.timing.tick), l.tick)
-	h, now := l.Ledger.Holdings(), l.now()
-	if h == nil {
-		return
-	}
-	if l.openings == nil {
-		l.findOpenings(h.Streams)
-	}
-	l.committed.observe(h.Cursor, now)
-	l.followNames(h)
-	takingOver := l.leading && !l.live.started
-	if takingOver {
-		l.resume(h, now)
-	}
-	if takingOver || now >= l.nextReport {
-		l.nextReport = now + l.timing.report - l.timing.tick/2
-		l.survey(h, now)
-		l.lend(now)
-	}
-	changed := false
-	for _, s := range l.out {
-		changed = s.observe(now) || changed
-	}
-	round := now >= l.nextRound
-	if round {
-		l.nextRound = now + l.timing.round
-		l.aged, l.aging = l.aging, l.held
-		l.inbox.repeatMarks()
-		l.wake()
-		l.reportAbandoned()
-	}
-	if round || changed {
-		l.routes = l.newRoutes(now)
-		l.publishStatus(now)
-	}
-	if !l.leading {
-		return
-	}
-	for _, m := range h.Watermarks {
-		l.news.hearMark(m)
-	}
-	l.cutLive(h, now)
-	for _, s := range l.out {
-		s.flushLive(now)
-		s.feedBacklog(now, round || changed)
-	}
-	if round {
-		l.publishCursor()
-	}
-}

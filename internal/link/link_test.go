@@ -59,9 +59,9 @@ func TestSteadyEntriesTakeLittleMoreThanLightTime(t *testing.T) {
 					if home == o {
 						continue
 					}
-					age := w.now() - time.Duration(o.marks[2*int(home.id)].Clock) - w.net.LightTime(home.id, o.id)
-					if age > 20*time.Second || !bytes.Equal(o.notes[home.id].Data, home.holdings.Status) {
-						t.Errorf("%d has no note from %d, or a mark that is %v late", o.id, home.id, age)
+					age := w.now() - time.Duration(o.watermarks[2*int(home.id)].Clock) - w.net.LightTime(home.id, o.id)
+					if age > 20*time.Second || !bytes.Equal(o.statuses[home.id].Data, home.holdings.Status) {
+						t.Errorf("%d has no status from %d, or a watermark that is %v late", o.id, home.id, age)
 					}
 				}
 			}
@@ -268,7 +268,7 @@ func TestAPromiseOutlivesItsOutpostsBlackout(t *testing.T) {
 	w.setDark(true, mars, earth1, ceres)
 	w.run(8 * time.Minute)
 	w.setDark(false, luna, earth1)
-	w.until(2*time.Minute, func() bool { return w.outposts[luna].marks[promise.slot()] == promise })
+	w.until(2*time.Minute, func() bool { return w.outposts[luna].watermarks[promise.slot()] == promise })
 }
 
 func TestARestoredOutpostGetsItsOwnStreamBack(t *testing.T) {
@@ -287,7 +287,7 @@ func TestARestoredOutpostGetsItsOwnStreamBack(t *testing.T) {
 		each.holdings.Names.Closing = true
 	}
 	w.until(5*time.Minute, func() bool { return o.streams().Count(luna) >= had && o.streams().Count(earth1) > 0 })
-	if _, ok := o.marks[2*int(luna)]; ok {
+	if _, ok := o.watermarks[2*int(luna)]; ok {
 		t.Error("it was offered a watermark of its lost incarnation, which only a closing may set")
 	}
 }
@@ -306,10 +306,10 @@ func earth2Key(net *network.Network, to entry.Outpost) frame.Key {
 	return frame.Key{Network: net.ID, Link: id, Secret: testKeys(net)[id]}
 }
 
-// inject hands earth-1 a parcel of one shard.
-func (w *world) inject(key frame.Key, parcel []byte) {
-	g := newGroup(frame.Backlog, parcel, 0)
-	w.outposts[earth1].leader.Deliver(frame.NewSealer(key, w.sim.Rand).Seal(g.shard(0)))
+// inject hands earth-1 a payload of one shard.
+func (w *world) inject(key frame.Key, payload []byte) {
+	st := newStripe(frame.Backlog, payload, 0)
+	w.outposts[earth1].leader.Deliver(frame.NewSealer(key, w.sim.Rand).Seal(st.shard(0)))
 }
 
 func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
@@ -326,15 +326,15 @@ func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
 	w.setDark(true, earth1, earth2, luna)
 	w.run(10 * time.Second)
 	o := w.outposts[earth1]
-	state := func() string { return fmt.Sprint(o.streams(), o.marks, o.notes, o.forks) }
+	state := func() string { return fmt.Sprint(o.streams(), o.watermarks, o.statuses, o.forks) }
 	before := state()
 
 	next := o.streams().Count(earth2) + 1
-	parcel := appendPiece(nil, fakePiece(earth2, next, next))
+	payload := appendPiece(nil, fakePiece(earth2, next, next))
 	foreign, guessed, reflected := earth2Key(w.net, earth1), earth2Key(w.net, earth1), earth2Key(w.net, luna)
 	foreign.Network, guessed.Secret, reflected.Secret = "other", [32]byte{9}, foreign.Secret
 	for _, key := range []frame.Key{foreign, guessed, reflected} {
-		w.inject(key, slices.Clone(parcel))
+		w.inject(key, slices.Clone(payload))
 	}
 	for i, d := range recorded {
 		o.leader.Deliver(d)
@@ -361,7 +361,7 @@ func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {
 	if after := fmt.Sprint(o.streams()); after != streams || o.forks > 0 {
 		t.Fatalf("the streams went from %s to %s", streams, after)
 	}
-	w.inject(earth2Key(w.net, earth1), parcel)
+	w.inject(earth2Key(w.net, earth1), payload)
 	w.until(10*time.Second, func() bool { return o.streams().Count(earth2) == next })
 }
 

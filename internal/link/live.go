@@ -10,62 +10,66 @@ import (
 )
 
 const (
-	// liveRisk is the chance of losing a live group. On a link with room to
-	// spare, the backlog lane sends everything again two rounds later.
+	// liveRisk is the accepted chance of losing a live stripe. It can exceed backlogRisk because a
+	// link with room sends everything again by the backlog lane two rounds later
+	// (journal/lanes.md).
 	liveRisk = 1e-4
-	// newsRisk is the same for marks and reports alone, which the next group repeats.
-	newsRisk = 0.05
-	// A stream that fills a block in this many ticks goes in whole blocks,
-	// which cost half the bytes and need no encoding.
+	// announcementRisk applies to a stripe with only watermarks and reports. It is high because
+	// later stripes repeat them.
+	announcementRisk = 0.05
+	// A stream that fills a block within blockTicks is sent in whole blocks, which take half the
+	// bytes and need no encoding, but wait longer (journal/lanes.md).
 	blockTicks = 4
-	// maxCutBlocks bounds one cut. The backlog lane takes what it skips.
-	maxCutBlocks = 64
-	// maxLiveShards bounds a live group, and maxLiveWait the queue before it.
+	// If more than maxBlocksPerTick are new, the live lane skips them and leaves them to the
+	// backlog lane.
+	maxBlocksPerTick = 64
+	// maxLiveShards bounds a live stripe. maxLiveWait and maxLiveBytes bound the queue of pieces
+	// that wait for one.
 	maxLiveShards = 1024
 	maxLiveWait   = 20 * time.Second
 	maxLiveBytes  = 8 << 20
-	// While a backlog drains, live groups go this many ticks apart. Larger
-	// groups need less parity, and each byte saved shortens the catch-up.
+	// While a backlog drains, live stripes are sent busyTicks apart. That delays live entries, but
+	// larger stripes need less parity, which shortens the catch-up (journal/lanes.md).
 	busyTicks = 12
 )
 
-// liveSource is where new entries enter the live lanes.
+// liveSource tracks which entries the live lanes have been given.
 type liveSource struct {
-	started bool
-	cut     entry.Number // own entries up to here have been dealt with
-	count   entry.Number // the own stream's length a tick ago
-	rate    float64      // own entries a tick, smoothed
-	cutAt   time.Duration
-	flooded []spans.Set // by stream
+	started     bool
+	floodedUpTo entry.Number // own entries up to here have been flooded or skipped
+	count       entry.Number // the own stream's length a tick ago
+	rate        float64      // own entries a tick, smoothed
+	floodedAt   time.Duration
+	flooded     []spans.Set // by stream
 }
 
-// cutLive floods the outpost's new entries.
-func (l *Links) cutLive(h *Holdings, now time.Duration) {
+// floodOwnEntries floods the outpost's new entries.
+func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 	v, count := &l.live, h.Streams.Count(l.Home)
 	before := min(v.count, count)
 	v.rate += (float64(count-before) - v.rate) / blockTicks
 	v.count = count
-	if h.Recovering || count > v.cut+maxCutBlocks*block.Size {
-		v.cut = count
+	if h.Recovering || count > v.floodedUpTo+maxBlocksPerTick*block.Size {
+		v.floodedUpTo = count
 	}
 	upTo := count
-	if v.rate*blockTicks >= block.Size && now-v.cutAt < 2*blockTicks*l.timing.tick {
+	if v.rate*blockTicks >= block.Size && now-v.floodedAt < 2*blockTicks*l.timing.tick {
 		upTo = before / block.Size * block.Size // a tick's wait lets the store seal the block
 	}
-	for v.cut < upTo {
-		p, err := h.Streams.Piece(l.Home, v.cut+1, upTo, false)
+	for v.floodedUpTo < upTo {
+		p, err := h.Streams.Piece(l.Home, v.floodedUpTo+1, upTo, false)
 		if err != nil {
 			l.damaged(err)
-			v.cut = upTo
+			v.floodedUpTo = upTo
 			return
 		}
-		v.cut, v.cutAt = p.Last(), now
+		v.floodedUpTo, v.floodedAt = p.Last(), now
 		l.flood(p)
 	}
 }
 
-// flood passes a piece on, if it has not come this way before. Relays don't
-// wait to commit it: its home has, and a gap here must not hold it up.
+// flood offers a piece to every link's live lane, unless it has been flooded before. A relay
+// doesn't wait to commit the piece: its home already has, and a gap here must not delay it.
 func (l *Links) flood(p block.Piece) {
 	const maxRanges = 64
 	if !l.live.started || l.routes == nil || l.live.flooded[p.Stream].Covers(p.Range()) {
@@ -78,11 +82,11 @@ func (l *Links) flood(p block.Piece) {
 	}
 }
 
-// liveLane is one link's share of the flood.
+// liveLane is one link's state for sending new entries and announcements.
 type liveLane struct {
 	queue       []block.Piece
 	queuedBytes int
-	sending     *group
+	sending     *stripe
 	nextFlush   time.Duration
 	nextFlood   time.Duration
 	nextRelay   time.Duration // of other outposts' reports
@@ -93,21 +97,22 @@ func (s *sender) offerLive(p block.Piece) {
 	case unneeded:
 		return
 	case standby:
-		// A second path hides the loss of the first, but is not worth taking
-		// from a backlog, or doubling a heavy stream for.
+		// A standby path hides losses on the quickest one. That isn't worth slowing a backlog, or
+		// sending a heavy stream twice.
 		if s.belief.lit && (s.busy || p.Count == block.Size) {
 			return
 		}
 	case quickest:
 	}
-	// An overflow drops the whole queue, which leaves few and long gaps.
+	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
+	// than many short ones.
 	if s.queuedBytes > maxLiveBytes || s.airtime(shardsFor(s.queuedBytes)) > maxLiveWait {
 		s.queue, s.queuedBytes = nil, 0
 	}
 	s.queue, s.queuedBytes = append(s.queue, p), s.queuedBytes+len(p.Data)
 }
 
-// flushLive sends the next live group, if one is due.
+// flushLive sends the next live stripe, if one is due.
 func (s *sender) flushLive(now time.Duration) {
 	overfull := shardsFor(s.queuedBytes) >= maxLiveShards
 	if s.sending != nil || now < s.nextFlush && !overfull {
@@ -122,26 +127,26 @@ func (s *sender) flushLive(now time.Duration) {
 	}
 	s.nextFlush = now + period - s.timing.tick/2
 
-	parcel, f := s.takeLive()
-	parcel = s.appendNews(parcel, now)
-	if len(parcel) == 0 {
+	payload, f := s.takeLive()
+	payload = s.appendAnnouncements(payload, now)
+	if len(payload) == 0 {
 		return
 	}
-	parcel = s.names.appendLabels(parcel, len(s.in))
-	k := shardsFor(len(parcel))
+	payload = s.names.appendLabels(payload, len(s.in))
+	k := shardsFor(len(payload))
 	parity := s.liveParity(k, f != nil, period/2)
-	g := newGroup(frame.Live, parcel, parity)
+	st := newStripe(frame.Live, payload, parity)
 	if s.long() && s.busy {
-		g.gap = period / 2 / time.Duration(k+parity)
+		st.gap = period / 2 / time.Duration(k+parity)
 	} else if s.long() && parity > 0 {
-		g.gap, g.spreadFrom = period/2/time.Duration(parity), k
+		st.gap, st.spreadFrom = period/2/time.Duration(parity), k
 	}
 	if overfull {
-		g.gap = 0
+		st.gap = 0
 	}
-	s.sending = g
-	s.launch(g, f, func() {
-		if s.sending == g {
+	s.sending = st
+	s.launch(st, f, func() {
+		if s.sending == st {
 			s.sending = nil
 			if s.queuedBytes > 0 && s.now() > s.nextFlush+s.timing.tick/2 || overfull {
 				s.flushLive(s.now())
@@ -150,7 +155,8 @@ func (s *sender) flushLive(now time.Duration) {
 	})
 }
 
-// liveParity sizes the parity of k live shards, which a busy link sends over spread.
+// liveParity is how many parity shards k live data shards get. A busy link spreads the stripe over
+// the time spread.
 func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
 	loss, risk, limit := s.loss(), liveRisk, 4*k+12
 	switch {
@@ -160,31 +166,31 @@ func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
 		limit += 96
 	}
 	if !entries {
-		risk = newsRisk
+		risk = announcementRisk
 	}
 	return loss.Parity(k, risk, limit)
 }
 
-// takeLive starts a parcel with the queued pieces. The flight is nil if there are none.
-func (s *sender) takeLive() (parcel []byte, f *flight) {
+// takeLive starts a payload with the queued pieces. The flight is nil if there are none.
+func (s *sender) takeLive() (payload []byte, f *flight) {
 	if len(s.queue) == 0 {
 		return nil, nil
 	}
 	f = &flight{lane: frame.Live, entries: make([]spans.Set, len(s.in))}
-	for len(s.queue) > 0 && shardsFor(len(parcel)) < maxLiveShards {
+	for len(s.queue) > 0 && shardsFor(len(payload)) < maxLiveShards {
 		p := s.queue[0]
 		s.queue[0] = block.Piece{}
 		s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(p.Data)
-		parcel = appendPiece(parcel, p)
+		payload = appendPiece(payload, p)
 		f.entries[p.Stream] = f.entries[p.Stream].With(p.Range())
 	}
-	return parcel, f
+	return payload, f
 }
 
-// appendNews adds marks and reports. They go often on the two quickest ways to
-// the far end, and now and then on every link, which is what guarantees that
-// they get there when beliefs about links are wrong.
-func (s *sender) appendNews(parcel []byte, now time.Duration) []byte {
+// appendAnnouncements adds watermarks and reports to a payload. They go often on the two quickest
+// paths to the far end, and occasionally on every link, so that they arrive even when beliefs
+// about the links are wrong.
+func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 	all, relay := now >= s.nextFlood, now >= s.nextRelay
 	if all {
 		s.nextFlood = now + s.timing.flood
@@ -192,24 +198,24 @@ func (s *sender) appendNews(parcel []byte, now time.Duration) []byte {
 	if relay {
 		s.nextRelay = now + s.timing.round
 	}
-	for i, r := range s.news.reports {
+	for i, r := range s.announcer.reports {
 		origin := entry.Outpost(i)
 		own := origin == s.Home
 		if !own && !all && s.routes.role(s.index, origin) == unneeded {
 			continue
 		}
-		for _, m := range s.news.marks[2*i:][:2] {
+		for _, m := range s.announcer.watermarks[2*i:][:2] {
 			if m != nil {
-				parcel = appendMark(parcel, *m)
+				payload = appendWatermark(payload, *m)
 			}
 		}
-		// A neighbour on a short link needs our report at once, or it would
-		// send again what we have just been given.
+		// A neighbour on a short link needs our report at once, or it would retransmit what we
+		// have just received.
 		if r != nil && origin != s.link.To && (all || relay || own && !s.long() && r.made == now) {
-			parcel = r.append(append(parcel, tagReport), now)
+			payload = r.append(append(payload, tagReport), now)
 		}
 	}
-	return parcel
+	return payload
 }
 
 func (l *Links) damaged(err error) {

@@ -9,25 +9,28 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Names says which incarnation of each stream an outpost takes in and sends (R14).
-// Every parcel is labelled with its sender's, so what a lost incarnation sent is
-// refused by its name, however late it comes and whoever relays it.
+// Names says which incarnation of each stream an outpost accepts and sends (R14). Every payload is
+// labelled with its sender's Names. So whatever a lost incarnation sent is refused, however late
+// it arrives and whoever relays it.
 type Names struct {
 	Lineage closing.Lineage
-	// Closing means that the outpost has promised a ballot, so every other is known to read labels.
+	// Closing means that the outpost has promised a ballot, which shows that every outpost can
+	// read labels.
 	Closing bool
-	// Recovering means that it can't tell what format version 1 fenced out, so it takes labelled parcels only.
+	// Recovering means that the outpost accepts only labelled payloads, because it can't tell
+	// which unlabelled ones a restore under format version 1 excluded.
 	Recovering bool
 	// Stages is by stream, or nil. It never changes once an outpost has left format version 1.
 	Stages []Stage
 }
 
-// Stage keeps out what was lost in a restore by format version 1. It is a
-// number that rose as an outpost followed that restore. An unlabelled parcel
-// carries its sender's Own, which must be at least the receiver's Least.
+// Stage keeps out entries that were lost in a restore under format version 1. It is a number that
+// rose as an outpost followed the steps of that restore. An unlabelled payload carries its
+// sender's Own, which must be at least the receiver's Least.
 type Stage struct{ Own, Least uint64 }
 
-// labels is what a parcel says of each stream. A list is nil if the parcel has no such record.
+// labels is the incarnation or stage that a payload gives for each stream. A list is nil if the
+// payload has no record of that kind.
 type labels struct {
 	incarnations []entry.Incarnation
 	stages       []uint64
@@ -41,10 +44,10 @@ func readLabel[T ~uint64](r *wire.Reader, list *[]T, outposts int) {
 	(*list)[stream] = T(r.Uint())
 }
 
-// labelled reports whether parcels name their incarnations.
+// labelled reports whether payloads name their incarnations.
 func (n *Names) labelled() bool { return len(n.Lineage) > 0 || n.Closing }
 
-// appendLabels ends a parcel with the names under which its contents were gathered.
+// appendLabels ends a payload with the names under which its contents were gathered.
 func (n *Names) appendLabels(dst []byte, outposts int) []byte {
 	if !n.labelled() {
 		for stream, stage := range n.Stages {
@@ -55,7 +58,8 @@ func (n *Names) appendLabels(dst []byte, outposts int) []byte {
 		return dst
 	}
 	for stream := range entry.Outpost(outposts) {
-		// Before the first closing, one record of a first incarnation shows that the parcel is labelled.
+		// A first incarnation normally has no record. Before the first closing, stream 0 gets one
+		// anyway, to show that the payload is labelled.
 		if current := n.Lineage.Current(stream); current != 0 || stream == 0 && len(n.Lineage) == 0 {
 			dst = wire.Uint(wire.Uint(append(dst, tagIncarnation), stream), current)
 		}
@@ -63,7 +67,7 @@ func (n *Names) appendLabels(dst []byte, outposts int) []byte {
 	return dst
 }
 
-// admits reports whether a parcel may bring word of a stream.
+// admits reports whether a payload with these labels may bring pieces and watermarks of a stream.
 func (n *Names) admits(l labels, s entry.Outpost) bool {
 	switch {
 	case l.incarnations != nil:
@@ -76,7 +80,8 @@ func (n *Names) admits(l labels, s entry.Outpost) bool {
 	return l.stages != nil && l.stages[s] >= n.Stages[s].Least
 }
 
-// follow takes up the names in h, and lists the streams of which all that was heard before must be forgotten.
+// follow adopts the names in h. It returns the streams whose name has changed, and the caller must
+// forget everything that it has heard of those.
 func (n *Names) follow(h *Holdings, outposts int) (renamed []entry.Outpost) {
 	if h == nil {
 		return nil
@@ -96,8 +101,8 @@ func (n *Names) follow(h *Holdings, outposts int) (renamed []entry.Outpost) {
 func (b *inbox) followNames(h *Holdings) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, s := range b.names.follow(h, len(b.notes)) {
-		clear(b.marks[2*s:][:2])
+	for _, s := range b.names.follow(h, len(b.statuses)) {
+		clear(b.watermarks[2*s:][:2])
 		b.pieces = slices.DeleteFunc(b.pieces, func(p heardPiece) bool {
 			if p.Stream == s {
 				b.bytes -= p.weight()
@@ -110,7 +115,7 @@ func (b *inbox) followNames(h *Holdings) {
 func (l *Links) followNames(h *Holdings) {
 	l.inbox.followNames(h)
 	for _, s := range l.names.follow(h, len(l.in)) {
-		clear(l.news.marks[2*s:][:2])
+		clear(l.announcer.watermarks[2*s:][:2])
 		if l.live.started {
 			l.live.flooded[s] = nil
 		}
@@ -131,12 +136,12 @@ func (l *Links) followNames(h *Holdings) {
 	}
 }
 
-// forgetFlightsTo is for an outpost that has been restored. What was on its way
-// there went to its predecessor, and should not wait a round trip to be missed.
+// forgetFlightsTo ends the flights to an outpost that has been restored. They went to its previous
+// incarnation, so they are sent again now instead of a round trip later.
 func (l *Links) forgetFlightsTo(o entry.Outpost) {
 	for _, out := range l.out {
 		if out.link.To == o {
-			out.flights, out.order = nil, nil
+			out.flights, out.job = nil, nil
 		}
 	}
 }

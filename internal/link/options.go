@@ -8,9 +8,10 @@ import (
 	"meridian.example/meridian/internal/link/erasure"
 )
 
-// Options are sizes. Zero means the production default.
+// Options are limits of size and rate. Zero means the production default.
 type Options struct {
-	// StripeShards is the most shards, parity included, in a backlog group.
+	// StripeShards is the most shards, parity included, in a backlog stripe. Larger stripes need
+	// less parity, but take more memory and waste more at a failover (journal/repair.md).
 	StripeShards int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
@@ -26,23 +27,23 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// longDelay is the light time from which a round trip is worth avoiding at
-// almost any price in parity, memory and repeats.
+// longDelay is the light time from which a link counts as long. On a long link, avoiding a round
+// trip is worth almost any amount of parity, memory and repetition.
 const longDelay = time.Minute
 
 func isLong(l network.Link) bool { return l.Delay >= longDelay }
 
-// timing is the periods and timeouts. Those that wait for a process have a
-// floor in wall time, since emulation speeds up links but not disks or elections.
+// timing holds the periods and timeouts. Those that wait for a process have a floor in wall time,
+// because emulation speeds up links but not disks or elections.
 type timing struct {
-	tick     time.Duration // between cuts of the live lane
-	report   time.Duration // between reports, and between live groups on a long link
-	round    time.Duration // between looks at the backlog and the routes
-	flood    time.Duration // between sending every report and mark on every link
-	silence  time.Duration // after which a link is dark; longer than a failover
-	slack    time.Duration // from an arrival to a report that must show it
-	edge     time.Duration // how far apart the two directions of a channel may change
-	patience time.Duration // after which a piece that is not committed is offered again, or lent to the leader
+	tick          time.Duration // between floods of new entries
+	report        time.Duration // between reports, and between live stripes on a long link
+	round         time.Duration // between looks at the backlog and the routes
+	flood         time.Duration // between sending every report and watermark on every link
+	silence       time.Duration // after which a link is dark; longer than a failover
+	slack         time.Duration // from an arrival to a report that must show it
+	edge          time.Duration // how far apart the two directions of a channel may change
+	commitTimeout time.Duration // after which a piece that is not committed is offered again, or forwarded to the leader
 }
 
 func newTiming(n *network.Network) timing {
@@ -51,7 +52,7 @@ func newTiming(n *network.Network) timing {
 	return timing{
 		tick: tick, report: 2 * tick, round: 10 * tick, flood: 60 * tick,
 		silence: silence, slack: silence + 30*tick,
-		edge:     4*tick + n.Mission(100*time.Millisecond),
-		patience: n.Mission(3 * time.Second),
+		edge:          4*tick + n.Mission(100*time.Millisecond),
+		commitTimeout: n.Mission(3 * time.Second),
 	}
 }

@@ -6,16 +6,17 @@ import (
 
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 )
 
 const (
 	fullDatagram = frame.MaxShard + frame.Overhead + network.HeaderBytes
-	// headroom keeps the link's queue draining, whatever the two clocks do.
+	// headroom is the share of a link's rate that is used. The rest keeps the link's queue
+	// draining even if our clock runs slightly fast.
 	headroom = 0.998
-	// Timers fire late, so the pacer makes up for lost time, but for no more
-	// than a link's short queue can take. Both are wall time.
+	// paceStep is the shortest sleep between sends. Timers fire late, so the pacer catches up on
+	// lost time, but by at most maxCatch, which a link's short queue can absorb. Both are wall
+	// time.
 	paceStep = 2 * time.Millisecond
 	maxCatch = 40 * time.Millisecond
 	// liveShare is the live lane's bytes for each of the backlog's, when both
@@ -23,100 +24,60 @@ const (
 	liveShare = 2
 )
 
-// group is a parcel cut into shards, with its parity.
-type group struct {
-	lane         frame.Lane
-	size         int
-	data, parity []byte
-	// gap is the least time before each shard from spreadFrom on, so that one
-	// burst of loss can't take them all.
-	gap        time.Duration
-	spreadFrom int
-	// sent runs on the control loop after the last shard.
-	sent func(start, end time.Duration)
-
-	id         uint16
-	next       int
-	start, due time.Duration
-}
-
-// shardsFor is how many data shards a parcel takes.
-func shardsFor(bytes int) int { return (bytes + frame.MaxShard - 1) / frame.MaxShard }
-
-// newGroup takes the parcel over.
-func newGroup(lane frame.Lane, parcel []byte, parity int) *group {
-	k := shardsFor(len(parcel))
-	size := (len(parcel) + 2*k - 1) / (2 * k) * 2
-	data := append(parcel, make([]byte, k*size-len(parcel))...) //nolint:gocritic // the parcel is ours
-	return &group{lane: lane, size: size, data: data, parity: erasure.Encode(data, size, parity)}
-}
-
-func (g *group) shards() int { return (len(g.data) + len(g.parity)) / g.size }
-
-func (g *group) shard(i int) frame.Shard {
-	s := frame.Shard{Lane: g.lane, Stripe: g.id, Index: i, Data: len(g.data) / g.size, Parity: len(g.parity) / g.size}
-	if i < s.Data {
-		s.Bytes = g.data[i*g.size:][:g.size]
-	} else {
-		s.Bytes = g.parity[(i-s.Data)*g.size:][:g.size]
-	}
-	return s
-}
-
-// pacer feeds every outbound link at just under its rate. Its callers queue a
-// bounded number of groups.
+// pacer feeds every outbound link at just under its rate. It has no bound of its own, so callers
+// must limit how many stripes they queue.
 type pacer struct {
-	links   *Links
-	loop    loop.Loop
-	outlets []*outlet
-	alarm   time.Duration // when a timer will fire, if that is in the future
+	links    *Links
+	loop     loop.Loop
+	outbound []*pacedLink
+	alarm    time.Duration // when a timer will fire, if that is in the future
 }
 
-// outlet is one link's token bucket and lanes.
-type outlet struct {
+// pacedLink is one link's token bucket, and its queue for each lane.
+type pacedLink struct {
 	id      network.LinkID
 	rate    float64          // bytes a second
 	sent    [2]atomic.Uint64 // bytes on the wire, by lane
 	parity  atomic.Uint64    // how many of those were parity
 	waiting atomic.Int64     // backlog shards queued
 
-	sealer *frame.Sealer
-	lanes  [2][]*group
-	groups uint16
-	clock  time.Duration // the link is paid for up to here
-	credit int           // bytes that live may send before the backlog's turn
+	sealer        *frame.Sealer
+	lanes         [2][]*stripe
+	stripes       uint16
+	clock         time.Duration // what has been sent keeps the link busy until this time
+	liveAllowance int           // bytes that live may send before the backlog's turn
 }
 
-func (p *pacer) newOutlet(link network.Link, key frame.Key) *outlet {
+func (p *pacer) newPacedLink(link network.Link, key frame.Key) *pacedLink {
 	l := p.links
-	o := &outlet{
+	o := &pacedLink{
 		id: link.ID(), sealer: frame.NewSealer(key, l.Runtime),
 		rate: min(headroom*float64(link.Rate)/8, float64(l.Options.WallRate)/l.Network.Speed),
 	}
-	p.outlets = append(p.outlets, o)
+	p.outbound = append(p.outbound, o)
 	return o
 }
 
-func (p *pacer) enqueue(o *outlet, g *group) {
-	if g.lane == frame.Backlog {
-		o.waiting.Add(int64(g.shards()))
+func (p *pacer) enqueue(o *pacedLink, st *stripe) {
+	if st.lane == frame.Backlog {
+		o.waiting.Add(int64(st.shards()))
 	}
 	p.loop.Post(func() {
 		if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog]) == 0 {
 			o.clock = max(o.clock, p.links.now()-p.links.Network.Mission(paceStep))
 		}
-		g.id, o.groups = o.groups, o.groups+1
-		o.lanes[g.lane] = append(o.lanes[g.lane], g)
+		st.id, o.stripes = o.stripes, o.stripes+1
+		o.lanes[st.lane] = append(o.lanes[st.lane], st)
 		p.run()
 	})
 }
 
-func (p *pacer) clear(o *outlet) {
+func (p *pacer) clear(o *pacedLink) {
 	p.loop.Post(func() {
-		for _, g := range o.lanes[frame.Backlog] {
-			o.waiting.Add(int64(g.next - g.shards()))
+		for _, st := range o.lanes[frame.Backlog] {
+			o.waiting.Add(int64(st.next - st.shards()))
 		}
-		o.lanes = [2][]*group{}
+		o.lanes = [2][]*stripe{}
 	})
 }
 
@@ -126,14 +87,14 @@ func (p *pacer) run() {
 		return
 	}
 	now, next := l.now(), pending
-	for _, o := range p.outlets {
+	for _, o := range p.outbound {
 		o.clock = max(o.clock, now-l.Network.Mission(maxCatch))
 		for o.clock <= now {
-			g := o.choose(now)
-			if g == nil {
+			st := o.choose(now)
+			if st == nil {
 				break
 			}
-			p.send(o, g, now)
+			p.send(o, st, now)
 		}
 		for _, lane := range o.lanes {
 			if len(lane) > 0 {
@@ -157,47 +118,47 @@ func (p *pacer) run() {
 }
 
 // choose puts the live lane first, up to its share.
-func (o *outlet) choose(now time.Duration) *group {
-	var ready [2]*group
+func (o *pacedLink) choose(now time.Duration) *stripe {
+	var ready [2]*stripe
 	for lane, queue := range o.lanes {
 		if len(queue) > 0 && queue[0].due <= now {
 			ready[lane] = queue[0]
 		}
 	}
-	if ready[frame.Live] != nil && (ready[frame.Backlog] == nil || o.credit >= 0) {
+	if ready[frame.Live] != nil && (ready[frame.Backlog] == nil || o.liveAllowance >= 0) {
 		return ready[frame.Live]
 	}
 	return ready[frame.Backlog]
 }
 
-func (p *pacer) send(o *outlet, g *group, now time.Duration) {
-	if g.next == 0 {
-		g.start, g.due = now, now
+func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
+	if st.next == 0 {
+		st.start, st.due = now, now
 	}
-	shard := g.shard(g.next)
+	shard := st.shard(st.next)
 	datagram := o.sealer.Seal(shard)
 	bytes := len(datagram) + network.HeaderBytes
 	p.links.Send(o.id, datagram)
 
 	o.clock += time.Duration(float64(bytes) / o.rate * float64(time.Second))
-	o.sent[g.lane].Add(uint64(bytes))
+	o.sent[st.lane].Add(uint64(bytes))
 	if shard.Index >= shard.Data {
 		o.parity.Add(uint64(bytes))
 	}
-	if g.lane == frame.Live {
-		o.credit = max(o.credit-bytes, -fullDatagram)
+	if st.lane == frame.Live {
+		o.liveAllowance = max(o.liveAllowance-bytes, -fullDatagram)
 	} else {
-		o.credit = min(o.credit+liveShare*bytes, liveShare*fullDatagram)
+		o.liveAllowance = min(o.liveAllowance+liveShare*bytes, liveShare*fullDatagram)
 		o.waiting.Add(-1)
 	}
 
-	if g.next++; g.next >= g.spreadFrom {
-		g.due += g.gap
+	if st.next++; st.next >= st.spreadFrom {
+		st.due += st.gap
 	}
-	if g.next == g.shards() {
-		o.lanes[g.lane][0] = nil
-		o.lanes[g.lane] = o.lanes[g.lane][1:]
-		sent, start := g.sent, g.start
+	if st.next == st.shards() {
+		o.lanes[st.lane][0] = nil
+		o.lanes[st.lane] = o.lanes[st.lane][1:]
+		sent, start := st.sent, st.start
 		p.links.control.Post(func() { sent(start, now) })
 	}
 }

@@ -2,39 +2,38 @@ package link
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 )
 
-// Bounds on one link's groups.
+// These bound the memory that one link's incoming stripes can take.
 const (
 	maxAssemblies    = 64
 	maxAssemblyBytes = 36 << 20 // three of the largest, in progress or waiting for a loop
 )
 
-// receiver is the near end of one inbound link.
+// receiver is this replica's end of one inbound link. It collects shards into stripes.
 type receiver struct {
 	link    network.Link
 	silence time.Duration
-	waiting atomic.Int64 // bytes of complete groups that are not yet unpacked
+	waiting atomic.Int64 // bytes of complete stripes that are not yet unpacked
 
 	mu         sync.Mutex
 	opener     *frame.Opener
 	litSince   time.Duration
-	lastHeard  time.Duration // starts as now: a new process has no reason to think a link dark
+	lastHeard  time.Duration // starts at the present, so that a new process takes the link as lit
 	assemblies []*assembly   // roughly by last use
 	abandoned  []shortfall   // not yet logged
 }
 
-// assembly collects one group. It stays behind, empty, to swallow spare shards.
+// assembly collects the shards of one stripe. Once the stripe is complete the assembly stays,
+// without its data, so that late shards are ignored and don't start a new one.
 type assembly struct {
 	first   frame.Shard // without its bytes
 	size    int
@@ -62,14 +61,14 @@ func priorLoss(link network.Link) erasure.Loss {
 	return erasure.Loss{Rate: link.Loss, Burst: link.Burst}
 }
 
-func (r *receiver) hearing(now time.Duration) hearing {
+func (r *receiver) inboundState(now time.Duration) inboundState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now-r.lastHeard > r.silence {
 		r.abandon(len(r.assemblies))
-		return hearing{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp()}
+		return inboundState{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp()}
 	}
-	return hearing{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss()}
+	return inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss()}
 }
 
 // Deliver takes a datagram from the network. It keeps no reference to it.
@@ -86,15 +85,15 @@ func (l *Links) Deliver(datagram []byte) {
 		return
 	}
 	r := l.in[from]
-	group, err := r.receive(datagram, l.now())
+	stripe, err := r.receive(datagram, l.now())
 	if err != nil {
 		l.refuse(err)
-	} else if group != nil {
-		l.unpack(r, group)
+	} else if stripe != nil {
+		l.unpack(r, stripe)
 	}
 }
 
-// receive returns the group that a datagram completes, if any.
+// receive returns the stripe that a datagram completes, if any.
 func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -133,7 +132,7 @@ func (r *receiver) assemblyOf(shard frame.Shard, now time.Duration) *assembly {
 	return a
 }
 
-// makeRoom drops the groups that have gone longest without a shard.
+// makeRoom drops the stripes that have gone longest without a shard.
 func (r *receiver) makeRoom(bytes int, now time.Duration) {
 	slices.SortStableFunc(r.assemblies, func(a, b *assembly) int { return cmp.Compare(a.touched, b.touched) })
 	for _, a := range r.assemblies {
@@ -150,7 +149,7 @@ func (r *receiver) makeRoom(bytes int, now time.Duration) {
 	r.abandon(drop)
 }
 
-// abandon drops the first n groups.
+// abandon drops the first n stripes.
 func (r *receiver) abandon(n int) {
 	for _, a := range r.assemblies[:n] {
 		if a.missing > 0 && a.first.Lane == frame.Backlog && len(r.abandoned) < maxAssemblies {
@@ -160,10 +159,11 @@ func (r *receiver) abandon(n int) {
 	r.assemblies = slices.Delete(r.assemblies, 0, n)
 }
 
-// shortfall is a backlog group that never got enough shards.
+// shortfall is a backlog stripe that never got enough shards.
 type shortfall struct{ data, parity, lacked int }
 
-// reportAbandoned logs lost groups. An outage or a failover cuts one short too.
+// reportAbandoned logs the backlog stripes that were lost. An outage or a failover normally loses
+// one.
 func (l *Links) reportAbandoned() {
 	for _, r := range l.in {
 		if r == nil {
@@ -173,8 +173,8 @@ func (l *Links) reportAbandoned() {
 		lost := r.abandoned
 		r.abandoned = nil
 		r.mu.Unlock()
-		for _, g := range lost {
-			l.warn("a backlog group stayed incomplete", "from", l.Network.Name(r.link.From), "data", g.data, "parity", g.parity, "lacked", g.lacked)
+		for _, short := range lost {
+			l.warn("a backlog stripe stayed incomplete", "from", l.Network.Name(r.link.From), "data", short.data, "parity", short.parity, "lacked", short.lacked)
 		}
 	}
 }
@@ -196,14 +196,14 @@ func (a *assembly) add(s frame.Shard) (fresh bool) {
 	return true
 }
 
-// unpack repairs and reads a complete group. Only the backlog's are large
-// enough to need the repair loop, and live ones must not queue behind them.
+// unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload. Backlog
+// stripes are large, so they go to the repair loop, where they can't delay live ones.
 func (l *Links) unpack(r *receiver, a *assembly) {
 	bytes := int64(len(a.data))
 	if r.waiting.Add(bytes) > maxAssemblyBytes {
 		r.waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
-		l.warn("dropping a group, since repair has fallen behind", "from", l.Network.Name(r.link.From))
+		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))
 		return
 	}
 	worker := l.control
@@ -214,7 +214,7 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 		if slices.Contains(a.have, false) {
 			erasure.Repair(a.data, a.have, a.parity)
 		}
-		p, err := readParcel(a.data, len(l.in), a.began-r.link.Delay)
+		p, err := readPayload(a.data, len(l.in), a.began-r.link.Delay)
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)
 			if err != nil {
@@ -224,79 +224,4 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 			l.accept(p, a.first.Lane)
 		})
 	})
-}
-
-func (l *Links) accept(p parcel, lane frame.Lane) {
-	h, now := l.Ledger.Holdings(), l.now()
-	recovering := h != nil && h.Recovering
-	l.followNames(h)
-	for _, piece := range p.pieces {
-		if !l.names.admits(p.labels, piece.Stream) {
-			continue
-		}
-		if piece.Stream != l.Home || recovering {
-			l.acceptPiece(h, heardPiece{Piece: piece, lane: lane, heard: now}, p.labels)
-		}
-		if l.leading && lane == frame.Live && piece.Stream != l.Home {
-			l.flood(piece)
-		}
-	}
-	for _, m := range p.marks {
-		if !l.names.admits(p.labels, m.Stream) {
-			continue
-		}
-		if m.Stream != l.Home && l.news.hearMark(m) {
-			l.inbox.addMark(m, p.labels)
-		}
-	}
-	for _, r := range p.reports {
-		old := l.news.reports[r.from]
-		if r.from != l.Home && old != nil && r.rank < old.rank {
-			l.inbox.addOutranked(r.asNote())
-		}
-		if r.from == l.Home || !l.news.hearReport(r, now) {
-			continue
-		}
-		l.inbox.addNote(r.asNote())
-		if old != nil && old.rank != r.rank {
-			l.forgetFlightsTo(r.from)
-		}
-	}
-	l.wake()
-}
-
-// acceptPiece keeps a piece that Holdings lack. Of those that they have, it
-// checks a sample, and keeps one whose chain differs so that the store can call
-// the fork. A fork that grows is caught anyway, by its first new piece.
-func (l *Links) acceptPiece(h *Holdings, p heardPiece, by labels) {
-	if h != nil && p.Last() <= h.Streams.Count(p.Stream) {
-		if !l.leading || !l.inbox.sampleDue(p.Stream, p.heard, l.timing.round) {
-			return
-		}
-		if chain, err := h.Streams.Chain(p.Stream, p.Last()); err != nil || chain == p.Chain {
-			return
-		}
-		p.suspect = true
-	}
-	if dropped := l.inbox.addPiece(p, by, l.leading); dropped > 0 {
-		l.refused.overflow.Add(uint64(dropped))
-		l.warn("dropping heard entries, which are not committed as fast as they come", "leading", l.leading)
-	}
-}
-
-type refusals struct{ forged, repeated, version, malformed, overflow atomic.Uint64 }
-
-func (l *Links) refuse(err error) {
-	switch {
-	case errors.Is(err, frame.ErrForged):
-		l.refused.forged.Add(1)
-	case errors.Is(err, frame.ErrRepeated):
-		l.refused.repeated.Add(1)
-	case errors.Is(err, disk.ErrVersion):
-		if l.refused.version.Add(1) == 1 {
-			l.Log.Warn("refusing datagrams; upgrade this outpost if another runs a newer release", "err", err)
-		}
-	default:
-		l.refused.malformed.Add(1)
-	}
 }

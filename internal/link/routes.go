@@ -9,34 +9,34 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-// belief is what is known of a link, in terms of when datagrams are sent on it.
-// Knowledge is always at least a light time old.
+// belief is whether a link is thought to be lit, since when, and as of when. Both times are when
+// datagrams were sent, not received, so asOf is always at least a light time ago.
 type belief struct {
 	lit         bool
 	since, asOf time.Duration
 }
 
-// witness is a link's state as its receiver last saw it.
-func (l *Links) witness(id network.LinkID, now time.Duration) (b belief, ok bool) {
+// lastObserved is a link's state as its receiver last saw it.
+func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok bool) {
 	link, ok := l.Network.Link(id)
 	if !ok {
 		return b, false
 	}
-	h, at := hearing{}, now
+	h, at := inboundState{}, now
 	if in := l.in[id.From]; id.To == l.Home && in != nil {
-		h = in.hearing(now)
-	} else if h, ok = l.news.reports[id.To].hearing(id.From); ok {
-		at = l.news.reports[id.To].made
+		h = in.inboundState(now)
+	} else if h, ok = l.announcer.reports[id.To].inboundState(id.From); ok {
+		at = l.announcer.reports[id.To].made
 	}
 	return belief{lit: h.lit, since: at - h.lasted - link.Delay, asOf: at - link.Delay}, ok
 }
 
-// believe judges a link. A sender hears of the opposite link a whole light time
-// sooner than of its own, and the two nearly always change together. So the
-// opposite link decides, until the far end shows that this one did not follow.
+// believe decides whether a link is lit. A sender learns the state of the opposite link a whole
+// light time sooner than that of its own, and the two nearly always change together. So the
+// opposite link decides, until the far end's report shows that this link differs.
 func (l *Links) believe(id network.LinkID, now time.Duration) belief {
-	own, haveOwn := l.witness(id, now)
-	opposite, haveOpposite := l.witness(network.LinkID{From: id.To, To: id.From}, now)
+	own, haveOwn := l.lastObserved(id, now)
+	opposite, haveOpposite := l.lastObserved(network.LinkID{From: id.To, To: id.From}, now)
 	switch {
 	case !haveOpposite && !haveOwn:
 		return belief{lit: true}
@@ -51,8 +51,8 @@ func (l *Links) believe(id network.LinkID, now time.Duration) belief {
 	}
 }
 
-// darkCost makes a path over a dark link worse than any lit one, yet still
-// ranks the paths to an outpost that has no lit link.
+// darkCost makes a path over a dark link worse than any lit path. It is finite, so that the paths
+// to an outpost with no lit link can still be ranked.
 const darkCost = 1000 * time.Hour
 
 // routes is the quickest paths, given which links are believed lit.
@@ -81,7 +81,7 @@ func (l *Links) newRoutes(now time.Duration) *routes {
 
 func (r *routes) linkCost(i int) time.Duration {
 	if r.beliefs[i].lit {
-		return r.links[i].Delay + 1 // never free, or a path could loop
+		return r.links[i].Delay + 1 // a link of zero cost would let a path loop
 	}
 	return r.links[i].Delay + darkCost
 }
@@ -109,7 +109,8 @@ func (r *routes) shortest(n int, cost func(link int) time.Duration) distances {
 	return d
 }
 
-// role is how much a link matters in getting an outpost's news to its far end.
+// role is how much a link matters in carrying one outpost's entries and announcements to the
+// link's far end.
 type role int
 
 const (
@@ -120,7 +121,7 @@ const (
 
 func (r *routes) role(link int, origin entry.Outpost) role {
 	to, cost := r.links[link].To, r.cost[origin]
-	// A neighbour that itself hears through the far end is no way in.
+	// A neighbour whose own quickest path goes through the far end has nothing new to bring it.
 	useful := func(from entry.Outpost) bool { return cost[to]+r.cost[to][from] > cost[from] }
 	if !useful(r.links[link].From) {
 		return unneeded
@@ -132,8 +133,8 @@ func (r *routes) role(link int, origin entry.Outpost) role {
 		}
 		if cmp.Or(cmp.Compare(cost[other.From]+r.linkCost(i), mine), cmp.Compare(i, link)) < 0 {
 			better++
-			// Short links mostly fan out what one long link brought, so they
-			// don't stand by for it as another long link does.
+			// Short links mostly fan out what one long link brought, and fail when it does. So a
+			// long link competes for standby only with other long links (journal/lanes.md).
 			if isLong(other) || !isLong(r.links[link]) {
 				alike++
 			}
@@ -149,9 +150,9 @@ func (r *routes) role(link int, origin entry.Outpost) role {
 	}
 }
 
-// outranks says which of two links takes a shared backlog from its old end:
-// the faster, or else the more central. It uses only the network file, so every
-// outpost gives the same answer.
+// outranks reports whether link a, and not link b, sends a shared backlog oldest first. The faster
+// link does, or else the more central. This uses only the network file, so every outpost gets the
+// same answer.
 func (r *routes) outranks(a, b int) bool {
 	remoteness := func(link network.Link) (sum time.Duration) {
 		for o := range r.light {

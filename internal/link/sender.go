@@ -17,53 +17,53 @@ type sender struct {
 	*Links
 	link   network.Link
 	index  int // in Network.Links
-	outlet *outlet
+	paced  *pacedLink
 	belief belief
 	use    usage
-	// A link that goes dark again and again can fall in step with our
-	// retransmissions and take every one.
+	// A link that goes dark repeatedly can fall into step with retransmissions and lose every one.
+	// If it goes dark again before steadyFrom, the backlog is repeated until flappingTill.
 	steadyFrom, flappingTill time.Duration
-	tenure
+	leaderState
 }
 
-// tenure is the state that is lost with the lead.
-type tenure struct {
+// leaderState is the part of a sender that is discarded when leadership changes.
+type leaderState struct {
 	flights []*flight
 	liveLane
 	backlogLane
 }
 
-// flight is entries that were sent, or are queued to be, and of which no report
-// could yet tell. Nothing in a flight is sent again.
+// flight is entries that have been queued or sent, too recently for any report to show whether
+// they arrived. They are not retransmitted while the flight lasts.
 type flight struct {
 	lane       frame.Lane
 	start, end time.Duration // both are pending until the last shard has left
 	entries    []spans.Set   // by stream
-	sizedFor   float64       // the loss that a full backlog group expected, or else zero
+	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
 }
 
 const (
 	pending time.Duration = math.MaxInt64 / 2
-	// maxFlights is only reached when reports have stopped. The oldest are
-	// then forgotten, and so sent again.
+	// maxFlights is only reached when reports have stopped. The oldest flights are then forgotten,
+	// so their entries are sent again.
 	maxFlights = 4096
 )
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 	s := &sender{Links: l, link: link, index: slices.Index(l.Network.Links, link), belief: belief{lit: true}}
-	s.outlet = l.pacer.newOutlet(link, key)
+	s.paced = l.pacer.newPacedLink(link, key)
 	return s
 }
 
 func (s *sender) reset() {
-	s.tenure = tenure{}
-	s.pacer.clear(s.outlet)
+	s.leaderState = leaderState{}
+	s.pacer.clear(s.paced)
 }
 
 func (s *sender) long() bool { return isLong(s.link) }
 
 // far is the far end's newest report, or nil.
-func (s *sender) far() *report { return s.news.reports[s.link.To] }
+func (s *sender) far() *report { return s.announcer.reports[s.link.To] }
 
 // farHolds is what the far end is known to hold of a stream.
 func (s *sender) farHolds(stream entry.Outpost) spans.Set {
@@ -73,27 +73,29 @@ func (s *sender) farHolds(stream entry.Outpost) spans.Set {
 	return s.openings[stream]
 }
 
-// wanted reports whether the far end takes a stream at all.
+// wanted reports whether the far end accepts a stream. An outpost accepts its own stream only
+// while it is recovering.
 func (s *sender) wanted(stream entry.Outpost) bool {
 	return stream != s.link.To || s.far() != nil && s.far().recovering
 }
 
-// loss is the far end's measure. After an outage that takes a round trip to
-// come, and until then the opposite link may show that the prior is too low.
+// loss is the link's loss as the far end measures it. After an outage that measure takes a round
+// trip to arrive. Until then the network file's figure is used, unless the opposite link is
+// clearly losing more.
 func (s *sender) loss() erasure.Loss {
-	if h, _ := s.far().hearing(s.Home); h.lit && s.belief.lit {
+	if h, _ := s.far().inboundState(s.Home); h.lit && s.belief.lit {
 		return h.loss
 	}
 	prior := priorLoss(s.link).Clamp()
-	if h, _ := s.news.reports[s.Home].hearing(s.link.To); h.loss.Rate > 1.5*prior.Rate {
+	if h, _ := s.announcer.reports[s.Home].inboundState(s.link.To); h.loss.Rate > 1.5*prior.Rate {
 		return h.loss
 	}
 	return prior
 }
 
-// airtime is how long the link takes over so many full datagrams.
+// airtime is how long the link takes to send this many full datagrams.
 func (s *sender) airtime(shards int) time.Duration {
-	return time.Duration(float64(shards*fullDatagram) / s.outlet.rate * float64(time.Second))
+	return time.Duration(float64(shards*fullDatagram) / s.paced.rate * float64(time.Second))
 }
 
 // observe updates what is believed of the link, and ends the flights that are
@@ -113,9 +115,9 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 			s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", !s.belief.lit)
 		}
 	}
-	// What was sent into the dark is lost, and we know it a light time later.
-	// So a dark link cycles through one light time's worth of the oldest
-	// backlog, and whenever it comes back, all of that is already on its way.
+	// Whatever was sent while the link was dark is lost, which we learn a light time later and
+	// which ends its flight. So a dark link keeps cycling through one light time's worth of the
+	// oldest backlog, and whenever the link returns, that backlog is already on its way.
 	dark := s.belief
 	if s.belief.lit {
 		dark = was
@@ -127,7 +129,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	}
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
 		if f.end < shown {
-			s.judge(f)
+			s.checkDelivery(f)
 			return true
 		}
 		return !dark.lit && f.end > dark.since-edge && f.start < dark.asOf+edge
@@ -135,12 +137,11 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	return changed
 }
 
-// judge looks at a flight that the far end's report must show by now.
+// checkDelivery compares a flight with the far end's report, which must show it by now.
 //
-// Groups shrink while they keep failing. Parity can't cover outages that are too
-// short to be noticed and too long to count as loss, but small groups get
-// through between them.
-func (s *sender) judge(f *flight) {
+// Stripes shrink while they keep failing. An outage can be too short to be noticed and too long
+// for parity to cover, but small stripes get through between such outages.
+func (s *sender) checkDelivery(f *flight) {
 	const maxShrink, maxRepeats = 7, 4
 	if f.lane != frame.Backlog {
 		return
@@ -155,25 +156,27 @@ func (s *sender) judge(f *flight) {
 		s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To),
 			"missing", missing, "of", sent, "mission_age", (s.now() - f.end).Round(time.Second))
 	}
-	if s.loss().Rate <= 1.25*f.sizedFor { // or else too little parity explains it
+	// If the loss has turned out higher than expected, the stripe had too little parity, and its
+	// size was not to blame.
+	if s.loss().Rate <= 1.25*f.sizedFor {
 		s.failures = min(max(s.failures+change, 0), failuresToHalve*maxShrink)
 	}
 }
 
-// launch hands a group to the pacer. done runs once it has left, unless the
-// lead has been lost by then.
-func (s *sender) launch(g *group, f *flight, done func()) {
+// launch hands a stripe to the pacer. done runs once its last shard has left, unless a change of
+// leadership discards the stripe first.
+func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
 		f.start, f.end = pending, pending
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
-	g.sent = func(start, end time.Duration) {
+	st.sent = func(start, end time.Duration) {
 		if f != nil {
 			f.start, f.end = start, end
 		}
 		done()
 	}
-	s.pacer.enqueue(s.outlet, g)
+	s.pacer.enqueue(s.paced, st)
 }
 
 // inFlight is a stream's entries in the flights of one lane.

@@ -10,8 +10,8 @@ import (
 	"meridian.example/meridian/internal/link/spans"
 )
 
-// Status is a replica's view of its links, some ten mission seconds old at
-// most. Only the leader's shows any sending.
+// Status is a replica's view of its links. It is refreshed about every ten mission seconds. Only
+// the leader's shows any sending.
 type Status struct {
 	Links    []OutboundStatus
 	Outposts []OutpostStatus // those that have been heard of
@@ -34,7 +34,7 @@ type OutboundStatus struct {
 	SentLive, SentBacklog, SentParity uint64
 }
 
-// OutpostStatus is the newest word from another outpost.
+// OutpostStatus summarizes the newest report from another outpost.
 type OutpostStatus struct {
 	Peer PeerStatus
 	Age  time.Duration  // light time included
@@ -47,19 +47,20 @@ type Refused struct {
 	Repeated  uint64
 	Version   uint64 // datagrams in a format that this release doesn't read
 	Malformed uint64
-	Overflow  uint64 // groups and pieces for which there was no room
+	Overflow  uint64 // stripes and pieces for which there was no room
 }
 
-// Status takes no lock.
+// Status returns the current view. It takes no lock.
 func (l *Links) Status() Status {
 	s, r := *l.status.Load(), &l.refused
 	s.Refused = Refused{r.forged.Load(), r.repeated.Load(), r.version.Load(), r.malformed.Load(), r.overflow.Load()}
 	return s
 }
 
-// usage is what Status needs of a link's past.
+// usage keeps the running figures from which Status estimates a link's load and its bytes an
+// entry.
 type usage struct {
-	entries, bytes float64 // of recent backlog groups
+	entries, bytes float64 // of recent backlog stripes
 	sent           uint64
 	at             time.Duration
 	fraction       float64
@@ -83,11 +84,11 @@ func (l *Links) publishStatus(now time.Duration) {
 	for _, s := range l.out {
 		status.Links = append(status.Links, s.describe(now))
 	}
-	for _, r := range l.news.reports {
+	for _, r := range l.announcer.reports {
 		if r == nil || r.from == l.Home {
 			continue
 		}
-		o := OutpostStatus{Peer: r.asNote(), Age: now - r.made}
+		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}
@@ -97,7 +98,7 @@ func (l *Links) publishStatus(now time.Duration) {
 }
 
 func (s *sender) describe(now time.Duration) OutboundStatus {
-	o, u := s.outlet, &s.use
+	o, u := s.paced, &s.use
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
 		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.sent[frame.Backlog].Load(), SentParity: o.parity.Load(),

@@ -18,7 +18,8 @@ type warning struct {
 	skipped int
 }
 
-// warn logs something that can happen thousands of times a second.
+// warn logs a warning that may recur thousands of times a second. It logs each message at most
+// once in warnEvery, with the number that it skipped.
 func (l *Links) warn(message string, args ...any) {
 	w, now := &l.warnings, l.Runtime.Now()
 	w.mu.Lock()

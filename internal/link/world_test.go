@@ -49,18 +49,18 @@ type world struct {
 
 type outpost struct {
 	*world
-	id       entry.Outpost
-	holdings Holdings
-	replicas []*replica
-	leader   *replica
-	owed     float64
-	marks    map[int]StreamWatermark
-	notes    map[entry.Outpost]PeerStatus
-	forks    int
-	stalled  bool       // it takes nothing in
-	births   []birth    // of its own entries
-	seen     []progress // by stream: held at all
-	usable   []progress // by stream: held without a gap
+	id         entry.Outpost
+	holdings   Holdings
+	replicas   []*replica
+	leader     *replica
+	owed       float64
+	watermarks map[int]StreamWatermark
+	statuses   map[entry.Outpost]PeerStatus
+	forks      int
+	stalled    bool       // it takes nothing in
+	births     []birth    // of its own entries
+	seen       []progress // by stream: held at all
+	usable     []progress // by stream: held without a gap
 }
 
 type replica struct {
@@ -93,7 +93,7 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 		n := len(net.Outposts)
 		o := &outpost{
 			world: w, id: entry.Outpost(i), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
-			marks: map[int]StreamWatermark{}, notes: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
+			watermarks: map[int]StreamWatermark{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
 		}
 		w.outposts = append(w.outposts, o)
 		for range replicas {
@@ -213,10 +213,10 @@ func (o *outpost) commit(in Inbound) {
 		streams[p.Stream] = streams[p.Stream].With(p.Range())
 	}
 	for _, m := range in.Watermarks {
-		o.marks[m.slot()] = m
+		o.watermarks[m.slot()] = m
 	}
 	for _, n := range in.Statuses {
-		o.notes[n.From] = n
+		o.statuses[n.From] = n
 	}
 	count := streams.Count(o.id)
 	if o.owed += o.rate * share(o.id); o.owed >= 1 && !o.holdings.Recovering {
@@ -224,8 +224,8 @@ func (o *outpost) commit(in Inbound) {
 		o.owed -= float64(born.Last - count)
 		streams[o.id], o.births, count = streams[o.id].With(born), append(o.births, birth{born, now}), born.Last
 	}
-	mark := StreamWatermark{Stream: o.id, Watermark: entry.Watermark{Count: count, Time: entry.Stamp(now)}, Clock: entry.Time(now)}
-	o.holdings.Watermarks = append([]StreamWatermark{mark}, o.holdings.Watermarks[min(1, len(o.holdings.Watermarks)):]...)
+	watermark := StreamWatermark{Stream: o.id, Watermark: entry.Watermark{Count: count, Time: entry.Stamp(now)}, Clock: entry.Time(now)}
+	o.holdings.Watermarks = append([]StreamWatermark{watermark}, o.holdings.Watermarks[min(1, len(o.holdings.Watermarks)):]...)
 	o.holdings.Streams = streams
 	o.holdings.Seq++
 	for s, held := range streams {

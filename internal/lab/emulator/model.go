@@ -17,7 +17,7 @@ const (
 	// queueWall is how long a link's queue is. It is measured in wall time,
 	// because what it has to absorb is a sender's timers and scheduling.
 	queueWall = 100 * time.Millisecond
-	// queueDatagrams is the least that the queue of a slow link holds.
+	// queueDatagrams is the fewest datagrams that a queue holds, however slow its link is.
 	queueDatagrams = 32
 	// reorderHold is the longest extra wait of a reordered or repeated datagram, beyond jitter.
 	reorderHold = 2 * time.Second
@@ -50,8 +50,8 @@ func (c *Count) add(size int) {
 	c.Bytes += uint64(size + network.HeaderBytes)
 }
 
-// Counters say what became of a link's datagrams. Each one Sent is also in
-// exactly one of Oversize, Dark, Overflow, Lost and Carried.
+// Counters say what became of a link's datagrams. Each datagram in Sent is also counted in exactly
+// one of Oversize, Dark, Overflow, Lost and Carried.
 type Counters struct {
 	Sent      Count `json:"sent"`
 	Oversize  Count `json:"oversize"`
@@ -90,8 +90,8 @@ type Model struct {
 	inBurst bool
 }
 
-// NewModel makes a link in a network that runs at the given speed. The same
-// seed and calls give the same answers, and different links differ under one seed.
+// NewModel makes a link in a network that runs at the given speed. The same seed and calls give
+// the same results. Different links get different random numbers from one seed.
 func NewModel(link network.Link, speed float64, seed uint64) *Model {
 	m := &Model{Weather: Usual(link), link: link, random: rand.New(rand.NewPCG(seed, uint64(link.From)<<8|uint64(link.To)))}
 	m.queue = max(time.Duration(float64(queueWall)*speed), queueDatagrams*m.airtime(network.MaxDatagram))
@@ -118,7 +118,7 @@ func (m *Model) Send(dst []Arrival, now time.Duration, size int) []Arrival {
 		m.Counters.Overflow.add(size)
 		return dst
 	}
-	// A datagram that is then lost has used its share of the rate all the same.
+	// A datagram takes its time on the link even if it is then lost.
 	m.idleAt = max(m.idleAt, now) + m.airtime(size)
 	if m.loses() {
 		m.Counters.Lost.add(size)
@@ -145,8 +145,9 @@ func (m *Model) arrival(size int, late bool) Arrival {
 	return a
 }
 
-// loses is Gilbert's two-state channel: everything is lost during a burst and
-// nothing outside one, with the odds set to give the mean length and the loss.
+// loses decides whether the next datagram is lost, by Gilbert's two-state model. Everything is
+// lost during a burst and nothing outside one. The chances of changing state are set to give the
+// weather's mean burst length and loss rate.
 func (m *Model) loses() bool {
 	w := m.Weather
 	if w.Burst <= 1 || w.Loss <= 0 || w.Loss >= 1 {

@@ -18,8 +18,8 @@ const (
 	batchSize = 64
 	// tick is the shortest sleep between deliveries, which lets them go in batches.
 	tick = time.Millisecond
-	// catchUp is how many times its rate a link may deliver at after the
-	// emulator was held up. All at once would overflow the receivers' sockets.
+	// After the emulator has stalled, a link delivers at up to catchUp times its rate. Delivering
+	// everything at once would overflow the receivers' sockets.
 	catchUp = 4
 	// maxInFlight bounds one link's memory. A reference link holds 360 MB.
 	maxInFlight = 4 << 30
@@ -99,8 +99,8 @@ func (r *relay) launch(batch []ipv4.Message) {
 	defer r.mu.Unlock()
 	var arrivals [2]Arrival
 	for _, m := range batch {
-		// Going by the kernel's time of arrival means that a stall in this
-		// process doesn't look like a burst from the sender.
+		// The kernel's time of arrival is used, so that a stall in this process doesn't look like
+		// a burst from the sender (journal/emulator.md).
 		sent := max(0, now-r.network.Mission(waited(m.OOB[:m.NN], wall)))
 		if r.inFlight > maxInFlight {
 			r.model.Counters.Sent.add(m.N)
@@ -166,8 +166,8 @@ func (r *relay) takeDue(due [][]byte, budget int) ([][]byte, time.Duration) {
 	return due, r.network.Wall(r.flights[0].due - now)
 }
 
-// resolve looks up the far outpost's replicas. One whose name doesn't resolve
-// for now keeps the address that it had.
+// resolve looks up the far outpost's replicas. A replica whose name doesn't resolve keeps its
+// previous address.
 func (r *relay) resolve(replicas []network.Replica) error {
 	targets := make([]*net.UDPAddr, len(replicas))
 	if old := r.targets.Load(); old != nil {

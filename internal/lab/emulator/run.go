@@ -95,8 +95,8 @@ func (e *emulator) closeSockets() {
 	}
 }
 
-// followReplicas rereads the replicas' addresses until ctx ends, so that one
-// can move without the loss of all that is in flight.
+// followReplicas rereads the replicas' addresses until ctx ends, so that a replica can move
+// without a restart of the emulator.
 func (e *emulator) followReplicas(ctx context.Context) {
 	for {
 		select {

@@ -14,7 +14,7 @@ import (
 const (
 	socketBuffer   = 32 << 20
 	timestampSpace = 64
-	// maxWait bounds the harm of a step in the wall clock, which the kernel's timestamps follow.
+	// Kernel timestamps follow the wall clock. maxWait bounds the error when that clock jumps.
 	maxWait = 5 * time.Second
 )
 
@@ -40,7 +40,8 @@ func listen(address string) (s sender, err error) {
 	return s, nil
 }
 
-// growBuffers asks for less and less, since macOS refuses a size that Linux would clamp.
+// growBuffers halves the size that it asks for until one is granted, because macOS refuses a size
+// that Linux would clamp.
 func growBuffers(fd int) {
 	for _, option := range bufferOptions {
 		for size := socketBuffer; size >= 1<<20; size /= 2 {
@@ -51,7 +52,8 @@ func growBuffers(fd int) {
 	}
 }
 
-// waited is how long a datagram lay in the socket, by its control message.
+// waited is how long a datagram was queued in the socket, according to the timestamp in its
+// control message.
 func waited(control []byte, now time.Time) time.Duration {
 	if len(control) < unix.CmsgLen(0) {
 		return 0

@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bufferOptions are tried in order. The forced ones pass the system's limit, given the privilege.
+// bufferOptions are tried in order. The forced ones can exceed the system's limit if the process
+// has the privilege.
 var bufferOptions = []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE}
 
 // canSegment asks the socket, because a kernel that is too old would ignore
@@ -17,7 +18,8 @@ func canSegment(fd int) bool {
 	return err == nil
 }
 
-// segmentControl is the control message that has a write cut into datagrams of a size.
+// segmentControl is the control message that makes the kernel cut one write into datagrams of the
+// given size.
 func segmentControl(size int) []byte {
 	control := make([]byte, unix.CmsgSpace(2))
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))

@@ -1,4 +1,4 @@
-// Package erasure is a Reed-Solomon code for groups of thousands of shards,
+// Package erasure is a Reed-Solomon code for stripes of thousands of shards,
 // and the sizing of its parity.
 //
 // It is the additive FFT code of Lin, Chung and Han. The reedsolomon library
@@ -10,11 +10,11 @@ package erasure
 
 import "math/bits"
 
-// MaxShards is the most data and parity shards that a group may have together.
+// MaxShards is the most data and parity shards that a stripe may have together.
 const MaxShards = 1 << 14
 
 // Room is how many data shards fit beside m parity shards in a transform of n
-// points. A group with more takes twice the time and memory to repair.
+// points. A stripe with more takes twice the time and memory to repair.
 func Room(n, m int) int { return n - powerOfTwo(m) }
 
 func powerOfTwo(n int) int { return 1 << bits.Len(uint(max(n, 1)-1)) }
@@ -40,9 +40,8 @@ func Encode(data []byte, size, m int) []byte {
 	return parity[:m*size]
 }
 
-// Repair fills in the data shards that have marks as missing; they must be
-// zero. parity has a nil for each missing parity shard, and at least as many
-// shards as the data lacks.
+// Repair fills in the data shards for which have is false. Their bytes must be zero. parity has a
+// nil for each missing parity shard, and at least as many shards present as the data lacks.
 func Repair(data []byte, have []bool, parity [][]byte) {
 	f, size, width := tables(), len(data)/len(have), powerOfTwo(len(parity))
 	known := make([][]byte, width+len(have))

@@ -29,9 +29,9 @@ import (
 const (
 	version     = 1
 	clearBytes  = 14 // version:1 from:1 session:8 counter:4
-	headerBytes = 9  // lane:1 group:2 index:2 data:2 parity:2
+	headerBytes = 9  // lane:1 stripe:2 index:2 data:2 parity:2
 	tagBytes    = 16
-	maxSessions = 8 // a failover leaves two in flight; the rest is room for flapping leaders
+	maxSessions = 8 // a failover leaves two in flight, and the rest allow for rapid changes of leader
 
 	// Overhead is what a datagram adds to its shard.
 	Overhead = clearBytes + headerBytes + tagBytes
@@ -58,9 +58,9 @@ const (
 type Shard struct {
 	Lane         Lane
 	Session      uint64 // set by Open
-	Stripe        uint16 // counts up within the session, and wraps
+	Stripe       uint16 // counts up within the session, and wraps
 	Index        int    // data shards first, then parity
-	Data, Parity int    // how many shards of each kind the group has
+	Data, Parity int    // how many shards of each kind the stripe has
 	Bytes        []byte
 }
 
@@ -147,13 +147,13 @@ type session struct {
 	window
 }
 
-// NewOpener starts from a prior loss. A datagram that is overtaken by more
-// than disorder may be counted as lost, but is still accepted.
+// NewOpener makes an Opener whose loss estimate starts from prior. A datagram that arrives more
+// than disorder after a later one may be counted as lost, but is still accepted.
 func NewOpener(key Key, prior erasure.Loss, disorder time.Duration) *Opener {
 	return &Opener{key: key, disorder: disorder, meter: newMeter(prior)}
 }
 
-// Open checks a datagram that Sender has passed. The shard's bytes are valid
+// Open authenticates and decrypts a datagram that Sender has accepted. The shard's bytes are valid
 // until the next call.
 func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
 	id := binary.LittleEndian.Uint64(datagram[2:])
@@ -196,7 +196,7 @@ func readShard(session uint64, plain []byte) (Shard, error) {
 	return s, nil
 }
 
-// Loss is the present estimate.
+// Loss is the current estimate of the link's loss.
 func (o *Opener) Loss() erasure.Loss { return o.meter.estimate() }
 
 // Outage tells the opener that the link has been dark. What it missed is not

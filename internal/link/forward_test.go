@@ -10,24 +10,24 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-func TestAPieceIsLentEverLessOften(t *testing.T) {
+func TestAPieceIsForwardedEverLessOften(t *testing.T) {
 	b := newInbox(1, 1<<20)
 	b.addPiece(heardPiece{Piece: fakePiece(0, 1, 10), lane: frame.Backlog}, labels{}, false)
-	loans := 0
+	forwards := 0
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		if b.overdue(now, time.Minute) == nil {
 			continue
 		}
-		if loans++; now <= time.Minute {
-			t.Fatalf("it was lent after only %v", now)
+		if forwards++; now <= time.Minute {
+			t.Fatalf("it was forwarded after only %v", now)
 		}
 	}
-	if loans != 6 {
-		t.Errorf("it was lent %d times in an hour, not after 1, 2, 4, 8, 16 and 32 minutes", loans)
+	if forwards != 6 {
+		t.Errorf("it was forwarded %d times in an hour, not after 1, 2, 4, 8, 16 and 32 minutes", forwards)
 	}
 }
 
-func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
+func TestAForwardedPieceIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
 	closed := func(opens ...entry.Incarnation) (n Names) {
 		for _, life := range opens {
 			n.Lineage = append(n.Lineage, closing.Closing{ID: uint64(life), Cuts: []closing.Cut{{Stream: earth2, Opens: life}}})
@@ -36,8 +36,8 @@ func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
 	}
 	staged := func(s Stage) Names { return Names{Stages: []Stage{earth2: s}} }
 	for name, test := range map[string]struct {
-		lender, leader Names
-		taken          bool
+		follower, leader Names
+		taken            bool
 	}{
 		"before the closing":          {Names{}, closed(7), false},
 		"during it":                   {Names{Closing: true}, closed(7), false},
@@ -55,12 +55,12 @@ func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
 			w.rate = 0
-			o, lender := w.outposts[earth1], newInbox(2, 1<<20)
+			o, follower := w.outposts[earth1], newInbox(2, 1<<20)
 			o.holdings.Names = test.leader
 			w.run(time.Minute)
-			lender.followNames(&Holdings{Names: test.lender})
-			lender.pieces = []heardPiece{{Piece: fakePiece(earth2, 1, 10)}}
-			o.leader.AcceptForwarded(lender.overdue(time.Hour, time.Minute))
+			follower.followNames(&Holdings{Names: test.follower})
+			follower.pieces = []heardPiece{{Piece: fakePiece(earth2, 1, 10)}}
+			o.leader.AcceptForwarded(follower.overdue(time.Hour, time.Minute))
 			w.run(time.Minute)
 			if taken := o.streams().Count(earth2) == 10; taken != test.taken {
 				t.Errorf("taken is %v", taken)
@@ -69,7 +69,7 @@ func TestALoanIsTakenOnlyUnderTheLeadersNames(t *testing.T) {
 	}
 }
 
-func TestALoanOfWhatTheLeaderHasIsNotTakenAgain(t *testing.T) {
+func TestAForwardedPieceThatTheLeaderHasIsNotTakenAgain(t *testing.T) {
 	w := newWorld(t, network.Scaled(2, 1), 1, 1, Options{})
 	w.rate = 0
 	o := w.outposts[earth1]

@@ -1,0 +1,34 @@
+// Package link carries streams between outposts over one-way datagram links (R11), and repairs
+// lost datagrams without waiting for a round trip (R12).
+//
+// # Guarantees
+//
+// Every committed entry reaches every outpost for as long as some path of lit links leads there,
+// and so does each outpost's newest announcement: its watermark and its report. Entries may arrive
+// late, twice or out of order. Datagrams that are damaged or forged are refused, and so is anything
+// from an incarnation that has been closed. No link is sent more than its rate.
+//
+// # How loss is repaired
+//
+// A payload of records is cut into a stripe of data and parity shards, one to a datagram, with the
+// parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
+// (unpack in receive.go, using package erasure). If a stripe loses too many, the receiver's next
+// report shows the gap, and the sender sends those entries again (plan.go).
+//
+// Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
+// paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
+// flight, and never gives up (backlog.go). Package frame encrypts the datagrams, and package udp
+// carries them.
+//
+// # What the caller must do
+//
+// Every replica runs a Links and hears every datagram, but only the leader sends. The caller must:
+//
+//   - pass every datagram that arrives to Deliver;
+//   - show only committed state in Holdings, which the links poll;
+//   - call SetLeading when the replica gains or loses leadership;
+//   - while it is the leader, commit what Take returns, and commit Cursor about every ten mission
+//     seconds.
+//
+// Durations in this package are mission time unless they say otherwise.
+package link

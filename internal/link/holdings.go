@@ -1,0 +1,79 @@
+package link
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// Ledger is what the links see of their outpost.
+type Ledger interface {
+	// Holdings must be cheap and safe for concurrent use. It may give nil
+	// while the replica has no state.
+	Holdings() *Holdings
+}
+
+// Holdings is a snapshot of an outpost's committed state. It must not change once it is returned.
+type Holdings struct {
+	Streams Streams
+	// Watermarks has the outpost's own watermark, and its promise if it has made one. It has other
+	// streams' watermarks too, so that relaying them resumes after a restart.
+	Watermarks []StreamWatermark
+	Names      Names
+	// Withheld is indexed by stream, or is nil. It is true for a stream whose entries must not be
+	// sent yet.
+	Withheld   []bool
+	Rank       uint64 // rises when the outpost is restored from backup
+	Seq        uint64 // rises within a rank
+	Recovering bool   // the outpost wants its own stream back
+	Status     []byte // opaque, a few hundred bytes, flooded with reports
+	Cursor     []byte // the last committed result of Links.Cursor
+}
+
+// Streams is a view of every stream, safe for concurrent use.
+type Streams interface {
+	// Count is how many entries are held without a gap.
+	Count(s entry.Outpost) entry.Number
+	// CountAt is how many of those have stamps up to stamp.
+	CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
+	// Ahead lists the ranges that are held behind a gap, merged and in order.
+	Ahead(s entry.Outpost) []entry.Range
+	// StampNear is a stamp close to entry n's, found without I/O.
+	StampNear(s entry.Outpost, n entry.Number) entry.Stamp
+	// Chain is the chained hash after n entries.
+	Chain(s entry.Outpost, n entry.Number) ([16]byte, error)
+	// Piece gives a piece that contains entry first, and that ends as soon after entry last as it
+	// can. It may end before last. It also serves entries that are behind a gap.
+	Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error)
+}
+
+// StreamWatermark is one stream's watermark, in the form in which it crosses links.
+type StreamWatermark struct {
+	Stream    entry.Outpost
+	Watermark entry.Watermark
+	Clock     entry.Time // the sender's clock when it made the watermark
+	Promise   bool       // the watermark lies in the future
+}
+
+// PeerStatus is what a report says of the outpost that made it. Data is that outpost's
+// Holdings.Status, which the links don't interpret.
+type PeerStatus struct {
+	From       entry.Outpost
+	Rank, Seq  uint64
+	Recovering bool
+	Data       []byte
+	// Holds is what From holds of each stream, behind a gap too.
+	Holds []spans.Set
+}
+
+// Inbound is what has been heard and should be committed.
+type Inbound struct {
+	Pieces     []block.Piece
+	Watermarks []StreamWatermark
+	Statuses   []PeerStatus
+	// Outranked has the statuses whose rank is lower than one heard earlier from the same outpost.
+	// The links can't tell which of the two comes from an incarnation that has ended.
+	Outranked []PeerStatus
+	// Lineage is the ID of the lineage by which the pieces and watermarks were admitted.
+	Lineage uint64
+}

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// A payload is what a stripe carries: records that each start with one of these tags, then zeros
+// as padding.
+const (
+	tagEnd byte = iota
+	tagPiece
+	tagWatermark
+	tagReport
+	tagStage
+	tagIncarnation
+)
+
+type payload struct {
+	pieces     []block.Piece
+	watermarks []StreamWatermark
+	reports    []*report
+	labels
+}
+
+func (m StreamWatermark) newerThan(old StreamWatermark) bool {
+	sortKey := func(m StreamWatermark) []int64 {
+		return []int64{int64(m.Watermark.Time), int64(m.Watermark.Count), int64(m.Clock)}
+	}
+	return slices.Compare(sortKey(m), sortKey(old)) > 0
+}
+
+// slot is m's index in a table with two places for each stream: its watermark, then its promise.
+func (m StreamWatermark) slot() int {
+	if m.Promise {
+		return 2*int(m.Stream) + 1
+	}
+	return 2 * int(m.Stream)
+}
+
+func appendPiece(dst []byte, p block.Piece) []byte { return p.Append(append(dst, tagPiece)) }
+
+func appendWatermark(dst []byte, m StreamWatermark) []byte {
+	dst = wire.Bool(wire.Uint(append(dst, tagWatermark), m.Stream), m.Promise)
+	dst = wire.Int(wire.Uint(dst, m.Watermark.Count), m.Watermark.Time)
+	return wire.Int(dst, m.Clock-entry.Time(m.Watermark.Time))
+}
+
+func readWatermark(r *wire.Reader, outposts int) StreamWatermark {
+	m := StreamWatermark{Stream: readOutpost(r, outposts), Promise: r.Bool()}
+	m.Watermark = entry.Watermark{Count: entry.Number(r.Below(math.MaxInt64)), Time: entry.Stamp(r.Int())}
+	m.Clock = entry.Time(m.Watermark.Time) + entry.Time(r.Int())
+	return m
+}
+
+func readOutpost(r *wire.Reader, outposts int) entry.Outpost {
+	return entry.Outpost(r.Below(uint64(outposts)))
+}
+
+const maxAge = 20 * 365 * 24 * time.Hour
+
+func appendAge(dst []byte, d time.Duration) []byte {
+	return wire.Uint(dst, uint64(min(max(d, 0), maxAge).Milliseconds()))
+}
+
+func readAge(r *wire.Reader) time.Duration {
+	return time.Duration(r.Below(uint64(maxAge.Milliseconds())+1)) * time.Millisecond
+}
+
+func appendSets(dst []byte, sets []spans.Set) []byte {
+	for _, s := range sets {
+		dst = s.Append(dst)
+	}
+	return dst
+}
+
+func readSets(r *wire.Reader, outposts int) []spans.Set {
+	sets := make([]spans.Set, outposts)
+	for s := range sets {
+		sets[s] = spans.Read(r)
+	}
+	return sets
+}
+
+// readPayload decodes a payload. It copies what it returns, so that one piece can't keep a whole
+// stripe in memory.
+func readPayload(data []byte, outposts int, written time.Duration) (payload, error) {
+	var p payload
+	r := &wire.Reader{Rest: data}
+	for len(r.Rest) > 0 {
+		switch r.Byte() {
+		case tagEnd:
+			return p, nil
+		case tagPiece:
+			piece, rest, err := block.ReadPiece(r.Rest)
+			if err != nil || int(piece.Stream) >= outposts {
+				return payload{}, wire.ErrMalformed
+			}
+			piece.Data, r.Rest = slices.Clone(piece.Data), rest
+			p.pieces = append(p.pieces, piece)
+		case tagWatermark:
+			p.watermarks = append(p.watermarks, readWatermark(r, outposts))
+		case tagReport:
+			p.reports = append(p.reports, readReport(r, outposts, written))
+		case tagStage:
+			readLabel(r, &p.stages, outposts)
+		case tagIncarnation:
+			readLabel(r, &p.incarnations, outposts)
+		default:
+			r.Fail()
+		}
+	}
+	return p, r.Err()
+}

@@ -1,0 +1,49 @@
+package link
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/link/erasure"
+	"meridian.example/meridian/internal/link/frame"
+)
+
+// stripe is a payload cut into shards, with its parity.
+type stripe struct {
+	lane         frame.Lane
+	size         int
+	data, parity []byte
+	// gap is the least time before each shard from spreadFrom on, so that one
+	// burst of loss can't take them all.
+	gap        time.Duration
+	spreadFrom int
+	// sent runs on the control loop after the last shard.
+	sent func(start, end time.Duration)
+
+	id         uint16
+	next       int
+	start, due time.Duration
+}
+
+// shardsFor is how many data shards a payload takes.
+func shardsFor(bytes int) int { return (bytes + frame.MaxShard - 1) / frame.MaxShard }
+
+// newStripe cuts a payload into shards and computes their parity. It takes ownership of the
+// payload.
+func newStripe(lane frame.Lane, payload []byte, parity int) *stripe {
+	k := shardsFor(len(payload))
+	size := (len(payload) + 2*k - 1) / (2 * k) * 2
+	data := append(payload, make([]byte, k*size-len(payload))...) //nolint:gocritic // the payload is ours
+	return &stripe{lane: lane, size: size, data: data, parity: erasure.Encode(data, size, parity)}
+}
+
+func (st *stripe) shards() int { return (len(st.data) + len(st.parity)) / st.size }
+
+func (st *stripe) shard(i int) frame.Shard {
+	s := frame.Shard{Lane: st.lane, Stripe: st.id, Index: i, Data: len(st.data) / st.size, Parity: len(st.parity) / st.size}
+	if i < s.Data {
+		s.Bytes = st.data[i*st.size:][:st.size]
+	} else {
+		s.Bytes = st.parity[(i-s.Data)*st.size:][:st.size]
+	}
+	return s
+}

@@ -1,0 +1,93 @@
+package link
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/spans"
+)
+
+// refreshHeld records which entries are committed, removes them from the inbox, and makes a new
+// report. Doing this at every commit would cost too much, because a catch-up leaves tens of
+// thousands of pieces behind a gap.
+func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
+	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
+	l.streams, l.held = h.Streams, make([]spans.Set, len(l.in))
+	for s := range l.held {
+		stream := entry.Outpost(s)
+		l.held[s] = spans.Set(h.Streams.Ahead(stream)).With(entry.Range{First: 1, Last: h.Streams.Count(stream)})
+	}
+	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
+	l.announcer.hearReport(l.report(h, now), now)
+}
+
+// findOpenings records each stream's opening balances. Every outpost has them from genesis, so
+// they need not be sent. If a stream can't be read, its openings are sent like other entries.
+func (l *Links) findOpenings(streams Streams) {
+	l.openings = make([]spans.Set, len(l.in))
+	for s := range l.openings {
+		count, err := streams.CountAt(entry.Outpost(s), entry.OpeningsEnd(entry.TimeOf(l.Network.Genesis)))
+		if err != nil {
+			l.damaged(err)
+			continue
+		}
+		l.openings[s] = spans.Of(entry.Range{First: 1, Last: count})
+	}
+}
+
+// tick does the control loop's periodic work: it updates reports and routes and, on the leader,
+// feeds both lanes of every link.
+func (l *Links) tick() {
+	if l.stopped.Load() {
+		return
+	}
+	l.control.After(l.Network.Wall(l.timing.tick), l.tick)
+	h, now := l.Ledger.Holdings(), l.now()
+	if h == nil {
+		return
+	}
+	if l.openings == nil {
+		l.findOpenings(h.Streams)
+	}
+	l.committed.observe(h.Cursor, now)
+	l.followNames(h)
+	takingOver := l.leading && !l.live.started
+	if takingOver {
+		l.resume(h, now)
+	}
+	if takingOver || now >= l.nextReport {
+		l.nextReport = now + l.timing.report - l.timing.tick/2
+		l.refreshHeld(h, now)
+		l.forward(now)
+	}
+	changed := false
+	for _, s := range l.out {
+		changed = s.observe(now) || changed
+	}
+	round := now >= l.nextRound
+	if round {
+		l.nextRound = now + l.timing.round
+		l.aged, l.aging = l.aging, l.held
+		l.inbox.repeatWatermarks()
+		l.wake()
+		l.reportAbandoned()
+	}
+	if round || changed {
+		l.routes = l.newRoutes(now)
+		l.publishStatus(now)
+	}
+	if !l.leading {
+		return
+	}
+	for _, m := range h.Watermarks {
+		l.announcer.hearWatermark(m)
+	}
+	l.floodOwnEntries(h, now)
+	for _, s := range l.out {
+		s.flushLive(now)
+		s.feedBacklog(now, round || changed)
+	}
+	if round {
+		l.publishCursor()
+	}
+}
