@@ -3,10 +3,10 @@
 //
 // # Guarantees
 //
-// Every committed entry reaches every outpost for as long as some path of lit links leads there,
-// and so does each outpost's newest announcement: its watermark and its report. Entries may arrive
-// late, twice or out of order. Datagrams that are damaged or forged are refused, and so is anything
-// from an incarnation that has been closed. No link is sent more than its rate.
+// Every committed entry that is not withheld reaches every outpost to which a path of lit links
+// leads. So does each outpost's newest announcement: its watermark and its report. Entries may arrive
+// late, twice or out of order. Datagrams that are damaged or forged are refused, and so are the
+// entries and watermarks of an incarnation that has been closed. Sending stays within each link's rate.
 //
 // # How loss is repaired
 //
