@@ -81,7 +81,7 @@ func (c *openCommand) send(ctx context.Context, env *Env, r *receipt) (_ *api.An
 	return home.OpenAccount(ctx, &api.OpenAccountRequest{Key: r.Key, Account: r.Account, Name: c.Name, BalanceMinor: r.Amount, AllowDuplicate: c.AllowDuplicate})
 }
 
-// accountFlags are those of a request about an account that is open.
+// accountFlags are the flags of a request about an existing account.
 type accountFlags struct {
 	Account string `arg:"" help:"Such as mars:42."`
 	Memo    string `type:"text" placeholder:"M" help:"Up to 140 characters, for the statement."`

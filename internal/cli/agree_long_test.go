@@ -35,7 +35,7 @@ func (o *operator) awaitFormat2() {
 	}
 }
 
-// requireAgreement fails if any replica came to another state than its fellows.
+// requireAgreement fails if any replica came to a different state from its outpost's other replicas.
 func (o *operator) requireAgreement() {
 	for _, r := range o.lab().Replicas() {
 		if o.logged(r, "replicas disagree") {
@@ -44,7 +44,7 @@ func (o *operator) requireAgreement() {
 	}
 }
 
-// payAt sends a request to one replica, and waits for that long at most.
+// payAt sends a request to one replica, and waits a limited time for the answer.
 func (o *operator) payAt(r lab.Replica, request *api.Payment, limit time.Duration) (*api.Answer, error) {
 	c, err := o.lab().Pinned(r)
 	if err != nil {
@@ -94,7 +94,7 @@ func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 			}
 		}
 	}
-	// Followers forward a payment, so each replica must lead for its own answer to be seen.
+	// Followers forward a payment, so each replica must become the leader for its own answer to be seen.
 	led := map[string]bool{}
 	labtest.Await(t, "every replica to have led", func() bool {
 		askAll()
@@ -153,7 +153,7 @@ func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 	labtest.Await(t, "a payment to be turned away", halted.Load)
 	paying.Wait()
 
-	// turnAway requires that every replica does, and gives the length of Mars's stream.
+	// turnAway requires that every replica turns payments away, and returns the length of Mars's stream.
 	turnAway := func() (held uint64) {
 		t.Helper()
 		o.awaitVoters()

@@ -38,8 +38,9 @@ func (s span) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, time.Duration(s))
 }
 
-// freeText reads a flag whose value may start with a hyphen, as the memo "-5%" does.
-// One that starts with two is still taken for the next flag, after a value that was left out.
+// freeText reads a flag whose value may start with a hyphen, as the memo "-5%" does. A value that
+// starts with two hyphens is still taken for the next flag, since the user has probably left the value
+// out.
 func freeText(ctx *kong.DecodeContext, target reflect.Value) error {
 	if target.Kind() == reflect.Pointer {
 		target.Set(reflect.New(target.Type().Elem()))

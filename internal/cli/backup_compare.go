@@ -39,7 +39,7 @@ Examples:
 
 type comparison struct {
 	Outpost string `json:"outpost"`
-	// Shared entries begin both streams, and Missing ones follow in the old copy.
+	// Shared counts the entries that begin both streams, and Missing those that follow them in the old copy.
 	Shared  entry.Number `json:"shared"`
 	Missing entry.Number `json:"missing"`
 }
@@ -57,7 +57,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	// Asked first, since copying may take minutes.
+	// The outpost is asked first, since copying may take minutes.
 	if _, err := outpost.GetHistory(ctx, &api.HistoryRequest{Limit: 1}); err != nil {
 		return fmt.Errorf("%s must be serving, with its restore at an end, to be compared: %w", b.Outpost, err)
 	}
@@ -102,8 +102,8 @@ func (env *Env) auditAs(r *folder.Replica) (*client.Client, error) {
 	return env.Open(config)
 }
 
-// sharedEntries finds where the two streams part. They never meet again, since
-// later entries have other ids, or else other stamps and times of acceptance.
+// sharedEntries finds where the two streams diverge. They never match again after that, since later
+// entries differ in their ids, or else in their stamps and times of acceptance.
 func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client) (entry.Number, error) {
 	shares := func(n entry.Number) (bool, error) {
 		found, err := old.Payment(r.Home, n)

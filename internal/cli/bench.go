@@ -150,7 +150,7 @@ func printReport(env *Env, report *bench.Report, err error, text func(io.Writer)
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted")
 	case err != nil:
-		// A call that was left unsettled is the run's failure, not something for the user to retry.
+		// An unsettled call means that the run failed, so it must not get the exit code that invites a retry.
 		return &exitError{exitFailed, errors.Join(err, env.Print(map[string]any{"error": err.Error(), "verified": false}, func(io.Writer) {}))}
 	}
 	if err := env.Print(report, text); err != nil || report.Verified() {

@@ -14,7 +14,7 @@ type childFlags struct {
 
 // claim locks a folder and serves from it.
 func (c childFlags) claim(ctx context.Context, dir string, serve func(context.Context) error) error {
-	// It is never unlocked, because to others the lock's going means that the process has.
+	// The lock is never released, because other processes take a free lock to mean that this one has exited.
 	if _, err := folder.Lock(dir); err != nil {
 		return err
 	}

@@ -1,4 +1,5 @@
-// Package cli is the meridian program's commands, one to a file.
+// Package cli is the meridian program's commands, one to a file. Each prints text for people, or JSON
+// with --json. A command whose result could not be written never exits with success.
 //
 // A command is a struct of flags, listed in commands, with the method
 //
@@ -97,8 +98,8 @@ func usagef(format string, args ...any) error {
 	return &exitError{exitUsage, fmt.Errorf(format, args...)}
 }
 
-// Main runs the program and gives its exit code. A first Ctrl-C or SIGTERM
-// asks the command to finish, and a second one ends it.
+// Main runs the program and returns its exit code. A first Ctrl-C or SIGTERM asks the command to
+// finish, and a second one ends it.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -144,7 +145,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	return env.finish(err)
 }
 
-// commandPath is as much of the command as was understood.
+// commandPath is the part of the command's name that was parsed successfully.
 func commandPath(err error) string {
 	if bad, ok := errors.AsType[*kong.ParseError](err); ok && bad.Context != nil && bad.Context.Selected() != nil {
 		return "meridian " + bad.Context.Selected().Path()
@@ -177,8 +178,7 @@ func (env *Env) finish(err error) int {
 	return code
 }
 
-// badValue reports whether an outpost that gives this reason has found a value
-// wrong in itself, whatever the state of the ledger.
+// badValue reports whether a refusal's reason means that a value is invalid whatever the state of the ledger.
 func badValue(reason string) bool {
 	return reason == api.ReasonMalformed || reason == api.ReasonTooLarge || reason == ledger.InvalidKey.String()
 }

@@ -27,20 +27,21 @@ Example:
 
 type plansReport struct {
 	Plans []planReport `json:"plans"`
-	// NotAsked lists the outposts whose plans are known only by news, or not at all.
-	NotAsked []plansNews `json:"not_asked,omitempty"`
+	// NotAsked lists the outposts whose plans are known only from their announcements, or not at all.
+	NotAsked []announcedPlans `json:"not_asked,omitempty"`
 }
 
-type plansNews struct {
+type announcedPlans struct {
 	Outpost string `json:"outpost"`
-	// NewsFrom is empty if there is no news.
-	NewsFrom string  `json:"news_from"`
-	NewsAge  float64 `json:"news_age_s"`
-	// PromisedUntil is its watermark, if that is ahead of the clock.
+	// ReportedBy is the outpost that received the announcement, or empty if none has.
+	ReportedBy string  `json:"news_from"`
+	ReportAge  float64 `json:"news_age_s"`
+	// PromisedUntil is the outpost's watermark, if that is ahead of the clock.
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
 }
 
-// statuses asks the chosen outpost if it may, or else all that it may. One that answers is enough.
+// statuses asks the chosen outpost if the token allows that, or else every outpost that it allows. One
+// answer is enough.
 func (c *listPlansCommand) statuses(ctx context.Context, env *Env) (answers []*api.Status, err error) {
 	names, err := env.usable(ctx)
 	if err != nil {
@@ -96,7 +97,7 @@ func (c *listPlansCommand) Run(ctx context.Context, env *Env) error {
 	return env.Print(r, r.write)
 }
 
-// add takes outpost i's plans from its own answer, or else from the freshest news of it.
+// add takes outpost i's plans from its own answer, or else from its freshest announcement.
 func (r *plansReport) add(answers []*api.Status, i int) {
 	name := answers[0].Outposts[i].Name
 	if own := slices.IndexFunc(answers, func(s *api.Status) bool { return s.Location.Outpost == name }); own >= 0 {
@@ -105,10 +106,10 @@ func (r *plansReport) add(answers []*api.Status, i int) {
 		}
 		return
 	}
-	from := freshestNews(answers, i)
-	heard := plansNews{Outpost: name, NewsAge: from.Outposts[i].Age.AsDuration().Seconds()}
+	from := freshestAbout(answers, i)
+	heard := announcedPlans{Outpost: name, ReportAge: from.Outposts[i].Age.AsDuration().Seconds()}
 	if from.Outposts[i].Heard {
-		heard.NewsFrom = from.Location.Outpost
+		heard.ReportedBy = from.Location.Outpost
 	}
 	now := from.Clock.AsTime()
 	for _, o := range from.Outposts {
@@ -126,20 +127,20 @@ func (r *plansReport) add(answers []*api.Status, i int) {
 }
 
 func (r *plansReport) write(w io.Writer) {
-	switch unheard := slices.ContainsFunc(r.NotAsked, func(n plansNews) bool { return n.NewsFrom == "" }); {
+	switch unheard := slices.ContainsFunc(r.NotAsked, func(n announcedPlans) bool { return n.ReportedBy == "" }); {
 	case len(r.Plans) > 0:
 		r.writePlans(w)
 	case !unheard:
 		fmt.Fprintln(w, "No conjunction is planned.")
 	}
-	for _, news := range r.NotAsked {
+	for _, reported := range r.NotAsked {
 		switch {
-		case news.NewsFrom != "":
-			fmt.Fprintf(w, "For %s, that is by news at %s, %s old.\n", news.Outpost, news.NewsFrom, roughSeconds(news.NewsAge))
-		case news.PromisedUntil.IsZero():
-			fmt.Fprintf(w, "There is no news of %s, so its plans are unknown.\n", news.Outpost)
+		case reported.ReportedBy != "":
+			fmt.Fprintf(w, "For %s, that is by news at %s, %s old.\n", reported.Outpost, reported.ReportedBy, roughSeconds(reported.ReportAge))
+		case reported.PromisedUntil.IsZero():
+			fmt.Fprintf(w, "There is no news of %s, so its plans are unknown.\n", reported.Outpost)
 		default:
-			fmt.Fprintf(w, "There is no news of %s's plans, but it has promised to stamp nothing before %s, as for a conjunction.\n", news.Outpost, words.Time(news.PromisedUntil))
+			fmt.Fprintf(w, "There is no news of %s's plans, but it has promised to stamp nothing before %s, as for a conjunction.\n", reported.Outpost, words.Time(reported.PromisedUntil))
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// How --dir, --api, --token-file and --ca become clients.
+// This file turns --dir, --api, --token-file and --ca into clients.
 
 // Remote reports whether --api names the one outpost that can be called.
 func (env *Env) Remote() bool { return len(env.API) > 0 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// consent belongs to the commands that can't be undone.
+// consent is embedded in the commands that can't be undone.
 type consent struct {
 	Yes bool `short:"y" help:"Don't ask to confirm."`
 }

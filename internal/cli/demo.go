@@ -51,7 +51,7 @@ func (c *demoCommand) summarize(w io.Writer, env *Env, report *bench.Report) {
 	fmt.Fprintf(rows, "  Mars dark\tfor %v of mission time; all was final %v after its links returned\n", mission("dark_s"), mission("catchup_s"))
 	fmt.Fprintf(rows, "  Final on Earth\tearth-1's payments took up to %v of mission time; light from Ceres takes %v\n", mission("earth_final_p99_s"), mission("earth_floor_s"))
 	fmt.Fprintf(rows, "  Final history\t%v entries, hash %v\n", get("final_position"), get("final_hash"))
-	for _, note := range report.Notes {
+	for _, note := range report.Caveats {
 		fmt.Fprintf(rows, "  Note\t%s\n", note)
 	}
 	rows.Flush()

@@ -31,7 +31,8 @@ func (c *emulatorCommand) Run(ctx context.Context, env *Env) error {
 	if c.Seed == 0 {
 		c.Seed = rand.Uint64()
 	}
-	// Its heap is datagrams, which hold no pointers: collecting often costs little and saves gigabytes.
+	// The emulator's heap is mostly datagrams, which hold no pointers, so frequent garbage collection
+	// costs little and saves gigabytes.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(25)
 	}

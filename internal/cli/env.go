@@ -29,8 +29,8 @@ type Globals struct {
 	JSON      bool     `name:"json" help:"Print the result as one JSON object."`
 }
 
-// Env is what a command runs in. Its methods are for one goroutine, and the
-// clients that they give are for any number.
+// Env is a command's environment. Its methods are not safe for concurrent use, but the clients that
+// they return are.
 type Env struct {
 	Globals
 	Stdin  io.Reader
@@ -63,7 +63,7 @@ func (env *Env) Print(result any, text func(w io.Writer)) error {
 	return err
 }
 
-// Logger is for the commands that serve.
+// Logger returns the logger for long-running commands, such as node.
 func (env *Env) Logger() *slog.Logger {
 	if env.JSON {
 		env.printed = true

@@ -101,7 +101,7 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 	if complete || c.Follow || written > 0 && c.Until.bound == nil {
 		return nil
 	}
-	// The feed leaves out empty pages, and the last of those says how things stand.
+	// The feed omits empty pages, but the last empty page is the one that says how far the history reaches.
 	if written > 0 {
 		request.Since = api.AtPosition(summary.LastPosition + 1)
 	}
@@ -117,7 +117,7 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 	return nil
 }
 
-// patientSource makes the look-ups of a feed outlast an outage, as its pages do.
+// patientSource retries a feed's look-ups through an outage, as the feed does for its pages.
 type patientSource struct {
 	outpost *client.Client
 	patient bool

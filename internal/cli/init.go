@@ -65,7 +65,7 @@ func (c *initCommand) Run(env *Env) error {
 	if err != nil {
 		return err
 	}
-	// Made-up money has no place in production.
+	// A production network must never get the workload's generated accounts and balances.
 	accounts := folder.Listed(nil)
 	if c.Accounts != "" {
 		accounts = accountsFile(c.Accounts, n)

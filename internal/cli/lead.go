@@ -41,7 +41,8 @@ type leadsReport struct {
 	Outposts []leadReport `json:"outposts"`
 }
 
-// currentLeads asks each outpost that it can for its own lead, and goes by their news for the rest.
+// currentLeads asks each outpost that it can for its own lead. The other leads come from the
+// announcements that those outposts have received.
 func currentLeads(ctx context.Context, env *Env, n *network.Network) ([]time.Duration, error) {
 	leads, known := make([]time.Duration, len(n.Outposts)), make([]bool, len(n.Outposts))
 	err := env.askEach(ctx, "", func(name string, outpost *client.Client) error {
@@ -49,9 +50,9 @@ func currentLeads(ctx context.Context, env *Env, n *network.Network) ([]time.Dur
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		for i, news := range status.Outposts[:min(len(status.Outposts), len(leads))] {
-			if news.Heard && !known[i] || news.Name == name {
-				leads[i], known[i] = news.Lead.AsDuration(), true
+		for i, reported := range status.Outposts[:min(len(status.Outposts), len(leads))] {
+			if reported.Heard && !known[i] || reported.Name == name {
+				leads[i], known[i] = reported.Lead.AsDuration(), true
 			}
 		}
 		return nil

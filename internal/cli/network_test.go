@@ -103,7 +103,7 @@ type outpostStatus struct {
 	Name          string
 	FinalPosition uint64 `json:"final_position"`
 	FinalHash     string `json:"final_hash"`
-	NewsFrom      string `json:"news_from"`
+	ReportedBy    string `json:"news_from"`
 	Leader        int
 	Replicas      []struct {
 		PID            int
@@ -158,9 +158,9 @@ func TestUpPayFaultDownUp(t *testing.T) {
 		t.Fatalf("%+v", earth)
 	}
 
-	// Through one replica's API, the other outpost is known by its news.
+	// Through one replica's API, the other outpost is known only from its announcements.
 	remote := fmt.Sprintf("--dir nowhere --api %s --token-file .meridian/admin/", leader.API)
-	if mars := o.awaitFinal(remote + "earth.token")[1]; mars.NewsFrom != "earth" {
+	if mars := o.awaitFinal(remote + "earth.token")[1]; mars.ReportedBy != "earth" {
 		t.Errorf("%+v", mars)
 	}
 	o.run("status "+remote+"mars.token", 1, "token")

@@ -24,7 +24,7 @@ import (
 type nodeCommand struct{ childFlags }
 
 func (*nodeCommand) Help() string {
-	return `Runs the replica whose folder is --dir, and logs to stderr (as JSON with --json). On SIGTERM or Ctrl-C it hands the lead over and exits. A new outpost serves once all its replicas have started.
+	return `Runs the replica whose folder is --dir, and logs to stderr (as JSON with --json). On SIGTERM or Ctrl-C it hands over leadership and exits. A new outpost serves once all its replicas have started.
 
 Example:
 
@@ -32,57 +32,57 @@ Example:
 }
 
 func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
-	self, err := folder.Load(env.Dir)
+	local, err := folder.Load(env.Dir)
 	if err != nil {
 		return err
 	}
-	log := env.Logger().With("replica", self.Name())
-	return c.claim(ctx, self.Dir, func(ctx context.Context) error { return runNode(ctx, self, log) })
+	log := env.Logger().With("replica", local.Name())
+	return c.claim(ctx, local.Dir, func(ctx context.Context) error { return runNode(ctx, local, log) })
 }
 
-func runNode(ctx context.Context, self *folder.Replica, log *slog.Logger) error {
+func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger) error {
 	go replica.GovernMemory(ctx)
 	go rpc.ExpectConnections(4096)
-	n, err := replica.Open(self, version(), log)
+	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err
 	}
-	// Only now, so that a client that comes early is refused and tries another replica.
-	listener, err := net.Listen("tcp", network.ListenAddress(self.Self().API))
+	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
+	listener, err := net.Listen("tcp", network.ListenAddress(local.Self().API))
 	if err != nil {
-		return errors.Join(fmt.Errorf("listen for clients: %w", err), n.Close())
+		return errors.Join(fmt.Errorf("listen for clients: %w", err), node.Close())
 	}
-	// The server outlasts ctx, to forward calls while the lead is handed over.
+	// The server outlasts ctx, so that it can forward calls while the replica hands over leadership.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	served, moves := make(chan error, 1), make(chan *network.Network)
-	go followAddresses(serving, self, n, moves, log)
+	go followAddresses(serving, local, node, moves, log)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: self, Node: n, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(self, switchboard(self), log),
+			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(local, switchboard(local), log),
 		})
 	}()
-	if self.Network.Emulator != nil {
-		go followFaults(serving, self, n, log)
+	if local.Network.Emulator != nil {
+		go followFaults(serving, local, node, log)
 	}
-	log.Info("started", "api", self.Self().API, "network", self.Network.ID, "version", version(), "pid", os.Getpid())
+	log.Info("started", "api", local.Self().API, "network", local.Network.ID, "version", version(), "pid", os.Getpid())
 	select {
-	case err := <-n.Done():
+	case err := <-node.Done():
 		// Nothing is closed: after a failed write, only the disk as it stands can be trusted.
-		return fmt.Errorf("%s has halted: %w", self.Name(), err)
+		return fmt.Errorf("%s has halted: %w", local.Name(), err)
 	case err = <-served:
 	case <-ctx.Done():
-		n.HandOver()
+		node.HandOver()
 		stopServing()
 		err = <-served
 	}
 	defer log.Info("stopped")
-	return errors.Join(err, n.Close())
+	return errors.Join(err, node.Close())
 }
 
 // switchboard gives the console its fault buttons, which only an emulated network has.
-func switchboard(self *folder.Replica) console.Switchboard {
-	if board, ok := lab.FindSwitchboard(self); ok {
+func switchboard(local *folder.Replica) console.Switchboard {
+	if board, ok := lab.FindSwitchboard(local); ok {
 		return board
 	}
 	return nil
@@ -91,16 +91,16 @@ func switchboard(self *folder.Replica) console.Switchboard {
 // rereadEvery is how soon a replica notices that its network file has changed.
 const rereadEvery = time.Second
 
-// followAddresses passes the network file on to the node and to moves whenever it changes.
-func followAddresses(ctx context.Context, self *folder.Replica, n *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
-	current, complaint := self.Network, ""
+// followAddresses passes the network file to the running replica, and to moves, whenever the file changes.
+func followAddresses(ctx context.Context, local *folder.Replica, node *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
+	current, complaint := local.Network, ""
 	for rpc.Pause(ctx, rereadEvery) {
-		next, err := self.RereadNetwork()
+		next, err := local.RereadNetwork()
 		if err == nil && reflect.DeepEqual(next, current) {
 			continue
 		}
 		if err == nil {
-			err = n.SetAddresses(next)
+			err = node.SetAddresses(next)
 		}
 		if err != nil {
 			if err.Error() != complaint {
@@ -118,16 +118,16 @@ func followAddresses(ctx context.Context, self *folder.Replica, n *replica.Node,
 	}
 }
 
-// followFaults passes the faults in a replica's folder on to it, now and on every SIGUSR1.
-func followFaults(ctx context.Context, self *folder.Replica, n *replica.Node, log *slog.Logger) {
+// followFaults applies the emulated faults that are listed in the replica's folder, now and on every SIGUSR1.
+func followFaults(ctx context.Context, local *folder.Replica, node *replica.Node, log *slog.Logger) {
 	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, syscall.SIGUSR1)
 	defer signal.Stop(changed)
 	for {
-		faults, err := self.Faults()
+		faults, err := local.Faults()
 		if err == nil {
-			n.SetFaults(faults)
-			err = folder.ConfirmFaults(self.Dir, faults)
+			node.SetFaults(faults)
+			err = folder.ConfirmFaults(local.Dir, faults)
 		}
 		if err != nil {
 			log.Error("can't take up the emulated faults", "err", err)

@@ -12,16 +12,16 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// A command that has lasted probeEvery starts to probe its outposts. A probe gets
-// probePatience, which is longer than an election, so that a failover goes unremarked.
+// Once a command has run for probeEvery, it starts to probe its outposts. A probe may take
+// probePatience, which is longer than an election, so that a failover is not reported as an outage.
 const (
 	probeEvery    = 500 * time.Millisecond
 	probePatience = 2 * time.Second
 )
 
-// reportOutages says on standard error when an outpost stops answering, and when
-// it answers again, until the command ends. It makes calls of its own, because a
-// held call to a paused replica looks just like one that has nothing to report.
+// reportOutages says on standard error when an outpost stops answering, and when it answers again,
+// until the command ends. It makes calls of its own, because a long poll of a paused replica looks
+// just like one that has nothing to report.
 func (env *Env) reportOutages(ctx context.Context, outpost string, config client.Config) {
 	name := cmp.Or(outpost, config.Addresses[0])
 	if env.probes[name] != nil {

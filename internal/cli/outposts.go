@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 )
 
-// ownToken is what the token in --token-file says of itself, or nil if there is no such flag.
+// ownToken returns the claims of the token in --token-file, or nil if that flag was not given.
 func (env *Env) ownToken(n *network.Network) (*token.Claims, error) {
 	if env.TokenFile == "" {
 		return nil, nil

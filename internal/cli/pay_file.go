@@ -43,7 +43,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (er
 	bar := env.progress()
 	defer bar.clear()
 	run := &payrun.Run{Name: f.RunName, Atomic: f.Atomic, RetryRefused: f.RetryRefused, AllowDuplicate: allowDuplicate}
-	if err := connectRun(ctx, env, run, announceTurns(env, bar)); err != nil {
+	if err := connectRun(ctx, env, run, reportRateLimits(env, bar)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
 	}
 	rows, err := f.read(env, run)
@@ -74,8 +74,8 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (er
 	return errors.Join(report.verdict(stuck), err)
 }
 
-// announceTurns says why a run is slow when its token has used up its share, at most once a minute.
-func announceTurns(env *Env, bar *progress) func(client.Attempt) {
+// reportRateLimits says why a run is slow when its token has used up its share, at most once a minute.
+func reportRateLimits(env *Env, bar *progress) func(client.Attempt) {
 	var mu sync.Mutex
 	var said time.Time
 	return func(a client.Attempt) {
@@ -176,8 +176,8 @@ func (f *sheetFlags) reject(env *Env, cause error) error {
 	return err
 }
 
-// openPayers looks in the user's own folder, so that it doesn't matter from
-// where, or through which flags, a run is repeated.
+// openPayers opens the run's record of payers. The record is in the user's own folder, so a repeated
+// run finds it whatever its working directory and flags.
 func (f *sheetFlags) openPayers(env *Env, n *network.Network) (*payrun.Payers, error) {
 	dir := f.RunsDir
 	if dir == "" {

@@ -71,7 +71,8 @@ func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 			r.reserved, r.Reason = r.reserved+1, cmp.Or(r.Reason, row.Reason)
 		}
 	}
-	// The rows that stop a run come first, and those that are only dragged down would bury them.
+	// The rows that stop a run are listed first, or the many rows that were refused only because of them
+	// would hide them.
 	for _, stoppers := range []bool{true, false} {
 		for _, row := range rows {
 			if row.Status != payrun.Refused || row.Reason == ledger.BatchRefused.String() || row.Reason == payrun.ReasonRunStopped {

@@ -41,7 +41,8 @@ func openResults(path string) (*resultsFile, error) {
 		return nil, err
 	}
 	f := &resultsFile{file, regular}
-	// Anything but an earlier results file may be the sheet itself, or another that matters.
+	// Only an earlier results file may be overwritten. Any other file could be the sheet itself, or
+	// something else that matters.
 	if regular {
 		if start, _ := io.ReadAll(io.LimitReader(f.content(), int64(len(resultsHeader)))); !strings.HasPrefix(resultsHeader, string(start)) {
 			file.Close()
@@ -51,8 +52,9 @@ func openResults(path string) (*resultsFile, error) {
 	return f, nil
 }
 
-// write fills and closes the file, if there is one. It never loses a receipt: a run that paid
-// nothing leaves a file that has others as it is, and a run that paid keeps a copy of it.
+// write fills and closes the file, if there is one. It never loses an earlier run's receipts. If the
+// file has receipts that this run lacks, a run that paid nothing leaves it alone, and a run that paid
+// copies it aside first.
 func (f *resultsFile) write(env *Env, n *network.Network, rows []*payrun.Row, report *runReport) (err error) {
 	if f == nil {
 		return nil

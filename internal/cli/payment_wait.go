@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// lookEvery is how often a wait looks again. It watches up to two outposts,
-	// either of which may move first, so it polls where one held call would not do.
+	// lookEvery is how often a wait looks the payment up. A wait watches up to two outposts, and either
+	// may change first, so one long poll would not do.
 	lookEvery = 100 * time.Millisecond
 	// payeePatience keeps a payee's outpost that is down from holding up the payer's answer.
 	payeePatience = 2 * time.Second
@@ -35,8 +35,8 @@ func (f *waitFlags) check() error {
 	return nil
 }
 
-// await looks a payment up until it has the state of --wait, through failovers
-// and outages. With an error, it still gives the last that it saw, if anything.
+// await looks a payment up until it reaches the state in --wait, through failovers and outages. With
+// an error, it still returns the last report that it got, if any.
 func (f *waitFlags) await(ctx context.Context, env *Env, at string, request *api.GetPaymentRequest) (seen *paymentReport, err error) {
 	w, err := newWatcher(ctx, env, at, request)
 	if err != nil {
@@ -49,7 +49,7 @@ func (f *waitFlags) await(ctx context.Context, env *Env, at string, request *api
 	defer bar.clear()
 	for began, told := time.Now(), ""; ; {
 		latest, err := w.look(ctx)
-		// A payment from elsewhere is unknown until light brings it.
+		// A payment from another outpost is unknown here until it has crossed the links.
 		if err != nil && !client.Unsettled(err) && (client.Reason(err) != api.ReasonNotFound || w.at == w.home) {
 			return seen, err
 		}
@@ -153,19 +153,19 @@ func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) 
 	if w.both || err != nil || w.net.Name(payee) == w.at || wanted == api.StateAccepted || wanted == api.StateFinal {
 		return api.StateRank(r.State) >= api.StateRank(wanted)
 	}
-	// The two states in between are about the payee's home. Final here says
-	// nothing of them, so go by that outpost's news, which is a light time old.
+	// The two intermediate states describe the payee's home. Being final here says nothing about them, so
+	// this uses that outpost's last announcement, which is a light time old.
 	status, err := w.client.GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil || int(payee) >= len(status.Outposts) {
 		return false
 	}
-	news := status.Outposts[payee]
-	if r.Position > 0 && news.FinalPosition >= r.Position {
+	reported := status.Outposts[payee]
+	if r.Position > 0 && reported.FinalPosition >= r.Position {
 		return true
 	}
 	id, _ := w.net.ParseID(r.ID) // the outpost wrote it
 	holds := func(s *api.OutpostStatus_Stream) bool { return s.Name == w.home && s.Held >= uint64(id.Number) }
-	if wanted != api.StateIncoming || !slices.ContainsFunc(news.Streams, holds) {
+	if wanted != api.StateIncoming || !slices.ContainsFunc(reported.Streams, holds) {
 		return false
 	}
 	if r.State == api.StateAccepted {

@@ -58,7 +58,7 @@ func (f byFlag) bound(p point) *api.Bound {
 	return p.bound
 }
 
-// checkCoverage notices a replica of the first release, which takes a start by acceptance time for no start at all.
+// checkCoverage detects a replica of the first release, which ignores a start that is given as an acceptance time.
 func checkCoverage(since, until *api.Bound, c *api.Coverage) error {
 	if since.GetAcceptedAt() != nil && until == nil && c == nil {
 		return errors.New("the replica's release has no periods by acceptance time; upgrade it, or add --by stamp")

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// progress is a bar on standard error. It shows only on a terminal, and only
-// once the work has proved long. It is safe for concurrent use.
+// progress is a bar on standard error. It shows only on a terminal, and only once the work has taken a
+// while. It is safe for concurrent use.
 type progress struct {
 	mu    sync.Mutex
 	to    io.Writer // nil if there is no terminal

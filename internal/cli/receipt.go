@@ -16,12 +16,13 @@ type receipt struct {
 	ID       string `json:"id"`
 	Reason   string `json:"reason"`
 	Replayed bool   `json:"replayed"`
-	// Resent comes with Replayed if an attempt by this command got no answer, and so may be what was replayed.
+	// Resent is set with Replayed if an attempt by this command got no answer, so that the replay may be
+	// of that attempt.
 	Resent        bool   `json:"resent,omitempty"`
 	FinalPosition uint64 `json:"final_position"`
 	Message       string `json:"message,omitempty"`
-	// Error marks a refusal of the request itself, such as key_reused or
-	// token_expired. It is not recorded, and says nothing of earlier attempts.
+	// Error is set if the request itself was rejected, as with key_reused or token_expired. Such a
+	// rejection is not recorded, and says nothing about earlier attempts.
 	Error string `json:"error,omitempty"`
 	// DuplicateOf comes with possible_duplicate.
 	DuplicateOf string `json:"duplicate_of,omitempty"`
@@ -44,14 +45,15 @@ type duplicateFlag struct {
 	AllowDuplicate bool `help:"Go ahead after possible_duplicate: this is new, though it looks like something that was done before."`
 }
 
-// setKey gives the request its key. One that is made up is shown first, so that a crash can't lose it.
+// setKey gives the request its key. A generated key is printed before it is used, so that a crash can't lose it.
 func (f keyFlag) setKey(env *Env, r *receipt) error {
 	if f.Key == nil {
 		r.Key, r.keyIsNew = client.NewKey(), true
 		fmt.Fprintf(env.Stderr, "Key: %s\n", r.Key)
 		return nil
 	}
-	// An empty key is an unset shell variable, and must not get a fresh one each time.
+	// An empty key is most likely an unset shell variable. Generating a key for it would make every retry
+	// a new payment.
 	if !ledger.ValidKey(*f.Key) {
 		return usagef("--key must be 1 to 64 printable ASCII characters")
 	}
@@ -59,7 +61,7 @@ func (f keyFlag) setKey(env *Env, r *receipt) error {
 	return nil
 }
 
-// take fills in what the outpost said. It gives back an error that is not about the request.
+// take fills in the outpost's answer. It returns err if that is not an answer about the request.
 func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 	if failed, ok := errors.AsType[*client.Error](err); ok {
 		r.Outcome, r.Reason, r.Message, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, failed.DuplicateOf

@@ -21,7 +21,7 @@ type replaceCommand struct {
 	Replica string `arg:"" help:"Such as mars/2."`
 	Host    string `placeholder:"HOST" help:"The new machine, with the same ports as before."`
 	NewAPI  string `name:"new-api" placeholder:"HOST:PORT" help:"Its address for clients."`
-	NewRaft string `placeholder:"HOST:PORT" help:"Its address for fellow replicas."`
+	NewRaft string `placeholder:"HOST:PORT" help:"Its address for the outpost's other replicas."`
 	NewLink string `placeholder:"HOST:PORT" help:"Its address for other outposts."`
 	consent
 }
@@ -143,5 +143,5 @@ func (r replaceResult) write(w io.Writer) {
 			fmt.Fprintf(w, "Copy %s into the folder of every other replica, those of its own outpost first, and into the emulator's if there is one. None needs a restart.\n", r.NetworkFile)
 		}
 	}
-	mentionOldData(w, r.OldData)
+	printOldData(w, r.OldData)
 }

@@ -82,9 +82,9 @@ func (c *restartCommand) restart(ctx context.Context, env *Env, l *lab.Lab, r la
 	return cmd.Run()
 }
 
-// awaitReturn waits for a new process that votes, and has applied more than the
-// old one had committed. In a container each process has the same pid, so one
-// that was seen to be away counts as new too.
+// awaitReturn waits for a new process that votes, and that has applied more than the old one had
+// committed. In a container every process has the same pid, so a replica that was seen to be down also
+// counts as new.
 func (c *restartCommand) awaitReturn(ctx context.Context, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
 	ctx, cancel := c.Timeout.limit(ctx)
 	defer cancel()

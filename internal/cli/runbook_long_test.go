@@ -90,7 +90,7 @@ func (o *operator) awaitCaughtUp(r lab.Replica) {
 	})
 }
 
-// loseDisks is the death of machines. Each comes back with an empty disk.
+// loseDisks simulates the loss of machines. Each comes back with an empty disk.
 func (o *operator) loseDisks(replicas ...string) {
 	for _, action := range []string{"kill", "wipe"} {
 		for _, r := range replicas {

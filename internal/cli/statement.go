@@ -83,7 +83,8 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		return nil // Ctrl-C is how a feed ends
 	}
 	summary := &statementSummary{Account: c.Account, At: at}
-	// Asked first: a period that becomes final meanwhile may have gained entries that the list missed.
+	// This is asked before the entries are listed, since a period that becomes final meanwhile may have
+	// gained entries that the list missed.
 	if until := c.bound(c.Until); until != nil && until.GetAcceptedAt() == nil {
 		_, err := outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: c.Account, AsOf: until})
 		if err != nil && client.Reason(err) != api.ReasonNotFinal {
@@ -158,7 +159,7 @@ func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, o
 		if err == nil {
 			err = out.write(page.Entries)
 		}
-		// The cursor is saved second, so a crash can repeat a page but never skip one.
+		// The cursor is saved after the page is written, so a crash can repeat a page but never skip one.
 		if err == nil && c.CursorFile != "" {
 			err = c.saveCursor(page.Cursor)
 		}
@@ -169,7 +170,7 @@ func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, o
 	return nil
 }
 
-// A cursor file names its account, since another account's place would skip entries.
+// A cursor file names its account, since using another account's cursor would skip entries.
 func (c *statementCommand) readCursor(saved string) (string, error) {
 	account, cursor, _ := strings.Cut(strings.TrimSpace(saved), " ")
 	if saved != "" && account != c.Account {

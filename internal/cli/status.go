@@ -40,7 +40,7 @@ func (c *statusCommand) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		err = env.Print(report, func(w io.Writer) {
-			// In one write, so that a terminal doesn't flicker.
+			// The screen is drawn in one write, so that a terminal doesn't flicker.
 			var page bytes.Buffer
 			if c.Watch && isTerminal(w) {
 				page.WriteString("\x1b[H\x1b[2J")
@@ -103,7 +103,7 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 		home, _ := n.Outpost(name)
 		addresses := slices.Clone(config.Addresses)
 		for _, r := range n.Outposts[home].Replicas {
-			// Those behind a proxy with TLS may have none, and may be another machine's loopback.
+			// Replicas behind a TLS proxy may have no TLS themselves, and their addresses may be another machine's loopback.
 			if given, _ := rpc.ParseEndpoint(addresses[0]); !given.TLS || rpc.EndpointAt(r.API).TLS {
 				addresses = append(addresses, r.API)
 			}
@@ -139,8 +139,8 @@ func (c *statusCommand) ask(ctx context.Context, config client.Config, address s
 	return replica.GetStatus(ctx, &api.GetStatusRequest{})
 }
 
-// onlyRefusals gives the reason if nobody answered and somebody refused, as for
-// an expired token: a table of unreachable replicas would hide that.
+// onlyRefusals returns the reason for a refusal, such as an expired token, if no replica answered and
+// at least one refused. A table of unreachable replicas would hide that reason.
 func onlyRefusals(answers map[string]*replicaAnswer) (refusal error) {
 	for address, a := range answers {
 		if a.err == nil {

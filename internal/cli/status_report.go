@@ -16,7 +16,7 @@ import (
 const (
 	roleLeader      = "leader"
 	roleWaiting     = "waiting"
-	roleDeposed     = "deposed" // it says that it leads, but another leads in a later term
+	roleDeposed     = "deposed" // it claims to be the leader, but there is one in a later term
 	roleUnreachable = "unreachable"
 	rolePaused      = "paused"
 	roleDown        = "down"
@@ -33,10 +33,11 @@ type statusReport struct {
 
 type outpostReport struct {
 	Name string `json:"name"`
-	// Reached says that a replica answered. If none did, the rest is NewsFrom's news, if anyone has any.
+	// Reached says that a replica answered. If none did, the other fields come from the last announcement
+	// that the outpost ReportedBy received, if there is one.
 	Reached         bool                `json:"reached"`
-	NewsFrom        string              `json:"news_from,omitempty"`
-	NewsAge         float64             `json:"news_age_s"`
+	ReportedBy      string              `json:"news_from,omitempty"`
+	ReportAge       float64             `json:"news_age_s"`
 	Leader          int                 `json:"leader"` // from 1, or 0
 	Version         string              `json:"version"`
 	Clock           time.Time           `json:"clock,omitzero"`
@@ -62,8 +63,8 @@ type restorationReport struct {
 	Lost     lostReport   `json:"lost"`
 }
 
-// lostReport is never null, since nobody can know that nothing was lost. All that was
-// acknowledged from First on is lost. AtLeast entries are known to be, which end at Last.
+// lostReport is never null, since nobody can know that nothing was lost. Every acknowledged entry from
+// First on is lost. AtLeast counts those that are known to have existed, and Last is the last of them.
 type lostReport struct {
 	First   uint64 `json:"first"`
 	Last    uint64 `json:"last"`
@@ -81,7 +82,7 @@ type rangeReport struct {
 	Last  uint64 `json:"last"`
 }
 
-// rangeAfter is the numbers after one up to another, or nil if there are none.
+// rangeAfter is the range of numbers above before and up to last, or nil if that is empty.
 func rangeAfter(before, last uint64) *rangeReport {
 	if last <= before {
 		return nil
@@ -135,7 +136,7 @@ type emulatorReport struct {
 }
 
 func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *statusReport {
-	// Answers are placed by who they say they are, since --api may be a proxy's address.
+	// Each answer is matched to a replica by the identity in it, since --api may be a proxy's address.
 	said := map[string][]*api.Status{}
 	var all []*api.Status
 	for _, a := range answers {
@@ -154,11 +155,11 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 		}
 		if out.Reached {
 			best := slices.MaxFunc(said[o.Name], byAuthority)
-			out.takeNews(best.Outposts[i])
+			out.takeStatus(best.Outposts[i])
 			out.takeReplicas(best, said[o.Name])
 			report.takeLinks(best)
 		} else {
-			out.takeHearsay(all, i)
+			out.takeAnnouncement(all, i)
 		}
 		for slot, r := range out.Replicas {
 			if a := answers[r.API]; a != nil && a.err != nil && (a.refused() || r.Role == roleUnreachable) {
@@ -184,24 +185,24 @@ func byAuthority(a, b *api.Status) int {
 	return cmp.Or(cmp.Compare(a.GetReplica().GetTerm(), b.GetReplica().GetTerm()), rank(a)-rank(b), cmp.Compare(a.FinalPosition, b.FinalPosition))
 }
 
-func (o *outpostReport) takeNews(news *api.OutpostStatus) {
-	o.NewsAge, o.Leader, o.Version = news.Age.AsDuration().Seconds(), int(news.Leader), news.Version
-	o.FinalPosition, o.FinalHash, o.Pending, o.HeldBackBy = news.FinalPosition, news.FinalHash, news.Pending, news.HeldBackBy
-	o.Lead, o.DiskDays = news.Lead.AsDuration().Seconds(), news.DiskDays
-	o.Clock, o.Frontier = optionalTime(news.Clock), optionalTime(news.Frontier)
-	if news.CertificatesExpireAt != nil {
-		o.CertificateDays = new(time.Until(news.CertificatesExpireAt.AsTime()).Hours() / 24)
+func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {
+	o.ReportAge, o.Leader, o.Version = reported.Age.AsDuration().Seconds(), int(reported.Leader), reported.Version
+	o.FinalPosition, o.FinalHash, o.Pending, o.HeldBackBy = reported.FinalPosition, reported.FinalHash, reported.Pending, reported.HeldBackBy
+	o.Lead, o.DiskDays = reported.Lead.AsDuration().Seconds(), reported.DiskDays
+	o.Clock, o.Frontier = optionalTime(reported.Clock), optionalTime(reported.Frontier)
+	if reported.CertificatesExpireAt != nil {
+		o.CertificateDays = new(time.Until(reported.CertificatesExpireAt.AsTime()).Hours() / 24)
 	}
-	o.ReadsFormat = news.ReadsFormat
-	for _, r := range news.Restorations {
+	o.ReadsFormat = reported.ReadsFormat
+	for _, r := range reported.Restorations {
 		o.Restorations = append(o.Restorations, newRestorationReport(r))
 	}
-	for _, a := range news.Alarms {
+	for _, a := range reported.Alarms {
 		o.Alarms = append(o.Alarms, alarmReport{a.Kind, a.Detail})
 	}
 }
 
-// takeReplicas prefers a replica's own word to what the best one has heard of it.
+// takeReplicas prefers each replica's own answer to what the most authoritative replica reports about it.
 func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 	described := slices.Clone(best.Replicas)
 	for _, s := range answers {
@@ -228,23 +229,24 @@ func (o *outpostReport) findLeader() {
 	o.Leader = 1 + slices.IndexFunc(o.Replicas, func(r replicaReport) bool { return r.Role == roleLeader })
 }
 
-// takeHearsay uses the freshest news that other outposts have of outpost i.
-func (o *outpostReport) takeHearsay(answers []*api.Status, i int) {
+// takeAnnouncement fills in outpost i from the freshest announcement that another outpost has received from it.
+func (o *outpostReport) takeAnnouncement(answers []*api.Status, i int) {
 	if len(answers) == 0 {
 		return
 	}
-	from := freshestNews(answers, i)
-	if news := from.Outposts[i]; news.Heard {
-		o.NewsFrom = from.Location.Outpost
-		o.takeNews(news)
-		for slot, role := range news.Roles[:min(len(news.Roles), len(o.Replicas))] {
+	from := freshestAbout(answers, i)
+	if reported := from.Outposts[i]; reported.Heard {
+		o.ReportedBy = from.Location.Outpost
+		o.takeStatus(reported)
+		for slot, role := range reported.Roles[:min(len(reported.Roles), len(o.Replicas))] {
 			o.Replicas[slot].Role = role
 		}
 	}
 }
 
-// freshestNews picks the answer with the latest news of outpost i, if any has news. There must be an answer.
-func freshestNews(answers []*api.Status, i int) *api.Status {
+// freshestAbout picks the answer with the latest announcement from outpost i, if any has one. answers
+// must not be empty.
+func freshestAbout(answers []*api.Status, i int) *api.Status {
 	return slices.MaxFunc(answers, func(a, b *api.Status) int {
 		return a.Outposts[i].Clock.AsTime().Compare(b.Outposts[i].Clock.AsTime())
 	})

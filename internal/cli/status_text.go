@@ -17,8 +17,8 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if notes := r.notes(); len(notes) > 0 {
-		fmt.Fprintf(w, "\n%s\n", strings.Join(notes, "\n"))
+	if warnings := r.warnings(); len(warnings) > 0 {
+		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
 
@@ -27,21 +27,21 @@ func (r *statusReport) writeOutposts(w io.Writer) {
 	defer rows.Flush()
 	fmt.Fprintln(rows, "OUTPOST\tLEADER\tFINAL\tHASH\tPENDING\tHELD BACK BY\tDISK\tCERTS\tNEWS")
 	for _, o := range r.Outposts {
-		if !o.Reached && o.NewsFrom == "" {
+		if !o.Reached && o.ReportedBy == "" {
 			fmt.Fprintf(rows, "%s\t%snone\n", o.Name, strings.Repeat(nothing+"\t", 7))
 			continue
 		}
-		leader, news, heldBack := "none", "now", o.HeldBackBy
+		leader, age, heldBack := "none", "now", o.HeldBackBy
 		if o.Leader > 0 {
 			leader = fmt.Sprint(o.Leader)
 		}
 		if !o.Reached {
-			news = fmt.Sprintf("%s old, at %s", roughSeconds(o.NewsAge), o.NewsFrom)
+			age = fmt.Sprintf("%s old, at %s", roughSeconds(o.ReportAge), o.ReportedBy)
 		}
 		if behind := o.Clock.Sub(o.Frontier); !o.Frontier.IsZero() && behind > 0 {
 			heldBack += ", " + roughSeconds(behind.Seconds())
 		}
-		fmt.Fprintf(rows, "%s\t%s\t%d\t%.12s\t%d\t%s\t%s\t%s\t%s\n", o.Name, leader, o.FinalPosition, o.FinalHash, o.Pending, heldBack, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), news)
+		fmt.Fprintf(rows, "%s\t%s\t%d\t%.12s\t%d\t%s\t%s\t%s\t%s\n", o.Name, leader, o.FinalPosition, o.FinalHash, o.Pending, heldBack, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), age)
 	}
 }
 
@@ -79,32 +79,32 @@ func (r *statusReport) writeLinks(w io.Writer) {
 	}
 }
 
-// notes are what needs an operator's eye.
-func (r *statusReport) notes() (notes []string) {
+// warnings lists what needs an operator's attention.
+func (r *statusReport) warnings() (warnings []string) {
 	for _, o := range r.Outposts {
 		for _, a := range o.Alarms {
-			notes = append(notes, strings.TrimSuffix(fmt.Sprintf("ALARM at %s: %s: %s", o.Name, a.Kind, a.Detail), ": "))
+			warnings = append(warnings, strings.TrimSuffix(fmt.Sprintf("ALARM at %s: %s: %s", o.Name, a.Kind, a.Detail), ": "))
 		}
 		for _, restored := range o.Restorations {
-			notes = append(notes, restored.describe(o.Name))
+			warnings = append(warnings, restored.describe(o.Name))
 		}
 		for _, p := range o.Replicas {
 			if p.Why != "" {
-				notes = append(notes, p.Name+": "+p.Why)
+				warnings = append(warnings, p.Name+": "+p.Why)
 			}
 			if p.reach != "" {
-				notes = append(notes, p.Name+": "+p.reach)
+				warnings = append(warnings, p.Name+": "+p.reach)
 			}
 		}
 	}
 	switch e := r.Emulator; {
 	case e == nil:
 	case e.Error != "":
-		notes = append(notes, e.Error)
+		warnings = append(warnings, e.Error)
 	case len(e.faults) > 0:
-		notes = append(notes, "Emulated faults: "+strings.Join(e.faults, ", "))
+		warnings = append(warnings, "Emulated faults: "+strings.Join(e.faults, ", "))
 	}
-	return notes
+	return warnings
 }
 
 // describeDisk says how far a waiting replica's disk reaches, which tells a current one from an old copy.
@@ -127,7 +127,7 @@ func (r restorationReport) describe(outpost string) string {
 	return text + fmt.Sprintf(": at least %d entries, and perhaps more.", r.Lost.AtLeast)
 }
 
-// linkFaults describes the links whose weather is not what the network file says.
+// linkFaults describes the links whose emulated conditions differ from the network file's.
 func linkFaults(n *network.Network, links []emulator.LinkState) (faults []string) {
 	for i, l := range links[:min(len(links), len(n.Links))] {
 		usual := emulator.Usual(n.Links[i])

@@ -9,7 +9,8 @@ import (
 )
 
 func TestEveryCommandThatCallsTheAPIHasATimeout(t *testing.T) {
-	// These run processes or change files. If they ask a replica how it is, they go on without an answer.
+	// These commands need no --timeout, as they run processes or change files. Any that asks a replica for
+	// its status carries on without an answer.
 	local := []string{"demo", "up", "down", "fault", "bench", "init", "node", "emulator", "keeper", "certs", "version",
 		"backup create", "backup restore", "replica replace"}
 	parser := kong.Must(&commands{}, kong.ExplicitGroups(groups), kong.NamedMapper("text", kong.MapperFunc(freeText)))

@@ -198,8 +198,8 @@ func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error)
 	return tokens, err
 }
 
-// adminTokens gives the tokens of an outpost that may have no record there,
-// since the admin folder signed them: the folder's own, and the one in --token-file.
+// adminTokens returns the admin folder's own token and the one in --token-file. The admin folder
+// signed them, so the outpost may have no record of them.
 func (env *Env) adminTokens(ctx context.Context, outpost string) (tokens []tokenReport, err error) {
 	n, err := env.Network(ctx)
 	if err != nil {

@@ -78,9 +78,9 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-// renew keeps the admin folder working if its own token is to be revoked. Whoever
-// names the folder's file may mean any token that it has held, as it may have
-// been renewed since it leaked, so all those are to be revoked too.
+// renew gives the admin folder a new token if its own is about to be revoked. The file may have been
+// renewed since it leaked, so a user who names it may mean any token that it has held, and all of
+// those are revoked too.
 func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.ID, r *revokeReport) error {
 	held, err := admin.Tokens(home)
 	if err != nil || !slices.ContainsFunc(held, func(t folder.AdminToken) bool { return t.Current && t.ID == id }) {
@@ -97,8 +97,8 @@ func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.
 	return admin.RenewToken(home)
 }
 
-// find insists on a token that is known to exist. An outpost revokes any id,
-// and a mistyped one would report success while the real token lives on.
+// find fails unless the token is known to exist. An outpost revokes any id, so a mistyped one would
+// report success while the real token still worked.
 func (c *revokeCommand) find(ctx context.Context, env *Env, n *network.Network) (token.ID, entry.Outpost, error) {
 	id, err := token.ParseID(c.ID)
 	if err != nil {

@@ -71,12 +71,12 @@ func (o *operator) sendAsEarth() func(block.Piece) {
 		o.t.Cleanup(func() { conn.Close() })
 		conns = append(conns, conn)
 	}
-	var group uint16
+	var stripe uint16
 	return func(p block.Piece) {
 		const tagPiece = 1
-		parcel := p.Append([]byte{tagPiece})
-		group++
-		datagram := sealer.Seal(frame.Shard{Stripe: group, Data: 1, Bytes: append(parcel, make([]byte, len(parcel)%2)...)})
+		payload := p.Append([]byte{tagPiece})
+		stripe++
+		datagram := sealer.Seal(frame.Shard{Stripe: stripe, Data: 1, Bytes: append(payload, make([]byte, len(payload)%2)...)})
 		for _, conn := range conns {
 			_, err := conn.Write(datagram)
 			o.check(err)
@@ -175,7 +175,7 @@ func (o *operator) stored(r lab.Replica) (all [][]byte) {
 	return all
 }
 
-// The replica's fellows are up, so it would rebuild from them if it took the command for damage.
+// The outpost's other replicas are up, so this one would rebuild from them if it mistook the command for damage.
 func TestAnUnknownControlStopsAReplicaAndDeletesNothing(t *testing.T) {
 	o := newRunbook(t)
 	o.awaitFormat2()

@@ -186,7 +186,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	// Until the last replica is upgraded, the old program reads all that the new one writes.
 	u.restartOn(u.new, "mars/1")
 	u.restartOn(u.new, "mars/2")
-	u.restartOn(u.old, "mars/3") // so a new one leads
+	u.restartOn(u.old, "mars/3") // so that a new one becomes the leader
 	u.pay("mars:1 earth:1 1.00 --key mixed --payee-name depot")
 	u.run("token issue --account mars:1 --out mixed.token", 0, "")
 	u.run("lead set mars 1s", 0, "")
@@ -274,8 +274,9 @@ func (u *upgrade) openBriefly(link string) {
 	u.run("fault blackout "+link, 0, "")
 }
 
-// advanceRestoreTo brings a dark Mars to a step of its restore, and leaves it dark. A step ends only after
-// a round trip. Mars is looked at each time between speaking and hearing, so it can't pass one unseen.
+// advanceRestoreTo brings a dark Mars to a step of its restore, and leaves it dark. A step ends only
+// after a round trip, and the test checks Mars between opening each direction, so it can't miss a
+// step.
 func (u *upgrade) advanceRestoreTo(step string) {
 	l := u.lab()
 	reached := func() (found bool) {

@@ -11,10 +11,10 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// What the upkeep commands share.
+// This file has the helpers that the upkeep commands share.
 
 const (
-	// askTimeout is how long a replica gets to say how it is.
+	// askTimeout is how long a replica gets to answer a request for its status.
 	askTimeout = 3 * time.Second
 	// electionPatience is how long a replica may be without a majority before it counts as not voting.
 	electionPatience = 10 * time.Second
@@ -40,8 +40,8 @@ func askReplica(ctx context.Context, l *lab.Lab, r lab.Replica) *api.Status {
 	return status
 }
 
-// askVoters gives, by slot, the answers of the replicas that vote. None does
-// during an election, so it asks again for a while if they are fewer than needed.
+// askVoters returns the answers of the replicas that vote, by slot. No replica counts as voting during
+// an election, so it asks again for a while if there are too few.
 func askVoters(ctx context.Context, replicas []lab.Replica, needed int, ask func(lab.Replica) *api.Status) map[int]*api.Status {
 	for start := time.Now(); ; {
 		voters := map[int]*api.Status{}
@@ -62,7 +62,7 @@ func votes(s *api.Status) bool {
 	return s.GetHasMajority() && (role == roleLeader || role == "follower")
 }
 
-func mentionOldData(w io.Writer, aside string) {
+func printOldData(w io.Writer, aside string) {
 	if aside != "" {
 		fmt.Fprintf(w, "Its old data is in %s. Delete that once the outpost is well.\n", aside)
 	}

@@ -74,7 +74,7 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	case len(result.Findings) > 0:
 		return errors.New("the histories break the rules above")
 	}
-	// A token that was turned down is no reason to try again later.
+	// A rejected token is a failure, since trying again later would not help.
 	for _, o := range result.Outposts {
 		if o.Err != nil && !client.Unsettled(o.Err) {
 			return fmt.Errorf("%s could not be checked: %w", o.Name, o.Err)
@@ -83,7 +83,7 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	return &exitError{exitUnsettled, errors.New("no outpost could be checked")}
 }
 
-// readReceipts takes a file with none for a mistake, since every history would pass that check.
+// readReceipts rejects a file with no receipts, since every history would pass that check.
 func readReceipts(path string, n *network.Network) ([]audit.Receipt, error) {
 	if path == "" { // an unset shell variable
 		return nil, usagef("--receipts needs the name of a file")

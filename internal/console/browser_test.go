@@ -94,7 +94,7 @@ func (p *page) fitsPhones() {
 	p.t.Helper()
 	for _, width := range []int64{320, 390, 768} {
 		p.do(chromedp.EmulateViewport(width, 640))
-		// The map is drawn again at its new width with the next news.
+		// The map is drawn again at its new width when the next status arrives.
 		var bad string
 		labtest.Await(p.t, fmt.Sprintf("the page to fit %d pixels", width), func() bool {
 			if now := p.eval("%s", misfits); now != bad {
@@ -175,7 +175,7 @@ func TestThePageOutlivesTheReplicaThatServedIt(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 1})
 	var p *page
 	var served lab.Replica
-	// The button kills whichever replica leads by then.
+	// The button kills whichever replica is the leader by then.
 	labtest.Await(t, "the page's own replica to be killed", func() bool {
 		labtest.Fault(t, l, "restart", "earth-1", "")
 		served = rig.Must(l.Leader(t.Context(), network.Earth1))(t)

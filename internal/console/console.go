@@ -1,8 +1,9 @@
 // Package console is the web console: embedded static files, which read and pay
 // through the ordinary API, and the few calls that the API doesn't have.
 //
-// The handler checks no tokens. The caller mounts it as server.Config.Console,
-// whose gate guards the paths that tell or change anything.
+// The page loads only its own files and talks only to its outpost's replicas. The handler checks no
+// tokens, so the caller must mount it as service.Config.Console, where the service requires a token on
+// every path that reveals or changes anything.
 package console
 
 import (
@@ -65,7 +66,7 @@ func reply(w http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // a caller that has gone needs no answer
 }
 
-// fail answers with a message where the API's errors have theirs.
+// fail answers with an error whose message is in the same JSON field as in the API's errors.
 func fail(w http.ResponseWriter, status int, message string) {
 	reply(w, status, map[string]string{"message": message})
 }

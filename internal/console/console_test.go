@@ -77,12 +77,12 @@ func TestWhoMayAsk(t *testing.T) {
 	}
 }
 
-func TestOnlyAFellowReplicasPageMayCall(t *testing.T) {
+func TestOnlyPagesOfTheSameOutpostMayCall(t *testing.T) {
 	n := startScripted(t)
-	fellow := "http://" + n.Address(0, 1)
+	peer := "http://" + n.Address(0, 1)
 	for origin, allowed := range map[string]bool{
-		fellow: true, strings.Replace(fellow, "127.0.0.1", "localhost", 1): true,
-		fellow + "0": false, "https://shop.example": false, "null": false,
+		peer: true, strings.Replace(peer, "127.0.0.1", "localhost", 1): true,
+		peer + "0": false, "https://shop.example": false, "null": false,
 	} {
 		for _, method := range []string{http.MethodOptions, http.MethodPost} {
 			got := request(t, method, "http://"+n.Address(0, 0)+"/meridian.v1.Ledger/Locate", "", "Origin", origin)

@@ -31,7 +31,7 @@ type switches struct {
 	log   *slog.Logger
 }
 
-// faults is what is so at this moment, which the outpost may learn only a light time later.
+// faults are the faults in force now. The outpost may learn of them only a light time later.
 type faults struct {
 	Dark []string `json:"dark"` // links
 	Down []string `json:"down"` // replicas
@@ -58,7 +58,7 @@ var (
 func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 	var request struct {
 		Action, Outpost string
-		// Down lists the replicas that the operator knows to be down, and would kill another besides.
+		// Down lists the replicas that the operator knew to be down when asking to kill another.
 		Down []string
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultBytes)).Decode(&request); err != nil {
@@ -85,7 +85,8 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 			reply(w, http.StatusOK, map[string][]string{"down": down})
 			return
 		}
-		// It would die before answering, and might leave nobody to restart it. The page asks another replica.
+		// The replica that serves this call can't kill itself: it would die before answering, and might leave
+		// no replica to restart it. The page asks another one.
 		if target = leader; target == s.self.Name() {
 			fail(w, http.StatusMisdirectedRequest, errSelf.Error())
 			return

@@ -58,8 +58,8 @@ func (l *Lab) Pinned(r Replica) (*client.Client, error) {
 	return client.New(config)
 }
 
-// ownConfig has a token of its own, so that revoking the operator's, as after
-// a leak, doesn't keep the network from being started or watched.
+// ownConfig has a token of its own, so that the network can still be started and watched after the
+// operator's token is revoked.
 func (l *Lab) ownConfig(home entry.Outpost) (client.Config, error) {
 	config, err := l.ClientConfig(home)
 	if err == nil {
@@ -89,8 +89,8 @@ func (l *Lab) Leader(ctx context.Context, home entry.Outpost) (leader Replica, e
 	return leader, err
 }
 
-// askLeader believes a replica that says it leads only once a majority has
-// answered with no later term, because one that is cut off may not know yet.
+// askLeader believes a replica that claims to be the leader only once a majority has answered with no
+// later term, because a leader that is cut off may not know that it has been deposed.
 func (l *Lab) askLeader(ctx context.Context, home entry.Outpost) (Replica, bool) {
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()

@@ -17,7 +17,7 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 )
 
-// ErrBadFault marks a fault that is written wrongly, as against one that could not be done.
+// ErrBadFault means that a fault is written wrongly, as opposed to one that could not be injected.
 var ErrBadFault = errors.New("bad fault")
 
 // Action is one kind of fault.
@@ -30,8 +30,8 @@ type Action struct {
 	onLinks   func(value float64) emulator.Change
 	onReplica func(ctx context.Context, h hit) error
 
-	// An action that begins a condition notes whom it hit, so that one that
-	// follows or ends the same condition can be aimed at "leader" too.
+	// An action that begins a condition records which replica it hit, so that a later action that follows
+	// or ends the condition can be aimed at "leader" and reach the same replica.
 	begins, follows, ends string
 }
 
@@ -63,12 +63,12 @@ var Actions = []Action{
 	{Name: "corrupt", Value: percent, Help: "flip a bit in this share", onLinks: func(v float64) emulator.Change { return emulator.Change{Corrupt: new(v / 100)} }},
 
 	{Name: "kill", Help: "end the process at once", onReplica: kill, begins: "killed"},
-	{Name: "stop", Help: "ask it to hand over the lead and exit", onReplica: stop, begins: "killed"},
+	{Name: "stop", Help: "ask it to hand over leadership and exit", onReplica: stop, begins: "killed"},
 	{Name: "restart", Help: "start it again, if it is not running", onReplica: restart, ends: "killed"},
 	{Name: "reboot", Help: "kill it, lose its witness and start it again", onReplica: restart},
 	{Name: "pause", Help: "freeze the process", onReplica: pause, begins: "paused"},
 	{Name: "resume", Help: "wake it", onReplica: wake, ends: "paused"},
-	{Name: "isolate", Help: "cut it from its fellow replicas", onReplica: isolate(true, true), begins: "isolated"},
+	{Name: "isolate", Help: "cut it off from its outpost's other replicas", onReplica: isolate(true, true), begins: "isolated"},
 	{Name: "isolate-in", Help: "they hear it, but it doesn't hear them", onReplica: isolate(true, false), begins: "isolated"},
 	{Name: "isolate-out", Help: "it hears them, but they don't hear it", onReplica: isolate(false, true), begins: "isolated"},
 	{Name: "rejoin", Help: "end its isolation", onReplica: isolate(false, false), ends: "isolated"},

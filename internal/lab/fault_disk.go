@@ -12,8 +12,8 @@ import (
 
 const (
 	oldFolder = "old"
-	// smallData is the most that a restart copies unasked. More would slow the
-	// restart and double the disk that a long run needs.
+	// smallData is the largest data folder that a restart copies automatically, for `restore-old`. Copying
+	// more would slow the restart and double the disk that a long run needs.
 	smallData = 96 << 20
 )
 

@@ -17,8 +17,8 @@ func kill(_ context.Context, h hit) error { return h.end(true) }
 
 func stop(_ context.Context, h hit) error { return h.end(false) }
 
-// end keeps other labs off the replica's UDP port while it is down. Its closed
-// connections do that for its TCP ports.
+// end reserves the replica's UDP port against other labs while the replica is down. Its closed
+// connections already reserve its TCP ports.
 func (r Replica) end(force bool) error {
 	_, _ = reservePort(r.link) // whoever has the TCP twin keeps them off too
 	return endProcess(r.Dir, force)
@@ -33,7 +33,7 @@ func powerOff(r Replica) error {
 
 func restart(ctx context.Context, h hit) error {
 	if h.PID() != 0 {
-		// One whose fsyncs fail is on its way out, however long it takes to notice.
+		// A replica whose fsyncs fail is going to halt, however long it takes to notice.
 		if f, err := folder.ReadFaults(h.Dir); err != nil || !f.FailFsync {
 			return err
 		}
@@ -64,16 +64,16 @@ func wake(_ context.Context, h hit) error {
 
 func isolate(in, out bool) func(context.Context, hit) error {
 	return func(_ context.Context, h hit) error {
-		return h.actOut(func(f *folder.Faults) { f.IsolateIn, f.IsolateOut = in, out })
+		return h.editFaults(func(f *folder.Faults) { f.IsolateIn, f.IsolateOut = in, out })
 	}
 }
 
 func setClock(_ context.Context, h hit) error {
-	return h.actOut(func(f *folder.Faults) { f.ClockOffset = time.Duration(*h.value * float64(time.Millisecond)) })
+	return h.editFaults(func(f *folder.Faults) { f.ClockOffset = time.Duration(*h.value * float64(time.Millisecond)) })
 }
 
 func fillDisk(_ context.Context, h hit) error {
-	return h.actOut(func(f *folder.Faults) {
+	return h.editFaults(func(f *folder.Faults) {
 		if f.FreeDisk = new(int64); h.value != nil {
 			*f.FreeDisk = int64(*h.value)
 		}
@@ -81,16 +81,16 @@ func fillDisk(_ context.Context, h hit) error {
 }
 
 func freeDisk(_ context.Context, h hit) error {
-	return h.actOut(func(f *folder.Faults) { f.FreeDisk = nil })
+	return h.editFaults(func(f *folder.Faults) { f.FreeDisk = nil })
 }
 
 func failFsync(_ context.Context, h hit) error {
-	return h.actOut(func(f *folder.Faults) { f.FailFsync = true })
+	return h.editFaults(func(f *folder.Faults) { f.FailFsync = true })
 }
 
-// actOut changes the faults that a replica acts out itself. One that is paused
-// or down takes them up when it is back.
-func (h hit) actOut(edit func(*folder.Faults)) error {
+// editFaults changes the faults that a replica simulates itself. A replica that is paused or down
+// applies them when it is back.
+func (h hit) editFaults(edit func(*folder.Faults)) error {
 	faults, err := editFaults(h.Replica, edit)
 	if err != nil {
 		return err

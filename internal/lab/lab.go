@@ -7,6 +7,19 @@
 //
 // Whoever calls Start calls Stop or Destroy. If it dies first, its network stops
 // too, unless it was started detached.
+//
+// The subpackages supply the network's links and traffic, and judge what it does:
+//
+//	emulator  the links between outposts, with delay, jitter, loss and blackouts
+//	workload  seeded accounts and payment traffic
+//	trace     the CSV files of payments and faults that `bench replay` runs
+//	bench     the scenarios of `meridian bench` and `meridian demo`
+//	check     the promise checker, which shares no logic with the ledger
+//	audit     fetches histories through the API, for check to replay
+//	labtest   starts networks of real processes in tests
+//	rig       serves the API inside a test's own process
+//	sim       tests of whole networks on one thread, replayable from a seed
+//	trial     tests of the promises on real processes, independent of check
 package lab
 
 import (

@@ -14,7 +14,7 @@ import (
 
 const (
 	loopback = "127.0.0.1"
-	// portWait allows for a socket that we closed, but that a child between fork and exec still has.
+	// portWait allows for a socket that we have closed, but that a child still holds between its fork and its exec.
 	portWait = 500 * time.Millisecond
 )
 
@@ -35,7 +35,7 @@ func Place(n *network.Network, base int) (err error) {
 	return nil
 }
 
-// pickPort reserves even a UDP port by its TCP twin, which keeps other labs off it.
+// pickPort reserves even a UDP port by taking the TCP port of the same number, which keeps other labs off it.
 func pickPort(e network.Endpoint) (err error) {
 	for range 10 {
 		if *e.Address, err = reservePort(loopback + ":0"); err != nil || e.Protocol == "tcp" {

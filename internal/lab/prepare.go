@@ -94,7 +94,7 @@ func prepare(o Options) (*Lab, error) {
 		return nil, err
 	}
 	l := attach(admin)
-	// From here on `restore-old` has a copy to put back, and the clock has a time to start from.
+	// This first copy gives `restore-old` something to put back, and the clock a time to start from.
 	for _, r := range l.Replicas() {
 		if err := saveCopy(r); err != nil {
 			return nil, err
@@ -108,7 +108,7 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 	if err := l.checkResumable(o); err != nil {
 		return nil, err
 	}
-	// With the speed that it ran at, in case it went down without a word.
+	// The clock is held at the old speed, in case the network died without being stopped.
 	if err := l.holdClock(); err != nil {
 		return nil, err
 	}

@@ -66,9 +66,8 @@ func (l *Lab) spawn(current run, name, dir string, stdin *os.File, args ...strin
 	return c, nil
 }
 
-// threadsEach is a process's share of the cores, and as much again for its
-// bursts. If each took the machine for its own, every garbage collection would
-// spread over all the cores and hold up the other processes.
+// threadsEach is twice a process's share of the cores, which leaves room for bursts. If each process
+// used all the cores, every garbage collection would hold up the other processes.
 func (l *Lab) threadsEach() int {
 	const least = 6
 	cores := runtime.GOMAXPROCS(0)
@@ -80,7 +79,7 @@ func (c *child) await(ctx context.Context, ready func() bool) error {
 	err := poll(ctx, 5*quickPoll, func() (bool, error) {
 		select {
 		case <-c.exited:
-			return false, fmt.Errorf("%v: %s", c.cmd.ProcessState, c.lastWords())
+			return false, fmt.Errorf("%v: %s", c.cmd.ProcessState, c.exitReason())
 		default:
 			return ready(), nil
 		}
@@ -93,8 +92,8 @@ func (c *child) await(ctx context.Context, ready func() bool) error {
 	return fmt.Errorf("%s did not start: %w (its log is %s)", c.name, err, c.log)
 }
 
-// lastWords is the line of the log that best explains an exit.
-func (c *child) lastWords() string {
+// exitReason is the line of the log that best explains an exit.
+func (c *child) exitReason() string {
 	text, _ := os.ReadFile(c.log)
 	lines := strings.Split(string(bytes.TrimSpace(text[min(c.logStart, int64(len(text))):])), "\n")
 	for _, line := range lines {
@@ -140,7 +139,7 @@ func endProcess(dir string, kill bool) error {
 		return err
 	}
 	if within(wait, func() bool { return folder.Holder(dir) != pid }) {
-		// The lock goes a moment before the sockets do.
+		// The kernel releases a dying process's lock a moment before it closes its sockets.
 		within(reapWait, func() bool { fields := procStatus(pid); return fields["State:"] == "" || isZombie(fields) })
 		return nil
 	}

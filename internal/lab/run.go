@@ -13,10 +13,10 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 )
 
-// How no process outlives its network: a run file exists from Start to Stop.
-// Each child takes its folder's lock and then checks that file, while Stop
-// removes the file and then looks for locks, so one of them always sees the
-// other. A keeper process calls Stop if the one that called Start dies.
+// A run file keeps any process from outliving its network. The file exists from Start to Stop. Each
+// child takes its folder's lock and then checks the file, while Stop removes the file and then looks
+// for locks, so one of them always sees the other. A keeper process calls Stop if the caller of Start
+// dies.
 
 const (
 	stateFolder = "lab"
@@ -83,9 +83,9 @@ func (l *Lab) dropLifeline() {
 	}
 }
 
-// Keep is the keeper's work: it stops a run when the lifeline closes, as it
-// does however the process at its other end dies. The children can't see to
-// that themselves, because a paused one runs no code.
+// Keep is the keeper process's work. It stops a run when the lifeline closes, which happens however
+// the process at its other end dies. The children can't do that themselves, because a paused one runs
+// no code.
 func Keep(ctx context.Context, dir, id string, lifeline io.Reader) error {
 	unlock, err := folder.Lock(dir)
 	if err != nil {
@@ -108,7 +108,7 @@ func Keep(ctx context.Context, dir, id string, lifeline io.Reader) error {
 	return nil
 }
 
-// lockLab keeps out others, in this process or another, who would start, stop or hit processes.
+// lockLab excludes other callers, in any process, that would start or stop processes or inject faults into them.
 func lockLab(root string) (unlock func(), err error) {
 	dir := filepath.Join(root, stateFolder)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -126,7 +126,7 @@ func lockLab(root string) (unlock func(), err error) {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
 	return func() {
-		// Closing alone would not do while a child is between fork and exec.
+		// Closing the file would not release the lock while a child holds a copy between its fork and its exec.
 		_ = syscall.Flock(int(f.Fd()), syscall.LOCK_UN)
 		f.Close()
 	}, nil

@@ -68,7 +68,7 @@ func (l *Lab) launch(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	// A keeper left from the last run could be waiting for the lock, to stop what it then finds.
+	// A keeper left from the last run could be waiting for the lock, and would then stop the new processes.
 	if err := endProcess(filepath.Join(l.root, stateFolder), true); err != nil {
 		return err
 	}
@@ -125,9 +125,9 @@ func (l *Lab) startOutposts(ctx context.Context, current run) error {
 	return context.Cause(ctx)
 }
 
-// startReplica returns once the replica has opened its data and acts out its faults.
+// startReplica returns once the replica has opened its data and applied its emulated faults.
 func (l *Lab) startReplica(ctx context.Context, current run, r Replica) error {
-	// A failing fsync is over with the process that met it, or none could ever start again.
+	// The fsync fault ends with the process that met it, or the replica could never start again.
 	faults, err := editFaults(r, func(f *folder.Faults) { f.FailFsync = false })
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/replica/folder"
 )
 
-// Switchboard is the part of a Lab that the console's fault buttons work.
+// Switchboard is the part of a Lab that the console's fault buttons use.
 type Switchboard struct{ lab *Lab }
 
 // FindSwitchboard finds the emulated network that runs the replica on this machine, if there is one.

@@ -104,9 +104,8 @@ func (h *header) ignored() (names []string) {
 var nameHeading = regexp.MustCompile(`^(full|to|account)?name$|` +
 	`^(name(of)?(the)?)?(payee|beneficiary|recipient|receiver|employee|supplier|vendor|creditor|(account)?holder)s?(full|account)?(names?)?$`)
 
-// findPayeeNames gives the layout's column of payees' names the place of one with
-// another heading, since ignoring that one would drop the name check unnoticed.
-// It gives that heading, if there is one.
+// findPayeeNames looks for payees' names under a heading other than payee_name, and uses that column,
+// since ignoring it would silently drop the name check. It returns that heading, if there is one.
 func (h *header) findPayeeNames(column int) (string, error) {
 	if h.places[column] >= 0 {
 		return "", nil
@@ -132,7 +131,8 @@ func (h *header) findPayeeNames(column int) (string, error) {
 	return "", nil
 }
 
-// Any other heading that speaks of the payee may be a slip for payee_name, unless it ends in what else the column holds.
+// Any other heading that refers to the payee may be a misspelling of payee_name, unless its ending
+// shows that the column holds something else.
 var (
 	namesPerhaps = regexp.MustCompile(`^pa[ye]{2,4}s?n[ame]{2,4}$|payee|beneficiar|recipient`)
 	namesNot     = regexp.MustCompile(`(id|no|nr|number|code|ref|reference|account|mail|phone|address|city|country|type|bank)$`)

@@ -20,7 +20,7 @@ type Problems struct {
 	Count int
 }
 
-// Add notes a problem.
+// Add records a problem.
 func (p *Problems) Add(row int, err error) {
 	if p.Count++; len(p.First) < maxProblems {
 		p.First = append(p.First, Problem{row, err.Error()})

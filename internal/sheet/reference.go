@@ -68,7 +68,8 @@ func checkReference(text, identity string) error {
 	return nil
 }
 
-// checkRepeats finds references that are used twice. Sorted hashes rule that out far sooner than a map of a million.
+// checkRepeats finds references that are used twice. It first sorts their hashes, which rules repeats
+// out far faster than a map of a million references would.
 func checkRepeats(payments []Payment, problems *Problems) {
 	seed, hashes := maphash.MakeSeed(), make([]uint64, len(payments))
 	for i := range payments {

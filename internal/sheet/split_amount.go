@@ -32,7 +32,7 @@ func (t *textTable) splitAmount(cells []string, line string) error {
 		return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 	}
 	number, text := cutNumber(whole, rest)
-	if number == "" || strings.Contains(line, `"`+number) || t.readHabits().showTwoCells(number, text) {
+	if number == "" || strings.Contains(line, `"`+number) || t.readAmountStyle().showTwoCells(number, text) {
 		return nil
 	}
 	return fmt.Errorf("%s,%s is ambiguous: the amount may be %[1]s,%[3]s, or %[1]s with %[2]q in the next column; write it with a point and two decimals, such as 1250.00, and then a comma",
@@ -65,8 +65,8 @@ func cutNumber(whole, rest string) (number, text string) {
 	return m[1], m[2] + m[3]
 }
 
-// habits is how a file writes its amounts, and the cells after them.
-type habits struct {
+// amountStyle is how a file writes its amounts, and the cells after them.
+type amountStyle struct {
 	// Rows in doubt may have a split amount. The others are clear, and some of those have a whole amount.
 	inDoubt, clear, whole int
 	// numberFirst says that a clear row's next cell starts as those in doubt do.
@@ -74,15 +74,15 @@ type habits struct {
 	firstWords  map[string]bool // of the clear rows' next cells
 }
 
-func (t *textTable) readHabits() *habits {
-	if t.habits != nil {
-		return t.habits
+func (t *textTable) readAmountStyle() *amountStyle {
+	if t.amountStyle != nil {
+		return t.amountStyle
 	}
-	h := &habits{firstWords: map[string]bool{}}
+	h := &amountStyle{firstWords: map[string]bool{}}
 	for r := t.reader(t.body); ; {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
-			t.habits = h
+			t.amountStyle = h
 			return h
 		}
 		// A total says nothing of how the rows were typed.
@@ -92,7 +92,7 @@ func (t *textTable) readHabits() *habits {
 	}
 }
 
-func (h *habits) add(amount, next string) {
+func (h *amountStyle) add(amount, next string) {
 	whole, number := !strings.ContainsAny(amount, ".,"), ""
 	if startsWithDigit(next) {
 		number, _ = cutNumber(amount, next)
@@ -108,12 +108,13 @@ func (h *habits) add(amount, next string) {
 	h.firstWords[firstWord(next)] = true
 }
 
-// showTwoCells reports whether the clear rows show that a number belongs to the text after it, as in 12 boxes.
-func (h *habits) showTwoCells(number, text string) bool {
+// showTwoCells reports whether the unambiguous rows show that a number belongs to the text after it,
+// as in "12 boxes".
+func (h *amountStyle) showTwoCells(number, text string) bool {
 	if strings.HasPrefix(number, "00") || h.firstWords[firstWord(text)] {
 		return false
 	}
-	// A capital is how a memo of its own would start, so text that has one needs better evidence.
+	// A separate memo would start with a capital letter, so text that does needs better evidence.
 	first, _ := utf8.DecodeRuneInString(text)
 	return h.numberFirst || h.whole > h.inDoubt || h.clear > 0 && unicode.IsLower(first)
 }

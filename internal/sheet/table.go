@@ -1,7 +1,7 @@
-// Package sheet reads payments and accounts from .xlsx and CSV files, as
-// spreadsheets save them and as people type them. It never guesses: what could
-// mean two things is a problem that names its row, and a sheet with a problem
-// gives no rows.
+// Package sheet reads payments and accounts from .xlsx and CSV files, as spreadsheets save them and as
+// people type them. It never guesses: anything that could mean two things is a problem that names its
+// row, and a sheet with a problem gives no rows. Its callers need only show those problems to the
+// user. Package payrun pays the rows, and package export writes entries for spreadsheets.
 package sheet
 
 import (
@@ -78,8 +78,8 @@ func trim(cells []string) (filled bool) {
 	return filled
 }
 
-// each hands on the cells of every row that is neither empty nor a total, and
-// gathers what is wrong. Take gives the row's amount, which totals are checked against.
+// each calls take with the cells of every row that is neither empty nor a total, and gathers the
+// problems. take returns the row's amount, which totals are checked against.
 func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *Problems {
 	var problems Problems
 	var totals totals

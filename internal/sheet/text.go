@@ -16,9 +16,9 @@ import (
 // textTable is a table in a CSV file, whatever its separator.
 type textTable struct {
 	header
-	separator rune
-	body      string  // what follows the header
-	habits    *habits // nil until a row needs them
+	separator   rune
+	body        string       // what follows the header
+	amountStyle *amountStyle // nil until a row needs them
 }
 
 var separatorLine = regexp.MustCompile(`^"?(?i:sep)=(.)"?$`)
@@ -45,7 +45,7 @@ func openText(source io.Reader, l layout) (*table, error) {
 	if t.header, err = search.result(); err != nil {
 		return nil, err
 	}
-	// No row is shorter than its accounts, which bounds what a file of empty lines can claim.
+	// A row is at least as long as its two accounts, which bounds the estimate for a file of empty lines.
 	return &table{header: t.header, records: t.records, expected: min(strings.Count(t.body, "\n")+1, len(t.body)/len("r,a:1,a:1,1"))}, nil
 }
 
@@ -128,7 +128,7 @@ func (t *textTable) opensQuote(line string) bool {
 	return false
 }
 
-// swallowed finds a cell that two stray quotes, such as ditto marks, have made of all that lay between them.
+// swallowed finds a cell in which two stray quotes, such as ditto marks, have enclosed all the text between them.
 func (t *textTable) swallowed(cell string) error {
 	const advice = `delete the quotes, and write the text out if they stand for "ditto"`
 	between := strings.FieldsFunc(cell, func(r rune) bool { return r == t.separator || r == '\n' })

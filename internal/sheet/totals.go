@@ -17,7 +17,7 @@ var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\
 // bareTotalLabel matches a cell that says "total" and nothing else.
 var bareTotalLabel = regexp.MustCompile(`(?i)^(grand|sub)?[ -]?(totals?|sum|summ[ae]|somm[ae]|gesamt(summe)?|totaal|итого|合計|合计) ?:?$`)
 
-// saysOnlyTotal spares most references the pattern, since they have a digit.
+// saysOnlyTotal skips the regular expression for text with a digit, which most references have.
 func saysOnlyTotal(cell string) bool {
 	return !strings.ContainsFunc(cell, unicode.IsDigit) && bareTotalLabel.MatchString(cell)
 }

@@ -8,11 +8,11 @@ import { date } from "./words.js";
 const PAGE = 50;
 // The most that one call asks for, when many pages are on show.
 const LARGEST_PAGE = 1000;
-// A statement costs more than a balance, so it is read only when the balance has changed, and this
-// often besides, since entries can cancel each other out.
+// A statement costs more than a balance, so it is read when the balance has changed. It is also read
+// at this interval, since entries can cancel each other out.
 const REREAD_MS = 10000;
 const MONTHS = 36;
-// Any bound by acceptance time puts a statement in that order. Stamps can be weeks ahead of it.
+// A bound by acceptance time makes the API sort a statement by that time. Stamps can be weeks ahead of it.
 const ALL_TIME = { since: { accepted_at: new Date(0) } };
 
 const MONTH = new Intl.DateTimeFormat("en-GB", { month: "long", year: "numeric", timeZone: "UTC" });

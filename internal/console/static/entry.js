@@ -24,8 +24,8 @@ export function change(entry, account) {
   return html("span", { class: `amount ${credit ? "credit" : ""}` }, (credit ? "+" : "−") + amount(entry.amount_minor));
 }
 
-// progress tags a payment whose payee is not known to be able to spend it. What is final
-// here is final at the payee's home only once that has said so, in the news that status holds.
+// progress tags a payment whose payee is not known to be able to spend it. A payment that is final
+// here counts as final at the payee's home only once that outpost has announced so.
 export function progress(entry, account, status) {
   if (entry.kind !== "payment" || entry.state === "spendable") return undefined;
   if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");

@@ -1,4 +1,4 @@
-// Signs in, chooses the page for the token's role, and keeps its news of the network up to date.
+// Signs in, chooses the page for the token's role, and keeps the network's status up to date.
 
 import { byId, note, refresh, show } from "./dom.js";
 import { Faults } from "./faults.js";

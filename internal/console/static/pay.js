@@ -29,7 +29,7 @@ export class PayForm {
   // A verdict of attempt.js, or one of the stages that are this form's own.
   #state = {};
   // What has been learnt of that state since. It goes out of date, so it isn't stored.
-  #news;
+  #update;
   #lookAgain;
 
   constructor(session, onPaid) {
@@ -91,7 +91,7 @@ export class PayForm {
   #enter(state) {
     this.#store.save(state);
     this.#state = state;
-    this.#news = undefined;
+    this.#update = undefined;
     this.#form.querySelector("fieldset").disabled = LOCKED.includes(state.stage);
     if (state.stage === "paid" || state.stage === "dropped") this.#form.reset();
     if (state.stage === "paid") this.#onPaid();
@@ -101,21 +101,21 @@ export class PayForm {
   // #follow asks what became of a payment in doubt, and how far an accepted one has come.
   async #follow() {
     const state = this.#state;
-    let verdict, news;
+    let verdict, update;
     try {
       if (state.stage === "doubt") {
         verdict = await review(this.#session, state);
-        news = "The outpost is answering, and has not saved it so far.";
+        update = "The outpost is answering, and has not saved it so far.";
       } else if (state.stage === "paid") {
-        news = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
+        update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
     } catch (failure) {
       if (failure.reason === "lost") verdict = { payment: state.payment, stage: "lost", why: explain(failure) };
-      if (state.stage === "doubt") news = explain(failure);
+      if (state.stage === "doubt") update = explain(failure);
     }
     if (state !== this.#state) return;
     if (verdict) this.#enter(verdict);
-    this.#news = verdict ? undefined : news;
+    this.#update = verdict ? undefined : update;
     this.#draw();
   }
 
@@ -131,7 +131,7 @@ export class PayForm {
         return note("", "Sending", `${what}…`);
       case "paid":
         return note("good", "Accepted.", `${what} is saved as `, html("button", { class: "link", "data-look-up": id }, id), ".",
-          replayed && " It had got through already, and it is paid only once.", " ", this.#news);
+          replayed && " It had got through already, and it is paid only once.", " ", this.#update);
       case "refused":
         return note("bad", "Refused.", `${why} No money moved.`);
       case "unsent":
@@ -140,7 +140,7 @@ export class PayForm {
         return note("bad", "Not paid after all.", `The payment of ${what} had been accepted. ${why}`);
       case "doubt":
         return [
-          note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#news ?? why),
+          note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#update ?? why),
           html("p", {}, "This page keeps checking. If you send it again, here or at another of the outpost's addresses, it is still paid only once."),
           html("small", {}, "Its key is ", html("code", {}, key), "."),
           html("div", { class: "row" },

@@ -2,8 +2,9 @@
 
 import { instant, list, moment, seconds, sentence, span } from "./words.js";
 
-// News is overdue after its light time and five minutes, as in the API's estimates. A fast
-// mission clock gets three wall seconds, since it doesn't make a failover any quicker.
+// An announcement is overdue after its light time and five minutes, as in the API's estimates. The
+// margin is at least three wall seconds, since a fast mission clock doesn't make a failover any
+// quicker.
 const margin = (speed) => Math.max(300, 3 * speed);
 
 // A link is behind if its backlog needs more mission seconds than this, beyond the light time.
@@ -33,28 +34,28 @@ const STOPPED = {
 
 export const roleTone = (role) => ({ leader: "good", follower: "good", unreachable: "bad", down: "bad" })[role] ?? "warn";
 
-const planInForce = (news, now) => news.plans.find((p) => instant(p.start) <= now && now < instant(p.until));
+const planInForce = (reported, now) => reported.plans.find((p) => instant(p.start) <= now && now < instant(p.until));
 
-function outpostOf(news, status, chart, faults) {
-  const site = status.location.outposts.find((s) => s.name === news.name);
-  const light = chart.light_s[news.name], age = seconds(news.age), now = instant(status.clock);
-  const home = status.outposts.find((o) => o.name === status.location.outpost), here = news === home;
+function outpostOf(reported, status, chart, faults) {
+  const site = status.location.outposts.find((s) => s.name === reported.name);
+  const light = chart.light_s[reported.name], age = seconds(reported.age), now = instant(status.clock);
+  const home = status.outposts.find((o) => o.name === status.location.outpost), here = reported === home;
   // The watermark of an outpost that was never heard still stands at genesis.
-  const stream = home.streams.find((s) => s.name === news.name);
-  const quiet = news.heard ? age : now - instant(stream?.watermark);
+  const stream = home.streams.find((s) => s.name === reported.name);
+  const quiet = reported.heard ? age : now - instant(stream?.watermark);
   const silent = !here && quiet > light + margin(status.location.speed);
-  const roles = site.replicas.map((_, i) => (faults?.down.includes(`${news.name}/${i + 1}`) ? "down" : news.roles[i] ?? "unknown"));
+  const roles = site.replicas.map((_, i) => (faults?.down.includes(`${reported.name}/${i + 1}`) ? "down" : reported.roles[i] ?? "unknown"));
   // This outpost's own conjunction explains everyone's silence.
-  const plan = planInForce(news, now) ?? planInForce(home, now);
+  const plan = planInForce(reported, now) ?? planInForce(home, now);
   const unwell = roles.some((role) => role !== "unknown" && roleTone(role) !== "good");
 
   let tone = unwell ? "warn" : "good", state = here ? "you are here" : `news ${span(age)} old`;
-  if (!news.heard) [tone, state] = silent ? ["bad", "dark · never heard"] : ["", "no news yet"];
+  if (!reported.heard) [tone, state] = silent ? ["bad", "dark · never heard"] : ["", "no news yet"];
   else if (silent && plan) [tone, state] = ["warn", "in conjunction"];
   else if (silent) [tone, state] = ["bad", `dark · news ${span(age)} old`];
-  if (news.alarms.length) tone = "bad";
+  if (reported.alarms.length) tone = "bad";
   const brief = tone === "bad" && silent ? "dark" : state.replace(/^news /, "");
-  return { ...news, light, age, here, silent, roles, plan, tone, state, brief };
+  return { ...reported, light, age, here, silent, roles, plan, tone, state, brief };
 }
 
 function linkOf(link, status, named, faults) {
@@ -64,13 +65,13 @@ function linkOf(link, status, named, faults) {
   const catchUp = seconds(sender?.catch_up);
   const lagging = to.streams.some((s) => s.name === link.from && s.behind);
   let state = "up";
-  // Outposts relay news, so if a silent one could reach any that we hear, we would hear it too.
+  // Outposts relay announcements, so if a silent one could reach any that we hear, we would hear it too.
   if (cut || (from.silent && to.heard && !to.silent)) state = "dark";
-  // A fresh link counts as dark until the first round trip, which is no news.
+  // A fresh link counts as dark until the first round trip, which is not worth reporting.
   else if (sender?.dark) state = to.heard || to.silent ? "dark" : "unknown";
   else if (catchUp - link.delay_s > BEHIND || (lagging && !from.silent && !to.silent)) state = "behind";
   else if (!sender && [from, to].some((o) => o.silent || !o.heard)) state = "unknown";
-  // For a light time after a cut the sender takes its entries to be on their way, and we know better.
+  // For a light time after a link is cut, the sender still believes that its entries are on their way.
   const backlog = Math.max(Number(sender?.backlog_entries ?? 0), state === "dark" ? Number(sender?.unconfirmed_entries ?? 0) : 0);
   return { ...link, sender, cut, catchUp, state, backlog };
 }
@@ -116,9 +117,9 @@ function blame(holder, home, cutOff) {
   return home.streams.some((s) => s.name === holder.name && s.behind) ? by("whose backlog is still arriving", "warn") : by();
 }
 
-// faults is the emulator's own word, or undefined.
+// faults is what the emulator itself reports, or undefined.
 export function pictureOf(status, chart, faults) {
-  const outposts = status.outposts.map((news) => outpostOf(news, status, chart, faults));
+  const outposts = status.outposts.map((reported) => outpostOf(reported, status, chart, faults));
   const named = new Map(outposts.map((o) => [o.name, o]));
   const links = chart.links.map((link) => linkOf(link, status, named, faults));
   const home = named.get(status.location.outpost), now = instant(status.clock);

@@ -103,7 +103,7 @@ export class Session {
   }
 
   #fail(failures) {
-    // A replica that says why is more use than one that is silent.
+    // An error from a replica that answered is more useful than one from a replica that was silent.
     const failure = failures.findLast((f) => !f.transient) ?? failures.find((f) => f.status !== 0) ?? failures[0];
     if (failure.status === UNAUTHENTICATED) this.end(failure);
     throw failure;

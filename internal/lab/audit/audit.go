@@ -145,7 +145,8 @@ func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Resul
 	return histories
 }
 
-// lineage asks an outpost how entries are named. Every outpost knows a prefix of the same answer.
+// lineage asks an outpost for the restores that decide entries' ids. Every outpost knows a prefix of
+// the same list.
 func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage, error) {
 	page, err := c.GetHistory(ctx, &api.HistoryRequest{Limit: 1})
 	if err != nil {

@@ -33,7 +33,7 @@ type receiptText struct {
 	To      string      `json:"to"`
 	Amount  json.Number `json:"amount_minor"`
 	Memo    string      `json:"memo"`
-	// These mark what other commands print, and a command that failed.
+	// These fields identify the output of other commands, and that of a command that failed.
 	Kind    string `json:"kind"`
 	Account string `json:"account"`
 	Error   string `json:"error"`

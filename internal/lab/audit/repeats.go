@@ -32,8 +32,8 @@ type Restore struct {
 	Keyless uint64 `json:"keyless"`
 	// LostAtLeast entries are known to be lost. Later ones may be too.
 	LostAtLeast uint64 `json:"lost_at_least"`
-	// PossibleDuplicates counts the later final entries that have the fields of a
-	// keyless one. Each is a retry that was paid again, or else was meant. Listed has the first of them.
+	// PossibleDuplicates counts the later final entries that have the same fields as a keyless one. Each
+	// is either a retry that was paid again or a deliberate second payment. Listed has the first few.
 	PossibleDuplicates uint64   `json:"possible_duplicates"`
 	Listed             []Repeat `json:"listed"`
 }

@@ -85,7 +85,7 @@ func (r *rig) overload(peak float64, batch int) error {
 	f.add("overload_turned_away", total.shed)
 	f.add("overload_turned_away_p99_ms", total.shedLatency.ms(99))
 	if offered < 0.9*overloadFactor*peak {
-		r.note("the load reached only %.1f times capacity: its clients were waiting for answers, or for a core", offered/peak)
+		r.caveat("the load reached only %.1f times capacity: its clients were waiting for answers, or for a core", offered/peak)
 	}
 	return r.drain()
 }

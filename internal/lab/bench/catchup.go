@@ -70,7 +70,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	if err != nil {
 		return err
 	}
-	earlier, backlog, outflow := c.highestAcknowledged(), c.backlog(c.standingOf(c.mars)), c.unheld(c.earth, c.mars)
+	earlier, backlog, outflow := c.highestAcknowledged(), c.backlog(c.progressOf(c.mars)), c.unheld(c.earth, c.mars)
 	floor := c.floor(backlog, outflow)
 	c.enter("catch-up", "%v return with %s payments to carry to Mars; the floor is %v of mission time",
 		c.returning, grouped(backlog), floor.Round(time.Minute))
@@ -108,7 +108,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	f.add("backlog_payments", backlog)
 	f.add("wire_bytes_per_payment", wire)
 	live.reportAnswers(f)
-	// The last samples of the live lane are still on their way, and no other path may help them.
+	// The last samples of the live lane are still on their way, and a second path would make them look faster.
 	if err := c.faults("restore", c.returning...); err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 
 // unheld is how many acknowledged entries of a stream an outpost lacks.
 func (r *rig) unheld(at, stream entry.Outpost) uint64 {
-	last, held := r.sites[stream].highest.Load(), r.standingOf(at).held[stream]
+	last, held := r.sites[stream].highest.Load(), r.progressOf(at).held[stream]
 	return max(last, held) - held
 }
 
@@ -189,8 +189,8 @@ func (c *conjunction) makeTrouble(over <-chan struct{}, expected time.Duration) 
 	return nil
 }
 
-// reportRealStamps corrects for the dark phase's speed, which made its stamps
-// cheaper to encode than those of two real weeks.
+// reportRealStamps corrects for the speed of the dark phase, whose closely spaced stamps are cheaper
+// to encode than those of two real weeks.
 func (c *conjunction) reportRealStamps(took time.Duration, backlog uint64, wire float64) {
 	darkRate, _ := c.report.Figures.Get("dark_payments_per_s").(float64)
 	spaced, packed := c.codecBytes(c.mars, c.options.Batch, darkRate/c.network.Speed)

@@ -93,7 +93,7 @@ func (c *conjunction) choosePaths(n *network.Network) error {
 	return nil
 }
 
-// lightUp leaves a network that outlives the run with all of its links, even after an interrupt.
+// lightUp restores every link of a network that outlives the run, even after an interrupt.
 func (c *conjunction) lightUp() {
 	if _, err := c.lab.Fault(context.WithoutCancel(c.ctx), "restore", c.network.Name(c.mars), ""); err != nil {
 		c.say("Mars's links may still be dark: %v", err)
@@ -156,7 +156,7 @@ func (c *conjunction) awaitOthers(loaded []entry.Number) error {
 	c.slack += c.network.Wall(c.floor(uint64(c.payments), 0))
 	return c.await("the outposts that are not dark to hold each other's entries", func() (bool, error) {
 		for at := range c.outposts() {
-			for stream, held := range c.standingOf(at).held {
+			for stream, held := range c.progressOf(at).held {
 				if at != c.mars && entry.Outpost(stream) != c.mars && held < uint64(loaded[stream]) {
 					return false, nil
 				}
@@ -200,8 +200,8 @@ func (c *conjunction) goDark(samples *sampler) error {
 	return nil
 }
 
-// planConjunction announces a blackout, and returns when it is to start. It
-// lasts a wall time, and its drain a mission time.
+// planConjunction announces a blackout, and returns when it is to start. The blackout's length is
+// given in wall time, and its drain in mission time.
 func (r *rig) planConjunction(at entry.Outpost, lasting, drain time.Duration) error {
 	status, err := r.clients[at].GetStatus(r.ctx, &api.GetStatusRequest{})
 	if err != nil {
@@ -232,7 +232,7 @@ func (c *conjunction) atFullBacklog() error {
 		return err
 	}
 	if !c.local() {
-		c.note("restart_s and any trouble with replicas are skipped, as the replicas are not this machine's to stop")
+		c.caveat("restart_s and any trouble with replicas are skipped, as the replicas are not this machine's to stop")
 		return nil
 	}
 	var slowest time.Duration

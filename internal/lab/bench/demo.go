@@ -13,7 +13,7 @@ import (
 const (
 	// peakCores is what 16 processes and the load need for the peak rate.
 	peakCores = 12
-	// The demo's acts, in wall time.
+	// How long each phase of the demo lasts, in wall time.
 	demoLit  = 5 * time.Second
 	demoDark = 20 * time.Second
 	// demoDrain is the mission time that a plan leaves for the backlog.
@@ -26,7 +26,7 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	cores := runtime.GOMAXPROCS(0)
 	reduced := o.Rate == 0 && cores < peakCores
 	if reduced {
-		// The replicas' own ticking takes the first core.
+		// The replicas use about one core even when they are idle.
 		o.Rate = workload.PeakRate * max(0.25, float64(cores-1)) / 2 / (peakCores - 1)
 	}
 	o.setDefaults()
@@ -36,7 +36,7 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	}
 	return run(ctx, o, scenario{name: "demo", payments: expected, drive: func(r *rig) error {
 		if reduced {
-			r.note("with %d cores the load is %s payments a wall second; from %d cores it is the peak of %s",
+			r.caveat("with %d cores the load is %s payments a wall second; from %d cores it is the peak of %s",
 				cores, grouped(uint64(r.wallRate())), peakCores, grouped(uint64(workload.PeakRate*r.network.Speed)))
 		}
 		r.enter("load", "sending %s payments a wall second, one a request", grouped(uint64(r.wallRate())))

@@ -11,8 +11,8 @@ import (
 	"meridian.example/meridian/internal/lab/check"
 )
 
-// Requests in flight. An open loop needs enough to ride out a hiccup, at each
-// outpost. A closed loop needs enough to keep all of them busy.
+// These bound the requests in flight. An open loop needs enough at each outpost to ride out a short
+// stall. A closed loop needs enough to keep all outposts busy.
 const (
 	singleClients      = 512
 	openBatchClients   = 64

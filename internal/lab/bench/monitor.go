@@ -27,8 +27,8 @@ const (
 	logTailBytes  = 4 << 10
 )
 
-// process is one process, as the rig last saw it.
-type process struct {
+// watchedReplica is a replica, with what the rig last saw of it.
+type watchedReplica struct {
 	lab.Replica
 	client  *client.Client // pinned to it, with no retries
 	status  atomic.Pointer[api.Status]
@@ -46,7 +46,7 @@ func (r *rig) startProbes() {
 	}
 	r.probes.Go(func() {
 		for r.rest(progressEvery) {
-			r.say("%s", r.standing())
+			r.say("%s", r.progressLine())
 		}
 	})
 	if r.options.Timeline != nil {
@@ -54,7 +54,7 @@ func (r *rig) startProbes() {
 	}
 }
 
-func (r *rig) watchReplica(p *process) {
+func (r *rig) watchReplica(p *watchedReplica) {
 	for on := true; on; on = r.rest(statusEvery) {
 		status, err := p.client.GetStatus(r.ctx, &api.GetStatusRequest{})
 		if err != nil {
@@ -81,7 +81,7 @@ func (r *rig) watchReplica(p *process) {
 var errForked = errors.New("an outpost has raised the fork alarm, and finality has stopped")
 
 // forked records a fork alarm at a replica's own outpost as a broken promise.
-func (r *rig) forked(p *process, status *api.Status) error {
+func (r *rig) forked(p *watchedReplica, status *api.Status) error {
 	for _, alarm := range status.Outposts[p.Home].Alarms {
 		if alarm.Kind == string(replica.AlarmFork) {
 			r.checker.Fail(check.RulePrefix, "%s raised the fork alarm: %s", p.Name, alarm.Detail)
@@ -92,7 +92,7 @@ func (r *rig) forked(p *process, status *api.Status) error {
 }
 
 // crashed reports a replica that has gone although no fault ended it.
-func (r *rig) crashed(p *process) error {
+func (r *rig) crashed(p *watchedReplica) error {
 	if !r.faulting.TryLock() {
 		return nil // the next poll will tell
 	}
@@ -117,15 +117,15 @@ func (r *rig) sawHash(who string, position uint64, text string) {
 	r.checker.SawHash(who, entry.Position(position), hash)
 }
 
-// standing is one outpost's replicas taken together, by their last status.
-type standing struct {
+// outpostProgress combines the last statuses of one outpost's replicas.
+type outpostProgress struct {
 	final, pending uint64
 	held           []uint64 // by stream
 	rss            int64    // of the largest
 }
 
-func (r *rig) standingOf(at entry.Outpost) standing {
-	s := standing{held: make([]uint64, len(r.sites))}
+func (r *rig) progressOf(at entry.Outpost) outpostProgress {
+	s := outpostProgress{held: make([]uint64, len(r.sites))}
 	var held uint64
 	for _, p := range r.replicas[at] {
 		if status := p.status.Load(); len(status.GetOutposts()) > int(at) {
@@ -143,7 +143,7 @@ func (r *rig) standingOf(at entry.Outpost) standing {
 }
 
 // backlog is how many acknowledged entries an outpost does not hold yet.
-func (r *rig) backlog(s standing) (missing uint64) {
+func (r *rig) backlog(s outpostProgress) (missing uint64) {
 	for stream, last := range r.highestAcknowledged() {
 		missing += max(uint64(last), s.held[stream]) - s.held[stream]
 	}
@@ -153,7 +153,7 @@ func (r *rig) backlog(s standing) (missing uint64) {
 // largestRSS is the memory of the largest replica now.
 func (r *rig) largestRSS() (rss int64) {
 	for at := range r.outposts() {
-		rss = max(rss, r.standingOf(at).rss)
+		rss = max(rss, r.progressOf(at).rss)
 	}
 	return rss
 }
@@ -166,11 +166,11 @@ func (r *rig) peakRSS() (rss int64) {
 	return rss
 }
 
-// standing is a line of progress.
-func (r *rig) standing() string {
+// progressLine sums up the run so far in one line.
+func (r *rig) progressLine() string {
 	var least, most, pending, backlog uint64
 	for at := range r.outposts() {
-		s := r.standingOf(at)
+		s := r.progressOf(at)
 		if at == 0 || s.final < least {
 			least = s.final
 		}
@@ -194,7 +194,7 @@ func (r *rig) writeTimeline() error {
 	for r.rest(statusEvery) {
 		elapsed := time.Since(r.began)
 		for at := range r.outposts() {
-			s := r.standingOf(at)
+			s := r.progressOf(at)
 			rows = append(rows, []string{
 				fmt.Sprintf("%.1f", elapsed.Seconds()), fmt.Sprintf("%.0f", r.network.Mission(elapsed).Seconds()),
 				*r.phase.Load(), r.network.Name(at), fmt.Sprint(r.accepted.Load()),
@@ -218,7 +218,7 @@ func (r *rig) reportFootprint() {
 	}
 	var history, keys float64
 	for home := range r.outposts() {
-		s := r.standingOf(home)
+		s := r.progressOf(home)
 		all, own := float64(s.final+s.pending)-float64(accounts), float64(s.held[home])-float64(len(r.population.Accounts(home)))
 		for _, p := range r.replicas[home] {
 			last := p.status.Load().GetReplica()

@@ -28,8 +28,8 @@ const (
 	// Payments in flight and balance readers, at each outpost.
 	replayClients = 1024
 	replayReaders = 6
-	// The search for a linearization takes memory in the square of an account's
-	// calls, so the accounts watched are the busiest that have few enough.
+	// The search for a linearization takes memory that grows with the square of an account's calls, so the
+	// watched accounts are the busiest ones that stay under this limit.
 	watchedAccounts    = 200
 	watchedPayments    = 2000
 	linearizingTimeout = time.Minute
@@ -120,7 +120,7 @@ func (p *replay) watch() error {
 		p.checker.Watch(opening.Account, opening.Balance)
 	}
 	if len(p.watched) == 0 && p.rows > 0 {
-		p.note("linearizability is not checked: no open account has from 1 to %d payments", watchedPayments)
+		p.caveat("linearizability is not checked: no open account has from 1 to %d payments", watchedPayments)
 	}
 	return nil
 }

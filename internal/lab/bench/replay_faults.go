@@ -11,8 +11,8 @@ import (
 	"meridian.example/meridian/internal/lab/trace"
 )
 
-// playFaults does the trace's faults, and heals what they leave behind. An
-// action on replicas can wait for an election, so each outpost has its own turn.
+// playFaults injects the trace's faults, and heals what they leave behind. An action on replicas can
+// wait for an election, so each outpost's faults run independently.
 func (p *replay) playFaults() error {
 	sequences := map[string][]trace.Fault{}
 	for _, f := range p.faults {
@@ -31,7 +31,7 @@ func (p *replay) playFaults() error {
 					return
 				}
 				if hit, err := p.fault(f.Action, f.Target, f.Value); err != nil {
-					p.note("the fault at %d ms could not be done: %v", f.At.Milliseconds(), err)
+					p.caveat("the fault at %d ms could not be done: %v", f.At.Milliseconds(), err)
 				} else {
 					done.Add(1)
 					p.say("%s %s %s", f.Action, strings.Join(hit, " "), f.Value)

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"meridian.example/meridian/internal/lab/check"
 )
@@ -18,7 +15,7 @@ import (
 // Report is the outcome of a run. Its figures count only if it is Verified.
 type Report struct {
 	Figures  Figures
-	Notes    []string // what was skipped or scaled down
+	Caveats  []string // what was skipped or scaled down
 	Findings []check.Finding
 }
 
@@ -84,7 +81,7 @@ func formatValue(value any) string {
 // MarshalJSON gives one flat object: the figures, then notes, findings and verified.
 func (r *Report) MarshalJSON() ([]byte, error) {
 	return append(slices.Clip(r.Figures),
-		Figure{"notes", append([]string{}, r.Notes...)},
+		Figure{"notes", append([]string{}, r.Caveats...)},
 		Figure{"findings", r.Findings},
 		Figure{"verified", r.Verified()},
 	).MarshalJSON()
@@ -96,7 +93,7 @@ func (r *Report) WriteText(w io.Writer) {
 	for _, figure := range r.Figures {
 		fmt.Fprintf(table, "%s\t%s\n", figure.Name, formatValue(figure.Value))
 	}
-	for _, note := range r.Notes {
+	for _, note := range r.Caveats {
 		fmt.Fprintf(table, "note\t%s\n", note)
 	}
 	for _, finding := range r.Findings {
@@ -105,29 +102,3 @@ func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintf(table, "verified\t%t\n", r.Verified())
 	table.Flush()
 }
-
-// durations is a distribution of wall or mission times, to three digits. It is
-// not safe for concurrent use.
-type durations struct{ micros *hdrhistogram.Histogram }
-
-const longestDuration = 100 * 24 * time.Hour
-
-func newDurations() durations {
-	return durations{hdrhistogram.New(1, longestDuration.Microseconds(), 3)}
-}
-
-func (d durations) add(value time.Duration, times int) {
-	_ = d.micros.RecordValues(min(max(value, 0), longestDuration).Microseconds(), int64(times)) // clamped to its range
-}
-
-// ms is a percentile in milliseconds, or NaN if there are no values.
-func (d durations) ms(percentile float64) float64 {
-	if d.micros.TotalCount() == 0 {
-		return math.NaN()
-	}
-	return float64(d.micros.ValueAtPercentile(percentile)) / 1000
-}
-
-func (d durations) seconds(percentile float64) float64 { return d.ms(percentile) / 1000 }
-
-func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }

@@ -30,8 +30,8 @@ const (
 	stallWall    = time.Minute
 )
 
-// ballastBytes, which are never touched, space out the load's own garbage
-// collections. Each holds up all its clients, which would count as the ledger's latency.
+// ballastBytes is the size of an untouched allocation that makes the load generator collect garbage
+// less often. Each collection holds up all its clients, which would count as the ledger's latency.
 const ballastBytes = 512 << 20
 
 // rig is one run: a network, its clients, and all that watches it.
@@ -49,7 +49,7 @@ type rig struct {
 	accountsAt func(entry.Outpost) []entry.Account
 	clients    []*client.Client // each Pay is a request
 	oneShot    []*client.Client // the same, with no retries
-	replicas   [][]*process
+	replicas   [][]*watchedReplica
 	closers    []func()
 
 	checker  *check.Checker
@@ -68,8 +68,8 @@ type rig struct {
 	// slack is wall time for which a scenario expects finality to stand still.
 	slack time.Duration
 
-	notes  sync.Mutex
-	report Report
+	reporting sync.Mutex
+	report    Report
 }
 
 // scenario is what differs between runs.
@@ -81,7 +81,7 @@ type scenario struct {
 	payments func(*network.Network) int64
 	// openings replaces the workload's accounts, and needs a fresh network.
 	openings func(*network.Network) iter.Seq2[network.Opening, error]
-	// drive returns once all that it had acknowledged is final everywhere.
+	// drive returns once every payment that it got acknowledged is final everywhere.
 	drive func(*rig) error
 	// judged, if set, runs after the histories are checked.
 	judged func(*rig)
@@ -107,7 +107,7 @@ func run(ctx context.Context, o Options, s scenario) (report *Report, err error)
 	}
 	switch {
 	case errors.Is(r.err(), errForked):
-		r.note("the run was cut short: %v", errForked)
+		r.caveat("the run was cut short: %v", errForked)
 	case err != nil:
 		return nil, r.explain(err)
 	case s.judged != nil:
@@ -118,8 +118,8 @@ func run(ctx context.Context, o Options, s scenario) (report *Report, err error)
 	return &r.report, nil
 }
 
-// awaitLeads lets the first watermarks arrive. A lead spares the wait for a
-// watermark only once earlier ones have been on their way for that long.
+// awaitLeads lets the first watermarks arrive. A lead shortens the wait for a watermark only once the
+// outpost has been sending watermarks for as long as the lead.
 func (r *rig) awaitLeads() {
 	var longest time.Duration
 	for _, o := range r.network.Outposts {
@@ -131,8 +131,8 @@ func (r *rig) awaitLeads() {
 	}
 }
 
-// explain prefers what ended the run to the failure that this caused, and adds
-// any promise that was already seen to be broken, and why any replica doesn't vote.
+// explain returns the cause that ended the run, in place of the failure that followed from it. It adds
+// any promise already seen to be broken, and why any replica doesn't vote.
 func (r *rig) explain(err error) error {
 	if cause := r.err(); cause != nil {
 		err = cause
@@ -166,7 +166,7 @@ func (r *rig) abortOn(err error) {
 // sleep reports whether the run is still on.
 func (r *rig) sleep(d time.Duration) bool { return sleepUntil(r.ctx.Done(), time.Now().Add(d)) }
 
-// rest is sleep for probes.
+// rest is like sleep, but ends when the probes are stopped.
 func (r *rig) rest(d time.Duration) bool { return sleepUntil(r.probing.Done(), time.Now().Add(d)) }
 
 func (r *rig) stopProbes() {
@@ -212,7 +212,7 @@ func (r *rig) await(what string, done func() (bool, error)) error {
 			before, moved = sum, time.Now()
 		}
 		if time.Since(moved) > patience {
-			return fmt.Errorf("gave up waiting for %s: no history has grown for %v (%s)", what, patience.Round(time.Second), r.standing())
+			return fmt.Errorf("gave up waiting for %s: no history has grown for %v (%s)", what, patience.Round(time.Second), r.progressLine())
 		}
 		if !r.sleep(awaitPoll) {
 			return r.err()
@@ -221,8 +221,8 @@ func (r *rig) await(what string, done func() (bool, error)) error {
 }
 
 func (r *rig) say(format string, args ...any) {
-	r.notes.Lock()
-	defer r.notes.Unlock()
+	r.reporting.Lock()
+	defer r.reporting.Unlock()
 	fmt.Fprintf(r.options.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
@@ -232,12 +232,12 @@ func (r *rig) enter(phase, format string, args ...any) {
 	r.say(format, args...)
 }
 
-// note puts a caveat in the report.
-func (r *rig) note(format string, args ...any) {
+// caveat adds a caveat to the report.
+func (r *rig) caveat(format string, args ...any) {
 	r.say(format, args...)
-	r.notes.Lock()
-	defer r.notes.Unlock()
-	r.report.Notes = append(r.report.Notes, fmt.Sprintf(format, args...))
+	r.reporting.Lock()
+	defer r.reporting.Unlock()
+	r.report.Caveats = append(r.report.Caveats, fmt.Sprintf(format, args...))
 }
 
 // fault does one action, and returns the names of what it hit.

@@ -230,7 +230,7 @@ func (r *rig) newClient(home entry.Outpost, adjust func(*client.Config)) (*clien
 }
 
 func (r *rig) connect() error {
-	r.replicas = make([][]*process, len(r.sites))
+	r.replicas = make([][]*watchedReplica, len(r.sites))
 	for home := range r.outposts() {
 		patient, err := r.newClient(home, func(*client.Config) {})
 		if err != nil {
@@ -248,7 +248,7 @@ func (r *rig) connect() error {
 			if err != nil {
 				return err
 			}
-			r.replicas[home] = append(r.replicas[home], &process{Replica: described, client: pinned})
+			r.replicas[home] = append(r.replicas[home], &watchedReplica{Replica: described, client: pinned})
 		}
 	}
 	return nil

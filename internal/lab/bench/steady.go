@@ -43,7 +43,7 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 		payments := expected(r.network)
 		lasting := time.Duration(float64(payments) / r.wallRate() * float64(time.Second))
 		if lasting < shortest {
-			r.note("the load was lengthened to %v, the least that %s needs", shortest, name)
+			r.caveat("the load was lengthened to %v, the least that %s needs", shortest, name)
 			o.Payments, o.Duration, lasting = 0, shortest, shortest
 			payments = expected(r.network)
 		}
@@ -73,7 +73,7 @@ func openLoop(ctx context.Context, o Options, name string, shortest time.Duratio
 // next, so a gap also covers the old leader's return.
 func (r *rig) failLeaders(l *load, lasting time.Duration) error {
 	if !r.local() {
-		r.note("kill_gap_ms and pause_gap_ms are skipped, as the replicas are not this machine's to stop; longest_gap_ms covers any that you stop")
+		r.caveat("kill_gap_ms and pause_gap_ms are skipped, as the replicas are not this machine's to stop; longest_gap_ms covers any that you stop")
 		return nil
 	}
 	const shortestTurn = 3 * time.Second

@@ -32,7 +32,7 @@ func (r *rig) drain() error {
 }
 
 // awaitReplica waits until a replica itself serves reads that reach a position.
-func (r *rig) awaitReplica(p *process, position entry.Position) error {
+func (r *rig) awaitReplica(p *watchedReplica, position entry.Position) error {
 	return r.await(fmt.Sprintf("%s to serve position %d", p.Name, position), func() (bool, error) {
 		response, err := p.client.GetHash(r.ctx, &api.GetHashRequest{})
 		reached := err == nil && entry.Position(response.Position) >= position

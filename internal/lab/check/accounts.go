@@ -5,9 +5,9 @@ import "meridian.example/meridian/internal/base/entry"
 // account is what a replay knows of one account.
 type account struct {
 	balance entry.Amount
-	// unripe is the part of balance that came from other outposts, and is not
-	// yet known to have been final. It wraps round harmlessly on huge turnover.
-	unripe       entry.Amount
+	// unconfirmed is the part of balance that came from other outposts, and is not yet known to have been
+	// final here. It wraps round harmlessly on huge turnover.
+	unconfirmed  entry.Amount
 	open, frozen bool
 	watched      bool
 }

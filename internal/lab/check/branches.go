@@ -29,35 +29,35 @@ func (b Branch) newest() int64 {
 }
 
 // checkOverruling requires that no outpost outlasted a life whose restore was undone.
-func (in *inquest) checkOverruling(l *Life) {
-	for home, lives := range in.lives {
+func (lr *lossReview) checkOverruling(l *Life) {
+	for home, lives := range lr.lives {
 		if l.overruled && (len(lives) == 1 || lives[len(lives)-2].ended < l.served) {
-			in.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", in.checker.network.Name(l.home), in.checker.network.Name(entry.Outpost(home)))
+			lr.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", lr.checker.network.Name(l.home), lr.checker.network.Name(entry.Outpost(home)))
 		}
 	}
 }
 
 // checkBranch requires that a life gave up its backup's branch only for a newer one.
-func (in *inquest) checkBranch(l *Life) {
+func (lr *lossReview) checkBranch(l *Life) {
 	had := l.backup.Branch
-	if !l.opened || l.branch.extends(had) || in.lostDuringRecovery(l) {
+	if !l.opened || l.branch.extends(had) || lr.lostDuringRecovery(l) {
 		return
 	}
-	name := in.checker.network.Name(l.home)
+	name := lr.checker.network.Name(l.home)
 	if had.extends(l.branch) {
-		in.checker.Fail(RuleLoss, "%s gave up the restores in its backup, though no other contradicted them", name)
+		lr.checker.Fail(RuleLoss, "%s gave up the restores in its backup, though no other contradicted them", name)
 		return
 	}
 	if lost, won := had[len(had)-1], l.branch[len(l.branch)-1]; won.Seen < lost.Seen && !won.Misdated && !lost.Misdated {
-		in.checker.Fail(RuleLoss, "%s gave up the restores in its backup for older ones", name)
+		lr.checker.Fail(RuleLoss, "%s gave up the restores in its backup for older ones", name)
 	}
 }
 
 // lostDuringRecovery reports whether an outpost was lost while l recovered. It may have
 // been the only one with the newer branch that l gave way to.
-func (in *inquest) lostDuringRecovery(l *Life) bool {
-	began := in.lives[l.home][l.index-1].ended
-	for _, lives := range in.lives {
+func (lr *lossReview) lostDuringRecovery(l *Life) bool {
+	began := lr.lives[l.home][l.index-1].ended
+	for _, lives := range lr.lives {
 		for _, other := range lives {
 			if began < other.ended && other.ended < l.served && other.knew > l.backup.Branch.newest() {
 				return true

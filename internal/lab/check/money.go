@@ -67,7 +67,7 @@ func (r *replay) credit(e *record) {
 	}
 	a.balance += e.amount
 	if e.to.Home() != e.stream {
-		a.unripe += e.amount
+		a.unconfirmed += e.amount
 		if a.watched {
 			r.watched[e.to].credit(r.reader.position, e.amount)
 		}
@@ -83,7 +83,7 @@ func (r *replay) debit(ctx context.Context, e *record) error {
 	switch {
 	case a.balance < 0:
 		r.fail(RuleOverdraft, "%s leaves %s with %d", r.id(e), r.network.FormatAccount(e.from), a.balance)
-	case a.balance-a.unripe < 0 && e.stream == r.history.Outpost:
+	case a.balance-a.unconfirmed < 0 && e.stream == r.history.Outpost:
 		return r.checkSpendable(ctx, e, a)
 	}
 	return nil
@@ -143,10 +143,10 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 			return fmt.Errorf("second pass: %w", err)
 		}
 		if e.kind == entry.Payment && e.to.Home() != e.stream {
-			r.accounts.at(e.to).unripe -= e.amount
+			r.accounts.at(e.to).unconfirmed -= e.amount
 		}
 	}
-	if short := payer.unripe - payer.balance; short > 0 {
+	if short := payer.unconfirmed - payer.balance; short > 0 {
 		r.fail(RuleSpendable, "%s spends %d that %s got after position %d, which was then the end of the final history",
 			r.id(debit), short, r.network.FormatAccount(debit.from), final)
 	}

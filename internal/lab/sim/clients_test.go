@@ -62,7 +62,7 @@ func (w *world) newKey() string {
 	return fmt.Sprintf("0190%04x-%04x-7000-8000-%012x", w.keys>>16, w.keys&0xffff, w.rand.Uint64()>>16)
 }
 
-// anyReplica favours those that think that they lead, be they deposed or not.
+// anyReplica favours replicas that believe they are the leader, even if they have been deposed.
 func (w *world) anyReplica(home entry.Outpost) *machine {
 	machines := w.outposts[home]
 	for range 4 {

@@ -10,9 +10,9 @@ import (
 
 const decade = 10 * 365 * 24 * time.Hour
 
-// leadWithFastClock makes the outpost's clock leap on its leader alone, and
-// waits until the others hold a watermark from the future.
-func (w *world) leadWithFastClock() (leader *machine) {
+// speedUpLeaderClock makes the outpost's clock leap on its leader alone, and waits until the others
+// hold a watermark from the future.
+func (w *world) speedUpLeaderClock() (leader *machine) {
 	leader, second, _ := w.roles(far)
 	// Only the leader hears the second replica's fast clock, so only it sees a majority ahead.
 	third := w.outposts[far][3-leader.slot-second.slot]
@@ -29,7 +29,7 @@ func (w *world) leadWithFastClock() (leader *machine) {
 func TestFastLeaderDiesAndSlowOneTakesOver(t *testing.T) {
 	w := calmWorld(t)
 	w.watch()
-	leader := w.leadWithFastClock()
+	leader := w.speedUpLeaderClock()
 	defer w.finishLoad(w.load(5))
 	for _, m := range w.outposts[far] {
 		m.cutPower() // so that no clock survives but the one in the log
@@ -58,7 +58,7 @@ func TestLeaderAThenBThenAAgain(t *testing.T) {
 	w.sim.Run(time.Second)
 	w.settle(far)
 	a.pause(false)
-	w.await(20*time.Second, "the first leader to lead again", func() bool {
+	w.await(20*time.Second, "the first leader to be elected again", func() bool {
 		if leader := w.leader(far); leader != nil && leader != a {
 			leader.kill()
 			w.sim.Run(200 * ms)

@@ -228,7 +228,7 @@ func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
 				m.disk = images[slot]
 				m.start()
 			}
-			w.await(10*time.Second, "it to lead", func() bool { return w.leader(far) != nil && w.leader(far).replica.Now() != 0 })
+			w.await(10*time.Second, "it to be elected", func() bool { return w.leader(far) != nil && w.leader(far).replica.Now() != 0 })
 			w.sim.Run(time.Second)
 			w.payUnchecked(far, w.bulk(far, 400))
 			w.blackout(far, false)

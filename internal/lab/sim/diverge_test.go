@@ -29,7 +29,7 @@ func (divergenceCheck) Enabled(_ context.Context, level slog.Level) bool {
 
 func (c divergenceCheck) Handle(_ context.Context, r slog.Record) error {
 	if w := c.m.w; strings.HasPrefix(r.Message, "replicas disagree") {
-		w.sim.After(0, func() { w.require(w.planted, "%v came to another state than its fellows", c.m) })
+		w.sim.After(0, func() { w.require(w.planted, "%v came to another state than the other replicas", c.m) })
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 	}
 }
 
-// If it were, a replica that then joined would copy it, and outvote the right one.
+// If it were saved, a replica that then joined would copy it, and the two would outvote the correct replica.
 func TestAStateThatDivergesIsNeverSavedAsASnapshot(t *testing.T) {
 	w := plantedWorld(t)
 	leader, _, last := w.roles(far)

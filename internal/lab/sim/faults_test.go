@@ -66,7 +66,7 @@ func (m *machine) pause(on bool) {
 	}
 }
 
-// failWrite fails one of the machine's next few writes or syncs, and does also just then.
+// failWrite fails one of the machine's next few writes or syncs, and calls also at that moment.
 func (m *machine) failWrite(also func()) {
 	left := m.w.rand.IntN(150)
 	m.onWrite = func(errorfs.Op) error {

@@ -8,10 +8,10 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-// pace sends single payments to a leader whose log takes disk to write, one every
-// gap, or each on the answer to the last if gap is 0. It leaves out those that
-// teach the leader how long a commit takes, and gives the others' mean and longest
-// wait, and how many of them went into a command.
+// pace sends single payments to a leader whose log writes take the time disk. It sends one every gap,
+// or each on the answer to the last if gap is 0. It skips the first payments, from which the leader
+// learns how long a commit takes. For the rest it returns the mean and longest wait, and how many went
+// into one command.
 func (w *world) pace(disk, gap time.Duration) (mean, longest time.Duration, perCommand float64) {
 	const warmUp, measured = 400, 400
 	w.sim.Delay = func(name string) time.Duration {

@@ -47,7 +47,7 @@ func TestLeadChangesOnARunningNetwork(t *testing.T) {
 			stop := w.load(5)
 			for _, lead := range []time.Duration{farAway, 4 * farAway, farAway} {
 				set(w, lead)
-				w.pass(4 * farAway) // for the news to arrive, and for the clock to reach the last stamps of a higher lead
+				w.pass(4 * farAway) // for the announcement to arrive, and for the clock to reach the last stamps of a higher lead
 				fromNear, fromFar := w.follow(near), w.follow(far)
 				fromNear.waits(time.Second, near, third).waits(farAway, far).asEstimated(onTime)
 				fromFar.waits(lead, near, third).waits(lead+farAway, far).asEstimated(onTime)

@@ -56,7 +56,7 @@ func (c *lossClients) repeat(b *ledger.Batch) {
 				c.require(!errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
 				if err == nil {
 					answered = true
-					c.note(m, b, receipt, called)
+					c.record(m, b, receipt, called)
 				}
 				done()
 			})
@@ -64,7 +64,7 @@ func (c *lossClients) repeat(b *ledger.Batch) {
 	})
 }
 
-func (c *lossClients) note(m *machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
+func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
 	c.onReceipt(m, receipt)
 	returned := c.tick()
 	for i, a := range receipt.Answers {

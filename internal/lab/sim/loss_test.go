@@ -31,9 +31,9 @@ func TestRandomRestores(t *testing.T) {
 // lossStorm is the state of the losses in one run.
 type lossStorm struct {
 	*storm
-	users *lossClients
-	sites []*site
-	ruins []*ruin
+	users        *lossClients
+	sites        []*site
+	lostOutposts []*lostOutpost
 	// ledgers has those of the running replicas, once they have caught up with their outpost's restore.
 	ledgers map[*machine]*ledger.Ledger
 	// answered is the last own entry that each machine has answered for.
@@ -55,15 +55,15 @@ type site struct {
 	lineage closing.Lineage
 	open    bool
 	// lost is the state of the outpost as it was lost, until it is restored.
-	lost *ruin
+	lost *lostOutpost
 	// salvaged says that it has been restored from a surviving disk.
 	salvaged bool
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
 	frozen *machine
 }
 
-// ruin is a lost outpost.
-type ruin struct {
+// lostOutpost is an outpost that has lost its disks and awaits a restore.
+type lostOutpost struct {
 	site
 	life *check.Life
 	// disk is the backup of a disk that survived, or nil.
@@ -211,7 +211,7 @@ func (s *lossStorm) branch(lineage closing.Lineage) (b check.Branch) {
 	return b
 }
 
-// serves notes the lineage under which a machine of a current life has answered.
+// serves records the lineage under which a machine of a current life has answered.
 func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
 	site, branch := s.sites[m.home], s.branch(lineage)
 	site.lineage, site.open = lineage, true
@@ -319,7 +319,7 @@ func (s *lossStorm) lose(m *machine) {
 	}
 	s.thaw(home)
 	s.observe()
-	lost := &ruin{site: *site, life: s.users.evidence.Life(home)}
+	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home)}
 	if s.rand.IntN(3) == 0 {
 		if lost.disk = s.copyOut(m, true); lost.disk != nil {
 			lost.disk.Count = s.answered[m]
@@ -333,7 +333,7 @@ func (s *lossStorm) lose(m *machine) {
 	}
 	s.users.evidence.Lose(home, s.tick(), copies)
 	site.lost, site.known, site.open = lost, nil, false
-	s.ruins = append(s.ruins, lost)
+	s.lostOutposts = append(s.lostOutposts, lost)
 	// A leader that is its group's only voter would be a whole outpost by itself.
 	if leader := s.leader(home); leader != nil && s.allVote(home) && s.rand.IntN(2) == 0 {
 		site.frozen = leader
@@ -346,7 +346,7 @@ func (s *lossStorm) lose(m *machine) {
 		}
 	}
 	if s.rand.IntN(2) == 0 {
-		s.sendLastWords(home)
+		s.sendLastDatagrams(home)
 	}
 	if len(s.outposts[home]) == 1 { // an only replica refuses to start with an empty disk
 		s.bringBack(home)
@@ -360,9 +360,9 @@ func (s *lossStorm) allVote(home entry.Outpost) bool {
 	return len(machines) > 1 && !slices.ContainsFunc(machines, func(m *machine) bool { return !m.votes() })
 }
 
-// sendLastWords delivers the last datagrams of a lost outpost, even those that
-// were sent into the dark, just as one of its neighbours has accepted a cut.
-func (s *lossStorm) sendLastWords(home entry.Outpost) {
+// sendLastDatagrams delivers the last datagrams of a lost outpost, even those that were sent during a
+// blackout, just as one of its neighbours has accepted a cut.
+func (s *lossStorm) sendLastDatagrams(home entry.Outpost) {
 	for _, l := range s.net.Links {
 		if l.From != home {
 			continue
@@ -500,7 +500,7 @@ func (s *lossStorm) judge() check.Outcome {
 	}
 	s.converge()
 	lineage := s.sites[0].known.Lineage
-	for _, lost := range s.ruins {
+	for _, lost := range s.lostOutposts {
 		if _, stands := lineage.Since(lost.lineage.ID()); lost.open && !stands {
 			lost.life.Overruled()
 		}

@@ -8,7 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 )
 
-// TestMissedDatagrams adds replicas that miss what their fellows hear from the links.
+// TestMissedDatagrams adds replicas that miss datagrams which their outpost's other replicas receive.
 func TestMissedDatagrams(t *testing.T) { runSeeds(t, (*storm).missedDatagrams) }
 
 func (s *storm) missedDatagrams(m *machine) []fault {
@@ -30,6 +30,6 @@ func TestWhatOnlyTheLeaderMissedCostsNoRoundTrip(t *testing.T) {
 	w.sim.Run(3 * time.Second)
 	w.require(w.heldAt(far, near) < last, "the leader missed nothing")
 	w.await(light/2, "the entries that the followers heard", func() bool { return w.heldAt(far, near) == last })
-	w.require(w.leader(far) == leader, "the lead moved")
+	w.require(w.leader(far) == leader, "the leader changed")
 	w.finish()
 }

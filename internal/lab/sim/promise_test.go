@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
-// In mission time. A blackout outlasts the five minutes after which news is overdue.
+// These are in mission time. A blackout outlasts the five minutes after which an announcement is overdue.
 const (
 	notice   = time.Minute
 	darkFor  = 9 * time.Minute
@@ -240,7 +240,7 @@ func TestPlanSurvivesFailoverAndSnapshots(t *testing.T) {
 		rebuilt.wipe()
 		rebuilt.start()
 		w.await(10*time.Second, "the wiped replica to vote", rebuilt.votes)
-		w.await(10*time.Second, "the wiped replica to lead", func() bool {
+		w.await(10*time.Second, "the wiped replica to be elected", func() bool {
 			if leader := w.leader(far); leader != nil && leader != rebuilt {
 				leader.kill()
 				w.sim.Run(200 * ms)

@@ -134,9 +134,9 @@ func (s *storm) mayHarm(m *machine) bool {
 
 func (s *storm) noteHarm(m *machine, latent bool) {
 	h := harm{id: m.raftID(), latent: latent || s.harmed[m].latent}
-	for _, fellow := range s.outposts[m.home] {
-		if fellow.replica != nil {
-			h.commit = max(h.commit, fellow.replica.Group().Status().Commit)
+	for _, peer := range s.outposts[m.home] {
+		if peer.replica != nil {
+			h.commit = max(h.commit, peer.replica.Group().Status().Commit)
 		}
 	}
 	s.harmed[m] = h

@@ -37,7 +37,7 @@ func (w *world) keepDecisionFromSurvivors() {
 
 func TestLostEntriesStayOutDuringALaterRestore(t *testing.T) {
 	t.Parallel()
-	for _, way := range []string{"lent by a follower", "in late datagrams", "to peers that never saw the first end"} {
+	for _, way := range []string{"forwarded by a follower", "in late datagrams", "to peers that never saw the first end"} {
 		t.Run(way, func(t *testing.T) {
 			w := calmWorld(t)
 			backup := w.backUp(far)

@@ -128,7 +128,8 @@ func restoreOneAndThenTwo(t *testing.T, net *network.Network) {
 	w.requireOneLedger()
 }
 
-// Only the leader reads notes and chooses moves, so its successor must manage with what is committed.
+// Only the leader reads its peers' statuses and chooses moves, so its successor must manage with what
+// is committed.
 func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
 	t.Parallel()
 	phases := map[string]func(*ledger.Summary) bool{
@@ -222,7 +223,8 @@ func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
 	w.requireOneLedger()
 }
 
-// A leader that has never heard one of its fellows can't tell which release that runs. Its format shows it.
+// A leader that has never heard from one of its followers can't tell which release that follower runs.
+// The outpost's replicated format shows it.
 func TestARestoreDoesNotWaitForASurvivorsDeadReplica(t *testing.T) {
 	w := calmWorld(t)
 	for _, m := range w.outposts[near] {

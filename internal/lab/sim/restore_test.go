@@ -335,7 +335,7 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 
 			_, err := w.offer(far, w.bulk(far, 100))
 			w.must(err)
-			w.sim.Run(200 * ms) // they are on their way, and arrive along with the first news of the closing
+			w.sim.Run(200 * ms) // they are on their way, and arrive along with the first announcement of the closing
 			w.destroy(second)
 			w.restore(second, backup, ledger.Restore{Rank: 2})
 			w.recovered(second)

@@ -33,7 +33,7 @@ func distantWorld(t *testing.T, farRate int64) *world {
 	return settledWorld(t, net)
 }
 
-// settledWorld has run for long enough that news is flowing, and is being watched.
+// settledWorld has run for long enough that announcements are flowing, and is being watched.
 func settledWorld(t *testing.T, net *network.Network) *world {
 	t.Parallel()
 	w := newWorld(t, loop.NewSim(1), net)
@@ -86,7 +86,7 @@ type trip struct {
 	final     []entry.Time
 }
 
-// follow makes a payment at home, and notes from then on where it is final.
+// follow makes a payment at home, and records from then on where it is final.
 func (w *world) follow(home entry.Outpost) *trip {
 	w.t.Helper()
 	sent := w.missionTime()

@@ -92,7 +92,7 @@ type machine struct {
 	clockOffset time.Duration
 	frozenAt    entry.Time
 	deaf, mute  bool
-	// It misses the datagrams that arrive before missesUntil, which its fellows hear.
+	// It misses the datagrams that arrive before missesUntil, though its outpost's other replicas receive them.
 	missesUntil time.Duration
 
 	process *loop.Process // nil while it is down
@@ -227,7 +227,7 @@ func (w *world) leader(home entry.Outpost) (leader *machine) {
 
 func (m *machine) String() string { return fmt.Sprintf("%s/%d", m.w.net.Name(m.home), m.slot+1) }
 
-// Wall implements node.Host.
+// Wall implements replica.Host.
 func (m *machine) Wall() entry.Time {
 	if m.frozenAt != 0 {
 		return m.frozenAt
@@ -239,13 +239,13 @@ func (w *world) missionTime() entry.Time {
 	return entry.TimeOf(w.net.Genesis).Add(w.net.Mission(w.sim.Now()))
 }
 
-// Uptime implements node.Host.
+// Uptime implements replica.Host.
 func (m *machine) Uptime() time.Duration { return m.w.net.Mission(m.w.sim.Now()) }
 
-// Boot implements node.Host.
+// Boot implements replica.Host.
 func (m *machine) Boot() string { return fmt.Sprint(m.boots) }
 
-// Describe implements node.Host.
+// Describe implements replica.Host.
 func (m *machine) Describe(s *replica.ReplicaStatus) { s.DiskFreeBytes = m.diskFree }
 
 // runtime names a process's loops after its machine, so that one disk can be slow.
@@ -326,60 +326,4 @@ func (m *machine) receive(delay time.Duration, f func(*replica.Replica)) {
 			m.sockets.Post(func() { f(replica) })
 		}
 	})
-}
-
-// port is one process's end of the networks.
-type port struct {
-	from    *machine
-	process *loop.Process
-}
-
-func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
-	w := p.from.w
-	if p.from.process != p.process {
-		return
-	}
-	if w.tamper != nil {
-		msg = w.tamper(w.outposts[p.from.home][to], msg)
-	}
-	send := func() {
-		p.from.tell(w.outposts[p.from.home][to], func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
-	}
-	if w.rand.Float64() >= w.peerLoss {
-		send()
-	}
-	if w.peerEcho > 0 && w.rand.Float64() < w.peerEcho {
-		w.sim.After(w.upTo(pick(w.sim, 5*ms, 100*ms, 3*time.Second)), send)
-	}
-}
-
-func (m *machine) tell(peer *machine, arrive func(*raftgroup.Group)) {
-	if !m.mute && !peer.deaf {
-		peer.receive(100*time.Microsecond+m.w.upTo(20*time.Microsecond), func(r *replica.Replica) { arrive(r.Group()) })
-	}
-}
-
-func (p port) sendDatagram(id network.LinkID, datagram []byte) {
-	w := p.from.w
-	if p.from.process != p.process || slices.Contains(w.severed, id) {
-		return
-	}
-	if w.tap != nil {
-		w.tap(id, datagram)
-	}
-	now := w.net.Mission(w.sim.Now())
-	for _, arrival := range w.links[id].Send(nil, now, len(datagram)) {
-		w.inject(id.To, w.net.Wall(arrival.At-now), arrival.Copy(datagram))
-	}
-}
-
-// inject hands a datagram to every replica of an outpost.
-func (w *world) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
-	for _, m := range w.outposts[to] {
-		m.receive(delay, func(r *replica.Replica) {
-			if w.sim.Now() >= m.missesUntil {
-				r.DeliverDatagram(datagram)
-			}
-		})
-	}
 }

@@ -114,7 +114,7 @@ func (r *replay) apply(e record, bytes []byte) {
 		r.require(false, funded, "%+v %s", e, why)
 	}
 	for _, account := range []entry.Account{e.from, e.to} {
-		if b := r.books[account]; b != nil && (len(b.mentions) == 0 || b.mentions[len(b.mentions)-1].position != e.position) {
+		if b := r.books[account]; b != nil && (len(b.postings) == 0 || b.postings[len(b.postings)-1].position != e.position) {
 			b.add(account, e, r.frozen[account])
 		}
 	}
@@ -156,7 +156,7 @@ func (r *replay) shows(row *api.Entry, e record) bool {
 		row.Kind == e.kind.String() && row.AmountMinor == e.amount && row.Memo == e.memo && names(row.From, e.from) && names(row.To, e.to)
 }
 
-func (r *replay) find(among []mention, row *api.Entry) (int, bool) {
+func (r *replay) find(among []posting, row *api.Entry) (int, bool) {
 	stamp := row.Stamp.AsTime().UnixNano()
 	for i := sort.Search(len(among), func(i int) bool { return among[i].stamp >= stamp }); i < len(among) && among[i].stamp == stamp; i++ {
 		if r.shows(row, among[i].record) {
@@ -169,12 +169,12 @@ func (r *replay) find(among []mention, row *api.Entry) (int, bool) {
 // book is all that happened to a watched account. What its home knew at any
 // moment is a prefix of its own stream and a prefix of the final history.
 type book struct {
-	mentions []mention
+	postings []posting
 	own      []standing
 }
 
-// mention is an entry, and the account's sums in the final history after it.
-type mention struct {
+// posting is an entry that names the account, with the account's sums in the final history after it.
+type posting struct {
 	record
 	in, out, remote int64
 }
@@ -195,27 +195,27 @@ func (b *book) add(account entry.Account, e record, frozen bool) {
 		out = e.amount
 	}
 	before := b.finalAt(e.position)
-	m := mention{e, before.in + in, before.out + out, before.remote}
+	m := posting{e, before.in + in, before.out + out, before.remote}
 	if last := b.own[len(b.own)-1]; e.stream == account.Home() {
 		b.own = append(b.own, standing{e.number, last.in + in, last.out + out, frozen})
 	} else {
 		m.remote += in
 	}
-	b.mentions = append(b.mentions, m)
+	b.postings = append(b.postings, m)
 }
 
-func (b *book) finalAt(position uint64) mention {
-	if i := sort.Search(len(b.mentions), func(i int) bool { return b.mentions[i].position > position }); i > 0 {
-		return b.mentions[i-1]
+func (b *book) finalAt(position uint64) posting {
+	if i := sort.Search(len(b.postings), func(i int) bool { return b.postings[i].position > position }); i > 0 {
+		return b.postings[i-1]
 	}
-	return mention{}
+	return posting{}
 }
 
 func (b *book) ownAt(number uint64) int {
 	return sort.Search(len(b.own), func(i int) bool { return b.own[i].number > number }) - 1
 }
 
-// available is R6.
+// available is the balance that may be spent under rule R6 of docs/architecture.md.
 func (b *book) available(number, position uint64) int64 {
 	own := b.own[b.ownAt(number)]
 	return own.in - own.out + b.finalAt(position).remote

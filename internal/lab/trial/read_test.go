@@ -112,15 +112,15 @@ func (tr *trial) readStatement(s *site, at replica, account entry.Account) {
 		}
 	}
 	tr.expect(func(r *replay) {
-		rest := r.books[account].mentions
-		due := func(m mention) bool {
+		rest := r.books[account].postings
+		due := func(m posting) bool {
 			return m.position <= first.FinalPosition || m.stream == s.home && m.number <= call.number
 		}
 		for n, page := range pages {
 			for _, row := range page.Entries {
 				i, found := r.find(rest, row)
 				fault := ""
-				switch _, exists := r.find(r.books[account].mentions, row); {
+				switch _, exists := r.find(r.books[account].postings, row); {
 				case !exists:
 					fault = "is not in the history"
 				case !found:
@@ -213,13 +213,13 @@ func (tr *trial) follow(s *site, account entry.Account) *feed {
 	f := &feed{tr: tr, site: s, seen: map[string]bool{}}
 	f.request = &api.AccountFeedRequest{Account: tr.account(account), Since: api.AtPosition(1), Limit: 500}
 	tr.expect(func(r *replay) {
-		all := r.books[account].mentions
-		due := slices.IndexFunc(all, func(m mention) bool { return m.position > f.through })
+		all := r.books[account].postings
+		due := slices.IndexFunc(all, func(m posting) bool { return m.position > f.through })
 		if due < 0 {
 			due = len(all)
 		}
 		tr.require(len(f.final) >= due && len(f.final) <= len(all) &&
-			slices.EqualFunc(f.final, all[:len(f.final)], func(row *api.Entry, m mention) bool { return r.shows(row, m.record) }),
+			slices.EqualFunc(f.final, all[:len(f.final)], func(row *api.Entry, m posting) bool { return r.shows(row, m.record) }),
 			reads, "the feed of %s gave %d final entries, which are not its %d in order", f.request.Account, len(f.final), due)
 		tr.count("checked: final entries in feeds", len(f.final))
 	})

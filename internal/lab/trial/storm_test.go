@@ -114,8 +114,8 @@ func (st *storm) victims() []string {
 	return names
 }
 
-// spell does something to count replicas, and undoes it a little later.
-func (st *storm) spell(action, undo string, count int) func() {
+// episode applies a fault to count replicas, and undoes it a little later.
+func (st *storm) episode(action, undo string, count int) func() {
 	return func() {
 		hit := st.victims()[:count]
 		for _, name := range hit {
@@ -169,10 +169,10 @@ func (tr *trial) awaitVoters(s *site) {
 
 func (st *storm) replicaFaults() []func() {
 	return []func(){
-		st.spell("kill", "restart", 1), st.spell("kill", "restart", 2), st.spell("kill", "restart", 3), st.spell("stop", "restart", 1),
-		st.spell("pause", "resume", 1), st.spell("pause", "resume", 2), st.spell("pause", "resume", 3),
-		st.spell("isolate", "rejoin", 1), st.spell("isolate", "rejoin", 2), st.spell("isolate-in", "rejoin", 1), st.spell("isolate-out", "rejoin", 1),
-		st.spell("fail-fsync", "restart", 1), st.spell("fail-fsync", "restart", 3), st.spell("fill-disk", "free-disk", 1),
+		st.episode("kill", "restart", 1), st.episode("kill", "restart", 2), st.episode("kill", "restart", 3), st.episode("stop", "restart", 1),
+		st.episode("pause", "resume", 1), st.episode("pause", "resume", 2), st.episode("pause", "resume", 3),
+		st.episode("isolate", "rejoin", 1), st.episode("isolate", "rejoin", 2), st.episode("isolate-in", "rejoin", 1), st.episode("isolate-out", "rejoin", 1),
+		st.episode("fail-fsync", "restart", 1), st.episode("fail-fsync", "restart", 3), st.episode("fill-disk", "free-disk", 1),
 		func() { st.do("reboot", st.site.name) },
 		st.harm("wipe"), st.harm("restore-old"), st.harm("flip"), st.harm("truncate"),
 		func() { st.skew(st.victims()[0]) }, func() { st.skew(st.site.name) },
@@ -182,7 +182,7 @@ func (st *storm) replicaFaults() []func() {
 func (st *storm) skew(target string) {
 	offsets := []time.Duration{time.Minute, 20 * time.Minute, 2 * time.Hour, 10 * 365 * 24 * time.Hour}
 	st.do("clock", target, offsets[st.IntN(len(offsets))].Milliseconds()*(1-2*st.Int64N(2)))
-	st.spell("kill", "restart", 1)()
+	st.episode("kill", "restart", 1)()
 	st.do("clock", target, 0)
 }
 

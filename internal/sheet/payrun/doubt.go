@@ -5,8 +5,8 @@ import (
 	"meridian.example/meridian/client"
 )
 
-// NoteAttempt is for the OnAttempt of the run's clients. When an answer is lost, the client's
-// retry gets a replay. The run found those rows unpaid just before, so they are still new.
+// NoteAttempt must be the OnAttempt of the run's clients. When an answer is lost, the client's retry
+// gets a replay. The run found those rows unpaid just before, so they still count as new.
 func (r *Run) NoteAttempt(a client.Attempt) {
 	if batch, ok := a.Request.(*api.PayBatchRequest); ok && a.InDoubt() {
 		for _, p := range batch.Payments {

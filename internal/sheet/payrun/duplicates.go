@@ -12,8 +12,8 @@ import (
 	"meridian.example/meridian/internal/base/words"
 )
 
-// maxOtherPayers is how many of the latest payers of a like payment are asked
-// whether they paid a row's reference. A shop's usual price has thousands.
+// maxOtherPayers is how many of the latest payers of a matching payment are checked for having paid a
+// row's reference. It needs a bound because a shop's usual price has thousands of payers.
 const maxOtherPayers = 8
 
 // findDuplicates refuses the New rows that repeat a recent payment: one with the same
@@ -55,15 +55,15 @@ func (r *Row) repeats(id, message string) {
 
 // comparison decides which rows repeat the payments that a search found.
 //
-// A like payment from the row's own payer always counts, and so does one whose
-// memo a spreadsheet has rewritten. Dropped or reworded memos show in most rows at once. One from another
-// payer is often honest, as many people pay a shop the same sum. It counts if there is a
-// memo and only one such payer, or if that payer paid this very reference of this run.
+// A matching payment from the row's own payer always counts, even if a spreadsheet has rewritten its
+// memo. A dropped or reworded memo counts only if it shows in most rows at once. A matching payment
+// from another payer is often unrelated, as many people pay a shop the same sum. It counts if there is
+// a memo and only one such payer, or if that payer paid this very reference of this run.
 type comparison struct {
 	*search
 	ownRows  map[string]*Row // by the ids of their payments
 	payersOf map[likeness]*likePayers
-	// Doubts are rows with a like payment from another payer, who can be asked or can't.
+	// These rows match a payment from another payer, whose keys the token can or can't look up.
 	askable, unaskable []doubt
 	// oneMemo has the rows that differ from a payment of their own payer only in that one of the two has no memo.
 	oneMemo []doubt
@@ -177,8 +177,8 @@ func (c *comparison) refuseRepeatedSheet(sampled int) {
 	}
 }
 
-// refuseMajorities judges by numbers where one match could be chance: a payer's doubtful
-// rows are duplicates if they are most of its unpaid ones, and repeat one payer's payments.
+// refuseMajorities decides by counting where a single match could be chance. A payer's doubtful rows
+// are duplicates if they are most of its unpaid rows, and all repeat one payer's payments.
 func (c *comparison) refuseMajorities(doubts []doubt, rows []*Row) {
 	if len(doubts) == 0 {
 		return

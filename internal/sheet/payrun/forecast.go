@@ -99,7 +99,7 @@ func (r *Run) readAccounts(ctx context.Context, rows []*Row) (map[sighting]*api.
 	group.SetLimit(forecastReaders)
 	for i, s := range wanted {
 		group.Go(func() (err error) {
-			balances[i], err = inTurn(ctx, r.Outposts[s.at].GetBalance, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
+			balances[i], err = retryRateLimited(ctx, r.Outposts[s.at].GetBalance, &api.GetBalanceRequest{Account: r.Network.FormatAccount(s.account)})
 			if client.Reason(err) == api.ReasonNotFound {
 				balances[i], err = nil, nil
 			}

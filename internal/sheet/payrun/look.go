@@ -21,7 +21,7 @@ const lookers = 8
 
 var errShort = errors.New("the outpost did not answer every row")
 
-// recall settles the rows that earlier runs have, and marks the others as New, at their first unused key.
+// recall settles the rows that earlier runs have settled. It sets the others to New, at their first unused key.
 func (r *Run) recall(ctx context.Context, rows []*Row, advance func(rows int)) error {
 	// A row whose payer has changed is looked for under the old one first.
 	var probes []*Row
@@ -116,20 +116,20 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row,
 				slab[i].Payer, request.Keys[i] = r.Network.FormatAccount(row.From), &slab[i]
 				fill(row, &slab[i])
 			}
-			response, err := inTurn(ctx, r.Outposts[home].LookUpKeys, request)
+			response, err := retryRateLimited(ctx, r.Outposts[home].LookUpKeys, request)
 			if err == nil && len(response.Results) != len(request.Keys) {
 				return errShort
 			}
 			copy(results[first:], response.GetResults())
-			r.note(home, response)
+			r.recordLookUp(home, response)
 			return err
 		})
 	}
 	return results, group.Wait()
 }
 
-// note keeps what a look-up tells of the whole run.
-func (r *Run) note(home entry.Outpost, response *api.LookUpKeysResponse) {
+// recordLookUp keeps the parts of a look-up's answer that concern the whole run.
+func (r *Run) recordLookUp(home entry.Outpost, response *api.LookUpKeysResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.keysLost[home] = r.keysLost[home] || response.GetKeysLostUntil() != nil

@@ -30,7 +30,7 @@ type Payers struct {
 	of     map[chainID]entry.Account
 	// log is the file's content. A chain's last record is the one that counts.
 	log []byte
-	// Of has the log's first indexed bytes. A run that has sent its rows never needs the rest.
+	// The map covers only log[:indexed]. A run that has sent its rows never needs the rest.
 	saved, indexed int
 }
 

@@ -16,8 +16,9 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// A sheet is reserved for this period of mission time and the next, so two runs that start less than a
-// period apart need a key in common. Both periods together are shorter than the search for duplicates looks back.
+// A sheet is reserved for the current period of mission time and the next, so two runs that start less
+// than a period apart compete for at least one key. The search for duplicates looks back further than
+// both periods together.
 const reservationPeriod = RecentDays / 2 * 24 * time.Hour
 
 // reservation keeps other runs from paying the same rows at one outpost while no search could find them yet.
@@ -61,8 +62,9 @@ func (r *Run) reservations(rows []*Row) (all []*reservation) {
 	return all
 }
 
-// reserve refuses the New rows that another run has reserved. With take, it reserves them for this run otherwise.
-// Every run goes through outposts and periods in one order and stops at the first that it can't have, so one run gets them all.
+// reserve refuses the New rows that another run has reserved. If take is set, it reserves the others
+// for this run. Every run goes through outposts and periods in the same order, and stops at the first
+// that it can't have, so one run gets them all.
 func (r *Run) reserve(ctx context.Context, all []*reservation, take bool) (stuck error) {
 	for _, v := range all {
 		switch ours, err := r.reserveAt(ctx, v, take); {
@@ -78,7 +80,7 @@ func (r *Run) reserve(ctx context.Context, all []*reservation, take bool) (stuck
 }
 
 func (r *Run) reserveAt(ctx context.Context, v *reservation, take bool) (ours bool, _ error) {
-	status, err := inTurn(ctx, v.outpost.GetStatus, &api.GetStatusRequest{})
+	status, err := retryRateLimited(ctx, v.outpost.GetStatus, &api.GetStatusRequest{})
 	if err != nil {
 		return false, err
 	}
@@ -91,7 +93,7 @@ func (r *Run) reserveAt(ctx context.Context, v *reservation, take bool) (ours bo
 			}
 		}
 		payer := r.Network.FormatAccount(v.payer)
-		response, err := inTurn(ctx, v.outpost.LookUpKeys, &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: payer, Key: key}, {Payer: payer, Key: key + releaseSuffix}}})
+		response, err := retryRateLimited(ctx, v.outpost.LookUpKeys, &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: payer, Key: key}, {Payer: payer, Key: key + releaseSuffix}}})
 		switch results := response.GetResults(); {
 		case err != nil:
 			return false, err
@@ -140,7 +142,7 @@ func unpayable(payer entry.Account, memo string) sheet.Payment {
 // useUp records the reservation's marker under a key, unless the key has an answer.
 func (r *Run) useUp(ctx context.Context, v *reservation, key string) error {
 	marker, payer := v.marker(), r.Network.FormatAccount(v.payer)
-	_, err := inTurn(ctx, v.outpost.Pay, &api.Payment{Key: key, From: payer, To: payer, AmountMinor: int64(marker.Amount), Memo: marker.Memo})
+	_, err := retryRateLimited(ctx, v.outpost.Pay, &api.Payment{Key: key, From: payer, To: payer, AmountMinor: int64(marker.Amount), Memo: marker.Memo})
 	if client.Reason(err) == api.ReasonKeyReused {
 		return nil
 	}

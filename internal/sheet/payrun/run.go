@@ -117,7 +117,7 @@ const (
 	Paying   Stage = "Paying"
 )
 
-// Run is one go at a sheet.
+// Run is one attempt at paying a sheet.
 type Run struct {
 	Name    string
 	Network *network.Network
@@ -286,8 +286,8 @@ func (r *Run) claim(ctx context.Context, rows []*Row) (ready []*Row, err error) 
 	var closing []*Row
 	for _, row := range rows {
 		if old := r.earlierPayer(row); old != row.From && row.Status == Unsettled {
-			// An attempt by the old payer may still be on its way, so looking is not
-			// enough. This one takes its key.
+			// An attempt by the old payer may still be on its way, so a look-up is not enough. This request uses
+			// up that attempt's key.
 			closers[row] = &Row{chain: row.chain, Payment: unpayable(old, "")}
 			closing = append(closing, closers[row])
 		}

@@ -157,7 +157,7 @@ func (s *search) searchAt(ctx context.Context, at, stream entry.Outpost) error {
 	}
 	for request.Digests = range slices.Chunk(s.digests, api.MaxDigests) {
 		for more := true; more; more = request.Page != "" {
-			page, err := inTurn(ctx, s.Outposts[at].FindPayments, request)
+			page, err := retryRateLimited(ctx, s.Outposts[at].FindPayments, request)
 			if err == nil {
 				err = s.keep(page.Entries)
 			}

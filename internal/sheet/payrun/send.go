@@ -34,14 +34,14 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 		settleAll(rows, Unsettled, "", "")
 		response, err := s.Outposts[rows[0].From.Home()].PayBatch(ctx, s.request(rows))
 		switch wait := client.RetryAfter(err); {
-		case wait > longestTurn && len(rows) > 1 && !s.atomic:
+		case wait > longestShareWait && len(rows) > 1 && !s.atomic:
 			// A batch is admitted whole, and smaller ones keep the money moving.
 			if err := s.send(ctx, rows[:len(rows)/2]); err != nil {
 				return err
 			}
 			rows = rows[len(rows)/2:]
 			continue
-		case waitTurn(ctx, err):
+		case waitForShare(ctx, err):
 			continue
 		case err != nil:
 			return err

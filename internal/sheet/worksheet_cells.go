@@ -7,7 +7,8 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// Looking at single cells loads the whole worksheet, so these checks do it only for a cause.
+// Reading single cells loads the whole worksheet, so these checks do it only when there is reason to
+// suspect a row.
 
 // struckStyles gives the workbook's styles that strike text through.
 func struckStyles(book *excelize.File) map[int]bool {

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+type restoreBackupCommand struct {
+	From      string `arg:"" optional:"" help:"A folder that 'backup create' wrote, or a stopped replica's data folder."`
+	FromPeers bool   `help:"Use no backup. The other outposts give back all that they received."`
+	localReplica
+	KeepTokens bool     `help:"Leave the backup's tokens working. Safe only if --revoke names all that were revoked since."`
+	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
+	consent
+}
+
+func (*restoreBackupCommand) Help() string {
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Any backup of the outpost will do, and the newest loses least. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
+
+Examples:
+
+	meridian backup restore /backups/mars-monday --dir /var/lib/meridian --keep-tokens --revoke 3f9c2a71d04be815
+	meridian backup restore /var/lib/meridian/data --dir /var/lib/meridian
+	meridian backup restore --from-peers --dir /var/lib/meridian`
+}
+
+const restoreWarning = `This starts %s again from %s. Of what it did after that:
+  - Entries that no other outpost received are lost, acknowledged or not.
+  - The others come back without their keys. For 60 days, a request that repeats
+    one is answered with possible_duplicate, and moves no money.
+  - Refusals are forgotten, so a retry of one is decided afresh.
+  - Revocations are forgotten. So every token but the admin folder's is ended,
+    unless it is in the backup and you give --keep-tokens.
+Conjunction plans that are not yet promised are dropped. No outpost makes anything
+new final until all of them have agreed where the old stream ends.
+Restore %[1]s?`
+
+// source reads the backup, if there is one, and says in words what the restore starts from.
+func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, what string, err error) {
+	if c.FromPeers {
+		return folder.Backup{Outpost: r.Network.Name(r.Home)}, "the network's opening balances", nil
+	}
+	if b, err = r.ReadBackup(c.From); b.Made.IsZero() {
+		return b, "the data in " + c.From, err
+	}
+	return b, "its backup of " + words.Time(b.Made), err
+}
+
+func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
+	if c.FromPeers == (c.From != "") {
+		return usagef("give either a backup's folder or --from-peers")
+	}
+	if c.FromPeers && c.KeepTokens {
+		return usagef("--keep-tokens needs a backup, since peers have no record of this outpost's tokens")
+	}
+	command, err := c.firstCommand()
+	if err != nil {
+		return err
+	}
+	r, err := c.load(ctx, env)
+	if err != nil {
+		return err
+	}
+	b, source, err := c.source(r)
+	if err != nil {
+		return err
+	}
+	unlock, err := folder.Lock(r.Dir)
+	if err != nil {
+		return fmt.Errorf("%w; stop every replica of %s first", err, b.Outpost)
+	}
+	defer unlock()
+	if name := servingReplica(ctx, r); name != "" {
+		return fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, b.Outpost, r.Name())
+	}
+	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
+		return err
+	}
+	aside, err := r.Restore(b, command)
+	if err != nil {
+		return err
+	}
+	return env.Print(backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, func(w io.Writer) {
+		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
+		c.printTokenSteps(w, b.Outpost)
+		if aside != "" {
+			fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", aside)
+			fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(aside), shellQuote(r.Dir))
+		}
+	})
+}
+
+func (c *restoreBackupCommand) printTokenSteps(w io.Writer, outpost string) {
+	ended := "Every token that " + outpost + " has issued is ended."
+	if c.KeepTokens {
+		ended = "Tokens issued after the backup are ended, and so are those of lost accounts."
+	}
+	fmt.Fprintln(w, ended, "Replace them with `meridian token issue`.")
+	fmt.Fprintln(w, "The admin folder's tokens still work. If you ever revoked one, do so again as soon as the replicas are up:")
+	fmt.Fprintf(w, "  meridian token revoke admin/%s.token\n", outpost)
+	fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
+}
+
+func (c *restoreBackupCommand) firstCommand() ([]byte, error) {
+	restore := &ledger.Restore{Life: closing.NewLife(rand.Uint64()), Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
+	for _, text := range c.Revoke {
+		id, err := token.ParseID(strings.TrimSpace(text))
+		if err != nil {
+			return nil, usagef("--revoke: %w", err)
+		}
+		restore.Revoke = append(restore.Revoke, ledger.TokenID(id))
+	}
+	return (&ledger.Control{Restore: restore}).Command(ledger.NewestFormat, 0) // the outpost's clock is not this machine's to set
+}

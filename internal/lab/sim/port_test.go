@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// port is one process's end of the networks.
+type port struct {
+	from    *machine
+	process *loop.Process
+}
+
+func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
+	w := p.from.w
+	if p.from.process != p.process {
+		return
+	}
+	if w.tamper != nil {
+		msg = w.tamper(w.outposts[p.from.home][to], msg)
+	}
+	send := func() {
+		p.from.tell(w.outposts[p.from.home][to], func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
+	}
+	if w.rand.Float64() >= w.peerLoss {
+		send()
+	}
+	if w.peerEcho > 0 && w.rand.Float64() < w.peerEcho {
+		w.sim.After(w.upTo(pick(w.sim, 5*ms, 100*ms, 3*time.Second)), send)
+	}
+}
+
+func (m *machine) tell(peer *machine, arrive func(*raftgroup.Group)) {
+	if !m.mute && !peer.deaf {
+		peer.receive(100*time.Microsecond+m.w.upTo(20*time.Microsecond), func(r *replica.Replica) { arrive(r.Group()) })
+	}
+}
+
+func (p port) sendDatagram(id network.LinkID, datagram []byte) {
+	w := p.from.w
+	if p.from.process != p.process || slices.Contains(w.severed, id) {
+		return
+	}
+	if w.tap != nil {
+		w.tap(id, datagram)
+	}
+	now := w.net.Mission(w.sim.Now())
+	for _, arrival := range w.links[id].Send(nil, now, len(datagram)) {
+		w.inject(id.To, w.net.Wall(arrival.At-now), arrival.Copy(datagram))
+	}
+}
+
+// inject hands a datagram to every replica of an outpost.
+func (w *world) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
+	for _, m := range w.outposts[to] {
+		m.receive(delay, func(r *replica.Replica) {
+			if w.sim.Now() >= m.missesUntil {
+				r.DeliverDatagram(datagram)
+			}
+		})
+	}
+}
