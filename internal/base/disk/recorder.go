@@ -126,18 +126,18 @@ type recordedFile struct {
 
 // Write sums data first, since a vfs.File may change it.
 func (f *recordedFile) Write(data []byte) (int, error) {
-	f.note(f.offset, data)
+	f.remember(f.offset, data)
 	n, err := f.File.Write(data)
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *recordedFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.note(offset, data)
+	f.remember(offset, data)
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *recordedFile) note(offset int64, data []byte) {
+func (f *recordedFile) remember(offset int64, data []byte) {
 	w, ws := write{offset, offset + int64(len(data)), Sum(data)}, f.writes
 	f.mu.Lock()
 	defer f.mu.Unlock()

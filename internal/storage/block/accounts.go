@@ -12,12 +12,12 @@ const (
 	accountRanked  = accountRegular + maxRegulars // plus a bucket, of the rank in the model, less one
 	accountSame    = accountRanked + 32           // as the entry before
 	accountNext    = accountSame + 1              // one more than the entry before
-	accountRepeat  = accountNext + 1              // plus a bucket, of the place among the block's spelt accounts
-	accountSpelt   = accountRepeat + 26           // plus the home; the number follows
-	accountEnd     = accountSpelt + entry.MaxOutposts
+	accountRepeat  = accountNext + 1              // plus a bucket, of the place among the block's literal accounts
+	accountLiteral = accountRepeat + 26           // plus the home; the number follows
+	accountEnd     = accountLiteral + entry.MaxOutposts
 )
 
-// A spelt number is below its home's limit. That is sent with the block's first
+// A literal number is below its home's limit. That is sent with the block's first
 // such number, as a small float.
 const (
 	limitShiftBits    = 5
@@ -28,7 +28,7 @@ const (
 const popular = 64
 
 func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
-	e.spelt.reset(2 * len(entries))
+	e.literals.reset(2 * len(entries))
 	e.highest, e.limits = [entry.MaxOutposts]uint32{}, homeLimits{}
 	payers, payees := e.accounts[0][:len(entries)], e.accounts[1][:len(entries)]
 	for i := range entries {
@@ -87,7 +87,7 @@ func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, rank
 }
 
 func (e *encoder) putUnranked(a entry.Account) (symbol byte) {
-	if place, known := e.spelt.add(a); known {
+	if place, known := e.literals.add(a); known {
 		return accountRepeat + e.extra.putNumber(uint64(place-1))
 	}
 	home := a.Home()
@@ -98,7 +98,7 @@ func (e *encoder) putUnranked(a entry.Account) (symbol byte) {
 		e.limits[home] = (mantissa + 1) << shift
 	}
 	e.extra.putBelow(uint64(a.Number()), e.limits[home])
-	return accountSpelt + byte(home)
+	return accountLiteral + byte(home)
 }
 
 // homeLimits has zero for a home whose limit has not been sent.
@@ -111,27 +111,27 @@ func (e *encoder) stale(entries []entry.Entry) bool {
 		sample = 512
 		rare   = accountRanked + 18 // ranks beyond 512
 	)
-	e.spelt.reset(2 * sample)
+	e.literals.reset(2 * sample)
 	repeats := 0
-	note := func(symbol byte, a entry.Account) {
+	count := func(symbol byte, a entry.Account) {
 		if symbol >= rare && symbol < accountSame {
-			if _, known := e.spelt.add(a); known {
+			if _, known := e.literals.add(a); known {
 				repeats++
 			}
 		}
 	}
 	for i := max(len(entries)-sample, 0); i < len(entries); i++ {
-		note(e.columns[payerColumn][i], entries[i].From)
-		note(e.columns[payeeColumn][i], entries[i].To)
+		count(e.columns[payerColumn][i], entries[i].From)
+		count(e.columns[payeeColumn][i], entries[i].To)
 	}
 	return repeats > sample/8
 }
 
 var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
 
-// takeAccounts works in passes for the same reason as roster.findAll.
+// takeAccounts works in passes for the same reason as rankTable.findAll.
 func (d *decoder) takeAccounts(entries []entry.Entry, m *Model) {
-	d.spelt, d.limits = d.spelt[:0], homeLimits{}
+	d.literals, d.limits = d.literals[:0], homeLimits{}
 	accounts, regularsAt := d.accounts[:len(entries)], d.regularsAt[:len(entries)]
 
 	column := d.columns[payerColumn][:len(entries)]
@@ -182,19 +182,19 @@ func (d *decoder) takeUnranked(symbol byte, last entry.Account) entry.Account {
 	switch {
 	case symbol < accountRepeat:
 		return last + entry.Account(symbol-accountSame)
-	case symbol < accountSpelt:
-		if place := d.takeNumber(symbol - accountRepeat); place < uint64(len(d.spelt)) {
-			return d.spelt[place]
+	case symbol < accountLiteral:
+		if place := d.takeNumber(symbol - accountRepeat); place < uint64(len(d.literals)) {
+			return d.literals[place]
 		}
 	case symbol < accountEnd:
-		home := entry.Outpost(symbol - accountSpelt)
+		home := entry.Outpost(symbol - accountLiteral)
 		if d.limits[home] == 0 {
 			shift := d.take(limitShiftBits)
 			d.limits[home] = (d.take(limitMantissaBits) + 1) << shift
 		}
 		if number := d.takeBelow(d.limits[home]); number <= entry.MaxAccountNumber {
-			d.spelt = append(d.spelt, entry.NewAccount(home, uint32(number)))
-			return d.spelt[len(d.spelt)-1]
+			d.literals = append(d.literals, entry.NewAccount(home, uint32(number)))
+			return d.literals[len(d.literals)-1]
 		}
 	}
 	d.failed = true

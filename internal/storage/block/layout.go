@@ -38,7 +38,7 @@ type encoder struct {
 	ranks    [2][Size]rank
 	lists    [Size]regularList
 	unranked [Size]uint16
-	spelt    roster
+	literals rankTable
 	highest  [entry.MaxOutposts]uint32
 	limits   homeLimits
 
@@ -95,7 +95,7 @@ type decoder struct {
 
 	accounts   [Size]entry.Account
 	regularsAt [Size]uint32
-	spelt      []entry.Account
+	literals   []entry.Account
 	limits     homeLimits
 
 	templates   [][]byte

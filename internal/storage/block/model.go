@@ -23,7 +23,7 @@ const (
 
 // Model is what a Trainer learnt of a stream. It is safe for concurrent use.
 type Model struct {
-	payers, payees roster // most used first
+	payers, payees rankTable // most used first
 	// The payer of rank r has the payees regulars[regularsAt[r]:regularsAt[r+1]].
 	// Padding lets the decoder read any place of any payer unchecked.
 	regularsAt []uint32
@@ -38,8 +38,8 @@ type Model struct {
 
 // noModel knows nothing, so plain blocks need no code of their own.
 var noModel = &Model{
-	payers:     roster{accounts: []entry.Account{0}},
-	payees:     roster{accounts: []entry.Account{0}},
+	payers:     rankTable{accounts: []entry.Account{0}},
+	payees:     rankTable{accounts: []entry.Account{0}},
 	regularsAt: []uint32{0, 0},
 	regulars:   make([]rank, maxRegulars),
 }
@@ -70,18 +70,18 @@ func (m *Model) findRegulars(places []byte, lists []regularList, payees []rank) 
 		places[i] = byte(m.regulars[l.start] + m.regulars[l.end])
 	}
 	for i, l := range lists {
-		list, wanted := (*[maxRegulars]rank)(m.regulars[l.start:]), uint64(payees[i])*lanes
+		list, wanted := (*[maxRegulars]rank)(m.regulars[l.start:]), uint64(payees[i])*eachRank
 		found := matches(list[0:4], wanted) | matches(list[4:8], wanted)<<4 | matches(list[8:12], wanted)<<8 | matches(list[12:16], wanted)<<12
 		places[i] = byte(bits.TrailingZeros64(found&(1<<((l.end-l.start)&63)-1) | 1<<maxRegulars))
 	}
 }
 
-const lanes = 0x0001_0001_0001_0001
+const eachRank = 0x0001_0001_0001_0001
 
 // matches gives four bits, of which the lowest set marks the first rank that is wanted.
 func matches(four []rank, wanted uint64) uint64 {
 	x := wanted ^ (uint64(four[0]) | uint64(four[1])<<16 | uint64(four[2])<<32 | uint64(four[3])<<48)
-	return (x - lanes) &^ x & (lanes << 15) * (1 | 1<<15 | 1<<30 | 1<<45) >> 60
+	return (x - eachRank) &^ x & (eachRank << 15) * (1 | 1<<15 | 1<<30 | 1<<45) >> 60
 }
 
 // MarshalBinary gives the model's stored form, without a checksum. It never fails.

@@ -24,7 +24,7 @@ const (
 // Trainer derives a model from blocks. It counts the first maxRank payers and
 // payees that it meets: a busy account shows up early, and memory stays bounded.
 type Trainer struct {
-	payers, payees roster
+	payers, payees rankTable
 	waiting        [2][]entry.Account // payers and payees that are not in a chunk yet
 	chunks         []chunk
 	count          int // payments
@@ -32,7 +32,7 @@ type Trainer struct {
 	memo           []byte
 }
 
-// chunk is some payments, by the ranks of the trainer's rosters.
+// chunk is some payments, by the ranks of the trainer's rank tables.
 type chunk struct{ payers, payees []rank }
 
 // NewTrainer starts a model.
@@ -133,7 +133,7 @@ func (t *Trainer) groupByPayer() [][]rank {
 	return paid
 }
 
-// byUse orders a roster's ranks, most used first and then by account.
+// byUse orders a rankTable's ranks, most used first and then by account.
 func byUse(accounts []entry.Account, use []uint32) []rank {
 	order := make([]rank, len(accounts)-1)
 	for i := range order {

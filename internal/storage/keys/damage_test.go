@@ -40,7 +40,7 @@ func inspect(t *testing.T, fs vfs.FS, manifest []byte, items []item) (reported b
 			}
 		}
 		for f := range s.indexes {
-			for _, c := range s.indexes[f].chapters {
+			for _, c := range s.indexes[f].sections {
 				c.heat = 100
 			}
 		}
@@ -96,7 +96,7 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 func TestZeroedFilterLineIsDamage(t *testing.T) {
 	fs, from, manifest, _ := smallStore(t)
 	s := open(t, fs, Options{}, manifest)
-	c := s.tables[0].chapters[0]
+	c := s.tables[0].sections[0]
 	must(t, s.Close())
 	data := readFile(t, fs, c.table.name())
 	clear(data[c.filterOffset():][:lineSize])

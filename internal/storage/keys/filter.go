@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 )
 
-// A chapter's filter is a split-block Bloom filter. A key picks one line, and
+// A section's filter is a split-block Bloom filter. A key picks one line, and
 // sets one bit in each of the line's words. The nth words of all lines are a
 // plane, which by itself turns away over half of the absent keys. So memory
 // can hold any number of planes, and is about as well used whichever that is.
@@ -40,7 +40,7 @@ func (p *probe) passes(line []uint64) bool {
 	return missing == 0
 }
 
-// A filter is the first planes of a chapter's filter, line by line.
+// A filter is the first planes of a section's filter, line by line.
 type filter struct {
 	words  []uint64
 	planes int

@@ -114,7 +114,7 @@ func FuzzContents(f *testing.F) {
 		tab := &table{file: good.file, extent: e}
 		expectRefusal(t, tab.parseContents(data))
 		var r reader
-		for _, c := range tab.chapters {
+		for _, c := range tab.sections {
 			expectRefusal(t, r.check(c))
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"math/bits"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -121,49 +120,6 @@ func readText(k Key, src []byte) (Key, []byte, error) {
 	return k, src[k.form:], nil
 }
 
-func hasHexLetter(x uint64) bool { return x&(x<<1|x<<2)&0x8888888888888888 != 0 }
-
-// Flags beside a digit's value in hexDigits.
-const (
-	hexLower = 0x10 << iota
-	hexUpper
-	hexInvalid
-)
-
-var hexDigits = func() (table [256]byte) {
-	for c := range table {
-		table[c] = hexInvalid
-	}
-	for d := range byte(10) {
-		table['0'+d] = d
-	}
-	for d := range byte(6) {
-		table['a'+d], table['A'+d] = 10+d|hexLower, 10+d|hexUpper
-	}
-	return table
-}()
-
-// parseUUID accepts only hyphenated UUIDs in one case, whose text follows from
-// their bits and form.
-func parseUUID[T string | []byte](text T) (id [uuidBytes]byte, form uint8, ok bool) {
-	if len(text) != uuidLength || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
-		return id, 0, false
-	}
-	var seen byte
-	for i, at := range [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
-		a, b := hexDigits[text[at]], hexDigits[text[at+1]]
-		id[i] = a<<4 | b&0xf
-		seen |= a | b
-	}
-	switch seen &^ 0xf {
-	case 0, hexLower:
-		return id, formLowerUUID, true
-	case hexUpper:
-		return id, formUpperUUID, true
-	}
-	return id, 0, false
-}
-
 // A family is a kind of key with tables of its own, so that random keys don't
 // make time-ordered ones overlap.
 type family uint8
@@ -208,30 +164,4 @@ func (k *Key) compare(o *Key) int {
 // less is compare with the usual case inlined.
 func (k *Key) less(o *Key) bool {
 	return k.words[0] < o.words[0] || k.words[0] == o.words[0] && k.compare(o) < 0
-}
-
-// A hasher places keys in memtables and filters. It is part of the disk format.
-type hasher struct{ a, b uint64 }
-
-const (
-	mixA = 0x9e3779b97f4a7c15
-	mixB = 0xd6e8feb86659fd93
-)
-
-func newHasher(seed uint64) hasher {
-	a := mix(seed^mixA, mixB)
-	return hasher{a, mix(a^mixB, mixA)}
-}
-
-func mix(x, y uint64) uint64 {
-	hi, lo := bits.Mul64(x, y)
-	return hi ^ lo
-}
-
-func (h hasher) hash(k *Key) uint64 {
-	sum := mix(k.words[0]^h.a, k.words[1]^h.b)
-	for _, word := range k.words[2:wordsOf(k.form)] {
-		sum = mix(sum^h.a, word^h.b)
-	}
-	return mix(sum^uint64(k.scope)<<8^uint64(k.form), mixA)
 }

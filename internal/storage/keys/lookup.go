@@ -1,6 +1,6 @@
 package keys
 
-// One look-up in heatSample counts towards chapters' heat.
+// One look-up in heatSample counts towards sections' heat.
 const heatSample = 16
 
 // A searcher is one goroutine's working space for look-ups.
@@ -13,19 +13,19 @@ type searcher struct {
 	// Keys that are replayed in order meet the same directory and page many times.
 	lines, directories, pages reader
 
-	probe     probe
-	asks      []ask
-	lineReads int64
-	touched   uint64 // keeps the compiler from dropping the loads
+	probe      probe
+	candidates []candidate
+	lineReads  int64
+	touched    uint64 // keeps the compiler from dropping the loads
 }
 
 func newSearcher() *searcher {
 	return &searcher{directories: reader{keeps: true}, pages: reader{keeps: true}}
 }
 
-// An ask is a chapter that may hold a key, and the key's line of its filter.
-type ask struct {
-	chapter *chapter
+// An ask is a section that may hold a key, and the key's line of its filter.
+type candidate struct {
+	section *section
 	line    []uint64
 }
 
@@ -67,15 +67,15 @@ func (s *Store) endSearch(w *searcher) {
 
 // search looks everywhere but in the active memtable.
 func (s *Store) search(w *searcher, k *Key, hash uint64) (Record, bool, error) {
-	defer w.dropAsks()
+	defer w.dropCandidates()
 	s.gather(w, k, hash)
 	w.touchLines()
-	return s.check(w, w.asks, k, hash)
+	return s.check(w, w.candidates, k, hash)
 }
 
-// gather adds the chapters whose span includes k to w.asks.
+// gather adds the sections whose span includes k to w.candidates.
 func (s *Store) gather(w *searcher, k *Key, hash uint64) {
-	asks := w.asks
+	candidates := w.candidates
 	for _, c := range s.indexes[k.family()].candidates(k) {
 		if c.last.less(k) {
 			continue
@@ -83,29 +83,29 @@ func (s *Store) gather(w *searcher, k *Key, hash uint64) {
 		if hash%heatSample == 0 {
 			c.probes.Add(1)
 		}
-		asks = append(asks, ask{c, c.filter.line(lineOf(hash, c.lines))})
+		candidates = append(candidates, candidate{c, c.filter.line(lineOf(hash, c.lines))})
 	}
-	w.asks = asks
+	w.candidates = candidates
 }
 
-// dropAsks leaves no pointer behind to keep a discarded filter alive.
-func (w *searcher) dropAsks() {
-	clear(w.asks)
-	w.asks = w.asks[:0]
+// dropCandidates leaves no pointer behind to keep a discarded filter alive.
+func (w *searcher) dropCandidates() {
+	clear(w.candidates)
+	w.candidates = w.candidates[:0]
 }
 
 func (w *searcher) touchLines() {
 	var sum uint64
-	for _, a := range w.asks {
-		if n := len(a.line); n > 0 {
-			sum += a.line[0] + a.line[n-1] // it may lie across two cache lines
+	for _, c := range w.candidates {
+		if n := len(c.line); n > 0 {
+			sum += c.line[0] + c.line[n-1] // it may lie across two cache lines
 		}
 	}
 	w.touched = sum
 }
 
-// check looks for k in the frozen memtables and in the chapters gathered for it.
-func (s *Store) check(w *searcher, asks []ask, k *Key, hash uint64) (Record, bool, error) {
+// check looks for k in the frozen memtables and in the sections gathered for it.
+func (s *Store) check(w *searcher, candidates []candidate, k *Key, hash uint64) (Record, bool, error) {
 	if s.closed {
 		return Record{}, false, errClosed
 	}
@@ -114,22 +114,22 @@ func (s *Store) check(w *searcher, asks []ask, k *Key, hash uint64) (Record, boo
 			return r, true, nil
 		}
 	}
-	if len(asks) > 0 {
+	if len(candidates) > 0 {
 		w.probe.set(hash)
 	}
-	for _, a := range asks {
-		if !w.probe.passes(a.line) {
+	for _, c := range candidates {
+		if !w.probe.passes(c.line) {
 			continue
 		}
-		if r, ok, err := w.searchDisk(a.chapter, k, hash); ok || err != nil {
+		if r, ok, err := w.searchDisk(c.section, k, hash); ok || err != nil {
 			return r, ok, err
 		}
 	}
 	return Record{}, false, nil
 }
 
-// searchDisk looks in a chapter whose planes in memory have admitted k.
-func (w *searcher) searchDisk(c *chapter, k *Key, hash uint64) (Record, bool, error) {
+// searchDisk looks in a section whose planes in memory have admitted k.
+func (w *searcher) searchDisk(c *section, k *Key, hash uint64) (Record, bool, error) {
 	if c.filter.planes < planes {
 		w.lineReads++
 		line, err := w.lines.readLine(c, lineOf(hash, c.lines))
@@ -141,7 +141,7 @@ func (w *searcher) searchDisk(c *chapter, k *Key, hash uint64) (Record, bool, er
 }
 
 // find looks for k in c's pages.
-func (w *searcher) find(c *chapter, k *Key) (Record, bool, error) {
+func (w *searcher) find(c *section, k *Key) (Record, bool, error) {
 	if err := w.directories.readDirectory(c); err != nil {
 		return Record{}, false, err
 	}

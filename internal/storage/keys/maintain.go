@@ -6,7 +6,7 @@ import (
 )
 
 // Maintain does one bounded piece of work: it writes a frozen memtable, loads
-// some filters, or writes one chapter of a merge. It reports whether to call
+// some filters, or writes one section of a merge. It reports whether to call
 // again at once. Merges keep pace with Put, so it may be called as often as is
 // convenient. Calls may overlap, and then take turns. After an error the store
 // must be reopened.
@@ -17,9 +17,9 @@ func (s *Store) Maintain() (more bool, err error) {
 		return false, s.failed
 	}
 	if s.lineReads.Load() >= int64(s.options.MemtableKeys/2) && len(s.resizes) == 0 {
-		s.shareMemory()
+		s.planFilterMemory()
 	}
-	s.credit += idlePace
+	s.mergeBudget += idlePace
 	switch {
 	case s.oldestFrozen() != nil:
 		err = s.flush()
@@ -73,7 +73,7 @@ func (s *Store) flush() error {
 	}
 	s.mu.Unlock()
 
-	s.shareMemory()
+	s.planFilterMemory()
 	return s.planMerges()
 }
 
@@ -86,7 +86,7 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 		}
 		s.open[f], s.tables = t, append(s.tables, t)
 	}
-	for part := range slices.Chunk(order, s.builder.chapterKeys) {
+	for part := range slices.Chunk(order, s.builder.sectionKeys) {
 		for ranks := range slices.Chunk(part, window) {
 			s.touched = m.touchRows(ranks)
 			for _, rank := range ranks {
@@ -97,14 +97,14 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 		if err != nil {
 			return err
 		}
-		// New chapters are the likeliest to be asked, whatever the keys.
+		// New sections are the likeliest to be asked, whatever the keys.
 		c.filter = filter{words: slices.Clone(s.builder.filter.words), planes: planes}
 		c.heat = max(float32(c.keys)/heatSample, 1)
 	}
 	if err := t.writeContents(); err != nil {
 		return err
 	}
-	if len(t.chapters) >= maxFlushedChapters || s.untidy(t) {
+	if len(t.sections) >= maxFlushedSections || s.fragmented(t) {
 		s.open[f] = nil
 	}
 	s.publish(f)

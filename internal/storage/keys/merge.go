@@ -9,14 +9,14 @@ import (
 // maxMerges may be under way at once, so that small ones can overtake a long one.
 const maxMerges = 8
 
-// A merge rewrites some tables as one, a chapter at a time. Look-ups use the
+// A merge rewrites some tables as one, a section at a time. Look-ups use the
 // inputs until it is complete.
 type merge struct {
 	inputs  []*table
 	output  *table
 	left    int        // keys not yet written
-	waiting []*chapter // not yet reached, by first key
-	heap    []head     // the chapters being read, lowest key first
+	waiting []*section // not yet reached, by first key
+	heap    []head     // the sections being read, lowest key first
 }
 
 // A head is a cursor with a copy of its key's first word, which nearly always
@@ -44,18 +44,18 @@ func (s *Store) startMerge(inputs []*table) error {
 	for _, t := range inputs {
 		t.merging = true
 		m.left += t.keys
-		m.waiting = append(m.waiting, t.chapters...)
+		m.waiting = append(m.waiting, t.sections...)
 	}
 	slices.SortFunc(m.waiting, byFirstKey)
 	s.merges = append(s.merges, m)
 	return nil
 }
 
-// stepMerge writes one chapter of the merge that is nearest its end.
+// stepMerge writes one section of the merge that is nearest its end.
 func (s *Store) stepMerge() error {
 	m := slices.MinFunc(s.merges, func(a, b *merge) int { return cmp.Compare(a.left, b.left) })
 	for !s.builder.full() && !m.done() {
-		if err := m.pop(&s.rewriting, s.builder.next()); err != nil {
+		if err := m.pop(&s.workReader, s.builder.next()); err != nil {
 			return err
 		}
 	}
@@ -64,7 +64,7 @@ func (s *Store) stepMerge() error {
 		return err
 	}
 	m.left -= c.keys
-	s.credit -= c.keys
+	s.mergeBudget -= c.keys
 	if m.done() {
 		return s.finishMerge(m)
 	}
@@ -76,7 +76,7 @@ func (m *merge) done() bool { return len(m.heap) == 0 && len(m.waiting) == 0 }
 // pop moves the lowest remaining item into out.
 func (m *merge) pop(r *reader, out *item) error {
 	for len(m.waiting) > 0 && (len(m.heap) == 0 || m.waiting[0].first.less(&m.heap[0].item().key)) {
-		if err := m.reach(r); err != nil {
+		if err := m.openNext(r); err != nil {
 			return err
 		}
 	}
@@ -89,7 +89,7 @@ func (m *merge) pop(r *reader, out *item) error {
 			if top, m.heap = m.heap[last], m.heap[:last]; last == 0 {
 				return nil
 			}
-		} else if err := r.turnPage(c); err != nil {
+		} else if err := r.nextPage(c); err != nil {
 			return err
 		}
 	}
@@ -98,13 +98,13 @@ func (m *merge) pop(r *reader, out *item) error {
 	return nil
 }
 
-// reach begins to read the first waiting chapter.
-func (m *merge) reach(r *reader) error {
+// openNext begins to read the first waiting section.
+func (m *merge) openNext(r *reader) error {
 	c, err := r.openCursor(m.waiting[0])
 	if err != nil {
 		return err
 	}
-	if err := r.turnPage(c); err != nil {
+	if err := r.nextPage(c); err != nil {
 		return err
 	}
 	m.waiting = m.waiting[1:]
@@ -143,28 +143,28 @@ func (s *Store) finishMerge(m *merge) error {
 	var err error
 	for _, t := range m.inputs {
 		err = errors.Join(err, t.file.Close())
-		if t.chapters = nil; t.listed == 0 {
+		if t.sections = nil; t.listed == 0 {
 			err = errors.Join(err, s.fs.Remove(t.path))
 		} else {
 			s.retired = append(s.retired, t)
 		}
 	}
-	s.shareMemory()
+	s.planFilterMemory()
 	return errors.Join(err, s.planMerges())
 }
 
-// inheritHeat guesses how often the output's chapters will be asked: a look-up
-// that probed every layer of the inputs will now probe one chapter.
+// inheritHeat guesses how often the output's sections will be asked: a look-up
+// that probed every layer of the inputs will now probe one section.
 func (m *merge) inheritHeat() {
 	var heat float32
 	var layers int
 	for _, t := range m.inputs {
 		layers += t.depth
-		for _, c := range t.chapters {
+		for _, c := range t.sections {
 			heat += c.heat
 		}
 	}
-	for _, c := range m.output.chapters {
-		c.heat = heat / float32(layers*len(m.output.chapters))
+	for _, c := range m.output.sections {
+		c.heat = heat / float32(layers*len(m.output.sections))
 	}
 }

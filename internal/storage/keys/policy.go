@@ -6,12 +6,12 @@ import (
 )
 
 // Every rewrite of a key costs disk bandwidth that the Raft log needs, and
-// every chapter that overlaps a key costs its look-up a probe. These numbers
+// every section that overlaps a key costs its look-up a probe. These numbers
 // have a random key written three times in a store of a hundred million.
 const (
-	// A table made by flushes is closed at maxFlushedChapters. It is closed
+	// A table made by flushes is closed at maxFlushedSections. It is closed
 	// early, and sorted, once maxFlushedDepth of them overlap or are small.
-	maxFlushedChapters = 128
+	maxFlushedSections = 128
 	maxFlushedDepth    = 16
 
 	// fanIn tables of one tier are merged into one of the next.
@@ -26,10 +26,10 @@ const (
 	putStep   = 1024
 )
 
-// untidy reports whether a table is worth rewriting by itself.
-func (s *Store) untidy(t *table) bool {
-	small := t.keys < len(t.chapters)*s.builder.chapterKeys/4
-	return t.depth >= maxFlushedDepth || small && len(t.chapters) >= maxFlushedDepth
+// fragmented reports whether a table is worth workReader by itself.
+func (s *Store) fragmented(t *table) bool {
+	small := t.keys < len(t.sections)*s.builder.sectionKeys/4
+	return t.depth >= maxFlushedDepth || small && len(t.sections) >= maxFlushedDepth
 }
 
 // tier groups tables by size. Its bounds fall well clear of the sizes that
@@ -59,7 +59,7 @@ func (s *Store) pickInputs(f family) []*table {
 		if t.family != f || t.merging || t == s.open[f] {
 			continue
 		}
-		if s.untidy(t) {
+		if s.fragmented(t) {
 			return []*table{t}
 		}
 		tiers[tier(t.keys)] = append(tiers[tier(t.keys)], t)
@@ -101,10 +101,10 @@ func (s *Store) roomFor(inputs []*table) bool {
 // mergeDue reports whether merges have fallen behind their pace.
 func (s *Store) mergeDue() bool {
 	puts := s.puts.Load()
-	s.credit = min(s.credit+mergePace*int(puts-s.credited), 2*mergePace*s.options.MemtableKeys)
-	s.credited = puts
+	s.mergeBudget = min(s.mergeBudget+mergePace*int(puts-s.budgetedPuts), 2*mergePace*s.options.MemtableKeys)
+	s.budgetedPuts = puts
 	if len(s.merges) == 0 {
-		s.credit = 0
+		s.mergeBudget = 0
 	}
-	return s.credit > 0
+	return s.mergeBudget > 0
 }

@@ -61,17 +61,17 @@ func (s *Store) Prefetch(keys []Key) {
 	})
 }
 
-// cheap reports whether a sample of keys falls in so few chapters that waking
+// cheap reports whether a sample of keys falls in so few sections that waking
 // other threads would cost more than it saves.
 func (s *Store) cheap(keys []Key) bool {
-	const samples, fewChapters = 32, 4
+	const samples, fewSections = 32, 4
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	chapters := 0
+	sections := 0
 	for part := range slices.Chunk(keys, len(keys)/samples) {
-		chapters += len(s.indexes[part[0].family()].candidates(&part[0]))
+		sections += len(s.indexes[part[0].family()].candidates(&part[0]))
 	}
-	return chapters < samples*fewChapters
+	return sections < samples*fewSections
 }
 
 func (s *Store) prefetchPart(w *searcher, from, to int) {
@@ -84,14 +84,14 @@ func (s *Store) prefetchPart(w *searcher, from, to int) {
 		for i := range keys {
 			hashes[i] = s.hasher.hash(&keys[i])
 			s.gather(w, &keys[i], hashes[i])
-			bounds[i+1] = len(w.asks)
+			bounds[i+1] = len(w.candidates)
 		}
 		for _, m := range s.frozen {
 			w.touched = m.touchSlots(hashes)
 		}
 		w.touchLines()
 		for i := range keys {
-			switch r, found, err := s.check(w, w.asks[bounds[i]:bounds[i+1]], &keys[i], hashes[i]); {
+			switch r, found, err := s.check(w, w.candidates[bounds[i]:bounds[i+1]], &keys[i], hashes[i]); {
 			case err != nil:
 				s.batch.verdicts[from+i] = unsearched
 			case found:
@@ -100,7 +100,7 @@ func (s *Store) prefetchPart(w *searcher, from, to int) {
 				s.batch.verdicts[from+i] = absent
 			}
 		}
-		w.dropAsks()
+		w.dropCandidates()
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 // A sorter orders memtables, and keeps its buffers between them. It sorts
 // ranks: words with the leading bits of a key above the index of its row.
 type sorter struct {
-	dealt, ranks []uint64
-	ends         []uint32
+	sorted, ranks []uint64
+	ends          []uint32
 }
 
 func rowOf(rank uint64) uint32 { return uint32(rank & slotRowMask) }
@@ -20,8 +20,8 @@ func (s *sorter) sort(m *memtable, f family) []uint64 {
 	if len(s.ranks) == 0 {
 		return nil
 	}
-	s.deal()
-	for rest := s.dealt; len(rest) > 0; {
+	s.bucketSort()
+	for rest := s.sorted; len(rest) > 0; {
 		tied := 1
 		for tied < len(rest) && (rest[tied]^rest[0])>>slotRowBits == 0 {
 			tied++
@@ -31,7 +31,7 @@ func (s *sorter) sort(m *memtable, f family) []uint64 {
 		}
 		rest = rest[tied:]
 	}
-	return s.dealt
+	return s.sorted
 }
 
 // rank fills s.ranks, stretching the family's range of first words over them.
@@ -51,11 +51,11 @@ func (s *sorter) rank(m *memtable, f family) {
 	}
 }
 
-// deal sorts s.ranks into s.dealt. It deals them into about as many buckets as
+// deal sorts s.ranks into s.sorted. It deals them into about as many buckets as
 // there are ranks, which leaves little to compare when keys are spread evenly.
-func (s *sorter) deal() {
+func (s *sorter) bucketSort() {
 	width := bits.Len(uint(len(s.ranks) - 1))
-	s.dealt, s.ends = resize(s.dealt, len(s.ranks)), resize(s.ends, 1<<width)
+	s.sorted, s.ends = resize(s.sorted, len(s.ranks)), resize(s.ends, 1<<width)
 	clear(s.ends)
 	for _, rank := range s.ranks {
 		s.ends[rank>>(64-width)]++
@@ -67,13 +67,13 @@ func (s *sorter) deal() {
 	}
 	for _, rank := range s.ranks {
 		end := &s.ends[rank>>(64-width)]
-		s.dealt[*end] = rank
+		s.sorted[*end] = rank
 		*end++
 	}
 	start = 0
 	for _, end := range s.ends {
 		if end-start > 1 {
-			slices.Sort(s.dealt[start:end])
+			slices.Sort(s.sorted[start:end])
 		}
 		start = end
 	}

@@ -2,11 +2,11 @@
 // for ever and in bounded memory (R7).
 //
 // New keys go into a hash table in memory, the memtable. A full one is frozen,
-// sorted, and appended to a table on disk as chapters, each with its span of
-// keys and a filter. A look-up asks only chapters whose span includes the key,
+// sorted, and appended to a table on disk as sections, each with its span of
+// keys and a filter. A look-up asks only sections whose span includes the key,
 // so new time-ordered keys ask almost none, and such tables are never
 // rewritten. Tables that do overlap are merged in tiers. The memory for filters
-// goes to the chapters that are asked most, and the rest is read from disk.
+// goes to the sections that are asked most, and the rest is read from disk.
 // There is no log: the Raft log is replayed over the last checkpoint.
 //
 // The caller's duties:
@@ -38,7 +38,7 @@ import (
 )
 
 const (
-	maxMemtableKeys    = 2 * maxChapterKeys
+	maxMemtableKeys    = 2 * maxSectionKeys
 	defaultFilterBytes = 32 << 20
 
 	// maxFrozen memtables may wait for Maintain before the store is Behind.
@@ -52,7 +52,7 @@ type Options struct {
 	// MemtableKeys is how many keys are gathered before they are written: at
 	// most, and by default, 131,072. All other sizes on disk follow from it.
 	MemtableKeys int
-	// FilterBytes is the memory for filters and for the index of chapters.
+	// FilterBytes is the memory for filters and for the index of sections.
 	FilterBytes int
 	// Seed keys the hash of a new store. An unpredictable one stops clients
 	// from choosing keys that collide, which would slow it down.
@@ -89,21 +89,21 @@ type Store struct {
 	bytes     atomic.Int64
 
 	// work guards the rest, and is held for one flush or one step of a merge.
-	work      sync.Mutex
-	failed    error
-	nextID    uint64
-	tables    []*table
-	open      [families]*table // those that flushes append to
-	retired   []*table         // merged away, but listed by a checkpoint
-	merges    []*merge
-	credit    int   // keys that merges may write before they pause
-	credited  int64 // the puts that have earned it
-	resizes   []resizing
-	scrubbed  int
-	sorter    sorter
-	builder   builder
-	rewriting reader
-	touched   uint64 // see searcher
+	work         sync.Mutex
+	failed       error
+	nextID       uint64
+	tables       []*table
+	open         [families]*table // those that flushes append to
+	retired      []*table         // merged away, but listed by a checkpoint
+	merges       []*merge
+	mergeBudget  int   // keys that merges may write before they pause
+	budgetedPuts int64 // the puts that have earned it
+	resizes      []filterResize
+	scrubbed     int
+	sorter       sorter
+	builder      builder
+	workReader   reader
+	touched      uint64 // see searcher
 }
 
 // Open opens the store in dir as of a checkpoint's manifest, and discards all
@@ -123,7 +123,7 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 		searcher: *newSearcher(), active: &memtable{}, checkpoints: firstCheckpoint,
 	}
 	s.searchers.New = func() any { return newSearcher() }
-	s.builder = builder{hasher: s.hasher, chapterKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
+	s.builder = builder{hasher: s.hasher, sectionKeys: o.MemtableKeys / 2, pageKeys: min(o.MemtableKeys/8+1, 128)}
 	if err := s.load(state.extents); err != nil {
 		return nil, errors.Join(fmt.Errorf("open keys: %w", err), s.Close())
 	}
@@ -211,7 +211,7 @@ func (s *Store) Behind() bool {
 // unfinished merges, and tables kept only for a checkpoint.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
-// Scrub checks the checksums of one chapter, the next on each call.
+// Scrub checks the checksums of one section, the next on each call.
 func (s *Store) Scrub() error {
 	s.work.Lock()
 	defer s.work.Unlock()
@@ -220,11 +220,11 @@ func (s *Store) Scrub() error {
 	}
 	at := s.scrubbed
 	for _, t := range s.tables {
-		if at < len(t.chapters) {
+		if at < len(t.sections) {
 			s.scrubbed++
-			return s.rewriting.check(t.chapters[at])
+			return s.workReader.check(t.sections[at])
 		}
-		at -= len(t.chapters)
+		at -= len(t.sections)
 	}
 	s.scrubbed = 0
 	return nil

@@ -58,11 +58,11 @@ func TestRandomKeysLeaveTimedOnesAlone(t *testing.T) {
 	}
 	k := from.fresh(timed)
 	if n := len(s.indexes[familyTimed].candidates(&k)); n > 2 {
-		t.Errorf("a new time-ordered key asks %d chapters", n)
+		t.Errorf("a new time-ordered key asks %d sections", n)
 	}
 	k = from.fresh(random)
 	if n := len(s.indexes[familyUUID].candidates(&k)); n > maxFlushedDepth+2*fanIn {
-		t.Errorf("a random key asks %d chapters", n)
+		t.Errorf("a random key asks %d sections", n)
 	}
 }
 
@@ -71,7 +71,7 @@ func TestFiltersKeepToTheirBudgetAndFollowUse(t *testing.T) {
 	fs, from := vfs.NewMem(), newSource(1)
 	s := open(t, fs, Options{MemtableKeys: 4096, FilterBytes: budget}, nil)
 	inMemory := func(f family) (bytes int) {
-		for _, c := range s.indexes[f].chapters {
+		for _, c := range s.indexes[f].sections {
 			bytes += 8 * len(c.filter.words)
 		}
 		return bytes
@@ -102,8 +102,8 @@ func TestManySmallCheckpointsLeaveFewFiles(t *testing.T) {
 	}
 	_, files := save(t, s)
 	expectFiles(t, fs, files)
-	if chapters := len(s.indexes[familyTimed].chapters); len(files) > 3*fanIn || chapters > 3*fanIn+maxFlushedDepth {
-		t.Errorf("%d files hold %d chapters", len(files), chapters)
+	if sections := len(s.indexes[familyTimed].sections); len(files) > 3*fanIn || sections > 3*fanIn+maxFlushedDepth {
+		t.Errorf("%d files hold %d sections", len(files), sections)
 	}
 	expectPresent(t, s.Get, from.items...)
 }
@@ -139,7 +139,7 @@ func TestMergesKeepPaceWithPutsNotWithCalls(t *testing.T) {
 		return before - m.left
 	}
 	written() // what earlier puts have earned
-	if n := written(); n > 100*idlePace+s.builder.chapterKeys {
+	if n := written(); n > 100*idlePace+s.builder.sectionKeys {
 		t.Errorf("with no puts, the merge wrote %d keys", n)
 	}
 	fill(t, s, from, random, 3*putStep)
@@ -153,12 +153,12 @@ func TestMergesWaitForRoomOnDisk(t *testing.T) {
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1})
 	s := open(t, fs, Options{MemtableKeys: 16}, nil)
 	fill(t, s, from, random, 1000)
-	if !slices.ContainsFunc(s.tables, s.untidy) {
+	if !slices.ContainsFunc(s.tables, s.fragmented) {
 		t.Fatal("tables were merged on a full disk")
 	}
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
 	fill(t, s, from, random, 16)
-	if slices.ContainsFunc(s.tables, s.untidy) {
+	if slices.ContainsFunc(s.tables, s.fragmented) {
 		t.Fatal("merges did not resume")
 	}
 }

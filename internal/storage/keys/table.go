@@ -29,7 +29,7 @@ type extent struct {
 
 func (e extent) name() string { return fmt.Sprintf("%08d%s", e.id, tableSuffix) }
 
-// A table is an append-only file of one family's chapters. Those of a table
+// A table is an append-only file of one family's sections. Those of a table
 // made by flushes may overlap, and those of a table made by a merge don't.
 // Readers use only file and path; the rest is guarded by Store.work.
 type table struct {
@@ -38,9 +38,9 @@ type table struct {
 	extent
 	span
 	family   family
-	chapters []*chapter
+	sections []*section
 	keys     int
-	depth    int // the most chapters that overlap at one key
+	depth    int // the most sections that overlap at one key
 
 	merging bool   // it is the input of a merge
 	listed  uint64 // the last checkpoint that lists it, or 0
@@ -56,14 +56,14 @@ func createTable(fs vfs.FS, dir string, id uint64, f family) (*table, error) {
 	return t, err
 }
 
-func (t *table) add(c *chapter) {
-	if len(t.chapters) == 0 || c.first.less(&t.first) {
+func (t *table) add(c *section) {
+	if len(t.sections) == 0 || c.first.less(&t.first) {
 		t.first = c.first
 	}
-	if len(t.chapters) == 0 || t.last.less(&c.last) {
+	if len(t.sections) == 0 || t.last.less(&c.last) {
 		t.last = c.last
 	}
-	t.chapters = append(t.chapters, c)
+	t.sections = append(t.sections, c)
 	t.keys += c.keys
 }
 
@@ -87,7 +87,7 @@ func (t *table) write(data []byte) error {
 // writeContents ends an extent.
 func (t *table) writeContents() error {
 	data := []byte{version}
-	for _, c := range t.chapters {
+	for _, c := range t.sections {
 		for _, v := range [...]int64{c.offset, int64(c.keys), int64(c.pagesSize), int64(c.directorySize)} {
 			data = wire.Uint(data, uint64(v))
 		}
@@ -101,8 +101,8 @@ func (t *table) writeContents() error {
 }
 
 func (t *table) measureDepth() {
-	spans := make([]*span, len(t.chapters))
-	for i, c := range t.chapters {
+	spans := make([]*span, len(t.sections))
+	for i, c := range t.sections {
 		spans[i] = &c.span
 	}
 	_, t.depth = deepest(spans)
@@ -182,14 +182,14 @@ func (t *table) parseContents(data []byte) error {
 		return err
 	}
 	r := &wire.Reader{Rest: data[1:]}
-	for size := uint64(t.size); len(t.chapters) == 0 || len(r.Rest) > 0; {
+	for size := uint64(t.size); len(t.sections) == 0 || len(r.Rest) > 0; {
 		offset, keys, pagesSize, directorySize := r.Uint(), r.Uint(), r.Uint(), r.Uint()
-		c := &chapter{
+		c := &section{
 			table: t, span: span{first: readKey(r), last: readKey(r)}, keys: int(keys), lines: filterLines(int(keys)),
 			offset: int64(offset), pagesSize: int(pagesSize), directorySize: int(directorySize),
 		}
-		if r.Err() != nil || keys < 1 || keys > maxChapterKeys || max(offset, pagesSize, directorySize) > size || c.last.less(&c.first) {
-			return disk.Corruptf("%s lists an impossible chapter", t.path)
+		if r.Err() != nil || keys < 1 || keys > maxSectionKeys || max(offset, pagesSize, directorySize) > size || c.last.less(&c.first) {
+			return disk.Corruptf("%s lists an impossible section", t.path)
 		}
 		t.add(c)
 	}

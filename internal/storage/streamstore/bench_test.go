@@ -20,21 +20,21 @@ var (
 	benchStreams  = flag.Int("streams", 5, "streams in the benchmarks' workload")
 )
 
-// site is a store on the real disk, under TMPDIR.
-type site struct {
+// benchStore is a store on the real disk, under TMPDIR.
+type benchStore struct {
 	*Store
 	dir    string
 	people *workload.Population
 }
 
-func newSite(b *testing.B, people *workload.Population) *site {
-	s := &site{dir: b.TempDir(), people: people}
+func newBenchStore(b *testing.B, people *workload.Population) *benchStore {
+	s := &benchStore{dir: b.TempDir(), people: people}
 	s.reopen(b, nil)
 	b.Cleanup(func() { check(b, s.Close()) })
 	return s
 }
 
-func (s *site) reopen(b *testing.B, manifest []byte) {
+func (s *benchStore) reopen(b *testing.B, manifest []byte) {
 	var err error
 	if s.Store != nil {
 		check(b, s.Close())
@@ -69,7 +69,7 @@ func liveHeap() float64 {
 	return float64(m.HeapAlloc) / 1e6
 }
 
-func (s *site) fill(b *testing.B) {
+func (s *benchStore) fill(b *testing.B) {
 	const step = 1 << 18
 	streams := make([]*traffic, s.people.Outposts())
 	for i := range streams {
@@ -89,7 +89,7 @@ func (s *site) fill(b *testing.B) {
 	b.Logf("Maintain took %.1f million entries a second", float64(*benchEntries)/sealing.Seconds()/1e6)
 }
 
-func (s *site) logSizes(b *testing.B) {
+func (s *benchStore) logSizes(b *testing.B) {
 	var count entry.Number
 	var blocks, models int64
 	v := s.View()
@@ -116,7 +116,7 @@ func (s *site) logSizes(b *testing.B) {
 func BenchmarkHistory(b *testing.B) {
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: *benchStreams})
 	before := liveHeap()
-	s := newSite(b, people)
+	s := newBenchStore(b, people)
 	s.fill(b)
 	b.Logf("the live heap is %.1f MB", liveHeap()-before)
 	s.logSizes(b)
@@ -146,7 +146,7 @@ func BenchmarkHistory(b *testing.B) {
 }
 
 // statements reads 50 rows of the first stream, and the first row of each other.
-func (s *site) statements(b *testing.B, accounts []entry.Account, newestFirst bool) {
+func (s *benchStore) statements(b *testing.B, accounts []entry.Account, newestFirst bool) {
 	v := s.View()
 	for i := 0; b.Loop(); i++ {
 		rows := 50
@@ -163,7 +163,7 @@ func (s *site) statements(b *testing.B, accounts []entry.Account, newestFirst bo
 }
 
 // backlog gives every whole block, level in stamp, a step's worth at a time.
-func (s *site) backlog(b *testing.B, step func([]block.Piece)) {
+func (s *benchStore) backlog(b *testing.B, step func([]block.Piece)) {
 	v := s.View()
 	next := slices.Repeat([]entry.Number{1}, len(v.streams))
 	var pieces []block.Piece
@@ -190,14 +190,14 @@ func (s *site) backlog(b *testing.B, step func([]block.Piece)) {
 
 // catchUp offers the whole history to an empty store, with Maintain and a
 // checkpoint each second beside it. The first step is late by gap bytes.
-func (s *site) catchUp(b *testing.B, gap int) {
+func (s *benchStore) catchUp(b *testing.B, gap int) {
 	var took []time.Duration
 	var total time.Duration
 	var held int
 	var peak float64
 	for b.Loop() {
 		before := liveHeap()
-		to := newSite(b, s.people)
+		to := newBenchStore(b, s.people)
 		wake, saves := make(chan struct{}, 1), make(chan *Checkpoint)
 		saved := time.Now()
 		step := func(pieces []block.Piece) {
@@ -248,7 +248,7 @@ func (s *site) catchUp(b *testing.B, gap int) {
 	b.ReportMetric(peak, "heap-MB")
 }
 
-func (s *site) lateStart(b *testing.B, gap int, step func([]block.Piece)) {
+func (s *benchStore) lateStart(b *testing.B, gap int, step func([]block.Piece)) {
 	var late []block.Piece
 	s.backlog(b, func(pieces []block.Piece) {
 		if gap > 0 && late == nil {
@@ -268,8 +268,8 @@ func (s *site) lateStart(b *testing.B, gap int, step func([]block.Piece)) {
 }
 
 // liveLane offers a mission second of each stream at a time, behind a gap.
-func (s *site) liveLane(b *testing.B) {
-	to, v := newSite(b, s.people), s.View()
+func (s *benchStore) liveLane(b *testing.B) {
+	to, v := newBenchStore(b, s.people), s.View()
 	const steps = 12000 // a whole catch-up
 	next := slices.Repeat([]entry.Number{2}, len(v.streams))
 	var total time.Duration
@@ -290,7 +290,7 @@ func (s *site) liveLane(b *testing.B) {
 }
 
 func BenchmarkAppendAndExtend(b *testing.B) {
-	s := newSite(b, workload.NewPopulation(workload.Config{}))
+	s := newBenchStore(b, workload.NewPopulation(workload.Config{}))
 	v, one := s.View(), make([]entry.Entry, 1)
 	for b.Loop() {
 		one[0].Stamp++

@@ -38,9 +38,9 @@ func hashEntries(h hash.Hash, id entry.Outpost, entries []entry.Entry) chain {
 	return chain(s.bytes)
 }
 
-// hashMemo keeps the hash as it stood at a few recent entries, so that a block
+// hashCache keeps the hash as it stood at a few recent entries, so that a block
 // that arrives or leaves in many small pieces is not hashed again for each.
-type hashMemo struct {
+type hashCache struct {
 	mu     sync.Mutex
 	points [8]hashPoint
 	next   int
@@ -52,7 +52,7 @@ type hashPoint struct {
 }
 
 // nearest gives a copy of the latest hash in n's block that is not beyond n.
-func (m *hashMemo) nearest(n entry.Number) (best hashPoint) {
+func (m *hashCache) nearest(n entry.Number) (best hashPoint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, p := range m.points {
@@ -69,7 +69,7 @@ func (m *hashMemo) nearest(n entry.Number) (best hashPoint) {
 }
 
 // keep takes over a hash of entries that are held for good.
-func (m *hashMemo) keep(p hashPoint) {
+func (m *hashCache) keep(p hashPoint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.points[m.next] = p

@@ -9,9 +9,9 @@ import (
 
 // Checkpoint is the store at one moment, on its way to being durable.
 type Checkpoint struct {
-	store *Store
-	view  *View
-	lots  [lotKinds]lotState
+	store       *Store
+	view        *View
+	parkedFiles [parkedKinds]parkedFileList
 	// retired are the segments that were replaced before it.
 	retired []*record.File
 }
@@ -20,14 +20,14 @@ type Checkpoint struct {
 // Checkpoints must be saved and released in order, but any may be abandoned.
 func (s *Store) Checkpoint() *Checkpoint {
 	c := &Checkpoint{store: s, view: s.View(), retired: s.retiredFiles()}
-	for kind, l := range s.lots {
-		c.lots[kind] = l.snapshot()
+	for kind, pf := range s.parkedFiles {
+		c.parkedFiles[kind] = pf.snapshot()
 	}
 	return c
 }
 
-// lotFiles splits a lot's files by whether any piece is still parked in them.
-func (c *Checkpoint) lotFiles(kind int) (live, dead []lotFile) {
+// splitParkedFiles splits a parkedFiles's files by whether any piece is still parked in them.
+func (c *Checkpoint) splitParkedFiles(kind int) (live, dead []parkedFile) {
 	used := map[*record.File]bool{}
 	for _, v := range c.view.streams {
 		var last *record.File
@@ -37,7 +37,7 @@ func (c *Checkpoint) lotFiles(kind int) (live, dead []lotFile) {
 			}
 		}
 	}
-	for _, f := range c.lots[kind].shelf {
+	for _, f := range c.parkedFiles[kind].files {
 		if used[f.file] {
 			live = append(live, f)
 		} else {
@@ -52,11 +52,11 @@ func (c *Checkpoint) lotFiles(kind int) (live, dead []lotFile) {
 // so Save neither waits for Maintain nor writes anything itself.
 func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	extents := c.view.segments()
-	var lots [lotKinds]lotState
-	for kind := range lots {
-		lots[kind].shelf, _ = c.lotFiles(kind)
-		lots[kind].next = c.lots[kind].next
-		for _, f := range lots[kind].shelf {
+	var parkedFiles [parkedKinds]parkedFileList
+	for kind := range parkedFiles {
+		parkedFiles[kind].files, _ = c.splitParkedFiles(kind)
+		parkedFiles[kind].next = c.parkedFiles[kind].next
+		for _, f := range parkedFiles[kind].files {
 			extents = append(extents, f.extent)
 		}
 	}
@@ -66,15 +66,15 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	for _, e := range extents {
 		files = append(files, disk.File{Name: e.file.Name(), Size: e.size})
 	}
-	return c.store.manifest(c.view, lots), files, nil
+	return c.store.manifest(c.view, parkedFiles), files, nil
 }
 
 // Release deletes the files that only older checkpoints needed. Call it once
 // the manifest is durable. Open deletes any that this fails to.
 func (c *Checkpoint) Release() (err error) {
-	for kind, l := range c.store.lots {
-		_, dead := c.lotFiles(kind)
-		err = errors.Join(err, l.drop(dead))
+	for kind, pf := range c.store.parkedFiles {
+		_, dead := c.splitParkedFiles(kind)
+		err = errors.Join(err, pf.drop(dead))
 	}
 	return errors.Join(err, c.store.dropRetired(c.retired))
 }

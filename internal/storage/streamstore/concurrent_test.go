@@ -93,12 +93,12 @@ func spotCheck(v *View, s *truth) error {
 	found := false
 	for m, err := range v.Postings(s.id, s.entries[n-1].To, everything, true) {
 		if err != nil || m.Entry != s.entries[m.Number-1] {
-			return errors.Join(err, fmt.Errorf("wrong mention at %d", m.Number))
+			return errors.Join(err, fmt.Errorf("wrong posting at %d", m.Number))
 		}
 		found = found || m.Number == n
 	}
 	if !found {
-		return fmt.Errorf("entry %d is not among its payee's mentions", n)
+		return fmt.Errorf("entry %d is not among its payee's postings", n)
 	}
 	return nil
 }

@@ -47,18 +47,18 @@ func useAll(t failer, store *Store) (errs []error) {
 	account := people.Accounts(s.id)[300]
 	model := newNaive(s)
 	model.held = sampleHeld
-	want := model.mentions(account, everything)
+	want := model.postings(account, everything)
 	var failed error
 	for m, err := range v.Postings(s.id, account, everything, false) {
 		if failed = err; err != nil {
 			break
 		} else if m != want[0] {
-			t.Fatalf("mention %d, want %d", m.Number, want[0].Number)
+			t.Fatalf("posting %d, want %d", m.Number, want[0].Number)
 		}
 		want = want[1:]
 	}
 	if failed == nil && len(want) > 0 {
-		t.Fatalf("%d mentions are missing", len(want))
+		t.Fatalf("%d postings are missing", len(want))
 	}
 	in, err := store.Offer(s.blocks[19:21], noBudget)
 	if err == nil && (in.Forks != nil || store.View().Count(s.id) != lastOf(25)) {

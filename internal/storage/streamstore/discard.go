@@ -26,7 +26,7 @@ func (s *Store) DiscardParked(id entry.Outpost, unsee func(*entry.Entry)) error 
 	st.updating.Lock()
 	defer st.updating.Unlock()
 	next := *st.now.Load()
-	next.parked = [lotKinds][]parked{}
+	next.parked = [parkedKinds][]parked{}
 	st.now.Store(&next)
 	return nil
 }

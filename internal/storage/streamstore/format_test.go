@@ -85,7 +85,7 @@ func TestAnUnreadablePieceIsNoForkInAnyOrder(t *testing.T) {
 
 // Which pieces are dropped decides what an outpost holds, so replicas of every release must have the same caps (R13).
 func TestCapsChangeOnlyWithTheFormat(t *testing.T) {
-	if want := (caps{pieces: [lotKinds]int{unseen: 131072, early: 16384}, payees: 524288, joinAt: 128}); productionCaps != want {
+	if want := (caps{pieces: [parkedKinds]int{unseen: 131072, early: 16384}, payees: 524288, joinAt: 128}); productionCaps != want {
 		t.Fatalf("got %+v, want %+v; other caps must wait for a new ledger.Format", productionCaps, want)
 	}
 }

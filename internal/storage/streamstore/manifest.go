@@ -18,15 +18,15 @@ const (
 	rewoundVersion  = 2
 )
 
-func (s *Store) manifest(v *View, lots [lotKinds]lotState) []byte {
+func (s *Store) manifest(v *View, parkedFiles [parkedKinds]parkedFileList) []byte {
 	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
 	if v.Rewinds() > 0 {
 		out[0] = rewoundVersion
 	}
 	places := map[*record.File]int{}
-	for _, l := range lots {
-		out = wire.Uint(wire.Uint(out, l.next), len(l.shelf))
-		for i, f := range l.shelf {
+	for _, pf := range parkedFiles {
+		out = wire.Uint(wire.Uint(out, pf.next), len(pf.files))
+		for i, f := range pf.files {
 			out = wire.Uint(wire.Uint(out, f.id), uint64(f.size))
 			places[f.file] = i
 		}
@@ -61,8 +61,8 @@ func (s *Store) load(manifest []byte) error {
 	if s.layout.segmentBlocks() == 0 {
 		return errManifest
 	}
-	for _, l := range s.lots {
-		if err := l.load(r); err != nil {
+	for _, pf := range s.parkedFiles {
+		if err := pf.load(r); err != nil {
 			return err
 		}
 	}
@@ -80,30 +80,30 @@ func (s *Store) load(manifest []byte) error {
 			unsealed[i] = append(unsealed[i], r.Bytes())
 		}
 		v.last = entry.Stamp(r.Int())
-		for kind, l := range s.lots {
-			v.parked[kind] = readParked(r, l.shelf)
+		for kind, pf := range s.parkedFiles {
+			v.parked[kind] = readParked(r, pf.files)
 		}
 	}
 	if r.Close() != nil {
 		return errManifest
 	}
-	return s.each(len(s.streams), func(i int) error { return s.streams[i].now.Load().restore(unsealed[i]) })
+	return s.each(len(s.streams), func(i int) error { return s.streams[i].now.Load().rebuildMemory(unsealed[i]) })
 }
 
 var errManifest = disk.Corruptf("the store's manifest is malformed")
 
-func (l *lot) load(r *wire.Reader) error {
-	l.next = r.Uint()
+func (pf *parkedFiles) load(r *wire.Reader) error {
+	pf.next = r.Uint()
 	for range r.Count() {
-		id, size := r.Below(l.next), int64(r.Below(math.MaxInt64))
+		id, size := r.Below(pf.next), int64(r.Below(math.MaxInt64))
 		if r.Err() != nil {
 			return errManifest
 		}
-		e, err := l.files.reopen(l.name(id), size)
+		e, err := pf.dir.reopen(pf.name(id), size)
 		if err != nil {
 			return err
 		}
-		l.shelf = append(l.shelf, lotFile{e, id})
+		pf.files = append(pf.files, parkedFile{e, id})
 	}
 	return nil
 }
@@ -202,7 +202,7 @@ func (v *state) appendUnsealed(out []byte) []byte {
 
 // restore rebuilds what is kept only in memory: the accounts of the open run,
 // and the unsealed entries.
-func (v *state) restore(unsealed [][]byte) error {
+func (v *state) rebuildMemory(unsealed [][]byte) error {
 	if err := v.indexOpenRun(v.sealed); err != nil {
 		return err
 	}
@@ -245,18 +245,18 @@ func appendParked(out []byte, list []parked, places map[*record.File]int) []byte
 	return out
 }
 
-func readParked(r *wire.Reader, shelf []lotFile) (list []parked) {
+func readParked(r *wire.Reader, files []parkedFile) (list []parked) {
 	var before parked
 	for range r.Count() {
 		var p parked
 		p.First = before.Last + entry.Number(r.Int())
 		p.Last = p.First + entry.Number(r.Below(block.Size))
-		place := r.Below(uint64(len(shelf)))
+		place := r.Below(uint64(len(files)))
 		if p.First <= before.First || p.Last <= before.Last || p.Last < p.First || r.Err() != nil {
 			r.Fail()
 			return nil
 		}
-		p.file, p.span = shelf[place].file, readSpan(r, before.span.End())
+		p.file, p.span = files[place].file, readSpan(r, before.span.End())
 		var last entry.Account
 		for range r.Count() {
 			last += entry.Account(r.Uint())

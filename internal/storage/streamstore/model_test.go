@@ -40,7 +40,7 @@ func (m *naive) ahead() (ranges []entry.Range) {
 	return ranges
 }
 
-func (m *naive) mentions(a entry.Account, within entry.Range) (all []Posting) {
+func (m *naive) postings(a entry.Account, within entry.Range) (all []Posting) {
 	for n := max(within.First, 1); n <= min(within.Last, m.count()); n++ {
 		e := &m.entries[n-1]
 		if n <= m.held && (e.From == a || e.To == a) || m.seen[n] && e.To == a && a.Home() == 0 {
@@ -50,7 +50,7 @@ func (m *naive) mentions(a entry.Account, within entry.Range) (all []Posting) {
 	return all
 }
 
-// absorb checks an intake against the pieces that were offered, and notes it.
+// absorb checks an streamOffer against the pieces that were offered, and notes it.
 func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in OfferResult) {
 	if len(in.Forks) > 0 {
 		t.Fatalf("honest pieces fork: %v", in.Forks)
@@ -147,19 +147,19 @@ func (m *naive) compareMentions(t *rapid.T, v *View, n, other entry.Number) {
 	a := rapid.SampledFrom([]entry.Account{e.From, e.To, people.Accounts(0)[0], entry.NewAccount(2, 99999)}).Draw(t, "account")
 	within := rapid.SampledFrom([]entry.Range{everything, {First: n, Last: other}, {Last: n}}).Draw(t, "within")
 	newestFirst, rows := rapid.Bool().Draw(t, "newest first"), rapid.SampledFrom([]int{1, 50, 1 << 30}).Draw(t, "rows")
-	want := m.mentions(a, within)
+	want := m.postings(a, within)
 	if newestFirst {
 		slices.Reverse(want)
 	}
 	var got []Posting
-	for mention, err := range v.Postings(m.id, a, within, newestFirst) {
+	for posting, err := range v.Postings(m.id, a, within, newestFirst) {
 		check(t, err)
-		if got = append(got, mention); len(got) == rows {
+		if got = append(got, posting); len(got) == rows {
 			break
 		}
 	}
 	if want = want[:min(rows, len(want))]; !slices.Equal(got, want) {
-		t.Fatalf("stream %d has %d mentions of %d in %v, want %d", m.id, len(got), a, within, len(want))
+		t.Fatalf("stream %d has %d postings of %d in %v, want %d", m.id, len(got), a, within, len(want))
 	}
 }
 

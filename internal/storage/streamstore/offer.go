@@ -75,47 +75,47 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
 			all.Forks = []Fork{{Stream: p.Stream, Number: p.First, Why: "there is no such stream"}}
 		}
 	}
-	strangers := all.Forks
+	unknownStream := all.Forks
 	all.Forks = nil
 
-	var work []*intake
+	var work []*streamOffer
 	var available float64
 	for i, st := range s.streams {
 		v := st.now.Load()
-		in := &intake{state: *v, start: v.count, incoming: incoming[i]}
-		in.incoming = slices.DeleteFunc(in.incoming, func(p block.Piece) bool { return in.skip(s.readable.check(p)) })
-		slices.SortStableFunc(in.incoming, func(a, b block.Piece) int {
+		o := &streamOffer{state: *v, start: v.count, incoming: incoming[i]}
+		o.incoming = slices.DeleteFunc(o.incoming, func(p block.Piece) bool { return o.skip(s.readable.check(p)) })
+		slices.SortStableFunc(o.incoming, func(a, b block.Piece) int {
 			return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.Count, a.Count))
 		})
-		if len(incoming[i]) > 0 || in.nextParked() != nil {
-			in.limit = in.reach()
-			available += float64(in.limit - in.start)
-			work = append(work, in)
+		if len(incoming[i]) > 0 || o.nextParked() != nil {
+			o.limit = o.reachable()
+			available += float64(o.limit - o.start)
+			work = append(work, o)
 		}
 	}
 	// A backlog is sent level in stamp, so shares in proportion keep it level,
 	// and the merge reads each block while it is still in the cache.
 	if share := float64(max(budget, 0)) / available; share < 1 {
-		for _, in := range work {
-			in.limit = in.start + entry.Number(math.Ceil(float64(in.limit-in.start)*share))
+		for _, o := range work {
+			o.limit = o.start + entry.Number(math.Ceil(float64(o.limit-o.start)*share))
 		}
 	}
 	if err := s.runAll(work, pieces, available); err != nil {
 		return OfferResult{}, err
 	}
-	for _, in := range work {
-		all.Seen = append(all.Seen, in.Seen...)
-		all.Held = append(all.Held, in.Held...)
-		all.Forks = append(all.Forks, in.Forks...)
-		all.Unreadable = append(all.Unreadable, in.Unreadable...)
-		all.More = all.More || in.More
+	for _, o := range work {
+		all.Seen = append(all.Seen, o.Seen...)
+		all.Held = append(all.Held, o.Held...)
+		all.Forks = append(all.Forks, o.Forks...)
+		all.Unreadable = append(all.Unreadable, o.Unreadable...)
+		all.More = all.More || o.More
 	}
-	all.Forks = append(all.Forks, strangers...)
+	all.Forks = append(all.Forks, unknownStream...)
 	return all, nil
 }
 
 // runAll works on the streams side by side, if there is enough to be worth waking other threads.
-func (s *Store) runAll(work []*intake, pieces []block.Piece, available float64) error {
+func (s *Store) runAll(work []*streamOffer, pieces []block.Piece, available float64) error {
 	offered := 0
 	for _, p := range pieces {
 		offered += p.Count
@@ -123,31 +123,31 @@ func (s *Store) runAll(work []*intake, pieces []block.Piece, available float64) 
 	if offered >= block.Size || available >= block.Size {
 		return s.each(len(work), func(i int) error { return work[i].run() })
 	}
-	for _, in := range work {
-		if err := in.run(); err != nil {
+	for _, o := range work {
+		if err := o.run(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// intake is one stream's part of an Offer. It works on a private state.
-type intake struct {
+// streamOffer is one stream's part of an Offer. It works on a private state.
+type streamOffer struct {
 	state
 	OfferResult
 	start, limit entry.Number
-	incoming     []block.Piece  // not yet dealt with, in order
-	owns         [lotKinds]bool // the parked list is a private copy
-	payees       int            // in early pieces; 0 until needed
+	incoming     []block.Piece     // not yet dealt with, in order
+	owns         [parkedKinds]bool // the parked list is a private copy
+	payees       int               // in early pieces; 0 until needed
 }
 
-func (in *intake) fork(n entry.Number, format string, args ...any) error {
-	return &Fork{Stream: in.id, Number: n, Why: fmt.Sprintf(format, args...)}
+func (o *streamOffer) fork(n entry.Number, format string, args ...any) error {
+	return &Fork{Stream: o.id, Number: n, Why: fmt.Sprintf(format, args...)}
 }
 
 // reach is how far the stream would get without a budget.
-func (in *intake) reach() entry.Number {
-	n, pieces := in.count, in.incoming
+func (o *streamOffer) reachable() entry.Number {
+	n, pieces := o.count, o.incoming
 	takeIncoming := func() {
 		for ; len(pieces) > 0 && pieces[0].First <= n+1; pieces = pieces[1:] {
 			if wellFormed(pieces[0]) {
@@ -156,7 +156,7 @@ func (in *intake) reach() entry.Number {
 		}
 	}
 	takeIncoming()
-	for r := range in.ahead() {
+	for r := range o.ahead() {
 		if r.First > n+1 {
 			break
 		}
@@ -171,43 +171,43 @@ func wellFormed(p block.Piece) bool {
 		(p.Count == block.Size || !block.NeedsModel(p.Data))
 }
 
-func (in *intake) run() error {
-	err := in.work()
+func (o *streamOffer) run() error {
+	err := o.work()
 	if fork, ok := errors.AsType[*Fork](err); ok {
-		in.Forks = []Fork{*fork}
+		o.Forks = []Fork{*fork}
 	} else if err != nil {
 		return err
 	} else {
-		in.More = in.nextParked() != nil
+		o.More = o.nextParked() != nil
 	}
-	return in.flush()
+	return o.flush()
 }
 
 // flush publishes the work so far, and seals what is too much to leave to Maintain.
-func (in *intake) flush() error {
-	if err := in.publish(); err != nil {
+func (o *streamOffer) flush() error {
+	if err := o.publish(); err != nil {
 		return err
 	}
-	for in.count > in.start && in.now.Load().unsealedBytes() > maxUnsealed {
-		if err := in.seal(); err != nil {
+	for o.count > o.start && o.now.Load().unsealedBytes() > maxUnsealed {
+		if err := o.seal(); err != nil {
 			return err
 		}
 	}
-	in.state, in.start, in.owns = *in.now.Load(), in.count, [lotKinds]bool{}
+	o.state, o.start, o.owns = *o.now.Load(), o.count, [parkedKinds]bool{}
 	return nil
 }
 
-func (in *intake) work() error {
-	for _, p := range in.incoming {
+func (o *streamOffer) work() error {
+	for _, p := range o.incoming {
 		if !wellFormed(p) {
-			return in.fork(p.First, "a piece of %d entries is malformed", p.Count)
+			return o.fork(p.First, "a piece of %d entries is malformed", p.Count)
 		}
 	}
-	if err := in.advance(); err != nil {
+	if err := o.advance(); err != nil {
 		return err
 	}
-	for _, p := range in.incoming {
-		if err := in.park(p); err != nil {
+	for _, p := range o.incoming {
+		if err := o.park(p); err != nil {
 			return err
 		}
 	}
@@ -215,20 +215,20 @@ func (in *intake) work() error {
 }
 
 // publish makes the private state current, keeping what Maintain did meanwhile.
-func (in *intake) publish() error {
-	in.updating.Lock()
-	defer in.updating.Unlock()
-	now := in.now.Load()
-	next := in.state
+func (o *streamOffer) publish() error {
+	o.updating.Lock()
+	defer o.updating.Unlock()
+	now := o.now.Load()
+	next := o.state
 	switch {
-	case in.count == in.start:
+	case o.count == o.start:
 		next = *now
-		next.parked = in.parked
-	case now.count == in.start:
+		next.parked = o.parked
+	case now.count == o.start:
 		next.adopt(now.sealed)
 	default:
-		return fmt.Errorf("store: stream %d was extended by Append and Offer at once", in.id)
+		return fmt.Errorf("store: stream %d was extended by Append and Offer at once", o.id)
 	}
-	in.now.Store(&next)
+	o.now.Store(&next)
 	return nil
 }

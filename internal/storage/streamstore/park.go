@@ -9,51 +9,51 @@ import (
 )
 
 // park keeps a piece that lies behind a gap or over the budget.
-func (in *intake) park(p block.Piece) error {
-	if p.Last() <= in.count {
-		return in.checkHeld(p)
+func (o *streamOffer) park(p block.Piece) error {
+	if p.Last() <= o.count {
+		return o.checkHeld(p)
 	}
 	if !block.NeedsModel(p.Data) {
-		if kept, err := in.parkEarly(p); kept || err != nil || p.Count < block.Size {
+		if kept, err := o.parkEarly(p); kept || err != nil || p.Count < block.Size {
 			return err
 		}
 	}
-	list := in.parked[unseen]
+	list := o.parked[unseen]
 	i, j := overlapping(list, p.Range())
 	if i < j {
 		s := getScratch()
 		defer s.release()
-		first, err := in.parkedPiece(list[i], &s.bytes)
+		first, err := o.parkedPiece(list[i], &s.bytes)
 		if err == nil && first.Chain != p.Chain {
-			return in.fork(p.Last(), "two copies of a block have different chains")
+			return o.fork(p.Last(), "two copies of a block have different chains")
 		}
 		return err
 	}
-	if len(list) >= in.store.caps.pieces[unseen] {
+	if len(list) >= o.store.caps.pieces[unseen] {
 		return nil
 	}
-	placed, err := in.store.lots[unseen].put(p)
+	placed, err := o.store.parkedFiles[unseen].put(p)
 	if err == nil {
-		in.replace(unseen, i, i, placed)
+		o.replace(unseen, i, i, placed)
 	}
 	return err
 }
 
 // replace puts p in the place of parked[kind][i:j]. Views share the list, so
 // anything but growth at its end needs a copy.
-func (in *intake) replace(kind, i, j int, p parked) {
-	list := &in.parked[kind]
-	if i < len(*list) && !in.owns[kind] {
-		*list, in.owns[kind] = slices.Clone(*list), true
+func (o *streamOffer) replace(kind, i, j int, p parked) {
+	list := &o.parked[kind]
+	if i < len(*list) && !o.owns[kind] {
+		*list, o.owns[kind] = slices.Clone(*list), true
 	}
 	*list = slices.Replace(*list, i, j, p)
 }
 
 // parkEarly decodes and parks a plain piece, unless the caps forbid it.
-func (in *intake) parkEarly(p block.Piece) (kept bool, err error) {
-	r := entry.Range{First: max(p.First, in.count+1), Last: p.Last()}
-	repeat := len(uncovered(in.parked[early], r)) == 0
-	if !repeat && in.earlyFull() {
+func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
+	r := entry.Range{First: max(p.First, o.count+1), Last: p.Last()}
+	repeat := len(uncovered(o.parked[early], r)) == 0
+	if !repeat && o.earlyFull() {
 		return false, nil
 	}
 	entries, err := decodeOffered(p, nil)
@@ -61,65 +61,65 @@ func (in *intake) parkEarly(p block.Piece) (kept bool, err error) {
 		return false, err
 	}
 	held := int(r.First - p.First)
-	if err := in.compare(p.First, entries[:held], in.tail[len(in.tail)-held:]); err != nil {
+	if err := o.compare(p.First, entries[:held], o.tail[len(o.tail)-held:]); err != nil {
 		return false, againstHeld(err)
 	}
-	if err := in.compareEarly(r, entries[held:]); err != nil || repeat {
+	if err := o.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
 	}
-	in.see(r, withoutLongMemos(entries[held:], sizeOf(entries[held:])))
-	i, err := in.putEarly(p, entries)
+	o.reportSeen(r, withoutLongMemos(entries[held:], sizeOf(entries[held:])))
+	i, err := o.putEarly(p, entries)
 	if err != nil {
 		return false, err
 	}
-	return true, in.join(i)
+	return true, o.join(i)
 }
 
-func (in *intake) earlyFull() bool {
-	if in.payees == 0 {
-		in.payees = 1 // tells a count of none from no count
-		for _, p := range in.parked[early] {
-			in.payees += len(p.payees)
+func (o *streamOffer) earlyFull() bool {
+	if o.payees == 0 {
+		o.payees = 1 // tells a count of none from no count
+		for _, p := range o.parked[early] {
+			o.payees += len(p.payees)
 		}
 	}
-	return len(in.parked[early]) >= in.store.caps.pieces[early] || in.payees > in.store.caps.payees
+	return len(o.parked[early]) >= o.store.caps.pieces[early] || o.payees > o.store.caps.payees
 }
 
 // putEarly writes a piece that no early piece contains, in the place of those
 // that it contains, and gives its index.
-func (in *intake) putEarly(p block.Piece, entries []entry.Entry) (int, error) {
-	placed, err := in.store.lots[early].put(p)
+func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error) {
+	placed, err := o.store.parkedFiles[early].put(p)
 	if err != nil {
 		return 0, err
 	}
 	var payees index.Set
 	for i := range entries {
-		if to := entries[i].To; to.Home() == in.store.home {
+		if to := entries[i].To; to.Home() == o.store.home {
 			payees = append(payees, to)
 		}
 	}
 	slices.Sort(payees)
 	placed.payees = slices.Clone(slices.Compact(payees))
-	in.payees += len(placed.payees)
+	o.payees += len(placed.payees)
 
-	list := in.parked[early]
+	list := o.parked[early]
 	i, end := overlapping(list, placed.Range)
 	for i < end && list[i].First < p.First {
 		i++
 	}
 	j := i
 	for ; j < end && list[j].Last <= p.Last(); j++ {
-		in.payees -= len(list[j].payees)
+		o.payees -= len(list[j].payees)
 	}
-	in.replace(early, i, j, placed)
+	o.replace(early, i, j, placed)
 	return i, nil
 }
 
 // join rewrites early piece i and its unbroken neighbours as one, once they are
 // many or reach the end of their block. A catch-up then ends with about one
 // piece for each block, however finely the live lane cut them.
-func (in *intake) join(i int) error {
-	list := in.parked[early]
+func (o *streamOffer) join(i int) error {
+	list := o.parked[early]
 	touches := func(i int) bool {
 		return list[i].First <= list[i-1].Last+1 && block.Of(list[i].First) == block.Of(list[i-1].First)
 	}
@@ -130,15 +130,15 @@ func (in *intake) join(i int) error {
 	for j < len(list) && touches(j) {
 		j++
 	}
-	if j-i < 2 || j-i < in.store.caps.joinAt && list[j-1].Last%block.Size != 0 {
+	if j-i < 2 || j-i < o.store.caps.joinAt && list[j-1].Last%block.Size != 0 {
 		return nil
 	}
 	s := getScratch()
 	defer s.release()
-	joined := block.Piece{Stream: in.id, First: list[i].First, Count: int(list[j-1].Last - list[i].First + 1)}
+	joined := block.Piece{Stream: o.id, First: list[i].First, Count: int(list[j-1].Last - list[i].First + 1)}
 	all := make([]entry.Entry, joined.Count)
 	for _, p := range list[i:j] {
-		entries, c, err := in.earlyEntries(p, s)
+		entries, c, err := o.earlyEntries(p, s)
 		if err != nil {
 			return err
 		}
@@ -146,10 +146,10 @@ func (in *intake) join(i int) error {
 		joined.Chain = c
 	}
 	if !rising(false, 0, all) {
-		return in.fork(joined.First, "stamps don't rise")
+		return o.fork(joined.First, "stamps don't rise")
 	}
 	s.more = block.Encode(s.more[:0], all, nil)
 	joined.Data = s.more
-	_, err := in.putEarly(joined, all)
+	_, err := o.putEarly(joined, all)
 	return err
 }

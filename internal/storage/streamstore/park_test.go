@@ -42,7 +42,7 @@ func TestParkedFilesAreDeletedOnceNoCheckpointNeedsThem(t *testing.T) {
 func TestPiecesBeyondTheCapsAreDroppedUnseen(t *testing.T) {
 	s := truths()[1]
 	store := open(t, vfs.NewMem(), small, nil)
-	store.caps.pieces = [lotKinds]int{unseen: 2, early: 2}
+	store.caps.pieces = [parkedKinds]int{unseen: 2, early: 2}
 	seen := 0
 	count := func(in OfferResult) {
 		for _, r := range in.Seen {
@@ -95,8 +95,8 @@ func TestEarlyPiecesAreJoinedAndReportEachEntryOnce(t *testing.T) {
 			check(t, err)
 			got = append(got, m)
 		}
-		if want := streams[1].mentions(account, everything); !slices.Equal(got, want) {
-			t.Fatalf("account %d has %d mentions, want %d", account, len(got), len(want))
+		if want := streams[1].postings(account, everything); !slices.Equal(got, want) {
+			t.Fatalf("account %d has %d postings, want %d", account, len(got), len(want))
 		}
 	}
 }

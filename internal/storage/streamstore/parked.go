@@ -22,13 +22,13 @@ type parked struct {
 // caps bound the memory that one stream's parked pieces take. Replicas must
 // drop the same pieces, so these are no Options.
 type caps struct {
-	pieces [lotKinds]int
+	pieces [parkedKinds]int
 	payees int
 	joinAt int // early pieces in a row that are rewritten as one
 }
 
 var productionCaps = caps{
-	pieces: [lotKinds]int{unseen: 1 << 17, early: 1 << 14},
+	pieces: [parkedKinds]int{unseen: 1 << 17, early: 1 << 14},
 	payees: 1 << 19,
 	joinAt: 128,
 }

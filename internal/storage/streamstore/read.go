@@ -24,9 +24,9 @@ func (v *state) entries(k uint64) ([]entry.Entry, error) {
 	return entries, err
 }
 
-// borrow gives block k, or the tail, until s is used again. It is for scans,
+// readInto gives block k, or the tail, until s is used again. It is for scans,
 // which would push out of the cache what the merge is about to read.
-func (v *state) borrow(k uint64, s *scratch) (entries []entry.Entry, err error) {
+func (v *state) readInto(k uint64, s *scratch) (entries []entry.Entry, err error) {
 	if entries = v.inMemory(k); entries != nil {
 		return entries, nil
 	}
@@ -111,7 +111,7 @@ func (v *state) scan(blocks []uint64, visit func(k uint64, entries []entry.Entry
 	var decoded [scanWidth][]entry.Entry
 	for some := range slices.Chunk(blocks, scanWidth) {
 		err := v.store.each(len(some), func(i int) (err error) {
-			decoded[i], err = v.borrow(some[i], spaces[i])
+			decoded[i], err = v.readInto(some[i], spaces[i])
 			return err
 		})
 		if err != nil {

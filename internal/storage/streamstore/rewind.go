@@ -32,7 +32,7 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	if err != nil {
 		return err
 	}
-	s.lesson = nil
+	s.trainingJob = nil
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	s.streams[id] = next

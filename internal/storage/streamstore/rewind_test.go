@@ -21,12 +21,12 @@ func mustHave(t *testing.T, what string, v *View, want *truth) {
 		t.Fatalf("%s: %d entries with the chain %x, want %d with %x", what, len(got), c, want.count(), want.chain(want.count()))
 	}
 	account := want.entries[len(want.entries)/2].From
-	var mentioned []entry.Entry
+	var posted []entry.Entry
 	for m, err := range v.Postings(want.id, account, everything, false) {
 		check(t, err)
-		mentioned = append(mentioned, m.Entry)
+		posted = append(posted, m.Entry)
 	}
-	if !slices.Equal(mentioned, slices.DeleteFunc(got, func(e entry.Entry) bool { return e.From != account && e.To != account })) {
+	if !slices.Equal(posted, slices.DeleteFunc(got, func(e entry.Entry) bool { return e.From != account && e.To != account })) {
 		t.Fatalf("%s: the index by account is wrong", what)
 	}
 }

@@ -21,8 +21,8 @@ type scrubCursor struct {
 // damage in old data while the other replicas still have good copies.
 func (s *Store) Scrub() (err error) {
 	extents := s.View().segments()
-	for _, l := range s.lots {
-		for _, f := range l.snapshot().shelf {
+	for _, pf := range s.parkedFiles {
+		for _, f := range pf.snapshot().files {
 			extents = append(extents, f.extent)
 		}
 	}

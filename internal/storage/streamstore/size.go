@@ -13,7 +13,7 @@ const (
 	entryBytes = int(unsafe.Sizeof(entry.Entry{}))
 	// blockBytes is the memory of a decoded block with ordinary memos.
 	blockBytes = 256 << 10
-	// decodedAtOnce bounds what one stream's intake has decoded and not yet accepted, and what it holds unsealed.
+	// decodedAtOnce bounds what one stream's streamOffer has decoded and not yet accepted, and what it holds unsealed.
 	decodedAtOnce = 64 * blockBytes
 )
 

@@ -21,7 +21,7 @@ type state struct {
 	full   []*fullBlock  // whole blocks after the sealed ones
 	tail   []entry.Entry // less than a block
 
-	parked [lotKinds][]parked // each in order of first and of last number
+	parked [parkedKinds][]parked // each in order of first and of last number
 }
 
 // fullBlock is a whole block that waits to be sealed.

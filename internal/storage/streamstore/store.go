@@ -51,7 +51,7 @@ type Options struct {
 	// ParkFileBytes is the size at which parked pieces move on to a new file.
 	ParkFileBytes int64
 	// CacheBlocks is how many decoded blocks are kept, at 256 KiB each; fewer if
-	// their memos are long. The default holds a step's intake until the next step has merged it.
+	// their memos are long. The default holds a step's streamOffer until the next step has merged it.
 	CacheBlocks int
 }
 
@@ -63,20 +63,20 @@ type Store struct {
 	caps     caps
 	readable *Readable
 
-	files   *directory
-	streams []*stream
-	lots    [lotKinds]*lot
+	files       *directory
+	streams     []*stream
+	parkedFiles [parkedKinds]*parkedFiles
 
 	maintaining sync.Mutex // held by Maintain and Rewind
 	replacing   sync.Mutex // guards streams and retired against Rewind
 	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
 	retired []*record.File
 
-	decoded   *cache[[]entry.Entry]
-	oldModels *cache[*model]
-	training  sync.Mutex // held to train on demand: a trainer is large
-	lesson    *lesson    // belongs to Maintain
-	scrubbed  scrubCursor
+	decoded     *cache[[]entry.Entry]
+	oldModels   *cache[*model]
+	training    sync.Mutex   // held to train on demand: a trainer is large
+	trainingJob *trainingJob // belongs to Maintain
+	scrubbed    scrubCursor
 }
 
 // stream is the changing part of one stream. Rewind puts a new one in its place.
@@ -90,7 +90,7 @@ type stream struct {
 	sealing  sync.Mutex // held to write the stream's segment
 
 	models newModels
-	hashes hashMemo
+	hashes hashCache
 }
 
 // Open opens the store in dir as of a manifest from Checkpoint.Save, or empty
@@ -139,8 +139,8 @@ func newStore(files *directory, o Options) *Store {
 			}
 		}
 	}
-	for kind := range s.lots {
-		s.lots[kind] = &lot{files: files, prefix: lotPrefixes[kind], fileBytes: cmp.Or(o.ParkFileBytes, 32<<20)}
+	for kind := range s.parkedFiles {
+		s.parkedFiles[kind] = &parkedFiles{dir: files, prefix: parkedPrefixes[kind], fileBytes: cmp.Or(o.ParkFileBytes, 32<<20)}
 	}
 	for id := range o.Streams {
 		st := &stream{store: s, id: entry.Outpost(id)}

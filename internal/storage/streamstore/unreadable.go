@@ -47,10 +47,10 @@ func (r *Readable) check(p block.Piece) error {
 }
 
 // skip reports whether err is an Unreadable, and notes the stream's first.
-func (in *intake) skip(err error) bool {
+func (o *streamOffer) skip(err error) bool {
 	u, ok := errors.AsType[*Unreadable](err)
-	if ok && in.Unreadable == nil {
-		in.Unreadable = []Unreadable{*u}
+	if ok && o.Unreadable == nil {
+		o.Unreadable = []Unreadable{*u}
 	}
 	return ok
 }

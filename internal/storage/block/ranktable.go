@@ -8,39 +8,39 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// rank is a place in a roster, from 1. Zero means absent.
+// rank is a place in a rankTable, from 1. Zero means absent.
 type rank = uint16
 
 const maxRank = math.MaxUint16
 
-// roster is a list of distinct accounts that can be searched. Its slots hold
+// rankTable is a list of distinct accounts that can be searched. Its slots hold
 // only ranks, so that a whole one stays in a core's own cache: a Go map of the
 // same accounts is several times as large.
-type roster struct {
+type rankTable struct {
 	accounts []entry.Account // by rank; the first is a placeholder
 	slots    []rank          // open addressing, at most half full
 	shift    uint
 }
 
-// reset empties the roster and makes room for capacity accounts.
-func (r *roster) reset(capacity int) {
+// reset empties the rankTable and makes room for capacity accounts.
+func (r *rankTable) reset(capacity int) {
 	r.accounts = append(r.accounts[:0], 0)
 	r.clearSlots(capacity)
 }
 
-func (r *roster) clearSlots(capacity int) {
+func (r *rankTable) clearSlots(capacity int) {
 	log := bits.Len(uint(capacity)) + 1
 	r.slots = slices.Grow(r.slots[:0], 1<<log)[:1<<log]
 	r.shift = uint(64 - log)
 	clear(r.slots)
 }
 
-func (r *roster) hash(a entry.Account) uint64 {
+func (r *rankTable) hash(a entry.Account) uint64 {
 	return uint64(a) * 0x9E3779B97F4A7C15 >> (r.shift & 63)
 }
 
 // slot is where the account's rank is, or would go.
-func (r *roster) slot(a entry.Account) *rank {
+func (r *rankTable) slot(a entry.Account) *rank {
 	for i := r.hash(a); ; i++ {
 		if s := &r.slots[i&uint64(len(r.slots)-1)]; *s == 0 || r.accounts[*s] == a {
 			return s
@@ -50,7 +50,7 @@ func (r *roster) slot(a entry.Account) *rank {
 
 // findAll looks many accounts up. Each pass has few unpredictable branches, so
 // that the CPU waits for many cache misses at once.
-func (r *roster) findAll(ranks []rank, accounts []entry.Account) {
+func (r *rankTable) findAll(ranks []rank, accounts []entry.Account) {
 	for i, a := range accounts {
 		ranks[i] = r.slots[r.hash(a)]
 	}
@@ -62,8 +62,8 @@ func (r *roster) findAll(ranks []rank, accounts []entry.Account) {
 }
 
 // add gives the account's rank, enrolling it if need be, and says whether it
-// was there before. A roster with maxRank accounts gives 0 to newcomers.
-func (r *roster) add(a entry.Account) (_ rank, known bool) {
+// was there before. A rankTable with maxRank accounts gives 0 to newcomers.
+func (r *rankTable) add(a entry.Account) (_ rank, known bool) {
 	s := r.slot(a)
 	if known = *s != 0; !known && len(r.accounts) <= maxRank {
 		*s = rank(len(r.accounts))
@@ -73,7 +73,7 @@ func (r *roster) add(a entry.Account) (_ rank, known bool) {
 }
 
 // addAll is add for many accounts.
-func (r *roster) addAll(accounts []entry.Account) []rank {
+func (r *rankTable) addAll(accounts []entry.Account) []rank {
 	ranks := make([]rank, len(accounts))
 	r.findAll(ranks, accounts)
 	for i, found := range ranks {
@@ -84,9 +84,9 @@ func (r *roster) addAll(accounts []entry.Account) []rank {
 	return ranks
 }
 
-// index makes a roster that has only its accounts searchable. It leaves the
+// index makes a rankTable that has only its accounts searchable. It leaves the
 // accounts alone, since decoders may be reading them.
-func (r *roster) index() {
+func (r *rankTable) index() {
 	r.clearSlots(len(r.accounts) - 1)
 	for i, a := range r.accounts[1:] {
 		*r.slot(a) = rank(i + 1)

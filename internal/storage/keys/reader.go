@@ -1,0 +1,133 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+// A reader reads sections for one goroutine, and keeps its buffer between reads.
+type reader struct {
+	buf  []byte
+	page page
+	// A reader that keeps its page doesn't read the same one twice in a row.
+	keeps bool
+	kept  pageID
+}
+
+// A place names a page for good, since tables only grow and their ids are not reused.
+type pageID struct {
+	table  uint64
+	offset int64
+	size   int
+}
+
+func (r *reader) sealed(t *table, offset int64, size int) ([]byte, error) {
+	r.kept = pageID{}
+	r.buf = resize(r.buf, size)
+	return disk.ReadSealed(t.file, t.path, r.buf, offset)
+}
+
+// readPage loads r.page.
+func (r *reader) readPage(t *table, offset int64, size int) error {
+	at := pageID{t.id, offset, size}
+	if r.keeps && r.kept == at {
+		return nil
+	}
+	data, err := r.sealed(t, offset, size)
+	if err != nil {
+		return err
+	}
+	if err := r.page.parse(data); err != nil {
+		return err
+	}
+	r.kept = at
+	return nil
+}
+
+func (r *reader) readDirectory(c *section) error {
+	return r.readPage(c.table, c.offset+int64(c.pagesSize), c.directorySize)
+}
+
+// readListed loads the page that a record of c's directory points to.
+func (r *reader) readListed(c *section, at Record) error {
+	if at.Number > uint64(c.pagesSize) || at.Fields > uint64(c.pagesSize)-at.Number {
+		return disk.Corruptf("%s lists a page outside its section", c.table.path)
+	}
+	return r.readPage(c.table, c.offset+int64(at.Number), int(at.Fields))
+}
+
+// readLine returns all the planes of one line of c's filter.
+func (r *reader) readLine(c *section, i int) (line [planes]uint64, err error) {
+	data, err := r.sealed(c.table, c.filterOffset()+int64(i)*lineSize, lineSize)
+	if err == nil {
+		decodeLine(line[:], data)
+	}
+	return line, err
+}
+
+// readFilter checks c's whole filter and returns its first n planes.
+func (r *reader) readFilter(c *section, n int) (filter, error) {
+	r.buf = resize(r.buf, c.lines*lineSize)
+	if got, err := c.table.file.ReadAt(r.buf, c.filterOffset()); got < len(r.buf) {
+		if errors.Is(err, io.EOF) || err == nil {
+			return filter{}, disk.Corruptf("%s is cut short", c.table.path)
+		}
+		return filter{}, fmt.Errorf("read %s: %w", c.table.path, err)
+	}
+	f := filter{words: make([]uint64, c.lines*n), planes: n}
+	for i := range c.lines {
+		data, err := disk.Unseal(c.table.path, r.buf[i*lineSize:][:lineSize])
+		if err != nil {
+			return filter{}, err
+		}
+		decodeLine(f.line(i), data)
+	}
+	return f, nil
+}
+
+// A cursor reads a section's items in order.
+type cursor struct {
+	section *section
+	pages   []Record // from the directory, those not yet read
+	items   []item   // the current page
+	at      int
+}
+
+// openCursor returns a cursor before the first page.
+func (r *reader) openCursor(c *section) (*cursor, error) {
+	if err := r.readDirectory(c); err != nil {
+		return nil, err
+	}
+	pages := make([]Record, r.page.count)
+	for i := range pages {
+		pages[i] = r.page.record(i)
+	}
+	return &cursor{section: c, pages: pages}, nil
+}
+
+// nextPage moves a cursor to its next page, which must exist.
+func (r *reader) nextPage(c *cursor) error {
+	if err := r.readListed(c.section, c.pages[0]); err != nil {
+		return err
+	}
+	c.pages, c.items, c.at = c.pages[1:], r.page.items(c.items), 0
+	return nil
+}
+
+// check reads every byte of c.
+func (r *reader) check(c *section) error {
+	cursor, err := r.openCursor(c)
+	if err != nil {
+		return err
+	}
+	for _, at := range cursor.pages {
+		if err := r.readListed(c, at); err != nil {
+			return err
+		}
+	}
+	_, err = r.readFilter(c, 0)
+	return err
+}

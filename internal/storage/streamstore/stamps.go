@@ -1,0 +1,73 @@
+package streamstore
+
+import (
+	"sort"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// CountAt is how many held entries of a stream are stamped at or below stamp.
+func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error) {
+	st := v.streams[s]
+	if st.count == 0 || stamp >= st.last {
+		return st.count, nil
+	}
+	space := getScratch()
+	defer space.release()
+	runs := st.sealed.runs
+	n := uint64(sort.Search(len(runs), func(i int) bool { return runs[i].last > stamp }))
+	slots, err := st.slots(n, &space.bytes)
+	if err != nil {
+		return 0, err
+	}
+	k := n*st.store.layout.runBlocks + uint64(sort.Search(len(slots), func(i int) bool { return slots[i].last > stamp }))
+	if k == st.sealed.blocks {
+		k += uint64(sort.Search(len(st.full), func(i int) bool { return st.full[i].last > stamp }))
+	}
+	entries, err := st.entries(k)
+	within := sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp })
+	return firstOf(k) - 1 + entry.Number(within), err
+}
+
+// StampNear estimates the stamp of entry n without I/O, by interpolating
+// between the stamps that are in memory. It never falls as n rises. Replicas
+// may differ on it, so it must not decide replicated state.
+func (v *View) StampNear(s entry.Outpost, n entry.Number) entry.Stamp {
+	st := v.streams[s]
+	if n = max(n, 1); n >= st.count {
+		return st.last
+	}
+	k, size := block.Of(n), st.store.layout.runBlocks
+	if k == st.wholeBlocks() {
+		return st.tail[(n-1)%block.Size].Stamp
+	}
+	if b := st.unsealed(k); b != nil && b.entries != nil {
+		return b.entries[(n-1)%block.Size].Stamp
+	}
+	end := k + 1
+	if k/size < uint64(len(st.sealed.runs)) {
+		k -= k % size
+		end = k + size
+	}
+	from, to := st.stampBefore(k), st.stampBefore(end)
+	along := float64(n+1-firstOf(k)) / float64(firstOf(end)-firstOf(k))
+	return min(from+entry.Stamp(along*float64(to-from)), to)
+}
+
+// stampBefore is the last stamp before block k, which starts a run or lies
+// after the complete runs.
+func (v *state) stampBefore(k uint64) entry.Stamp {
+	size := v.store.layout.runBlocks
+	inRuns := uint64(len(v.sealed.runs)) * size
+	switch {
+	case k == 0:
+		return v.sealed.first
+	case k <= inRuns:
+		return v.sealed.runs[k/size-1].last
+	case k <= v.sealed.blocks:
+		return v.sealed.open[k-1-inRuns].last
+	default:
+		return v.unsealed(k - 1).last
+	}
+}

@@ -1,0 +1,95 @@
+package streamstore
+
+import (
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore/index"
+)
+
+// checkHeld compares a repeat with what is held. The chain covers every entry
+// before it, so there is no need to decode.
+func (o *streamOffer) checkHeld(p block.Piece) error {
+	held, err := o.chainAt(p.Last())
+	if err == nil && held != p.Chain {
+		return againstHeld(o.fork(p.Last(), "its chain differs from the one held"))
+	}
+	return err
+}
+
+// examineSome examines the first candidates side by side, as many as memory allows, and gives those.
+func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candidate {
+	if len(batch) == 1 {
+		batch[0].examine(m, o.store.readable)
+		return batch
+	}
+	var next, size atomic.Int64
+	o.store.parallel(min(len(batch), scanWidth), func(int) {
+		for size.Load() < int64(decodedAtOnce) {
+			i := int(next.Add(1)) - 1
+			if i >= len(batch) {
+				return
+			}
+			batch[i].examine(m, o.store.readable)
+			size.Add(int64(batch[i].size))
+		}
+	})
+	return batch[:min(int(next.Load()), len(batch))]
+}
+
+// examine does the heavy work, which needs nothing from the stream.
+func (c *candidate) examine(m *block.Model, r *Readable) {
+	if c.from != nil { // it may have been parked before there was a Readable
+		if c.err = r.check(c.Piece); c.err != nil {
+			return
+		}
+	}
+	if c.entries, c.err = decodeOffered(c.Piece, m); c.err != nil {
+		return
+	}
+	c.chain, c.size = hashEntries(c.hash, c.Stream, c.entries[c.skip:]), sizeOf(c.entries[c.skip:])
+	if c.skip == 0 && block.NeedsModel(c.Data) {
+		c.accounts = index.SetOf(c.entries)
+	}
+}
+
+// decodeOffered decodes a piece from outside. Its error is a Fork.
+func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
+	entries, err := decode(nil, p, m)
+	if err != nil {
+		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
+	}
+	if !rising(false, 0, entries) {
+		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
+	}
+	return entries, nil
+}
+
+// compare checks two copies of the entries from number first on.
+func (o *streamOffer) compare(first entry.Number, a, b []entry.Entry) error {
+	for i := range a {
+		if a[i] != b[i] {
+			return o.fork(first+entry.Number(i), "two different entries have that number")
+		}
+	}
+	return nil
+}
+
+// compareEarly checks the entries numbered r against any early copies.
+func (o *streamOffer) compareEarly(r entry.Range, entries []entry.Entry) error {
+	s := getScratch()
+	defer s.release()
+	i, j := overlapping(o.parked[early], r)
+	for _, p := range o.parked[early][i:j] {
+		theirs, _, err := o.earlyEntries(p, s)
+		if err != nil {
+			return err
+		}
+		both := intersect(r, p.Range)
+		if err := o.compare(both.First, part(entries, r.First, both), part(theirs, p.First, both)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
