@@ -13,12 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt marks data that is missing or is not what was written. The
-// replica is then rebuilt from its peers.
+// ErrCorrupt means that data is missing or is not what was written. The replica is then
+// rebuilt from its peers.
 var ErrCorrupt = errors.New("damaged data")
 
-// ErrVersion marks intact data in a format that this release doesn't read.
-// Nothing is rebuilt or deleted on account of it.
+// ErrVersion means that data is intact, but in a format that this release doesn't read.
+// Nothing is rebuilt or deleted because of it.
 var ErrVersion = errors.New("unknown format version")
 
 // Corruptf describes damage.

@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// Rewritten is the name of a file's nth replacement. The bytes that a snapshot
-// lists never change, so a file that is cut short goes on under a new name.
+// Rewritten is the name of a file's nth replacement. The bytes that a snapshot lists must
+// never change, so a file is never truncated: the part to keep is copied to a new name.
 func Rewritten(name string, n uint64) string {
 	if n == 0 {
 		return name

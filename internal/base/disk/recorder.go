@@ -21,10 +21,10 @@ type Recorder struct {
 	files map[string]*writes
 }
 
-// writes is what one file was given and Verify has not checked.
+// writes is the writes to one file that Verify has not checked yet.
 type writes struct {
 	list []write
-	end  int64 // none reaches further
+	end  int64 // no write reaches beyond this offset
 }
 
 type write struct {
@@ -72,8 +72,8 @@ func (r *Recorder) watch(path string, f vfs.File, err error) (vfs.File, error) {
 	return &recordedFile{File: f, mu: &r.mu, writes: r.files[path]}, nil
 }
 
-// Verify checks that the first size bytes of a file, which must change no more,
-// are as they were written. Each write is checked by only the first call that covers it.
+// Verify checks that the first size bytes of a file are as they were written. Those bytes must
+// no longer change. Each write is checked only once, by the first call that covers it.
 func (r *Recorder) Verify(path string, size int64) error {
 	due := r.take(path, size)
 	if len(due) == 0 {
@@ -124,7 +124,7 @@ type recordedFile struct {
 	offset int64 // of the next Write
 }
 
-// Write sums data first, since a vfs.File may change it.
+// Write takes the checksum before it writes, since a vfs.File may modify data.
 func (f *recordedFile) Write(data []byte) (int, error) {
 	f.remember(f.offset, data)
 	n, err := f.File.Write(data)

@@ -129,7 +129,7 @@ func ValidText(s string) bool {
 	return s == "" || len(s) <= MaxMemoBytes && utf8.ValidString(s) && utf8.RuneCountInString(s) <= MaxMemoRunes
 }
 
-// Incarnation names one life of a stream's home, between two restores. The
-// first is 0, and later ones are random. An entry's full name is its stream,
-// its incarnation and its number, and no name is ever used twice (R14).
+// Incarnation names the period of a stream's home between two restores. The first is 0, and
+// later ones are random. An entry's full name is its stream, its incarnation and its number,
+// and no name is ever used twice (R14).
 type Incarnation uint64

@@ -1,4 +1,4 @@
-// Package loop is all that a replica knows of threads, time and chance.
+// Package loop is a replica's only source of threads, monotonic time and randomness.
 //
 // A replica is a handful of loops, each running posted tasks one at a time.
 // Real gives every loop a goroutine. Sim runs the same tasks on one thread in

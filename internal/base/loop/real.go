@@ -21,8 +21,9 @@ type Real struct {
 	helpers chan struct{}
 }
 
-// Parallel leaves threads for the loops. While every thread is busy, Go looks
-// at its sockets only every 10 ms, and a payment would wait that long.
+// Parallel leaves threadsForLoops threads free for the loops, but has at least leastHelpers
+// goroutines. While every thread is busy, Go polls its sockets only every 10 ms, and a payment
+// would wait that long (journal/finalizing.md).
 const threadsForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.

@@ -36,7 +36,8 @@ var forms = map[string]string{
 	"loss": aPercentage, "reorder": aPercentage, "repeat": aPercentage, "corrupt": aPercentage,
 }
 
-// explain puts the decoder's error in the file's own terms, where it would name Go's types.
+// explain rewords an error of the TOML decoder, which names Go types, in terms of the network
+// file.
 func explain(err error) error {
 	if missing, ok := errors.AsType[*toml.StrictMissingError](err); ok && len(missing.Errors) > 0 {
 		first := missing.Errors[0]
@@ -58,7 +59,8 @@ func explain(err error) error {
 	return errors.New(where + text)
 }
 
-// mustBe gives the form of the longest start of key that the file has.
+// mustBe says how a key's value must be written, using the longest prefix of the key that
+// forms lists.
 func mustBe(key toml.Key) string {
 	for ; len(key) > 0; key = key[:len(key)-1] {
 		for _, name := range []string{strings.Join(key, "."), key[len(key)-1]} {

@@ -71,7 +71,8 @@ func Load(path string) (*Network, error) {
 // Parse reads and checks the text of a network file. Unknown keys are errors.
 func Parse(data []byte) (*Network, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	// The version comes first: a later file's new keys are not misspellings.
+	// Check the version first, so that a later version's new keys are not reported as
+	// misspellings.
 	head := struct{ Version int }{fileVersion}
 	if err := toml.Unmarshal(data, &head); err != nil {
 		return nil, explain(err)

@@ -49,9 +49,9 @@ func (n *Network) ParseID(text string) (entry.ID, error) {
 	number, ok := parseCount(plain[cut+1:], math.MaxInt64)
 	var incarnation uint64
 	if restored {
-		var spelt [16]byte
+		var buf [16]byte
 		incarnation, _ = strconv.ParseUint(suffix, 16, 64) // on failure, the spelling differs
-		ok = ok && incarnation != 0 && string(appendIncarnation(spelt[:0], entry.Incarnation(incarnation))) == suffix
+		ok = ok && incarnation != 0 && string(appendIncarnation(buf[:0], entry.Incarnation(incarnation))) == suffix
 	}
 	if cut < 0 || !ok {
 		return entry.ID{}, fmt.Errorf("%q is not a payment id; write it as the outpost gave it, such as %s-1234 or %[2]s-1234.7f3a9c01", text, n.Name(0))

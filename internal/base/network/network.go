@@ -45,7 +45,7 @@ type Outpost struct {
 // Replica is where one process listens, each as host:port.
 type Replica struct {
 	API  string // TCP, for clients
-	Raft string // TCP, for fellow replicas
+	Raft string // TCP, for the outpost's other replicas
 	Link string // UDP, for other outposts
 }
 
@@ -57,8 +57,8 @@ type Emulator struct {
 // LinkID names one direction between two outposts.
 type LinkID struct{ From, To entry.Outpost }
 
-// Link is a one-way stream of datagrams. Nodes take Delay, Jitter, Rate and
-// Loss as what to expect, and the emulator makes all of it so.
+// Link is a one-way channel for datagrams. Replicas plan with Delay, Jitter, Rate and Loss,
+// and the emulator imposes every field on the traffic.
 type Link struct {
 	From, To entry.Outpost
 	Delay    time.Duration // light time
@@ -172,8 +172,9 @@ func (n *Network) LightTime(a, b entry.Outpost) time.Duration {
 	return best[b]
 }
 
-// FinalityFloor is the least time from a payment at payer to its being final at
-// an outpost: every outpost's watermark has to pass its stamp, and then get there.
+// FinalityFloor is the least time in which a payment made at payer can become final at another
+// outpost, at. Every outpost's watermark has to pass the payment's stamp, and then travel to
+// at.
 func (n *Network) FinalityFloor(payer, at entry.Outpost) (floor time.Duration) {
 	for i, other := range n.Outposts {
 		floor = max(floor, n.Outposts[payer].Lead-other.Lead+n.LightTime(entry.Outpost(i), at))

@@ -62,8 +62,8 @@ type payload struct {
 	Life     entry.Incarnation `json:"life,omitempty"`
 }
 
-// Issue signs a token with all of c but its Home, and returns
-// its text and its full claims. Its ID is random unless c has one.
+// Issue signs a token with the claims c, and returns its text and its full claims. It ignores
+// c.Home and uses the authority's own outpost. The ID is random unless c has one.
 func (a *Authority) Issue(c Claims) (string, Claims, error) {
 	if c.ID == 0 {
 		c.ID = newID()
@@ -90,8 +90,8 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 	return text, c, err
 }
 
-// IDFor is the ID of the token that a request asks for. Every replica gives the
-// same, and no caller can aim it at another token's.
+// IDFor derives the ID of the token that a request asks for. Every replica derives the same
+// ID, and no caller can craft a request that gives another token's ID.
 func (a *Authority) IDFor(by ID, request []byte) ID {
 	mac := hmac.New(sha256.New, a.key)
 	fmt.Fprintf(mac, "token id %s %s", by, request) // no JWT starts like this

@@ -60,14 +60,16 @@ type Claims struct {
 	ReadOnly bool          // a holder who may not pay
 	Expires  time.Time     // a whole second
 	Share    Share         // zero unless an operator set one
-	// Recorded says that the outpost issued it, and so made a record of it.
-	// Life names the outpost's latest restore at the time, if there was one.
+	// Recorded says that the outpost issued the token, and so made a record of it. Life is the
+	// outpost's incarnation at that time, which is 0 before any restore.
 	Recorded bool
 	Life     entry.Incarnation
 }
 
-// NeedsRecord reports whether the token ends if a restore loses its record. The
-// admin folder's never had one. The first release marked no token as Recorded, so its roles must tell.
+// NeedsRecord reports whether the token stops working if a restore loses its record. A token
+// signed with the admin folder never had a record, and so doesn't need one. The first release
+// never set Recorded, so for its tokens the role decides: only auditors and operators are
+// exempt.
 func (c *Claims) NeedsRecord() bool { return c.Recorded || !c.Audits() }
 
 // Share limits how many answers a token may have recorded: Burst at once, and then PerSecond.
@@ -79,7 +81,8 @@ type Share struct {
 // MaxShare is the most that either part of a share can be.
 const MaxShare = 1_000_000_000
 
-// HolderShare is a holder's unless an operator sets another. It takes a large payroll at once.
+// HolderShare is a holder's share unless an operator sets another. Its burst lets a large
+// payroll through at once.
 var HolderShare = Share{Burst: 100_000, PerSecond: 100}
 
 // Answers is the share that applies to the token, or zero if it has no limit.

@@ -38,7 +38,7 @@ type Reader struct {
 	failed bool
 }
 
-// Fail marks the input as malformed.
+// Fail records that the input is malformed.
 func (r *Reader) Fail() { r.failed, r.Rest = true, nil }
 
 // Err reports whether any read has failed.

@@ -6,7 +6,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// The symbols of the payer and payee columns. The first two kinds need a model.
+// The symbols of the payer and payee columns. The first two kinds need a model. An account
+// that no other kind fits is a literal, which is written out in full.
 const (
 	accountRegular = 0                            // plus a place among the payer's regular payees
 	accountRanked  = accountRegular + maxRegulars // plus a bucket, of the rank in the model, less one
@@ -17,8 +18,8 @@ const (
 	accountEnd     = accountLiteral + entry.MaxOutposts
 )
 
-// A literal number is below its home's limit. That is sent with the block's first
-// such number, as a small float.
+// A literal account's number is below a limit for its home. The limit is sent, as a small
+// float, before the block's first literal of that home.
 const (
 	limitShiftBits    = 5
 	limitMantissaBits = 4
@@ -61,8 +62,9 @@ func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
 	e.putAccountColumn(e.columns[payeeColumn][:len(entries)], payees, payeeRanks)
 }
 
-// putAccountColumn finishes a column that has the regular payees, and
-// accountRanked for all else. Ranks go first, to be read in one tight loop.
+// putAccountColumn completes a column in which regular payees already have their symbols and
+// all other rows have accountRanked. It writes all ranks before other extra bits, so that the
+// decoder can read them in one tight loop.
 func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, ranks []rank) {
 	unranked := e.unranked[:0]
 	var last, lastStep entry.Account
@@ -70,8 +72,8 @@ func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, rank
 		step, place := a-last, ranks[i]-1
 		switch {
 		case step <= 1 && (step == lastStep || place >= popular):
-			// Popular accounts meet by chance, and a second way to write them would
-			// waste bits, so they need a run.
+			// Popular accounts often follow each other by chance, and a second way to write
+			// them would waste bits. So they use these symbols only when the step repeats.
 			column[i] = accountSame + byte(step)
 		case ranks[i] == 0:
 			unranked = append(unranked, uint16(i))
@@ -104,8 +106,8 @@ func (e *encoder) putUnranked(a entry.Account) (symbol byte) {
 // homeLimits has zero for a home whose limit has not been sent.
 type homeLimits [entry.MaxOutposts]uint64
 
-// stale reports whether the accounts just coded look like a hot set that the
-// model doesn't know: ones that it takes for rare keep coming back.
+// stale reports whether the model seems out of date for the entries just coded. The sign is
+// that accounts which it ranks as rare keep recurring.
 func (e *encoder) stale(entries []entry.Entry) bool {
 	const (
 		sample = 512
@@ -129,7 +131,8 @@ func (e *encoder) stale(entries []entry.Entry) bool {
 
 var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
 
-// takeAccounts works in passes for the same reason as rankTable.findAll.
+// takeAccounts decodes payers and payees. Like rankTable.findAll, it works in passes so that
+// cache misses overlap.
 func (d *decoder) takeAccounts(entries []entry.Entry, m *Model) {
 	d.literals, d.limits = d.literals[:0], homeLimits{}
 	accounts, regularsAt := d.accounts[:len(entries)], d.regularsAt[:len(entries)]

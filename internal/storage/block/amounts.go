@@ -55,7 +55,8 @@ func (e *encoder) putAmounts(entries []entry.Entry) {
 	}
 	for i := range entries {
 		amount := uint64(entries[i].Amount)
-		// Only within a run: a second way to write chance repeats would waste bits.
+		// amountSame is used only within a run of equal amounts, since a second way to write
+		// chance repeats would waste bits.
 		if amount == last && last == beforeLast {
 			column[i] = amountSame
 			continue

@@ -78,8 +78,8 @@ func (w *bitWriter) appendTo(dst []byte) []byte {
 	return dst
 }
 
-// bitReader reads what a bitWriter wrote. Past the end it gives zeros, so hot
-// loops check nothing and the decoder asks once whether it ended well.
+// bitReader reads what a bitWriter wrote. Past the end it gives zeros, so hot loops need no
+// checks, and the decoder calls done once at the end.
 type bitReader struct {
 	padded []byte
 	size   uint // bytes before the padding
@@ -87,7 +87,7 @@ type bitReader struct {
 	failed bool
 }
 
-const shortBits = 56 // that one load always covers
+const shortBits = 56 // how many bits one load always gives
 
 func (r *bitReader) reset(data []byte) {
 	padded := append(append(r.padded[:0], data...), make([]byte, 8)...)
@@ -140,8 +140,9 @@ func (r *bitReader) takeBelow(limit uint64) uint64 {
 	return v
 }
 
-// A number is split into a bucket, which is entropy coded, and low bits, which
-// are too even to be worth it. There are two buckets for each bit length.
+// A number is split into a bucket and low bits. The bucket is entropy coded. The low bits are
+// stored as they are, since they are too evenly spread to compress. There are two buckets for
+// each bit length.
 const buckets = 128
 
 // putNumber writes the low bits of v and returns its bucket.
@@ -151,7 +152,7 @@ func (w *bitWriter) putNumber(v uint64) byte {
 	return byte(2*uint64(n) + v>>n)
 }
 
-// span is the numbers that a symbol stands for: first, and 2^bits from there on.
+// span is the range of numbers that a symbol stands for: 2^bits of them, starting at first.
 type span struct {
 	first, mask uint64
 	bits        uint

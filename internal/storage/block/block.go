@@ -1,10 +1,12 @@
 // Package block turns runs of a stream's entries into bytes and back.
 //
-// A run is either plain, which is self-contained, or coded with a Model. Models
-// are never sent: both ends derive them from earlier blocks of the stream.
-// The caller feeds a Trainer exactly the blocks that EpochOf names, in order,
-// and decodes with the model that encoded. It also checksums the bytes, since
-// Decode survives any input but notices only some damage.
+// A run is either plain or coded with a Model. A plain run is self-contained. Models are never
+// sent: both ends derive them from earlier blocks of the stream. Decode gives back exactly the
+// entries that Encode was given.
+//
+// The caller must feed a Trainer exactly the blocks that EpochOf names, in order, and must
+// decode with the model that encoded. It must also checksum the bytes: Decode is safe on any
+// input, but notices only some damage. docs/formats/blocks.md describes the format.
 package block
 
 import (
@@ -70,9 +72,9 @@ func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 	return d.decode(dst, data, m)
 }
 
-// FirstKindAbove finds the first entry in data whose kind is above last, and
-// gives its index. It needs no model and reads only the kinds, so it works
-// whatever else such an entry has. It finds none if the kinds can't be read.
+// FirstKindAbove finds the first entry in data whose kind is above last, and gives its index.
+// It needs no model and reads only the column of kinds, so it works even if a later format
+// gives such entries other fields. It finds none if that column can't be read.
 func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, found bool) {
 	if Version(data) != version {
 		return 0, 0, false

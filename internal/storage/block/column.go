@@ -83,9 +83,9 @@ func waysFor(n int) int {
 	return maxWays
 }
 
-// transition is what a decoder does in one state: it gives a symbol, and reads
-// bits that it adds to the next state. One word, because the compiler would
-// load a struct's fields one by one.
+// transition is what a decoder does in one state: it gives a symbol, and reads bits that it
+// adds to the next state. It is packed into one word, because the compiler would load a
+// struct's fields one by one.
 type transition uint64
 
 func newTransition(symbol byte, next uint16, n uint) transition {

@@ -13,8 +13,9 @@ type Epoch struct {
 	First, End uint64
 }
 
-// Epochs double in length, so that a young stream has a model early, and then
-// stay long enough that training and stored models cost little.
+// The first epochs double in length, so that a young stream gets a model early. Later ones
+// have a fixed length, long enough that training and storing models cost little.
+// journal/codec.md has the measurements behind maxTraining and maxHeadStart.
 const (
 	firstModeled = 16 // the first block with a model
 	doublings    = 7  // epochs that double, before the long ones

@@ -85,8 +85,8 @@ func (h *histogram) read(r *bitReader) (ok bool) {
 	return true
 }
 
-// deal shares a table's states out among the symbols, for a column of n, and
-// returns the logarithm of the table's size.
+// assignStates shares a table's states among the symbols, for a column of n entries, and
+// returns the binary logarithm of the table's size.
 func (h *histogram) assignStates(n int) uint {
 	log := uint(min(max(bits.Len(uint(n)), bits.Len(uint(len(h.symbols)))+1, 5), maxTableLog))
 	weight := func(s byte) int { return int(h.levels[s]) * int(h.levels[s]) }

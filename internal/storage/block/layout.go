@@ -9,8 +9,8 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// Each entry has one symbol in each column. What the symbols leave open follows
-// the columns as extra bits, field by field.
+// Each entry has one symbol in each column. Whatever a symbol doesn't determine, such as a
+// number's low bits, is stored after the columns as extra bits, field by field.
 const (
 	kindColumn = iota
 	gapColumn
@@ -103,7 +103,7 @@ type decoder struct {
 	memoEnds    [Size]memoEnd
 }
 
-// open reads what precedes the columns, which takes no model. n is the number of entries.
+// open reads the header before the columns, which needs no model. n is the number of entries.
 func (d *decoder) open(data []byte) (modelTag, text []byte, n int) {
 	r := wire.Reader{Rest: data}
 	head := r.Byte()

@@ -2,7 +2,7 @@ package block
 
 import "meridian.example/meridian/internal/base/entry"
 
-// Source makes up a stream, for measurements.
+// Source generates the entries of a stream, for measurements.
 type Source interface {
 	// Append appends the next n entries.
 	Append(dst []entry.Entry, n int) []entry.Entry

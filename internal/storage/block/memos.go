@@ -118,8 +118,8 @@ func (e *encoder) putMemos(entries []entry.Entry, m *Model) *memoCoding {
 	const sampleSize = 256
 	c, sample, verbatim := &e.memos, entries[:min(len(entries), sampleSize)], false
 	e.codeMemos(c, sample, m, false)
-	// Dates and serial numbers are predictable, and are better left in the text.
-	// That is worth a trial once digits cost a byte an entry.
+	// Dates and serial numbers are predictable, and compress better if they stay in the text.
+	// Try that once digits cost a byte an entry.
 	trial := c.extra.len() > 8*len(sample) && len(sample) > 1
 	if trial {
 		size := c.size()
@@ -137,7 +137,8 @@ func (d *decoder) takeMemos(entries []entry.Entry, m *Model, text []byte) {
 	verbatim := d.takeBool()
 	fresh := wire.Reader{Rest: text}
 	d.templates = append(d.templates[:0], m.templates...)
-	// Listing the entries that have memos takes no branch, and skipping the others would.
+	// First list the entries that have memos, which can be done without an unpredictable
+	// branch.
 	column, count := d.columns[memoColumn][:len(entries)], 0
 	for i, s := range column {
 		d.memoEnds[count].entry = int32(i)

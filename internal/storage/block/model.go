@@ -31,12 +31,14 @@ type Model struct {
 	templates  [][]byte
 	tag        [2]byte // from the stored form's checksum; blocks carry it
 
-	// Only encoding searches a model, and old models only decode.
+	// The search tables are built on first use. Only encoding needs them, and old models are
+	// used only to decode.
 	searchable     sync.Once
 	templatePlaces map[string]int
 }
 
-// noModel knows nothing, so plain blocks need no code of their own.
+// noModel is an empty model. Plain blocks are coded with it, so they need no separate code
+// path.
 var noModel = &Model{
 	payers:     rankTable{accounts: []entry.Account{0}},
 	payees:     rankTable{accounts: []entry.Account{0}},
@@ -66,7 +68,8 @@ func (m *Model) regularsOf(payer rank) regularList {
 // compares four ranks a word, and doesn't branch on them.
 func (m *Model) findRegulars(places []byte, lists []regularList, payees []rank) {
 	for i, l := range lists {
-		// A first look at each list, so that their cache misses overlap.
+		// Touch each list first, so that the cache misses overlap. The value is overwritten
+		// below.
 		places[i] = byte(m.regulars[l.start] + m.regulars[l.end])
 	}
 	for i, l := range lists {
@@ -78,7 +81,8 @@ func (m *Model) findRegulars(places []byte, lists []regularList, payees []rank) 
 
 const eachRank = 0x0001_0001_0001_0001
 
-// matches gives four bits, of which the lowest set marks the first rank that is wanted.
+// matches compares four ranks with the wanted one, which is repeated in each quarter of the
+// word. The lowest set bit of the result is the index of the first match.
 func matches(four []rank, wanted uint64) uint64 {
 	x := wanted ^ (uint64(four[0]) | uint64(four[1])<<16 | uint64(four[2])<<32 | uint64(four[3])<<48)
 	return (x - eachRank) &^ x & (eachRank << 15) * (1 | 1<<15 | 1<<30 | 1<<45) >> 60
@@ -113,8 +117,8 @@ func (m *Model) finish(stored []byte) *Model {
 	return m
 }
 
-// Accounts of equal use are ranked by number, so the long tail of a ranking is
-// runs of small steps.
+// appendAccounts stores each account as its difference from the one before. Accounts that are
+// used equally often are ranked by number, so most differences are small.
 func appendAccounts(dst []byte, accounts []entry.Account) []byte {
 	dst = wire.Uint(dst, len(accounts))
 	var last entry.Account

@@ -13,9 +13,9 @@ type rank = uint16
 
 const maxRank = math.MaxUint16
 
-// rankTable is a list of distinct accounts that can be searched. Its slots hold
-// only ranks, so that a whole one stays in a core's own cache: a Go map of the
-// same accounts is several times as large.
+// rankTable is a list of distinct accounts, with a hash table from account to rank. Its slots
+// hold only ranks, so that the whole table fits in one core's cache. A Go map of the same
+// accounts is several times as large.
 type rankTable struct {
 	accounts []entry.Account // by rank; the first is a placeholder
 	slots    []rank          // open addressing, at most half full
@@ -61,8 +61,8 @@ func (r *rankTable) findAll(ranks []rank, accounts []entry.Account) {
 	}
 }
 
-// add gives the account's rank, enrolling it if need be, and says whether it
-// was there before. A rankTable with maxRank accounts gives 0 to newcomers.
+// add gives the account's rank, adding the account if need be, and says whether it was there
+// before. A table that already has maxRank accounts gives 0 for new ones.
 func (r *rankTable) add(a entry.Account) (_ rank, known bool) {
 	s := r.slot(a)
 	if known = *s != 0; !known && len(r.accounts) <= maxRank {
@@ -84,8 +84,8 @@ func (r *rankTable) addAll(accounts []entry.Account) []rank {
 	return ranks
 }
 
-// index makes a rankTable that has only its accounts searchable. It leaves the
-// accounts alone, since decoders may be reading them.
+// index builds the hash table from the list of accounts. It doesn't change that list, since
+// decoders may be reading it.
 func (r *rankTable) index() {
 	r.clearSlots(len(r.accounts) - 1)
 	for i, a := range r.accounts[1:] {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	minPacked  = 96 // shorter text doesn't repay a zstd frame
+	minPacked  = 96 // on shorter text, a zstd frame's overhead exceeds what it saves
 	textWindow = 256 << 10
 	maxText    = maxMemoTotal + 4*Size // with the templates' lengths
 )

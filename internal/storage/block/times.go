@@ -6,8 +6,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// Times of acceptance are gaps from the entry before. A stamp normally follows
-// from that time and the stream's lead, and then costs nothing.
+// A time of acceptance is stored as the gap from the previous entry's. A stamp normally
+// follows from that time and the stream's lead, and then takes no space.
 const (
 	stampExpected = iota // max(accepted+lead, previous+1)
 	stampCounted         // previous+1, as under a promise; the lead is forgotten

@@ -8,21 +8,23 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// Both ends of a link must train the same model, so everything in this file is
-// part of the format: integers only, and every order total.
+// Both ends of a link must train the same model, so everything in this file is part of the
+// format. It uses only integer arithmetic, and no sort leaves a tie.
 
 const (
 	maxPayments      = maxTraining * Size
 	maxSeenTemplates = 4096
 	memoSampling     = 7 // one payment in this many is enough to find the common templates
-	// A regular payee saves at least this much a payment, in 256ths of a bit.
+	// A payer's regular payees are those that it pays often enough to list. Listing one must
+	// save at least this much on each payment, in 256ths of a bit.
 	regularMargin = 256
-	// A regular payee has at least two of its payer's payments, and one in this many.
+	// A regular payee must get at least two of its payer's payments, and at least one in this
+	// many.
 	regularShare = 64
 )
 
-// Trainer derives a model from blocks. It counts the first maxRank payers and
-// payees that it meets: a busy account shows up early, and memory stays bounded.
+// Trainer derives a model from blocks. To bound its memory, it counts only the first maxRank
+// payers and payees that it meets. That loses little, since a busy account shows up early.
 type Trainer struct {
 	payers, payees rankTable
 	waiting        [2][]entry.Account // payers and payees that are not in a chunk yet
@@ -32,7 +34,7 @@ type Trainer struct {
 	memo           []byte
 }
 
-// chunk is some payments, by the ranks of the trainer's rank tables.
+// chunk is a series of payments, with each account given by its rank in the trainer's tables.
 type chunk struct{ payers, payees []rank }
 
 // NewTrainer starts a model.
@@ -85,7 +87,8 @@ func (t *Trainer) Model() *Model {
 	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), templates: t.commonTemplates()}
 	payerOrder := byUse(t.payers.accounts, payerUse)
 
-	// A payee's rank serves only the payments that no list of regulars covers.
+	// A payee's rank is used only for payments that no list of regulars covers, so only those
+	// count towards it.
 	chooser := regularChooser{use: payeeUse, total: t.count, tally: make([]uint32, len(payeeUse))}
 	otherUse := slices.Clone(payeeUse)
 	m.payers.accounts = make([]entry.Account, 1, len(paid))

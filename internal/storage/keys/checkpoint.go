@@ -66,13 +66,13 @@ type Checkpoint struct {
 	unsynced []unsynced
 }
 
-// unsynced is a table that a checkpoint needs more of than is durable.
+// unsynced is a table that the checkpoint must sync, and the size that it needs.
 type unsynced struct {
 	table *table
 	size  int64
 }
 
-// Checkpoint marks the keys put so far. It does no I/O.
+// Checkpoint starts a checkpoint of the keys put so far. It does no I/O.
 func (s *Store) Checkpoint() *Checkpoint {
 	s.checkpoints++
 	c := &Checkpoint{store: s, number: s.checkpoints}
@@ -80,8 +80,7 @@ func (s *Store) Checkpoint() *Checkpoint {
 	return c
 }
 
-// capture notes the tables at the moment when they hold exactly the
-// checkpoint's keys.
+// capture records the tables, at the moment when they hold exactly the checkpoint's keys.
 func (c *Checkpoint) capture() {
 	s := c.store
 	c.captured, c.state = true, state{seed: s.options.Seed, nextID: s.nextID}
@@ -109,7 +108,8 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 		return nil, nil, s.fail(err)
 	}
 	if s.failed != nil {
-		// A failed write-back is reported only once, perhaps not to sync.
+		// The kernel reports a failed write-back only once, so a flush may have got the error
+		// that sync would have had.
 		return nil, nil, s.failed
 	}
 	for _, u := range c.unsynced {
@@ -134,7 +134,8 @@ func (c *Checkpoint) flush() error {
 	return s.failed
 }
 
-// sync uses handles of its own, since a table's may be in use or closed.
+// sync makes the unsynced tables durable. It opens its own handles, since a table's handle may
+// be in use or closed.
 func (c *Checkpoint) sync() error {
 	if len(c.unsynced) == 0 {
 		return nil

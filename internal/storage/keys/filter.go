@@ -6,10 +6,10 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 )
 
-// A section's filter is a split-block Bloom filter. A key picks one line, and
-// sets one bit in each of the line's words. The nth words of all lines are a
-// plane, which by itself turns away over half of the absent keys. So memory
-// can hold any number of planes, and is about as well used whichever that is.
+// A section's filter is a split-block Bloom filter. A key picks one line, and sets one bit in
+// each of the line's words. The nth words of all lines form a plane, which by itself rejects
+// over half of the absent keys. Memory can therefore hold any number of a filter's planes, and
+// each plane is about equally useful (journal/keys.md).
 const (
 	planes      = 8
 	keysPerLine = 36

@@ -8,13 +8,14 @@ import (
 )
 
 const (
-	// Each time memory is shared out, heat fades by cooling. A section below
-	// coldHeat gets no memory.
+	// A section's heat measures how often it has been probed lately. Each planFilterMemory
+	// multiplies it by cooling. A section whose heat is below coldHeat keeps no part of its
+	// filter in memory.
 	cooling  = 0.875
 	coldHeat = 0.25
 
-	// A section keeps the planes that it has until it deserves more than
-	// slack planes more or fewer, so that noise doesn't reload filters.
+	// A section's number of planes in memory changes only when it is more than slack away from
+	// the ideal number, so that noise doesn't reload filters.
 	slack = 0.8
 
 	resizesPerCall = 64
@@ -29,9 +30,9 @@ type filterResize struct {
 
 func (r *filterResize) growth() int { return r.planes - r.section.filter.planes }
 
-// planFilterMemory plans which planes to hold. Each plane halves a section's reads
-// from disk, so the fewest reads come from giving one plane more to a section
-// that is asked twice as often for its size.
+// planFilterMemory decides how many planes of each filter to keep in memory. Each plane halves
+// a section's reads from disk. Reads are therefore fewest when a section that is probed twice
+// as often per key gets one more plane.
 func (s *Store) planFilterMemory() {
 	s.lineReads.Store(0)
 	budget := s.options.FilterBytes
@@ -62,11 +63,11 @@ func (s *Store) planFilterMemory() {
 	}
 	assign(sort.Search(steps, func(step int) bool { return assign(step) > budget }) - 1)
 	plan = slices.DeleteFunc(plan, func(r filterResize) bool { return r.growth() == 0 })
-	// Memory is given up before it is taken.
+	// Filters shrink before others grow, so memory stays within the budget.
 	slices.SortStableFunc(plan, func(a, b filterResize) int { return cmp.Compare(a.growth(), b.growth()) })
 	s.resizes = plan
-	// A flush adds filters, so it must give some up too, or memory would grow
-	// while flushes kept resizeFilters from running.
+	// Shrink filters now. Every flush adds filters, and a series of flushes can keep
+	// resizeFilters from running, so memory would otherwise grow.
 	s.narrowFilters()
 }
 

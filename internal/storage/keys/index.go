@@ -5,9 +5,9 @@ import (
 	"sort"
 )
 
-// An index finds the sections of one family that may hold a key. The sections'
-// first keys cut the family into intervals, and each interval lists the sections
-// that reach into it. One search thus serves however many tables there are.
+// An index finds the sections of one family that may hold a key. The sections' first keys cut
+// the range of keys into intervals, and each interval lists the sections that overlap it. A
+// look-up thus needs one binary search, however many tables there are.
 type index struct {
 	sections []*section // by first key; section i begins interval i
 	starts   []uint64   // their first words, packed for searching
@@ -37,8 +37,8 @@ func newIndex(tables []*table, f family) index {
 	return x
 }
 
-// candidates returns sections that begin at or below k, among them all whose
-// span includes it.
+// candidates returns a list that has every section whose span includes k. It may also have
+// sections that end below k.
 func (x *index) candidates(k *Key) []*section {
 	// New time-ordered keys mostly fall in the last interval.
 	n := len(x.starts)

@@ -61,9 +61,9 @@ func Make(scope entry.Account, text string) Key {
 	return k
 }
 
-// Successor is a key of the same scope that no other key has as its successor,
-// and that no client can choose, since its text is not printable. Records never
-// change, so one that takes the place of another is put under the successor.
+// Successor is another key of the same scope. Records never change, so a record that replaces
+// k's is put under k's successor. No two keys share a successor, and no client can choose one,
+// since its text is not printable.
 func (k Key) Successor() Key {
 	text, _ := binary.Append([]byte{k.form}, binary.BigEndian, k.words) // has a fixed size
 	sum := sha256.Sum256(text)
@@ -120,8 +120,8 @@ func readText(k Key, src []byte) (Key, []byte, error) {
 	return k, src[k.form:], nil
 }
 
-// A family is a kind of key with tables of its own, so that random keys don't
-// make time-ordered ones overlap.
+// A family is a kind of key that has its own tables. Without families, one random key in a
+// flush would make its time-ordered keys overlap every other flush.
 type family uint8
 
 const (
@@ -143,7 +143,7 @@ func familyOf(form uint8, firstWord uint64) family {
 
 func (k *Key) family() family { return familyOf(k.form, k.words[0]) }
 
-// wordsOf is how many of a key's words are in use: two at least.
+// wordsOf is how many words a key of that form uses, which is at least two.
 func wordsOf(form uint8) int {
 	if form <= uuidBytes || form > MaxText {
 		return 2

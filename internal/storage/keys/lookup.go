@@ -5,12 +5,13 @@ const heatSample = 16
 
 // A searcher is one goroutine's working space for look-ups.
 //
-// A look-up's time goes on waiting for memory: each slot of a memtable and each
-// line of a filter is a cache miss. So it first gathers the places that it will
-// read, then touches them all in a tight loop, where the processor overlaps the
-// waits, and only then checks them.
+// A look-up spends most of its time waiting for memory, since each slot of a memtable and each
+// line of a filter is a cache miss. So it first gathers the addresses that it will read. It
+// then touches them all in a tight loop, where the processor overlaps the waits, and only then
+// checks them.
 type searcher struct {
-	// Keys that are replayed in order meet the same directory and page many times.
+	// Directories and pages have separate readers that keep their last page, because keys that
+	// are replayed in order need the same ones many times.
 	lines, directories, pages reader
 
 	probe      probe
@@ -23,13 +24,14 @@ func newSearcher() *searcher {
 	return &searcher{directories: reader{keeps: true}, pages: reader{keeps: true}}
 }
 
-// An ask is a section that may hold a key, and the key's line of its filter.
+// A candidate is a section that may hold a key, with the key's line of its filter.
 type candidate struct {
 	section *section
 	line    []uint64
 }
 
-// Get returns the record under k. It is Lookup for the caller of Put.
+// Get returns the record under k. It is for the goroutine that calls Put, and unlike Lookup it
+// uses what Prefetch found.
 func (s *Store) Get(k Key) (Record, bool, error) {
 	hash, verdict, record := s.prefetched(&k)
 	if verdict == present {

@@ -97,7 +97,8 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 		if err != nil {
 			return err
 		}
-		// New sections are the likeliest to be asked, whatever the keys.
+		// New sections are the likeliest to be probed, so they start with their whole filter
+		// in memory.
 		c.filter = filter{words: slices.Clone(s.builder.filter.words), planes: planes}
 		c.heat = max(float32(c.keys)/heatSample, 1)
 	}

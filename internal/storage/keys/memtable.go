@@ -7,16 +7,18 @@ import (
 )
 
 const (
-	// A slot holds a row's number, from 1, under some bits of its hash.
+	// A slot's low bits hold a row's number, counted from 1, and its high bits hold part of
+	// the row's hash.
 	slotRowBits = 20
 	slotRowMask = 1<<slotRowBits - 1
 
-	// wordsPerRow is the size of a row, by which long keys count towards a
-	// full memtable.
+	// wordsPerRow is the size of a row in words. Long keys' extra words count as one row for
+	// each wordsPerRow of them.
 	wordsPerRow = 6
 )
 
-// A row is an item in a memtable, with the words that few keys use kept apart.
+// A row is an item in a memtable. Few keys have more than two words, so the others are kept in
+// memtable.tails.
 type row struct {
 	head           [2]uint64
 	fields, number uint64
@@ -94,7 +96,8 @@ func (m *memtable) place(hash uint32, number int) {
 	m.slots[i&mask] = hash&^slotRowMask | uint32(number)
 }
 
-// grow doubles the table. Memtables are reused, so this is soon over.
+// grow doubles the table. Memtables are reused, so this happens only shortly after the store
+// opens.
 func (m *memtable) grow() {
 	m.slots = make([]uint32, max(2*len(m.slots), 16))
 	m.rows = append(make([]row, 0, len(m.slots)/2), m.rows...)

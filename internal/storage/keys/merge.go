@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// maxMerges may be under way at once, so that small ones can overtake a long one.
+// maxMerges is how many merges may be under way at once. Having several lets small ones
+// overtake a long one.
 const maxMerges = 8
 
 // A merge rewrites some tables as one, a section at a time. Look-ups use the
@@ -115,8 +116,8 @@ func (m *merge) openNext(r *reader) error {
 	return nil
 }
 
-// replaceTop is container/heap's Fix without calls through an interface, on
-// the path that every merged key takes.
+// replaceTop does what container/heap's Fix does. It avoids that package's calls through an
+// interface, because it runs for every merged key.
 func (m *merge) replaceTop(h head) {
 	heap, i := m.heap, 0
 	for child := 1; child < len(heap); child = 2*i + 1 {
@@ -153,8 +154,8 @@ func (s *Store) finishMerge(m *merge) error {
 	return errors.Join(err, s.planMerges())
 }
 
-// inheritHeat guesses how often the output's sections will be asked: a look-up
-// that probed every layer of the inputs will now probe one section.
+// inheritHeat estimates how often the output's sections will be probed. A look-up that used to
+// probe every overlapping section of the inputs will now probe only one.
 func (m *merge) inheritHeat() {
 	var heat float32
 	var layers int

@@ -31,8 +31,8 @@ type pageEncoder struct{ columns [maxColumns][]uint64 }
 
 // appendPage appends a sealed page of 1 to maxPageItems items.
 func (e *pageEncoder) appendPage(dst []byte, items []item) []byte {
-	// Entry numbers are close to each other but far from refusals' details, so
-	// they get a base of their own.
+	// Accepted rows store their entry number less the page's lowest. That keeps the column
+	// narrow when it also holds the small details of refusals.
 	words, firstNumber := 0, ^uint64(0)
 	for i := range items {
 		words = max(words, wordsOf(items[i].key.form))
@@ -65,8 +65,8 @@ func (e *pageEncoder) appendPage(dst []byte, items []item) []byte {
 	return disk.Seal(dst, from)
 }
 
-// appendColumn stores values as offsets from the lowest, less the low bits
-// that they all share.
+// appendColumn stores values as offsets from the lowest, without the low bits that are the
+// same in all of them.
 func appendColumn(dst []byte, values []uint64) []byte {
 	low, high, differing := values[0], values[0], uint64(0)
 	for _, v := range values {

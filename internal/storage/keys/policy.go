@@ -5,12 +5,12 @@ import (
 	"slices"
 )
 
-// Every rewrite of a key costs disk bandwidth that the Raft log needs, and
-// every section that overlaps a key costs its look-up a probe. These numbers
-// have a random key written three times in a store of a hundred million.
+// Every rewrite of a key costs disk bandwidth that the Raft log needs, and every section that
+// overlaps a key costs its look-up a probe. With these constants, a random key is written
+// three times in a store of a hundred million (journal/keys.md).
 const (
-	// A table made by flushes is closed at maxFlushedSections. It is closed
-	// early, and sorted, once maxFlushedDepth of them overlap or are small.
+	// A table made by flushes is closed when it has maxFlushedSections. It is closed earlier,
+	// and rewritten in order, once maxFlushedDepth of its sections overlap or are small.
 	maxFlushedSections = 128
 	maxFlushedDepth    = 16
 
@@ -18,9 +18,9 @@ const (
 	tierBits = 3
 	fanIn    = 1 << tierBits
 
-	// Each key put lets merges write mergePace keys, which spreads them out
-	// in step with the load. Put tells Maintain of every putStep keys. Each
-	// call of Maintain adds idlePace, so that they creep on without load.
+	// Each Put lets merges write mergePace keys, so merges are spread out in step with the
+	// load. Put updates the count that Maintain reads once in putStep keys. Each call of
+	// Maintain allows idlePace more keys, so that merges still finish when there is no load.
 	mergePace = 4
 	idlePace  = 32
 	putStep   = 1024
@@ -32,8 +32,8 @@ func (s *Store) fragmented(t *table) bool {
 	return t.depth >= maxFlushedDepth || small && len(t.sections) >= maxFlushedDepth
 }
 
-// tier groups tables by size. Its bounds fall well clear of the sizes that
-// merges make, two million keys and that times powers of fanIn.
+// tier classes tables by size. Merges make tables of two million keys times a power of fanIn,
+// and the boundaries between tiers lie well away from those sizes.
 func tier(keys int) int { return (bits.Len(uint(keys)) + 1) / tierBits }
 
 // planMerges starts the merges that are due.
@@ -77,7 +77,7 @@ func (s *Store) pickInputs(f family) []*table {
 	return nil
 }
 
-// overlapping returns as many of the tables as share any one key.
+// overlapping returns the largest subset of the tables whose spans all include one key.
 func overlapping(tables []*table) []*table {
 	spans := make([]*span, len(tables))
 	for i, t := range tables {
@@ -87,8 +87,8 @@ func overlapping(tables []*table) []*table {
 	return slices.DeleteFunc(tables, func(t *table) bool { return at.less(&t.first) || t.last.less(at) })
 }
 
-// roomFor reports whether a merge would leave half of the free disk. Putting
-// one off only slows look-ups down.
+// roomFor reports whether a merge would leave at least half of the free disk space. Postponing
+// a merge is safe, and only slows look-ups down.
 func (s *Store) roomFor(inputs []*table) bool {
 	var size uint64
 	for _, t := range inputs {

@@ -3,20 +3,20 @@ package keys
 import "slices"
 
 const (
-	// maxBatch keys are prefetched at most.
+	// maxBatch is the most keys that one Prefetch looks up.
 	maxBatch = 1 << 15
 	// Prefetch splits a batch into at most maxParts, of minPart keys or more.
 	maxParts = 4
 	minPart  = 256
-	// A window of keys wait for memory together. It is small enough that what
-	// they touch stays in the processor's cache until it is used.
+	// window is how many keys' cache misses are overlapped. It is small enough that what they
+	// touch stays in the processor's cache until it is used (journal/keys.md).
 	window = 32
-	// Get finds its place in a batch again after skipping up to maxSkip keys.
+	// The caller may skip up to maxSkip keys of a batch, and Get still finds its place in it.
 	maxSkip = 64
 )
 
-// A batch is what Prefetch has learnt. It holds until the active memtable is
-// frozen, since only that adds keys to what a search covers.
+// A batch is the results of a Prefetch. They are valid until the active memtable is frozen,
+// since only that adds keys to what a search covers.
 type batch struct {
 	keys     []Key
 	hashes   []uint64
@@ -32,13 +32,13 @@ type verdict uint8
 const (
 	unsearched verdict = iota // or the search failed
 	absent                    // unless it is in the active memtable
-	present                   // for good, since records never change
+	present                   // permanently, since records never change
 )
 
 func (b *batch) forget() { b.next = len(b.keys) }
 
-// Prefetch looks keys up together, which makes Get several times faster if it
-// is asked for them in the same order. Errors are left for Get to meet.
+// Prefetch looks keys up together, which makes Get several times faster if it is asked for
+// them in the same order. If a look-up fails, Get repeats it and reports the error.
 func (s *Store) Prefetch(keys []Key) {
 	keys = keys[:min(len(keys), maxBatch)]
 	if load := s.active.load(); load+len(keys) > s.options.MemtableKeys && load > len(keys) {

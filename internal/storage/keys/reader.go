@@ -12,12 +12,12 @@ import (
 type reader struct {
 	buf  []byte
 	page page
-	// A reader that keeps its page doesn't read the same one twice in a row.
+	// If keeps is set, asking for the same page twice in a row reads it only once.
 	keeps bool
 	kept  pageID
 }
 
-// A place names a page for good, since tables only grow and their ids are not reused.
+// A pageID names a page permanently, since tables only grow and their ids are not reused.
 type pageID struct {
 	table  uint64
 	offset int64

@@ -25,8 +25,8 @@ type section struct {
 	directorySize int
 
 	probes atomic.Uint32 // a sample of the look-ups since heat was updated
-	heat   float32       // probes, with the past fading
-	_      [24]byte      // to 256, which aligns it and keeps probes off its neighbour's line
+	heat   float32       // a decaying sum of probes
+	_      [24]byte      // pads to 256 bytes, so that sections share no cache line
 }
 
 func (c *section) filterOffset() int64 { return c.offset + int64(c.pagesSize+c.directorySize) }

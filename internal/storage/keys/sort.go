@@ -5,8 +5,9 @@ import (
 	"slices"
 )
 
-// A sorter orders memtables, and keeps its buffers between them. It sorts
-// ranks: words with the leading bits of a key above the index of its row.
+// A sorter sorts memtables, and reuses its buffers. What it sorts are ranks. A rank is a word
+// that has a key's leading bits in its high part and the index of the key's row in its low
+// part.
 type sorter struct {
 	sorted, ranks []uint64
 	ends          []uint32
@@ -34,7 +35,8 @@ func (s *sorter) sort(m *memtable, f family) []uint64 {
 	return s.sorted
 }
 
-// rank fills s.ranks, stretching the family's range of first words over them.
+// rank fills s.ranks. It scales the keys so that the family's lowest and highest span the
+// whole range of ranks, which spreads them over the buckets.
 func (s *sorter) rank(m *memtable, f family) {
 	s.ranks = s.ranks[:0]
 	low, high := ^uint64(0), uint64(0)
@@ -51,8 +53,8 @@ func (s *sorter) rank(m *memtable, f family) {
 	}
 }
 
-// deal sorts s.ranks into s.sorted. It deals them into about as many buckets as
-// there are ranks, which leaves little to compare when keys are spread evenly.
+// bucketSort sorts s.ranks into s.sorted. It uses about as many buckets as there are ranks,
+// which leaves little to compare when keys are spread evenly.
 func (s *sorter) bucketSort() {
 	width := bits.Len(uint(len(s.ranks) - 1))
 	s.sorted, s.ends = resize(s.sorted, len(s.ranks)), resize(s.ends, 1<<width)

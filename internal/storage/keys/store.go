@@ -1,18 +1,21 @@
 // Package keys keeps the first answer to every request under the client's key,
 // for ever and in bounded memory (R7).
 //
-// New keys go into a hash table in memory, the memtable. A full one is frozen,
-// sorted, and appended to a table on disk as sections, each with its span of
-// keys and a filter. A look-up asks only sections whose span includes the key,
-// so new time-ordered keys ask almost none, and such tables are never
-// rewritten. Tables that do overlap are merged in tiers. The memory for filters
-// goes to the sections that are asked most, and the rest is read from disk.
-// There is no log: the Raft log is replayed over the last checkpoint.
+// New keys go into a hash table in memory, the memtable. A full memtable is frozen, sorted,
+// and appended to a table on disk as sections. Each section has a span, from its lowest key to
+// its highest, and a Bloom filter. A look-up probes only the sections whose span includes the
+// key. New time-ordered keys therefore probe almost none, and their tables are never
+// rewritten. Tables that do overlap are merged in tiers. The memory for filters goes to the
+// sections that are probed most, and other filters are read from disk.
+//
+// The store has no log of its own: after a restart, the Raft log is replayed over the last
+// checkpoint. docs/formats/keys.md describes the files, and journal/keys.md says why the store
+// is not Pebble.
 //
 // The caller's duties:
 //
-//   - Call Get, Put, Prefetch and Checkpoint one at a time, and never Lookup
-//     during a Put. All else may overlap.
+//   - Call Get, Put, Prefetch and Checkpoint one at a time, and never call Lookup
+//     during a Put. All other calls may overlap.
 //   - Put a key only if Get has not found it. Records never change.
 //   - Call Maintain in the background now and then, and again at once while it
 //     reports more. While Behind is true, call it before putting more keys.
@@ -54,8 +57,8 @@ type Options struct {
 	MemtableKeys int
 	// FilterBytes is the memory for filters and for the index of sections.
 	FilterBytes int
-	// Seed keys the hash of a new store. An unpredictable one stops clients
-	// from choosing keys that collide, which would slow it down.
+	// Seed seeds the hash function of a new store. If it is unpredictable, clients can't slow
+	// the store down by choosing keys that collide.
 	Seed uint64
 	// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
 	// If it is nil, Prefetch works on its caller's thread.
@@ -84,7 +87,7 @@ type Store struct {
 	closed  bool
 
 	searchers sync.Pool    // for Lookup and Prefetch
-	lineReads atomic.Int64 // of filters on disk, since memory was last shared out
+	lineReads atomic.Int64 // filter lines read from disk since the last planFilterMemory
 	puts      atomic.Int64 // counted in steps of putStep
 	bytes     atomic.Int64
 
@@ -96,8 +99,8 @@ type Store struct {
 	open         [families]*table // those that flushes append to
 	retired      []*table         // merged away, but listed by a checkpoint
 	merges       []*merge
-	mergeBudget  int   // keys that merges may write before they pause
-	budgetedPuts int64 // the puts that have earned it
+	mergeBudget  int   // how many keys merges may write before they pause
+	budgetedPuts int64 // the value of puts when mergeBudget was last raised
 	resizes      []filterResize
 	scrubbed     int
 	sorter       sorter
@@ -161,7 +164,7 @@ func (s *Store) load(extents []extent) error {
 	return nil
 }
 
-// publish shows look-ups a family's tables as they now are.
+// publish rebuilds a family's index, so that look-ups see its current tables.
 func (s *Store) publish(f family) {
 	x := newIndex(s.tables, f)
 	s.mu.Lock()

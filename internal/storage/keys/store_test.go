@@ -58,11 +58,11 @@ func TestRandomKeysLeaveTimedOnesAlone(t *testing.T) {
 	}
 	k := from.fresh(timed)
 	if n := len(s.indexes[familyTimed].candidates(&k)); n > 2 {
-		t.Errorf("a new time-ordered key asks %d sections", n)
+		t.Errorf("a new time-ordered key probes %d sections", n)
 	}
 	k = from.fresh(random)
 	if n := len(s.indexes[familyUUID].candidates(&k)); n > maxFlushedDepth+2*fanIn {
-		t.Errorf("a random key asks %d sections", n)
+		t.Errorf("a random key probes %d sections", n)
 	}
 }
 

@@ -18,8 +18,8 @@ const (
 	writeBackBytes = 512 << 10
 )
 
-// An extent is a table as far as it had been written at some moment. It ends
-// with a list of the contents so far.
+// An extent is the part of a table that had been written at some moment. It ends with the
+// table's contents, which list its sections so far.
 type extent struct {
 	id           uint64
 	size         int64
@@ -84,7 +84,7 @@ func (t *table) write(data []byte) error {
 	return nil
 }
 
-// writeContents ends an extent.
+// writeContents appends the list of the table's sections, which completes an extent.
 func (t *table) writeContents() error {
 	data := []byte{version}
 	for _, c := range t.sections {
@@ -108,7 +108,7 @@ func (t *table) measureDepth() {
 	_, t.depth = deepest(spans)
 }
 
-// deepest returns a key that lies in as many spans as any does, and how many.
+// deepest returns a key at which the most spans overlap, and how many do.
 func deepest(spans []*span) (at *Key, depth int) {
 	firsts, lasts := make([]*Key, len(spans)), make([]*Key, len(spans))
 	for i, s := range spans {

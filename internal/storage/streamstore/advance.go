@@ -9,7 +9,8 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
-// nextParked gives the list whose first piece touches what is held, or nil.
+// nextParked gives the parked list whose first piece would extend the stream without a gap, or
+// nil.
 func (o *streamOffer) nextParked() *[]parked {
 	for kind := range o.parked {
 		if list := &o.parked[kind]; len(*list) > 0 && (*list)[0].First <= o.count+1 {
@@ -21,12 +22,12 @@ func (o *streamOffer) nextParked() *[]parked {
 
 func pop(list *[]parked) {
 	if *list = (*list)[1:]; len(*list) == 0 {
-		*list = nil // lets go of the files
+		*list = nil // drops the references to the files
 	}
 }
 
-// advance extends the stream up to the limit. A parked piece that doesn't fit
-// stays parked, so its stream stops there for good, with a Fork each time.
+// advance extends the stream up to the limit. A parked piece that fails verification stays
+// parked, so the stream stops there permanently and every later Offer reports the Fork.
 func (o *streamOffer) advance() error {
 	for {
 		if err := o.dropHeld(); err != nil || o.count >= o.limit {
@@ -84,10 +85,10 @@ func (o *streamOffer) dropHeld() error {
 // candidate is a piece that would extend the stream.
 type candidate struct {
 	block.Piece
-	from *[]parked // the list that it heads in its turn, or nil if it is incoming
+	from *[]parked // the parked list that it came from, or nil if it is incoming
 
 	hash     hash.Hash // ready for the first entry that is not held
-	skip     int       // entries that are held
+	skip     int       // how many of its entries are already held
 	entries  []entry.Entry
 	size     int // of the entries that are not held
 	accounts index.Set
@@ -95,7 +96,7 @@ type candidate struct {
 	err      error
 }
 
-// batchBlocks is how many whole blocks are examined in one go.
+// batchBlocks is the most whole blocks that are gathered to be verified in parallel.
 const batchBlocks = 32
 
 // wholeBatch gathers the whole blocks that come next, within one epoch.
@@ -128,7 +129,7 @@ func (o *streamOffer) wholeBatch() (batch []*candidate, err error) {
 	return batch, nil
 }
 
-// take examines consecutive candidates at once, and accepts them in turn.
+// take verifies consecutive candidates in parallel, and then accepts them in order.
 func (o *streamOffer) take(batch []*candidate) (err error) {
 	first := batch[0]
 	first.skip = int(o.count + 1 - first.First)
@@ -214,7 +215,8 @@ func (o *streamOffer) accept(c *candidate) error {
 	return nil
 }
 
-// reportSeen reports those of the entries numbered r that are not early already.
+// reportSeen adds the entries numbered r to Seen, except those that were already reported as
+// early.
 func (o *streamOffer) reportSeen(r entry.Range, entries []entry.Entry) {
 	for _, gap := range uncovered(o.parked[early], r) {
 		o.Seen = append(o.Seen, Run{o.id, gap.First, part(entries, r.First, gap)})

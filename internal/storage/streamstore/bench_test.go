@@ -162,7 +162,8 @@ func (s *benchStore) statements(b *testing.B, accounts []entry.Account, newestFi
 	}
 }
 
-// backlog gives every whole block, level in stamp, a step's worth at a time.
+// backlog gives every whole block, one step's worth at a time, with all streams at about the
+// same stamp.
 func (s *benchStore) backlog(b *testing.B, step func([]block.Piece)) {
 	v := s.View()
 	next := slices.Repeat([]entry.Number{1}, len(v.streams))

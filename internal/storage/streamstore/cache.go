@@ -7,8 +7,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// cache keeps the few most recently used blocks or models. Each is worth
-// hundreds of microseconds, so a scan of the list costs nothing in comparison.
+// cache keeps the most recently used blocks or models. A linear search is enough, since there
+// are few items and each takes hundreds of microseconds to make.
 type cache[T any] struct {
 	mu          sync.Mutex
 	limit, size int // in the unit of sizeOf

@@ -9,10 +9,10 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// chain is a stream's chained hash after some entry: the first half of
-// SHA-256(the chain before its block || that block's canonical entries so far).
-// It starts as zeros. Since a piece carries all of it, consecutive blocks can be
-// verified at once, each from the chain that the one before claims.
+// chain is a stream's chained hash after some entry: the first half of SHA-256(the chain
+// before its block || that block's canonical entries so far). It starts as zeros. Every piece
+// carries its whole chain, so consecutive blocks can be verified in parallel, each starting
+// from the chain that the block before it claims.
 type chain = [16]byte
 
 func startHash(before chain) hash.Hash {
@@ -68,7 +68,8 @@ func (m *hashCache) nearest(n entry.Number) (best hashPoint) {
 	return hashPoint{}
 }
 
-// keep takes over a hash of entries that are held for good.
+// keep stores a hash, which the caller must not use again. The entries that it covers must be
+// held.
 func (m *hashCache) keep(p hashPoint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -76,7 +77,7 @@ func (m *hashCache) keep(p hashPoint) {
 	m.next = (m.next + 1) % len(m.points)
 }
 
-// chainBefore is the chain at the start of block k, which must follow whole ones.
+// chainBefore is the chain at the start of block k. All earlier blocks must be held.
 func (v *state) chainBefore(k uint64) (chain, error) {
 	switch {
 	case k == v.sealed.blocks:

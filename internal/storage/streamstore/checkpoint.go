@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// Checkpoint is the store at one moment, on its way to being durable.
+// Checkpoint is the store at one moment. Save makes it durable.
 type Checkpoint struct {
 	store       *Store
 	view        *View
@@ -16,8 +16,8 @@ type Checkpoint struct {
 	retired []*record.File
 }
 
-// Checkpoint notes the present state, without I/O. No Offer may be running.
-// Checkpoints must be saved and released in order, but any may be abandoned.
+// Checkpoint captures the present state, without I/O. No Offer may be running. Checkpoints
+// must be saved and released in order, but any may be abandoned.
 func (s *Store) Checkpoint() *Checkpoint {
 	c := &Checkpoint{store: s, view: s.View(), retired: s.retiredFiles()}
 	for kind, pf := range s.parkedFiles {
@@ -26,7 +26,8 @@ func (s *Store) Checkpoint() *Checkpoint {
 	return c
 }
 
-// splitParkedFiles splits a parkedFiles's files by whether any piece is still parked in them.
+// splitParkedFiles splits the parked files of one kind by whether any piece is still parked in
+// them.
 func (c *Checkpoint) splitParkedFiles(kind int) (live, dead []parkedFile) {
 	used := map[*record.File]bool{}
 	for _, v := range c.view.streams {
@@ -47,16 +48,16 @@ func (c *Checkpoint) splitParkedFiles(kind int) (live, dead []parkedFile) {
 	return live, dead
 }
 
-// Save syncs the files that have grown, and gives the manifest to Open with
-// and the files that it needs. Whatever is not yet sealed is in the manifest,
-// so Save neither waits for Maintain nor writes anything itself.
+// Save syncs the files that have grown. It gives the manifest to pass to Open, and the files
+// that the manifest refers to. Unsealed entries go into the manifest itself, so Save neither
+// waits for Maintain nor writes to any file.
 func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	extents := c.view.segments()
-	var parkedFiles [parkedKinds]parkedFileList
-	for kind := range parkedFiles {
-		parkedFiles[kind].files, _ = c.splitParkedFiles(kind)
-		parkedFiles[kind].next = c.parkedFiles[kind].next
-		for _, f := range parkedFiles[kind].files {
+	var lists [parkedKinds]parkedFileList
+	for kind := range lists {
+		lists[kind].files, _ = c.splitParkedFiles(kind)
+		lists[kind].next = c.parkedFiles[kind].next
+		for _, f := range lists[kind].files {
 			extents = append(extents, f.extent)
 		}
 	}
@@ -66,7 +67,7 @@ func (c *Checkpoint) Save() (manifest []byte, files []disk.File, err error) {
 	for _, e := range extents {
 		files = append(files, disk.File{Name: e.file.Name(), Size: e.size})
 	}
-	return c.store.manifest(c.view, parkedFiles), files, nil
+	return c.store.manifest(c.view, lists), files, nil
 }
 
 // Release deletes the files that only older checkpoints needed. Call it once

@@ -21,7 +21,7 @@ type directory struct {
 	open map[string]*record.File
 
 	syncing sync.Mutex
-	failure error // a failed sync may have lost data that a second one would not report
+	failure error // kept, since a retry would not report data that a failed sync lost
 }
 
 // extent is the valid part of a file.

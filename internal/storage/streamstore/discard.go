@@ -2,9 +2,9 @@ package streamstore
 
 import "meridian.example/meridian/internal/base/entry"
 
-// DiscardParked forgets all that is parked beyond a stream's count. It is for a
-// stream whose home has lost those entries and will use their numbers again.
-// Each entry that Offer had reported as seen is passed to unsee, once.
+// DiscardParked forgets everything that is parked beyond a stream's count. It is needed when
+// the stream's home has lost those entries and will use their numbers again. It calls unsee
+// once for each of them that Offer had reported in Seen.
 //
 // No Offer may be running. After an error, reopen the store.
 func (s *Store) DiscardParked(id entry.Outpost, unsee func(*entry.Entry)) error {

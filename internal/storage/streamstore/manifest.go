@@ -18,13 +18,13 @@ const (
 	rewoundVersion  = 2
 )
 
-func (s *Store) manifest(v *View, parkedFiles [parkedKinds]parkedFileList) []byte {
+func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
 	if v.Rewinds() > 0 {
 		out[0] = rewoundVersion
 	}
 	places := map[*record.File]int{}
-	for _, pf := range parkedFiles {
+	for _, pf := range lists {
 		out = wire.Uint(wire.Uint(out, pf.next), len(pf.files))
 		for i, f := range pf.files {
 			out = wire.Uint(wire.Uint(out, f.id), uint64(f.size))
@@ -108,7 +108,8 @@ func (pf *parkedFiles) load(r *wire.Reader) error {
 	return nil
 }
 
-// append leaves out the lengths of the lists, which follow from the blocks.
+// append encodes s. It leaves out the lengths of the lists, which follow from the number of
+// blocks.
 func (s *sealed) append(out []byte) []byte {
 	out = append(wire.Int(wire.Uint(out, s.blocks), s.first), s.chain[:]...)
 	for _, seg := range s.segments {
@@ -125,7 +126,8 @@ func (s *sealed) append(out []byte) []byte {
 	return appendSlots(out, s.open)
 }
 
-// appendRewinds appends what names the stream's files, present and future.
+// appendRewinds appends the counts of rewinds, from which the names of the stream's present
+// and future segment files follow.
 func (v *state) appendRewinds(out []byte) []byte {
 	out = wire.Uint(wire.Uint(out, v.rewinds), len(v.sealed.segments))
 	for _, seg := range v.sealed.segments {
@@ -178,7 +180,8 @@ func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 	return nil
 }
 
-// appendUnsealed appends the full blocks and the tail, each as it is at hand.
+// appendUnsealed appends the full blocks and the tail. Blocks that arrived coded stay so, and
+// the rest are encoded plain.
 func (v *state) appendUnsealed(out []byte) []byte {
 	s := getScratch()
 	defer s.release()
@@ -200,8 +203,8 @@ func (v *state) appendUnsealed(out []byte) []byte {
 	return wire.Int(out, v.last)
 }
 
-// restore rebuilds what is kept only in memory: the accounts of the open run,
-// and the unsealed entries.
+// rebuildMemory rebuilds what is kept only in memory: the accounts of the open run, and the
+// unsealed entries.
 func (v *state) rebuildMemory(unsealed [][]byte) error {
 	if err := v.indexOpenRun(v.sealed); err != nil {
 		return err

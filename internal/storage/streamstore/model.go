@@ -8,13 +8,13 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// model is an epoch's model, which whoever needs it first loads or trains.
+// model holds an epoch's codec model. The first goroutine that needs it loads or trains it.
 type model struct {
 	mu    sync.Mutex
 	ready *block.Model
 
 	trainer *block.Trainer // while Maintain is part of the way through
-	fed     uint64         // blocks
+	fed     uint64         // blocks given to the trainer so far
 }
 
 // newModels holds the models of the epoch being sealed and of later ones. They
@@ -48,7 +48,8 @@ func (st *stream) modelSlot(epoch uint32) *model {
 	return n.byEpoch[epoch]
 }
 
-// retireModels lets go of the models before an epoch, which are all on disk.
+// retireModels stops keeping the models before an epoch, which are all on disk. The latest of
+// them moves to the cache of old models.
 func (st *stream) retireModels(epoch uint32) {
 	n := &st.models
 	n.mu.Lock()
@@ -68,8 +69,8 @@ func (v *state) modelFor(p block.Piece) (*block.Model, error) {
 	return v.model(block.EpochOf(block.Of(p.First)))
 }
 
-// model gives an epoch's model. The blocks that train it must be held.
-// Training reads only earlier epochs, so the locks nest in one order.
+// model gives an epoch's model. The blocks that train it must be held. Training reads only
+// earlier epochs, so models' locks are always taken from later to earlier and can't deadlock.
 func (v *state) model(e block.Epoch) (_ *block.Model, err error) {
 	if e.ID == 0 {
 		return nil, nil

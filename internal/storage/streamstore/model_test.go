@@ -50,7 +50,8 @@ func (m *naive) postings(a entry.Account, within entry.Range) (all []Posting) {
 	return all
 }
 
-// absorb checks an streamOffer against the pieces that were offered, and notes it.
+// absorb checks an OfferResult against the pieces that were offered, and applies it to the
+// model.
 func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in OfferResult) {
 	if len(in.Forks) > 0 {
 		t.Fatalf("honest pieces fork: %v", in.Forks)

@@ -13,16 +13,17 @@ import (
 
 // OfferResult is what an Offer did. Its lists are in order of stream.
 type OfferResult struct {
-	// Seen is the entries that were decoded for the first time, be they newly
-	// contiguous or early. Every entry is in it exactly once, ever.
+	// Seen is the entries that were decoded for the first time, whether they became held or
+	// early. Over all calls of Offer, each entry is reported here exactly once.
 	Seen []Run
 	// Held is the entries that became contiguous, in order.
 	Held []Run
-	// More says that parked pieces could be taken up, but for the budget.
+	// More says that the budget ran out while parked pieces could still extend a stream.
 	More bool
-	// Forks has at most one item for each stream, whose work ended there.
+	// Forks has at most one item for each stream. Offer stops work on a stream at its fork.
 	Forks []Fork
-	// Unreadable has at most one item for each stream, whose work went on without it.
+	// Unreadable has the first such piece of each stream. Offer skips those pieces and carries
+	// on.
 	Unreadable []Unreadable
 }
 
@@ -39,11 +40,12 @@ type Fork struct {
 	Stream entry.Outpost
 	Number entry.Number
 	Why    string
-	// AgainstHeld means that it contradicts the unbroken stream, and not just itself or a parked piece.
+	// AgainstHeld means that the piece contradicts entries that are held, and not just itself
+	// or a parked piece.
 	AgainstHeld bool
 }
 
-// againstHeld marks the Fork in err, if there is one.
+// againstHeld sets AgainstHeld on the Fork in err, if there is one.
 func againstHeld(err error) error {
 	if fork, ok := errors.AsType[*Fork](err); ok {
 		fork.AgainstHeld = true
@@ -55,13 +57,14 @@ func (f *Fork) Error() string {
 	return fmt.Sprintf("stream %d forks at entry %d: %s", f.Stream, f.Number, f.Why)
 }
 
-// maxUnsealed is the bytes of a stream's full blocks that Offer leaves to Maintain.
+// maxUnsealed is how many bytes of one stream's full blocks Offer leaves for Maintain to seal.
+// Beyond that it seals them itself, which takes longer but bounds memory.
 const maxUnsealed = 16 * blockBytes
 
-// Offer takes pieces in any order, with repeats and overlaps, and keeps no
-// reference to them. It extends each stream as far as its pieces verify, and
-// parks the rest. A plain piece is decoded as it is parked: its entries are
-// "early". Beyond generous caps, pieces are dropped and must be offered again.
+// Offer takes pieces in any order, with repeats and overlaps, and keeps no reference to them.
+// It extends each stream as far as its pieces verify, and parks the rest. A plain piece is
+// decoded as it is parked, which makes its entries early. Once a stream has reached its caps
+// on parked pieces, further ones are dropped and must be offered again.
 //
 // The budget is how many entries to make contiguous. Pieces are never cut, so
 // each stream may exceed its share by one piece.
@@ -93,8 +96,9 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
 			work = append(work, o)
 		}
 	}
-	// A backlog is sent level in stamp, so shares in proportion keep it level,
-	// and the merge reads each block while it is still in the cache.
+	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
+	// proportion keeps them that way, so the history's merge reads each block while it is
+	// still in the cache.
 	if share := float64(max(budget, 0)) / available; share < 1 {
 		for _, o := range work {
 			o.limit = o.start + entry.Number(math.Ceil(float64(o.limit-o.start)*share))
@@ -131,21 +135,22 @@ func (s *Store) runAll(work []*streamOffer, pieces []block.Piece, available floa
 	return nil
 }
 
-// streamOffer is one stream's part of an Offer. It works on a private state.
+// streamOffer is one stream's part of an Offer. It changes a private copy of the stream's
+// state, and then publishes it.
 type streamOffer struct {
 	state
 	OfferResult
 	start, limit entry.Number
 	incoming     []block.Piece     // not yet dealt with, in order
-	owns         [parkedKinds]bool // the parked list is a private copy
-	payees       int               // in early pieces; 0 until needed
+	owns         [parkedKinds]bool // whether each parked list is a private copy
+	payees       int               // the payees in early pieces, plus 1; 0 until earlyFull counts them
 }
 
 func (o *streamOffer) fork(n entry.Number, format string, args ...any) error {
 	return &Fork{Stream: o.id, Number: n, Why: fmt.Sprintf(format, args...)}
 }
 
-// reach is how far the stream would get without a budget.
+// reachable is the count that the stream would reach if there were no budget.
 func (o *streamOffer) reachable() entry.Number {
 	n, pieces := o.count, o.incoming
 	takeIncoming := func() {
@@ -183,7 +188,7 @@ func (o *streamOffer) run() error {
 	return o.flush()
 }
 
-// flush publishes the work so far, and seals what is too much to leave to Maintain.
+// flush publishes the work so far, and seals blocks until at most maxUnsealed bytes are left.
 func (o *streamOffer) flush() error {
 	if err := o.publish(); err != nil {
 		return err

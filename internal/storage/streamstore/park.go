@@ -77,7 +77,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 
 func (o *streamOffer) earlyFull() bool {
 	if o.payees == 0 {
-		o.payees = 1 // tells a count of none from no count
+		o.payees = 1 // keeps 0 free to mean "not counted yet"
 		for _, p := range o.parked[early] {
 			o.payees += len(p.payees)
 		}
@@ -85,8 +85,8 @@ func (o *streamOffer) earlyFull() bool {
 	return len(o.parked[early]) >= o.store.caps.pieces[early] || o.payees > o.store.caps.payees
 }
 
-// putEarly writes a piece that no early piece contains, in the place of those
-// that it contains, and gives its index.
+// putEarly writes an early piece and gives its index in the list. It replaces the early pieces
+// that it contains. No early piece may contain it.
 func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error) {
 	placed, err := o.store.parkedFiles[early].put(p)
 	if err != nil {
@@ -115,9 +115,9 @@ func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error
 	return i, nil
 }
 
-// join rewrites early piece i and its unbroken neighbours as one, once they are
-// many or reach the end of their block. A catch-up then ends with about one
-// piece for each block, however finely the live lane cut them.
+// join rewrites early piece i and the pieces that touch it as one piece, once there are many
+// of them or they reach the end of their block. A catch-up therefore ends with about one piece
+// for each block, however small the live lane's pieces were.
 func (o *streamOffer) join(i int) error {
 	list := o.parked[early]
 	touches := func(i int) bool {

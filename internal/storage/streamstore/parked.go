@@ -10,8 +10,8 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// parked is a piece on disk that lies beyond its stream's count. In a list of
-// them none contains another, so the last numbers rise as the first ones do.
+// parked is a piece on disk that lies beyond its stream's count. No piece in a list contains
+// another, so a list that is sorted by first number is also sorted by last number.
 type parked struct {
 	entry.Range
 	file   *record.File
@@ -19,8 +19,8 @@ type parked struct {
 	payees index.Set // an early piece's payees at Home
 }
 
-// caps bound the memory that one stream's parked pieces take. Replicas must
-// drop the same pieces, so these are no Options.
+// caps bound the memory that one stream's parked pieces take. They are not Options, because
+// all replicas must drop the same pieces.
 type caps struct {
 	pieces [parkedKinds]int
 	payees int
@@ -40,7 +40,7 @@ func overlapping(list []parked, r entry.Range) (i, j int) {
 	return i, max(i, j)
 }
 
-// uncovered gives the parts of r that nothing in the list has.
+// uncovered gives the parts of r that no piece in the list covers.
 func uncovered(list []parked, r entry.Range) (gaps []entry.Range) {
 	i, j := overlapping(list, r)
 	for _, p := range list[i:j] {
@@ -75,7 +75,7 @@ func (v *state) parkedPiece(p parked, buf *[]byte) (block.Piece, error) {
 	return v.readPiece(p.file, p.span, p.Range, buf)
 }
 
-// earlyEntries decodes an early piece, which is valid until s is used again.
+// earlyEntries decodes an early piece. The entries are valid until s is used again.
 func (v *state) earlyEntries(p parked, s *scratch) ([]entry.Entry, chain, error) {
 	piece, err := v.parkedPiece(p, &s.bytes)
 	if err == nil {

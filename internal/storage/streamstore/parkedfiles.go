@@ -10,9 +10,9 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// The two kinds of parked piece. They have files of their own, since a block
-// waits for a round trip but an early piece for a whole catch-up, and one piece
-// keeps its file alive.
+// There are two kinds of parked piece, and each has its own files. A whole block waits for one
+// round trip, but an early piece waits for a whole catch-up. If they shared files, a few early
+// pieces would keep a large file from being deleted for hours.
 const (
 	unseen      = iota // whole blocks that have not been decoded
 	early              // plain pieces that Offer has reported as seen
@@ -21,7 +21,7 @@ const (
 
 var parkedPrefixes = [parkedKinds]string{unseen: "parked", early: "early"}
 
-// parkedFiles is the series of files that all streams park one kind of piece in.
+// parkedFiles is the series of files that holds one kind of parked piece, for all streams.
 type parkedFiles struct {
 	dir       *directory
 	prefix    string
@@ -65,7 +65,7 @@ func (pf *parkedFiles) put(p block.Piece) (parked, error) {
 	return parked{Range: p.Range(), file: f.file, span: span}, nil
 }
 
-// parkedFileList is a parkedFiles at one moment.
+// parkedFileList is a copy of a parkedFiles' list at one moment.
 type parkedFileList struct {
 	files []parkedFile
 	next  uint64
@@ -77,8 +77,8 @@ func (pf *parkedFiles) snapshot() parkedFileList {
 	return parkedFileList{slices.Clone(pf.files), pf.next}
 }
 
-// drop deletes files that held nothing of use at some moment, unless they have
-// been written to since.
+// drop deletes files in which a checkpoint found no parked piece. It spares any that have been
+// written to since.
 func (pf *parkedFiles) drop(dead []parkedFile) (err error) {
 	var doomed []*record.File
 	pf.mu.Lock()

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
-// Posting is an entry that names an account.
+// Posting is an entry that names an account as its payer or payee.
 type Posting struct {
 	Number entry.Number
 	Entry  entry.Entry
@@ -36,7 +36,7 @@ func (v *View) Postings(s entry.Outpost, account entry.Account, within entry.Ran
 	}
 }
 
-// search is one run of Postings. Its methods report whether to carry on.
+// search is one call of Postings. Its methods report whether to carry on.
 type search struct {
 	*state
 	account     entry.Account
@@ -47,7 +47,7 @@ type search struct {
 
 	low, high uint64   // the blocks to search, both included
 	queue     []uint64 // blocks that are to be decoded together
-	width     int      // how many: it starts low, as the caller may want few rows
+	width     int      // the queue's limit, which starts low since the caller may want few rows
 }
 
 // inOrder counts from 0 to n-1, or back.
@@ -83,8 +83,9 @@ func (q *search) searchHeld() bool {
 	return q.descend(0, segments, l.segmentBlocks(), nil, q.searchSegment) && q.flush()
 }
 
-// descend visits n spans of size blocks each from block first on, if they are
-// in range and, where there is a table, if that says they have the account.
+// descend visits n consecutive spans of size blocks each, starting at block first. It skips
+// spans outside the search's range, and those that the table, if there is one, doesn't list
+// for the account.
 func (q *search) descend(first uint64, n int, size uint64, table *index.Table, visit func(first uint64) bool) bool {
 	var mask uint64
 	if table != nil {
@@ -170,7 +171,7 @@ func (q *search) searchEarly() bool {
 		if !p.payees.Has(q.account) {
 			continue
 		}
-		// Where pieces overlap, the earlier one reports.
+		// Where pieces overlap, only the earlier one reports the shared entries.
 		own := entry.Range{First: max(p.First, q.count+1), Last: p.Last}
 		if from+i > 0 {
 			own.First = max(own.First, list[from+i-1].Last+1)

@@ -10,7 +10,7 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// entries gives block k, or the tail, for keeps. It fills the cache.
+// entries gives block k, or the tail, in a slice that the caller may keep. It fills the cache.
 func (v *state) entries(k uint64) ([]entry.Entry, error) {
 	if entries := v.inMemory(k); entries != nil {
 		return entries, nil
@@ -24,8 +24,9 @@ func (v *state) entries(k uint64) ([]entry.Entry, error) {
 	return entries, err
 }
 
-// readInto gives block k, or the tail, until s is used again. It is for scans,
-// which would push out of the cache what the merge is about to read.
+// readInto gives block k, or the tail, in a slice that is valid until s is used again. It
+// doesn't fill the cache, since a scan would evict the blocks that the history's merge is
+// about to read.
 func (v *state) readInto(k uint64, s *scratch) (entries []entry.Entry, err error) {
 	if entries = v.inMemory(k); entries != nil {
 		return entries, nil
@@ -45,7 +46,8 @@ func (v *state) inMemory(k uint64) []entry.Entry {
 	return entries
 }
 
-// coded gives whole block k as it is or will be stored, if that is known yet.
+// coded gives whole block k in its stored encoding. The piece's Data is nil if the block has
+// not been encoded yet.
 func (v *state) coded(k uint64, buf *[]byte) (block.Piece, error) {
 	b := v.unsealed(k)
 	if b == nil {

@@ -9,9 +9,9 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// Rewind drops the entries of a stream after the first count, and all that is
-// parked. If some of that was reported as seen, call DiscardParked first.
-// Earlier views and checkpoints still have what they had.
+// Rewind drops a stream's entries beyond count, and everything that is parked for it. If Offer
+// reported any parked entry in Seen, call DiscardParked first. Earlier views and checkpoints
+// are not affected.
 //
 // No Offer may be running. After an error, reopen the store.
 func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
@@ -21,7 +21,7 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	if count >= old.now.Load().count {
 		return nil
 	}
-	// With every block sealed, which files change doesn't depend on when Maintain ran.
+	// Seal every block first, so that which files change doesn't depend on when Maintain ran.
 	for len(old.now.Load().full) > 0 {
 		if err := old.seal(); err != nil {
 			return err
@@ -45,8 +45,8 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	return nil
 }
 
-// Rewinds is how often streams have been rewound. If two views agree on it,
-// each stream of the earlier is a prefix of the later one's.
+// Rewinds is how often streams have been rewound. If two views give the same number, each
+// stream of the earlier view is a prefix of that stream in the later one.
 func (v *View) Rewinds() (total uint64) {
 	for _, st := range v.streams {
 		total += st.rewinds
@@ -54,8 +54,8 @@ func (v *View) Rewinds() (total uint64) {
 	return total
 }
 
-// prefix makes a stream of the first count entries. It shares no cache with
-// the old one, since both are read from now on and their later entries differ.
+// prefix makes a new stream of the first count entries. It shares no cached blocks with the
+// old one, because old views go on reading that, and the entries beyond count will differ.
 func (v *state) prefix(count entry.Number) (_ *stream, err error) {
 	st := &stream{store: v.store, id: v.id, rewinds: v.rewinds + 1}
 	next := &state{stream: st, count: count, sealed: new(sealed)}

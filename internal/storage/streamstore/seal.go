@@ -8,11 +8,12 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// sealBatch is how many blocks of a stream are sealed in one go, or fewer if their memos are long.
+// sealBatch is the most blocks of a stream that one call seals, which bounds how long the
+// other streams wait. Fewer are sealed if their memos are long.
 const sealBatch = 16
 
-// Maintain seals some full blocks, and does some training ahead of need.
-// It reports whether there is more to do at once.
+// Maintain seals some full blocks, and trains part of a model that will soon be needed. It
+// reports whether to call it again at once.
 func (s *Store) Maintain() (more bool, err error) {
 	s.maintaining.Lock()
 	defer s.maintaining.Unlock()
@@ -31,7 +32,8 @@ func (s *Store) Maintain() (more bool, err error) {
 	return more || slices.ContainsFunc(s.streams, func(st *stream) bool { return len(st.now.Load().full) > 0 }), nil
 }
 
-// UnsealedBytes is the memory of Home's full blocks that wait for Maintain. Offer bounds that of other streams by itself.
+// UnsealedBytes is the memory of Home's full blocks that wait for Maintain. Other streams are
+// left out, because Offer keeps their unsealed blocks within a bound.
 func (s *Store) UnsealedBytes() int { return s.streams[s.home].now.Load().unsealedBytes() }
 
 // seal writes the stream's next few full blocks. What it writes depends only on
@@ -41,7 +43,7 @@ func (st *stream) seal() error {
 	defer st.sealing.Unlock()
 	v := st.now.Load()
 	l, k := st.store.layout, v.sealed.blocks
-	// A batch has one model and ends with its run at the latest.
+	// A batch never crosses the end of an epoch or of a run.
 	epoch := block.EpochOf(k)
 	var n uint64
 	for size, most := 0, min(uint64(len(v.full)), sealBatch, l.runBlocks-k%l.runBlocks, epoch.End-k); n < most && size < sealBatch*blockBytes; n++ {
@@ -121,7 +123,7 @@ func (s *sealed) addBlock(batch *record.Batch, v *state, b *fullBlock, m *block.
 	return batch.Write() // at once, which keeps the buffer small
 }
 
-// finish writes the batch, with the indexes of a run and a segment that end in it.
+// finish writes the batch. If the batch completes a run or a segment, finish adds its indexes.
 func (s *sealed) finish(batch *record.Batch, l layout) (err error) {
 	if s.blocks%l.runBlocks == 0 {
 		var sources []index.Source

@@ -25,7 +25,7 @@ type sealed struct {
 
 	segments []segment
 	runs     []run         // complete ones
-	open     []slot        // the blocks since
+	open     []slot        // the blocks after the last complete run
 	accounts []index.Set   // of each of those blocks
 	models   []record.Span // of epochs 1 and up, each in the segment of its first block
 }
@@ -42,7 +42,7 @@ type run struct {
 	last  entry.Stamp
 }
 
-// slot is a block's line in the index by number and stamp.
+// slot is a block's row in the index by number and stamp.
 type slot struct {
 	span record.Span
 	last entry.Stamp

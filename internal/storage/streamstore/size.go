@@ -8,12 +8,14 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// An entry's memo can be ten times the size of the rest, so whatever holds decoded entries is bounded by bytes.
+// A memo can be ten times the size of the rest of its entry, so every limit on decoded entries
+// is in bytes (journal/byte-bounds.md).
 const (
 	entryBytes = int(unsafe.Sizeof(entry.Entry{}))
 	// blockBytes is the memory of a decoded block with ordinary memos.
 	blockBytes = 256 << 10
-	// decodedAtOnce bounds what one stream's streamOffer has decoded and not yet accepted, and what it holds unsealed.
+	// decodedAtOnce bounds the bytes that an Offer has decoded for one stream but not yet
+	// accepted, and also those that it has accepted but not yet sealed.
 	decodedAtOnce = 64 * blockBytes
 )
 
@@ -26,8 +28,8 @@ func sizeOf(entries []entry.Entry) int {
 	return size
 }
 
-// withoutLongMemos gives entries that are cheap to keep for a whole step. If their
-// memos are most of their size, that is a copy in which only openings have theirs.
+// withoutLongMemos gives entries that are cheap to keep for a whole ledger step. If memos are
+// most of the entries' size, it gives a copy in which only openings keep theirs.
 func withoutLongMemos(entries []entry.Entry, size int) []entry.Entry {
 	if size <= 2*len(entries)*entryBytes {
 		return entries

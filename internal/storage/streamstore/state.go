@@ -10,8 +10,8 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
-// state is one stream at one moment, and never changes once published. Its
-// successors share its slices, and only ever write beyond their ends.
+// state is one stream at one moment, and never changes once published. Later states share its
+// slices, which is safe because they write only beyond the slices' ends.
 type state struct {
 	*stream
 	count entry.Number
@@ -28,10 +28,10 @@ type state struct {
 type fullBlock struct {
 	last  entry.Stamp
 	size  int                   // in memory
-	chain atomic.Pointer[chain] // computed on demand, to spare Append
+	chain atomic.Pointer[chain] // computed on demand, so that Append need not hash
 
-	// A block has either its entries, or the model-coded bytes that it arrived
-	// as, which are a tenth of the size and are sealed as they are.
+	// A block has either its entries or the model-coded bytes in which it arrived. The bytes
+	// take a tenth of the memory, and are sealed unchanged.
 	entries  []entry.Entry
 	coded    []byte
 	accounts index.Set // only with coded
@@ -43,7 +43,7 @@ func firstOf(k uint64) entry.Number { return entry.Number(k*block.Size + 1) }
 // lastOf is the number of the last entry of block k.
 func lastOf(k uint64) entry.Number { return entry.Number((k + 1) * block.Size) }
 
-// wholeBlocks is the number of whole blocks, and so the block of the tail.
+// wholeBlocks is the number of whole blocks, which is also the index of the tail's block.
 func (v *state) wholeBlocks() uint64 { return uint64(v.count / block.Size) }
 
 // unsealed is block k if that waits to be sealed, and otherwise nil.
@@ -70,15 +70,16 @@ func (v *state) extend(entries []entry.Entry) {
 	}
 }
 
-// adopt moves an unpublished state on to a later sealed part. The copy lets go
-// of the blocks that were sealed.
+// adopt gives an unpublished state a newer sealed part. It copies the list of full blocks, so
+// that those that have been sealed can be garbage collected.
 func (v *state) adopt(s *sealed) {
 	if s != v.sealed {
 		v.full, v.sealed = slices.Clone(v.full[s.blocks-v.sealed.blocks:]), s
 	}
 }
 
-// rising reports whether stamps rise, from last if there is one.
+// rising reports whether the entries' stamps rise strictly. If hasLast is set, the first must
+// also be above last.
 func rising(hasLast bool, last entry.Stamp, entries []entry.Entry) bool {
 	for i := range entries {
 		if entries[i].Stamp <= last && (hasLast || i > 0) {

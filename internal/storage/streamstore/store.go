@@ -1,14 +1,18 @@
-// Package streamstore holds every stream of one replica, in memory that does not
-// grow with their length (R9), and verifies their chained hashes (R5).
+// Package streamstore holds one replica's copy of every stream, and verifies the streams'
+// chained hashes (R5). Its memory does not grow with their length (R9).
 //
-// An entry starts in its stream's tail. A full block waits in memory until
-// Maintain seals it into an append-only segment file, which also holds the
-// stream's models and its indexes by number, stamp and account. Pieces that
-// arrive behind a gap are parked on disk. docs/formats/streams.md has the files.
+// A new entry goes into its stream's tail, which is the unfinished last block. A full block
+// waits in memory until Maintain seals it, that is, writes it to an append-only segment file.
+// That file also holds the stream's codec models and its indexes by number, stamp and account.
 //
-// What Offer returns, and the entries that a View shows, depend only on the
-// sequence of calls that change it: never on when Maintain ran, on restarts
-// or on Options. So replicas that make the same calls agree.
+// An entry is "held" once all entries before it have arrived. A piece that arrives behind a
+// gap is "parked" on disk until the gap closes. If a parked piece is plain, so that it decodes
+// without a model, its entries are "early": payees see them as incoming before they are held.
+// docs/formats/streams.md describes the files.
+//
+// The results of Offer and the entries that a View shows depend only on the sequence of calls
+// that change the store. They never depend on when Maintain ran, on restarts or on Options, so
+// replicas that make the same calls agree.
 //
 // The caller's duties:
 //   - Make one Offer at a time, and one Maintain at a time. While an Offer
@@ -41,7 +45,8 @@ type Options struct {
 	Streams int
 	// Home is this replica's outpost, whose payees find their early entries.
 	Home entry.Outpost
-	// Parallel is loop.Runtime's. Without it, all work is done in turn.
+	// Parallel is loop.Runtime's Parallel. If it is nil, all work is done on the caller's
+	// thread.
 	Parallel func(n int, f func(i int))
 
 	// RunBlocks is how many blocks share an account index, and SegmentRuns how
@@ -50,8 +55,9 @@ type Options struct {
 	RunBlocks, SegmentRuns int
 	// ParkFileBytes is the size at which parked pieces move on to a new file.
 	ParkFileBytes int64
-	// CacheBlocks is how many decoded blocks are kept, at 256 KiB each; fewer if
-	// their memos are long. The default holds a step's streamOffer until the next step has merged it.
+	// CacheBlocks is how many decoded blocks are cached, at 256 KiB each. Fewer fit if their
+	// memos are long. The default keeps the blocks that one ledger step ingests until the next
+	// step has merged them into the history.
 	CacheBlocks int
 }
 
@@ -74,16 +80,16 @@ type Store struct {
 
 	decoded     *cache[[]entry.Entry]
 	oldModels   *cache[*model]
-	training    sync.Mutex   // held to train on demand: a trainer is large
-	trainingJob *trainingJob // belongs to Maintain
+	training    sync.Mutex   // lets only one on-demand trainer exist, since each is large
+	trainingJob *trainingJob // only Maintain uses it
 	scrubbed    scrubCursor
 }
 
-// stream is the changing part of one stream. Rewind puts a new one in its place.
+// stream is the mutable part of one stream. Rewind replaces it with a new one.
 type stream struct {
 	store   *Store
 	id      entry.Outpost
-	rewinds uint64 // how many came before it
+	rewinds uint64 // how many times the stream has been rewound
 
 	now      atomic.Pointer[state]
 	updating sync.Mutex // held to replace now, and never across I/O
@@ -93,8 +99,8 @@ type stream struct {
 	hashes hashCache
 }
 
-// Open opens the store in dir as of a manifest from Checkpoint.Save, or empty
-// if that is nil. It discards everything in dir that is later.
+// Open opens the store in dir as of a manifest from Checkpoint.Save, and discards everything
+// in dir that was written later. A nil manifest gives an empty store.
 func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	if o.Streams < 1 || o.Streams > entry.MaxOutposts || int(o.Home) >= o.Streams {
 		return nil, fmt.Errorf("store: outpost %d of %d is impossible", o.Home, o.Streams)
@@ -164,7 +170,7 @@ func (s *Store) Append(id entry.Outpost, entries []entry.Entry) {
 	st.now.Store(&next)
 }
 
-// Close closes the files. No other call may be running, and views end with it.
+// Close closes the files, after which no View may be used. No other call may be running.
 func (s *Store) Close() error { return s.files.close() }
 
 // each runs n jobs, perhaps at once, and joins their errors.

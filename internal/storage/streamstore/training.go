@@ -5,9 +5,11 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// train feeds the trainer up to some more blocks or about some more bytes, and finishes after the last.
-// It never has to train another model: a block is coded with a model only once
-// that exists, and a model leaves memory only once it is on disk.
+// train feeds the trainer its next blocks, up to the given number of blocks or about the given
+// number of bytes. After the last block it finishes the model.
+//
+// Decoding those blocks never has to train another model: a block is coded with a model only
+// once that model exists, and a model leaves memory only once it is on disk.
 func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	if m.trainer == nil {
 		m.trainer = block.NewTrainer()
@@ -25,10 +27,11 @@ func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	return err
 }
 
-// trainBatch is how many blocks one Maintain feeds a trainer.
+// trainBatch is how many blocks one Maintain feeds a trainer. Training a whole model at once
+// held up the sealing of Home's stream (journal/storage.md).
 const trainBatch = 32
 
-// trainingJob is a model that Maintain trains ahead of need.
+// trainingJob is a model that Maintain is training before it is needed.
 type trainingJob struct {
 	stream *stream
 	epoch  block.Epoch
@@ -44,7 +47,7 @@ func (s *Store) trainAhead() (worked bool, err error) {
 		}
 	}
 	l := s.trainingJob
-	// Whoever holds the lock needs the model now, and so finishes it.
+	// Another goroutine that holds the lock needs the model now, and will finish it.
 	if !l.model.mu.TryLock() {
 		s.trainingJob = nil
 		return true, nil
@@ -76,9 +79,10 @@ func (s *Store) mostUrgent() (best *trainingJob) {
 	return best
 }
 
-// trainAt is the length of a stream at which training for an epoch begins.
-// Young streams reach their first epochs together, so those are staggered over
-// the first half of the head start, differently at each outpost.
+// trainAt is the length of a stream at which training for an epoch begins. Young streams all
+// reach their first epochs at about the same time. So that they don't all train at once, each
+// is delayed by up to half the distance between its last training block and the epoch's start,
+// and each outpost takes them in a different order.
 func (s *Store) trainAt(stream entry.Outpost, e block.Epoch) entry.Number {
 	const youngBlocks = 256
 	at, streams := e.TrainTo*block.Size, uint64(len(s.streams))

@@ -8,15 +8,15 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Readable is the newest data that Offer takes in. It is the caller's to say, as
-// replicas of different releases must leave out the same pieces (R13).
+// Readable is the newest block version and kind of entry that Offer accepts. The caller
+// chooses it, because replicas of different releases must skip the same pieces (R13).
 type Readable struct {
 	BlockVersion byte
 	LastKind     entry.Kind
 }
 
-// Unreadable is a piece that only a later format can make sense of. It is no
-// Fork: Offer drops it, and carries on as if it had never come.
+// Unreadable is a piece that only a later format can decode. It is not a Fork: Offer drops it,
+// and carries on as if it had never arrived.
 type Unreadable struct {
 	Stream entry.Outpost
 	Number entry.Number
@@ -27,12 +27,12 @@ func (u *Unreadable) Error() string {
 	return fmt.Sprintf("stream %d has %s at entry %d", u.Stream, u.What, u.Number)
 }
 
-// SetReadable applies to later Offers. None may be running. With nil, as at
-// first, a block of an unknown version is a Fork, and any kind of entry is taken.
+// SetReadable sets what later Offers accept. No Offer may be running. With nil, which is the
+// default, a block of an unknown version is a Fork and any kind of entry is accepted.
 func (s *Store) SetReadable(r *Readable) { s.readable = r }
 
-// check needs nothing from the stream, so a piece is checked before it is
-// parked or compared with any other.
+// check gives an Unreadable if p is too new. It reads nothing from the stream, so a piece can
+// be checked before it is parked or compared with any other.
 func (r *Readable) check(p block.Piece) error {
 	if r == nil || len(p.Data) == 0 {
 		return nil
@@ -46,7 +46,7 @@ func (r *Readable) check(p block.Piece) error {
 	return nil
 }
 
-// skip reports whether err is an Unreadable, and notes the stream's first.
+// skip reports whether err is an Unreadable, and records the stream's first one.
 func (o *streamOffer) skip(err error) bool {
 	u, ok := errors.AsType[*Unreadable](err)
 	if ok && o.Unreadable == nil {

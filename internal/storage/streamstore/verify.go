@@ -8,8 +8,8 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
-// checkHeld compares a repeat with what is held. The chain covers every entry
-// before it, so there is no need to decode.
+// checkHeld compares a repeated piece with what is held. Its chain covers every entry up to
+// its last, so there is no need to decode it.
 func (o *streamOffer) checkHeld(p block.Piece) error {
 	held, err := o.chainAt(p.Last())
 	if err == nil && held != p.Chain {
@@ -18,7 +18,8 @@ func (o *streamOffer) checkHeld(p block.Piece) error {
 	return err
 }
 
-// examineSome examines the first candidates side by side, as many as memory allows, and gives those.
+// examineSome examines candidates from the start of the batch in parallel, until about
+// decodedAtOnce bytes are decoded. It gives those that it examined.
 func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candidate {
 	if len(batch) == 1 {
 		batch[0].examine(m, o.store.readable)
@@ -38,9 +39,10 @@ func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candida
 	return batch[:min(int(next.Load()), len(batch))]
 }
 
-// examine does the heavy work, which needs nothing from the stream.
+// examine decodes and hashes the candidate. It reads nothing from the stream, so many can run
+// at once.
 func (c *candidate) examine(m *block.Model, r *Readable) {
-	if c.from != nil { // it may have been parked before there was a Readable
+	if c.from != nil { // it may have been parked before SetReadable was called
 		if c.err = r.check(c.Piece); c.err != nil {
 			return
 		}

@@ -43,8 +43,8 @@ func (v *View) Count(s entry.Outpost) entry.Number { return v.streams[s].count }
 // LastStamp is the stamp of entry Count, or 0 for an empty stream.
 func (v *View) LastStamp(s entry.Outpost) entry.Stamp { return v.streams[s].last }
 
-// Ahead gives what is parked beyond Count, merged and in order. Its first
-// range follows Count without a gap when a budget ran out.
+// Ahead gives the ranges that are parked beyond Count, merged and in order. If an Offer ran
+// out of budget, the first range follows Count without a gap.
 func (v *View) Ahead(s entry.Outpost) (ranges []entry.Range) {
 	st := v.streams[s]
 	for r := range st.ahead() {
@@ -140,12 +140,13 @@ func (v *View) Chain(s entry.Outpost, n entry.Number) ([16]byte, error) {
 	return st.chainAt(n)
 }
 
-// Piece gives the entries from first to last, clipped to first's block and to
-// Count. Unless plain is set, a whole block is served as it is stored, or plain
-// if it has yet to be sealed. The data belongs to the caller.
+// Piece gives the entries from first to last, clipped to first's block and to Count. A whole
+// block comes in its stored encoding, which may need a model. It comes plain if plain is set,
+// or if it has not been encoded yet. The data belongs to the caller.
 //
-// If first lies in Ahead, it gives a parked piece that has that entry, uncut and
-// unverified, for relaying. Then plain can be honoured only for an early entry.
+// If first lies in Ahead, Piece gives the parked piece that has that entry, so that it can be
+// relayed. That piece is neither clipped nor verified, and is sure to be plain only if plain
+// is set and the entry is early.
 func (v *View) Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error) {
 	st := v.streams[s]
 	if first > st.count {

@@ -14,7 +14,7 @@ import (
 const (
 	pageRows     = 256
 	positionBits = 6
-	wholeMask    = MaxSources/positionBits + 1 // stands for this count and all above
+	wholeMask    = MaxSources/positionBits + 1 // from this many bits up, the mask itself is stored
 )
 
 type pageWriter struct {

@@ -1,9 +1,9 @@
-// Package index finds the blocks that mention an account.
+// Package index finds the blocks that have postings for an account.
 //
-// A table maps each account to a 64-bit mask of the sources that mention it.
-// The sources of a run's table are its blocks, and those of a segment's table
-// are its runs' tables. So a table is written once and never merged or
-// rewritten, and a look-up costs two small reads and no memory.
+// A table maps each account to a 64-bit mask that says which of the table's sources name the
+// account. The sources of a run's table are its blocks, and the sources of a segment's table
+// are its runs' tables. A table is therefore written once and never merged or rewritten. A
+// look-up costs two small reads, and nothing is kept in memory.
 package index
 
 import (
@@ -26,14 +26,15 @@ func (s Set) Has(a entry.Account) bool {
 // maxKeyBits bounds the bitmap that SetOf sorts with, at 2 MiB.
 const maxKeyBits = 24
 
-// bitmap is all zeros between uses. A bit of coarse stands for a word of fine.
+// bitmap is all zeros between uses. Each bit of coarse says whether one word of fine has any
+// bit set.
 type bitmap struct{ fine, coarse []uint64 }
 
 var bitmaps = sync.Pool{New: func() any { return new(bitmap) }}
 
-// SetOf gives the accounts that entries mention. It is on the path of every
-// entry. Accounts are numbered densely, so a small bitmap can nearly always
-// sort them.
+// SetOf gives the accounts that the entries name. Every entry passes through it, so it sorts
+// with a bitmap, which beat a radix sort (journal/storage.md). Accounts are numbered densely,
+// so the bitmap is nearly always small enough.
 func SetOf(entries []entry.Entry) Set {
 	var all entry.Account
 	for i := range entries {

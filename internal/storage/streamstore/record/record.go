@@ -169,7 +169,7 @@ func (f *File) Sync(size int64) error {
 	return nil
 }
 
-// fail notes err, and gives the first error that was ever noted.
+// fail records err, and gives the first error that was ever recorded.
 func (f *File) fail(err error) error {
 	if err != nil {
 		err = fmt.Errorf("sync %s: %w", f.name, err)
