@@ -55,7 +55,7 @@ At first a payee seen once could be a regular (9db84c2). That saved 0.01 bytes a
 model, to 532 kB, and so its share of the disk and the cache. It went.
 
 Training first ended 64 blocks before its epoch. At catch-up speed those pass in about 200 ms, less
-than training takes, and the store measured intake stalling for up to 1.2 s. It is now 512 blocks.
+than training takes, and the store measured ingest stalling for up to 1.2 s. It is now 512 blocks.
 
 ## Speed
 

@@ -12,7 +12,7 @@ of order, a checkpoint every 737,000 keys, real files in the page cache. Times a
 wall time for a key. Each is one run unless a range is given. The 32-core machine was shared, so the
 load average is noted.
 
-## Pebble against sorted chapters
+## Pebble against sorted sections
 
 Commit 8bb8998 has both, and f603fb3 removes Pebble. Pebble had no log, no compression, 10-bit Bloom
 filters, 72 MB for cache and memtables, one commit a batch, and look-ups on four threads with one
@@ -35,8 +35,8 @@ is some 2,000 lines and a disk format to look after.
 These were reasoned out, and their alternatives not built.
 
 - **Filters in planes.** Filters for 100 million keys take 178 MB. Each of a filter's eight planes
-  works alone, so memory can hold two planes of one chapter and eight of another, according to how
-  often each is asked. Whole filters in a cache would leave most chapters with none.
+  works alone, so memory can hold two planes of one section and eight of another, according to how
+  often each is asked. Whole filters in a cache would leave most sections with none.
 - **Three families.** One random key in a flush would make it overlap every other.
 - **Flushes share a file.** Time-ordered keys are then never rewritten, and still need only one file
   for every eight million.
@@ -49,7 +49,7 @@ These were reasoned out, and their alternatives not built.
 |---|---|---|
 | As first written (load 2 to 3) | 300 | 1,851 at 10 million |
 | Touch the slots and filter lines of 32 keys in a tight loop, then check them (load 2) | 206 | 1,150 at 30 million |
-| A chapter's hot fields in one cache line (load 25 to 40) | 160 to 187 | 889 at 10 million |
+| A section's hot fields in one cache line (load 25 to 40) | 160 to 187 | 889 at 10 million |
 
 We had guessed 60 ns for time-ordered keys, expecting a 1 MB table of slots to stay in the
 processor's cache. It didn't: the memtable's probe was three quarters of the apply thread's time, and
@@ -62,20 +62,20 @@ Two things that did not help time-ordered keys:
   because the store of the row's index now missed the cache. With that touched ahead too they took
   168 to 172. We kept the plain table, and never committed the other.
 - **Four threads for the look-ups**: 178 ns against 187. Prefetch now uses threads only when a
-  sample of the batch falls in four chapters or more.
+  sample of the batch falls in four sections or more.
 
 The first run of 100 million random keys peaked at 113 MB of live heap. The likely cause was
 pointers left in the look-ups' scratch space, which kept discarded filters alive. With them cleared
 it peaked at 64 MB.
 
-At first every call of Maintain wrote a chapter of any merge under way. The ledger calls it after
+At first every call of Maintain wrote a section of any merge under way. The ledger calls it after
 every batch, so merges would have run at full speed. They now spend credit that puts earn.
 
 ## Replays
 
 The prefetch at first kept only which keys were absent, so each replayed key cost a directory and a
 page twice, the second time on the apply thread. It now keeps the record. That left time-ordered
-replays slow, since their batches fall in few chapters and get no threads. But they meet the same
+replays slow, since their batches fall in few sections and get no threads. But they meet the same
 directory and page again and again, so each searcher keeps its last ones.
 
 Old and new took turns on six cores of a host at a load of 17 to 45. Ranges are of three runs, unless
@@ -113,7 +113,7 @@ Load 26 to 46. The last row is from after the change to pacing, and the others f
 At 100 million random keys about 40% of the processor time goes on reading single filter lines from
 the page cache. The next thing to try is merging the largest tables four at a time. A client whose
 clock is far ahead makes each flush span the present, so time-ordered keys are then merged like
-random ones. Cutting chapters at large gaps would cure that.
+random ones. Cutting sections at large gaps would cure that.
 
 Disk and memory:
 

@@ -50,7 +50,7 @@ Finding a block's set of accounts is on the path of every entry. A radix sort (a
 
 ## What went wrong
 
-**Training, not decoding, limited intake.** The first run at 100 million entries, at a load average of
+**Training, not decoding, limited ingest.** The first run at 100 million entries, at a load average of
 2, took in 7.5 million a second. A step of 48 blocks took 6 ms at the median and 1.3 s at worst. Models
 were trained only 64 blocks ahead of need, which a catch-up crosses sooner than a model is trained. The
 head start is now 512 blocks. Training also held up the sealing of the outpost's own stream, so it now
@@ -78,8 +78,8 @@ checkpoint, and reporting an entry twice where early pieces overlap. Each now ha
 | quietest, newest rows | 22 | 14 to 29 | 41 |
 | quietest, oldest rows | 34 | 35 | 28 |
 | an account with no entries | 1.0 | 1.2 | 6.1 |
-| Intake in order, million entries a second | 6.2 | 5.4 to 15.9 | 5.8 |
-| Intake with up to 720 MB parked first | 15.8 | 7.7 to 10.5 | 8.1 |
+| Ingest in order, million entries a second | 6.2 | 5.4 to 15.9 | 5.8 |
+| Ingest with up to 720 MB parked first | 15.8 | 7.7 to 10.5 | 8.1 |
 | Sealing, with encoding and training, million a second | 5.2 | 3.8 to 5.2 | 6.0 |
 
 Appending one entry and extending a view takes 0.22 µs. After 12,000 mission seconds of the live lane
