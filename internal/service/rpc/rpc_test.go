@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
@@ -35,8 +36,10 @@ func FuzzDecodeBatch(f *testing.F) {
 				}
 			}
 		}
-		if decodeJSON(data, &theirs) == nil && len(data) > 0 && countObjects(data) != 1+len(theirs.Payments) {
-			t.Fatalf("counted %d objects for %d rows", countObjects(data), len(theirs.Payments))
+		if protojson.Unmarshal(data, &theirs) == nil && len(theirs.Payments) <= api.MaxBatch {
+			if err := decodeJSON(data, &ours); err != nil && !strings.Contains(err.Error(), "minor units") {
+				t.Fatalf("refused a batch for something other than an amount: %v", err)
+			}
 		}
 	})
 }
