@@ -118,22 +118,29 @@ func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Pr
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
 	}
-	who.Claims, problem = s.verify(who.secret)
+	who.Claims, problem = s.verify(who.secret, s.node)
 	return problem
 }
 
 var errRevoked = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoked; ask an operator for a new one")
 
-func (s *service) verify(secret string) (*token.Claims, *rpc.Problem) {
+// revocations knows which tokens have been ended. Both a Node and a ledger do.
+type revocations interface {
+	Revoked(ledger.TokenID) bool
+	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
+}
+
+// verify checks a token's signature and expiry, and that known has not seen it ended.
+func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.Problem) {
 	claims, err := s.tokens.Verify(secret, s.node.TokenTime())
 	switch {
 	case errors.Is(err, token.ErrExpired):
 		return nil, rpc.Problemf(api.ReasonTokenExpired, "%v", err)
 	case err != nil:
 		return nil, rpc.Problemf(api.ReasonBadToken, "%v", err)
-	case s.node.Revoked(ledger.TokenID(claims.ID)):
+	case known.Revoked(ledger.TokenID(claims.ID)):
 		return nil, errRevoked
-	case claims.NeedsRecord() && s.node.EndedByRestore(ledger.TokenID(claims.ID), claims.Life):
+	case claims.NeedsRecord() && known.EndedByRestore(ledger.TokenID(claims.ID), claims.Life):
 		return nil, errEndedByRestore
 	}
 	return claims, nil

@@ -45,15 +45,10 @@ func (s *service) ledgerFrom(ctx context.Context, barrier func(context.Context) 
 	if err != nil {
 		return nil, err
 	}
-	if _, problem := s.verify(who.secret); problem != nil {
+	// Only l is sure to know of every acknowledged revocation. The replica may have
+	// replaced or dropped its ledger since the barrier, so it is not asked.
+	if _, problem := s.verify(who.secret, l); problem != nil {
 		return nil, problem
-	}
-	// Only l is sure to know of every acknowledged revocation. The replica may have given it up since.
-	if l.Revoked(who.tokenID()) {
-		return nil, errRevoked
-	}
-	if who.NeedsRecord() && l.EndedByRestore(who.tokenID(), who.Life) {
-		return nil, errEndedByRestore
 	}
 	return l, nil
 }

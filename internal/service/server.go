@@ -43,8 +43,7 @@ type Node interface {
 	Confirm(context.Context, *ledger.Ledger) error
 	Check(error) error
 	Changed() <-chan struct{}
-	Revoked(ledger.TokenID) bool
-	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
+	revocations
 	TokenLife() entry.Incarnation
 	Overloaded() bool
 	LogPaused() bool
