@@ -68,7 +68,7 @@ type Location struct {
 	Outpost string `protobuf:"bytes,2,opt,name=outpost,proto3" json:"outpost,omitempty"`
 	// Its leader's address, or empty if this replica knows of none.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The Raft term, which tells newer news of a leader from older.
+	// The Raft term, which tells which of two named leaders is the newer.
 	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// In the order of the network file, which the packed history refers to.
 	Outposts []*Location_Site `protobuf:"bytes,5,rep,name=outposts,proto3" json:"outposts,omitempty"`
@@ -212,7 +212,7 @@ type Status struct {
 	// All replicas of its outpost, as each last described itself.
 	Replicas    []*ReplicaStatus `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	HasMajority bool             `protobuf:"varint,4,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
-	// The newest news of every outpost, this one included, in the order of the network file.
+	// The latest announcement of every outpost, this one included, in the order of the network file.
 	Outposts []*OutpostStatus `protobuf:"bytes,5,rep,name=outposts,proto3" json:"outposts,omitempty"`
 	// The links that leave this outpost. Only the leader sends, so only it lists them.
 	Links []*LinkStatus `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
@@ -499,9 +499,9 @@ func (x *ReplicaStatus) GetAppliedAt() *timestamppb.Timestamp {
 type OutpostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// False if there is no news of it yet. Nothing below is then set.
+	// False if no announcement of it has arrived yet. Nothing below is then set.
 	Heard bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
-	// Its clock when the news left it, and the time since.
+	// Its clock when it sent the announcement, and the time since.
 	Clock *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	Age   *durationpb.Duration   `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
 	// The leader's number, from 1, or 0 if it has none.

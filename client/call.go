@@ -122,7 +122,7 @@ func (c *call) Receive(into any) error {
 	return failure
 }
 
-// attempt sends the call once, and gives up on it if another replica takes the lead meanwhile.
+// attempt sends the call once, and gives up on it if another replica becomes the leader meanwhile.
 func (c *call) attempt(to *replica, response proto.Message, start, deadline time.Time, hold time.Duration) *Error {
 	router, config := c.client.router, &c.client.config
 	if limit := start.Add(attemptLimit + hold); limit.Before(deadline) && router.size() > 1 {

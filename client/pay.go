@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// senders is how many batches can be on their way at once. No payment waits
-	// for company: batches form only while all senders are busy.
+	// senders is how many batches can be on their way at once. A payment never waits
+	// for others to join it: batches form only while all senders are busy.
 	senders = 4
 	// maxRowBytes keeps a full batch within api.MaxBatchBytes. No valid payment is larger.
 	maxRowBytes = 1600

@@ -15,10 +15,10 @@ import (
 const (
 	surveyGap     = 25 * time.Millisecond
 	surveyTimeout = time.Second
-	// A replica that failed is not returned to on hearsay for this long. Its
-	// fellows may not have noticed yet, or may reach it where the client can't.
+	// For this long after a replica fails, the client doesn't return to it just because another names it
+	// as leader. The others may not have noticed yet, or may reach it where the client can't.
 	shunFor = 250 * time.Millisecond
-	// News of a leader outranks news from an earlier term for this long only,
+	// A leader from a later term outranks one from an earlier term for this long only,
 	// since terms start again when an outpost is restored.
 	termMemory  = 10 * time.Second
 	maxReplicas = 32
@@ -126,8 +126,8 @@ func (r *router) turnTo(address string) *replica {
 	return p
 }
 
-// outdated reports whether, since an attempt began, a replica other than its target
-// was named as leader. A target that says so too is forwarding, and is left to finish.
+// outdated reports whether a replica other than an attempt's target has been named as leader since
+// the attempt began. If the target names that leader too, it is forwarding the call, and is left to finish.
 func (r *router) outdated(target *replica, began time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -138,7 +138,7 @@ func (r *router) outdated(target *replica, began time.Time) bool {
 }
 
 // survey asks every replica who leads, and doesn't wait. A paused leader keeps
-// its connections open, so only its fellows can say that it has been replaced.
+// its connections open, so only the other replicas can say that it has been replaced.
 func (r *router) survey() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -156,10 +156,10 @@ func (r *router) survey() {
 }
 
 func (r *router) ask(p *replica, at time.Time) {
-	var news api.Location
+	var location api.Location
 	_, problem := p.Do(r.ctx, &rpc.Call{
 		Procedure: apiconnect.LedgerLocateProcedure, Token: r.config.Token,
-		Request: &api.LocateRequest{}, Response: &news, Deadline: at.Add(surveyTimeout),
+		Request: &api.LocateRequest{}, Response: &location, Deadline: at.Add(surveyTimeout),
 	})
 
 	r.mu.Lock()
@@ -169,16 +169,16 @@ func (r *router) ask(p *replica, at time.Time) {
 		return
 	}
 	r.located.Store(true)
-	p.names, p.namedAt = news.Leader, at
-	for _, site := range news.Outposts {
-		if site.Name == news.Outpost {
+	p.names, p.namedAt = location.Leader, at
+	for _, site := range location.Outposts {
+		if site.Name == location.Outpost {
 			for _, address := range site.Replicas {
 				r.learn(address)
 			}
 		}
 	}
-	if news.Leader != "" && (news.Term >= r.term || at.Sub(r.leaderAt) > termMemory) {
-		r.leader, r.leaderAt, r.term = r.turnTo(news.Leader), at, news.Term
+	if location.Leader != "" && (location.Term >= r.term || at.Sub(r.leaderAt) > termMemory) {
+		r.leader, r.leaderAt, r.term = r.turnTo(location.Leader), at, location.Term
 	}
 }
 

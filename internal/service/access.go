@@ -46,15 +46,15 @@ func (c class) pool() pool {
 func anyone(*token.Claims) bool { return true }
 
 var (
-	payer         = access{(*token.Claims).Pays, "a token that may pay", classPayment}
-	reader        = access{anyone, "", classRead}
-	readerStream  = access{anyone, "", classStream}
-	onlooker      = access{anyone, "", classUrgent}
-	auditor       = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
-	auditorStream = access{auditor.allows, auditor.needs, classStream}
-	operator      = access{(*token.Claims).Operates, "an operator's token", classUrgent}
-	operatorRead  = access{operator.allows, operator.needs, classRead}
-	teller        = access{operator.allows, operator.needs, classPayment}
+	payer           = access{(*token.Claims).Pays, "a token that may pay", classPayment}
+	reader          = access{anyone, "", classRead}
+	readerStream    = access{anyone, "", classStream}
+	anyoneUrgent    = access{anyone, "", classUrgent}
+	auditor         = access{(*token.Claims).Audits, "an auditor's or operator's token", classRead}
+	auditorStream   = access{auditor.allows, auditor.needs, classStream}
+	operator        = access{(*token.Claims).Operates, "an operator's token", classUrgent}
+	operatorRead    = access{operator.allows, operator.needs, classRead}
+	operatorPayment = access{operator.allows, operator.needs, classPayment}
 )
 
 var accessByProcedure = map[string]access{
@@ -71,9 +71,9 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerFollowHistoryProcedure:     auditorStream,
 	apiconnect.LedgerGetHashProcedure:           auditor,
 	apiconnect.LedgerGetSettlementProcedure:     auditor,
-	apiconnect.LedgerOpenAccountProcedure:       teller,
-	apiconnect.LedgerDepositProcedure:           teller,
-	apiconnect.LedgerWithdrawProcedure:          teller,
+	apiconnect.LedgerOpenAccountProcedure:       operatorPayment,
+	apiconnect.LedgerDepositProcedure:           operatorPayment,
+	apiconnect.LedgerWithdrawProcedure:          operatorPayment,
 	apiconnect.LedgerFreezeProcedure:            operator,
 	apiconnect.LedgerUnfreezeProcedure:          operator,
 	apiconnect.LedgerIssueTokenProcedure:        operator,
@@ -86,7 +86,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerAcceptClockProcedure:       operator,
 	apiconnect.LedgerVouchProcedure:             operator,
 	apiconnect.LedgerGetStatusProcedure:         reader,
-	apiconnect.LedgerLocateProcedure:            onlooker,
+	apiconnect.LedgerLocateProcedure:            anyoneUrgent,
 }
 
 // accessOf leaves a procedure that is missing from the table to operators.

@@ -28,14 +28,16 @@ type caller struct {
 	// The token is charged for what the request declares, and the replica only for what has arrived.
 	own, common         charge
 	ownPage, commonPage charge
-	// cost is work that has yet to be charged to a holder, and waste is what staff are charged for.
+	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
+	// operators) are charged only for waste.
 	cost  float64
 	waste waste
 	// indebted says that the token was past its allowance when the call began.
 	indebted bool
-	// watching says that the call asks about the replica, and not about money. Nobody yields to it, or a monitor would slow a gateway for good.
+	// watching says that the call asks about the replica, and not about money. Heavy tokens
+	// don't yield to such a call, since a monitor that polls would otherwise slow a gateway all the time.
 	watching bool
-	// yielding says that the token was heavy, and a light one had just called, when this call last looked.
+	// yielding says that, at the last check, the token was heavy and a light one had just called. See turns.go.
 	yielding bool
 	// favoured says that the token was light, and a heavy one was yielding.
 	favoured bool
@@ -60,21 +62,21 @@ type caller struct {
 
 type callerKey struct{}
 
-// callerOf gives the caller that the gate let through.
+// callerOf gives the caller that admission let through.
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
 func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
 
-// enter counts the call against its token, or against the strangers if it has none.
+// enter counts the call against its token, or against the anonymous share if it has none.
 func (c *caller) enter() {
 	ss, p := c.shares, c.class.pool()
 	now := uptime()
 	ss.mu.Lock()
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
-	ss.recent.note(c.share.id, now)
+	ss.recent.record(c.share.id, now)
 	if !c.watching && now >= c.share.heavyUntil {
-		ss.light.note(c.share.id, now)
+		ss.light.record(c.share.id, now)
 	}
 	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
@@ -174,7 +176,7 @@ func (c *caller) pause(ctx context.Context, d time.Duration) {
 	}
 }
 
-// end marks the call as ended for a reason, and reports whether it is the first to.
+// end records why the call must end, and reports whether that is the first reason recorded.
 func (c *caller) end(why *rpc.Problem) bool {
 	if c.cancel != nil {
 		defer c.cancel()

@@ -36,7 +36,7 @@ func (ss *shares) watchConnections(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		c := &connection{socket: conn}
 		if secure, ok := conn.(*tls.Conn); ok {
-			c.socket = secure.NetConn() // TLS's farewell could block
+			c.socket = secure.NetConn() // closing TLS sends an alert, which could block
 		}
 		open.Store(conn, c)
 		if evicted := ss.connect(c); evicted != nil {
@@ -56,13 +56,13 @@ func (ss *shares) watchConnections(server *http.Server) {
 	}
 }
 
-// connect counts a new connection. If that is one too many, it gives a socket
-// to close: the oldest of whoever has the most idle. So a newcomer never waits.
+// connect counts a new connection. If that is one too many, it returns a socket to close: the
+// oldest idle one of the token that has the most idle. A new connection therefore never waits.
 func (ss *shares) connect(c *connection) (evicted net.Conn) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	most := ss.of(nil)
-	c.rest(most)
+	c.becomeIdle(most)
 	if ss.connections++; ss.connections <= maxConnections {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (ss *shares) connect(c *connection) (evicted net.Conn) {
 	return ss.drop(most.idle.Front().Value.(*connection))
 }
 
-// surplus drops a token's idle connections beyond its limit, and gives their sockets to close. The caller has the lock.
+// surplus drops a token's idle connections beyond its limit, and gives their sockets to close. The caller holds the lock.
 func (ss *shares) surplus(sh *share, now float64) (sockets []net.Conn) {
 	for sh.idle.Len() > sh.limits.idleConnections {
 		c := sh.idle.Front().Value.(*connection)
@@ -86,7 +86,7 @@ func (ss *shares) surplus(sh *share, now float64) (sockets []net.Conn) {
 	return sockets
 }
 
-// drop stops counting a connection. The caller has the lock.
+// drop stops counting a connection. The caller holds the lock.
 func (ss *shares) drop(c *connection) net.Conn {
 	if !c.closed {
 		c.closed = true
@@ -103,11 +103,11 @@ func (c *connection) beginCall() {
 
 func (c *connection) endCall(sh *share) {
 	if c.calls--; c.calls == 0 && !c.closed {
-		c.rest(sh)
+		c.becomeIdle(sh)
 	}
 }
 
-func (c *connection) rest(owner *share) {
+func (c *connection) becomeIdle(owner *share) {
 	c.owner, c.place, c.idleSince = owner, owner.idle.PushBack(c), uptime()
 }
 

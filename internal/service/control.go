@@ -27,7 +27,7 @@ func (s *service) control(ctx context.Context, procedure string, in proto.Messag
 	return err
 }
 
-// readBack is for the result of a committed command, so failing is not "unavailable".
+// readBack gives the ledger after a command has committed. The command has had its effect, so a failure here must not be "unavailable".
 func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
 	l, err := s.node.Inspect(ctx)
 	if err != nil {

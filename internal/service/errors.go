@@ -65,8 +65,8 @@ func (s *service) problemOf(procedure string, err error) *rpc.Problem {
 			return rpc.Problemf(api.ReasonUnknown, "%v", wire)
 		}
 	}
-	// A wait that the caller's deadline cut short has the error of one that lost its leader.
-	// Only a read that has no majority to wait for can be sure of the cause.
+	// A wait that the caller's deadline cut short returns the same error as one that lost its leader.
+	// The cause is certain only for a read that has no majority to wait for.
 	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, replica.ErrUnavailable) || s.node.Status().HasMajority) {
 		return rpc.Problemf(api.ReasonUnknown, "the call's deadline passed before its answer was ready; allow it more time")
 	}

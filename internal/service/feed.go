@@ -44,7 +44,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
 }
 
-// balanceWatch tells, for far less than a look at the feed, that an account probably has news.
+// balanceWatch tells whether an account probably has new entries, far more cheaply than polling its feed.
 // It misses only entries that leave every total as it was.
 type balanceWatch struct {
 	account entry.Account
@@ -60,7 +60,7 @@ func (w *balanceWatch) reset(l *ledger.Ledger) {
 func (w *balanceWatch) moved() bool { return w.balance() != w.last }
 
 func (w *balanceWatch) balance() ledger.Balance {
-	b, _ := w.ledger.Balance(w.account) // the look itself reports an unknown account
+	b, _ := w.ledger.Balance(w.account) // the poll itself reports an unknown account
 	b.FinalPosition = 0
 	return b
 }

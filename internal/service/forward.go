@@ -16,7 +16,7 @@ const (
 	leaderPoll = 2 * time.Millisecond
 	// redial is how soon a leader that could not be reached is tried again.
 	redial = 50 * time.Millisecond
-	// A forwarded call is abandoned once its target has lost the lead, as a paused leader never answers.
+	// A forwarded call is abandoned once its target is no longer the leader, as a paused leader never answers.
 	forwardCheck = 25 * time.Millisecond
 	forwardLimit = 15 * time.Second
 )
@@ -27,8 +27,8 @@ var errNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no 
 // leader under the caller's own token. A request is passed on only once, and is
 // tried again only after an attempt that certainly had no effect.
 //
-// A leader's own "no majority" is waited out like an election. A new leader
-// says that too, until it has applied its log and heard its fellows' clocks.
+// A "no majority" from the leader itself is waited out like an election. A new leader
+// says that too, until it has applied its log and heard the other replicas' clocks.
 func write[Response any](ctx context.Context, s *service, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
 	who, start := callerOf(ctx), time.Now()
 	if who.forwarded {

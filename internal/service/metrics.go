@@ -141,8 +141,8 @@ func (c statusCollector) finality(g gauges, status *replica.Status, now entry.Ti
 		name := s.net.Name(stream)
 		overdue := now.Sub(entry.Time(watermark)).Seconds() - s.net.LightTime(stream, s.home).Seconds()
 		g.set("watermark_overdue_seconds", "Mission time by which a stream's watermark is later than light time explains.", max(overdue, 0), "stream", name)
-		if news := &status.Outposts[i]; news.Heard {
-			g.set("news_age_seconds", "Mission time since the newest news of an outpost left it.", news.Age.Seconds(), "stream", name)
+		if outpost := &status.Outposts[i]; outpost.Heard {
+			g.set("news_age_seconds", "Mission time since the newest news of an outpost left it.", outpost.Age.Seconds(), "stream", name)
 		}
 	}
 }

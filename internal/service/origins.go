@@ -23,9 +23,9 @@ func browserOrigin(address string) string {
 	return strings.TrimSuffix(strings.ToLower(network.Origin(address)), defaultPort)
 }
 
-// allowFellows lets a console that one replica served call the outpost's others,
-// so that it outlives that replica. Pages from anywhere else get no such leave.
-func allowFellows(r *folder.Replica, next http.Handler) http.Handler {
+// allowReplicaOrigins lets a console that one replica served call the outpost's other replicas,
+// so that it keeps working when that one stops. Pages from any other origin are not allowed.
+func allowReplicaOrigins(r *folder.Replica, next http.Handler) http.Handler {
 	allowed := map[string]bool{}
 	for slot, origin := range Origins(r) {
 		allowed[origin] = true

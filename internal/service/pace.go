@@ -14,25 +14,25 @@ import (
 const (
 	// staffSpeed lets one wasted body of the largest size pass without holding up the token's other calls.
 	staffSpeed = 4
-	// A row of a batch, and a digest of a search, may need so many bytes of a body.
+	// These are the most bytes of a body that one row of a batch, and one digest of a search, can need.
 	rowTextBytes    = api.MaxBatchBytes / api.MaxBatch
 	digestTextBytes = len("4294967295, ")
-	// inflateStep is how much gzip is undone between two looks at the token's allowance.
+	// inflateStep is how much gzip is undone between two checks of the token's allowance.
 	inflateStep = 64 << 10
 	// A scan is free up to this time and this many rows.
 	shortScan = time.Millisecond
 	shortPage = 100
-	// staffPageRowCost is nearer a holder's, since a row takes far longer to encode than to scan.
+	// staffPageRowCost is discounted less than other staff work, since a row takes far longer to encode than to scan.
 	staffPageRowCost = pageRowCost / 2
 	// staffReplayCost lets about 100,000 payments that were in doubt after a failover be sent again without a wait.
 	staffReplayCost = batchRowCost / 2
-	// companySeconds is how long after another token's call long scans and replays are paced.
-	companySeconds = 1.0
+	// contentionSeconds is how long after another token's call long scans and replays are paced.
+	contentionSeconds = 1.0
 )
 
 // waste is what a call did that was of no use to anyone.
 type waste struct {
-	// bodyBytes have been read and inflated, and what was found in them may need neededBytes.
+	// bodyBytes counts the bytes read and inflated. neededBytes is the most that the request found in them could need.
 	bodyBytes, neededBytes    int
 	invalidRows, replayedRows int
 	malformed                 bool
@@ -40,8 +40,8 @@ type waste struct {
 	prepaidBytes, inflatedBytes int
 }
 
-// cost is negative for a useful call, by as much as its body would have cost. So a
-// gateway at full speed is not slowed by the bodies that overload cuts short.
+// cost is negative for a useful call, which earns a credit of what its body would have cost.
+// The credit keeps a gateway at full speed from being slowed by the bodies that overload cuts short.
 func (w waste) cost() float64 {
 	if w.malformed {
 		return callCost + float64(w.bodyBytes)*bodyByteCost
@@ -56,7 +56,7 @@ type recentCallers struct {
 	latestAt, otherAt float64
 }
 
-func (r *recentCallers) note(id token.ID, now float64) {
+func (r *recentCallers) record(id token.ID, now float64) {
 	if id == 0 {
 		return
 	}
@@ -152,18 +152,18 @@ func (c *caller) chargeScan(took time.Duration, rows int) {
 	case sh.limits.public:
 		c.cost += scanCostFactor*took.Seconds() + float64(rows)*pageRowCost
 		c.spend(now)
-	case ss.recent.within(companySeconds, sh.id, now):
+	case ss.recent.within(contentionSeconds, sh.id, now):
 		took, rows = max(took-shortScan, 0), max(rows-shortPage, 0)
 		sh.scanning.charge(now, scanCostFactor*took.Seconds()/sh.speed+float64(rows)*staffPageRowCost)
 	}
 }
 
-// spend charges the token for the call's work so far. The caller has the lock.
+// spend charges the token for the call's work so far. The caller holds the lock.
 func (c *caller) spend(now float64) {
 	cost := c.cost
 	if !c.share.limits.public {
 		cost = c.waste.cost() - float64(c.waste.prepaidBytes)*bodyByteCost
-		if c.shares.recent.within(companySeconds, c.share.id, now) {
+		if c.shares.recent.within(contentionSeconds, c.share.id, now) {
 			cost += float64(c.waste.replayedRows) * staffReplayCost
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // relayPing is how soon a relay notices that its replica has gone silent.
 const relayPing = time.Second
 
-// newRelay passes whole requests to the fellow replica at address. It uses HTTP/2, which gRPC needs.
+// newRelay passes whole requests to the other replica at address. It uses HTTP/2, which gRPC needs.
 func (s *service) newRelay(address string, config *tls.Config) http.Handler {
 	target := &url.URL{Scheme: "https", Host: address}
 	transport := &http.Transport{

@@ -1,10 +1,16 @@
 // Package service serves one replica's API: Connect, gRPC and gRPC-Web on one
 // port, with health, metrics, profiles and the console beside them.
 //
-// A call passes the gate, which checks its token, role and size, sheds overload
-// before the body is read, and holds the call to its token's share. Reads are then answered here, and writes
-// here or by the leader. For a planned stop, the caller has the node hand the
-// lead over, then ends Serve, and closes the node once Serve has returned.
+// Every call first passes admission, which checks its token, role and size, sheds overload
+// before the body is read, and holds the call to its token's share of the replica. A read
+// is then answered here, and a write is forwarded to the leader unless this replica leads.
+//
+// It guarantees that a read reflects everything that the outpost acknowledged before the
+// read began, revocations included. A write that fails is reported as "unknown" unless it
+// certainly had no effect. Package ledger chooses stamps and applies the rules of money.
+//
+// The caller starts a Node and passes it to Serve. For a planned stop, it has the node hand
+// over leadership, then ends Serve's context, and closes the node once Serve has returned.
 package service
 
 import (
@@ -32,7 +38,7 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// Node is the replica that the server speaks for. *node.Node documents the methods.
+// Node is the replica that the server speaks for. *replica.Node documents the methods.
 type Node interface {
 	Submit(context.Context, *ledger.Batch) (ledger.Receipt, error)
 	Control(context.Context, ledger.Control) error
@@ -124,7 +130,7 @@ func Serve(ctx context.Context, config Config) error {
 		}
 	}
 	server := &http.Server{
-		Handler:           allowFellows(r, s.routes(config.Console)),
+		Handler:           allowReplicaOrigins(r, s.routes(config.Console)),
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
@@ -184,11 +190,11 @@ func newService(ctx context.Context, config Config) (*service, error) {
 }
 
 func (s *service) routes(console http.Handler) http.Handler {
-	calls := connect.NewServer(s.explain, noteFailures)
+	calls := connect.NewServer(s.explain, recordFailures)
 	apiconnect.RegisterLedgerHandler(calls, s)
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
-	connecthttp.Mount(gatedMux{s, mux}, calls,
+	connecthttp.Mount(admissionMux{s, mux}, calls,
 		connecthttp.WithCodecs(rpc.Codecs()...),
 		connecthttp.WithCompressMinBytes(gzipFrom),
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
@@ -200,13 +206,13 @@ func (s *service) routes(console http.Handler) http.Handler {
 	mux.Handle(s.healthHandler())
 	mux.Handle("GET /metrics", s.metrics.handler())
 
-	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.gate(pattern, operatorRead, h)) }
+	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	forOperators("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	forOperators("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
-		mux.Handle(ConsoleSignedInPath, s.gate(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
+		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
 		mux.Handle("/", console)
 	}
 	return mux

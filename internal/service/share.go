@@ -5,71 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/token"
-)
-
-// limits is what one token may take of a replica.
-type limits struct {
-	memory          [pools]int64
-	scans           int
-	idleConnections int
-	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
-	partRows, partText int
-	// public says that all of the token's work is paced. For staff, only waste and long scans are.
-	public bool
-}
-
-// maxScans bounds the reads that may go to disk at length, which bounds their memory and leaves cores for payments.
-const maxScans = 8
-
-var (
-	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
-	holderLimits = &limits{
-		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
-		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, public: true,
-	}
-	// The other roles act for the whole outpost, and may use all of its speed. They leave only enough for others to get in:
-	// their writes stay just within the bounds of the node's queue, which is shared.
-	staffLimits = &limits{
-		memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20},
-		scans:  maxScans - 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
-	}
-	// Callers who have shown no good token have one share between them.
-	strangerLimits = &limits{idleConnections: 1024, public: true}
-)
-
-// What a token's work costs, in seconds of its allowance. The allowance
-// is worth about a twentieth of a core. Answers that are recorded have a limit of
-// their own, so their cost is waived, and a payroll within its burst is not held up.
-const (
-	callCost         = 1e-3
-	recordedCallCost = 200e-6
-	bodyByteCost     = 500e-9
-	batchRowCost     = 200e-6
-	pageRowCost      = 50e-6
-	// scanCostFactor turns the time that a scan took into its cost.
-	scanCostFactor = 10
-
-	// Turning a call away is metered apart, so that it doesn't put off the time to retry.
-	rejectionCost     = 10e-3
-	discardedByteCost = 30e-9
-	// maxDiscardCharged keeps one absurd Content-Length from slowing rejections for years.
-	maxDiscardCharged = 256 << 20
-
-	// pacedSubmissions is how many parts of batches a holder may have in the log at once.
-	pacedSubmissions = 8
-	// allowanceBurst is the work that a rested token may do at once.
-	allowanceBurst = 2.0
-	// maxHold is the longest that a call waits for its turn, or for its rejection.
-	maxHold = time.Second
-	// maxHeldRejections is for each token. It bounds the memory of connections that wait to be turned away.
-	maxHeldRejections = 4096
 )
 
 // share is one token's use of this replica.
 type share struct {
-	id      token.ID // 0 for strangers
+	id      token.ID // 0 for anonymous callers
 	expires time.Time
 	limits  *limits
 	answers token.Share
@@ -90,13 +31,13 @@ type share struct {
 	// demand tells whether the token is heavy, which it then is until heavyUntil.
 	demand     meter
 	heavyUntil float64
-	// promised is when a batch of so many rows, which found no room for its answers, was told to come back.
+	// promised gives, by its number of rows, the time at which a batch that found no room for its answers was told to retry.
 	promised       map[int]float64
 	heldRejections int
-	// held counts the calls that are waiting for news, and look is how long one of their looks takes, smoothed.
-	held    int
-	look    time.Duration
-	trouble trouble
+	// held counts the calls that are waiting for a change, and pollTime is a moving average of how long their polls take.
+	held     int
+	pollTime time.Duration
+	trouble  trouble
 }
 
 // shares is the use of this replica by every token that has called lately.
@@ -106,15 +47,15 @@ type shares struct {
 	mu          sync.Mutex
 	byToken     map[token.ID]*share
 	connections int
-	// held counts the calls that are waiting for news, and holding the tokens that have any.
+	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
 	held, holding int
-	// recent has every call, and light those that heavy tokens yield to.
+	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.
 	recent, light recentCallers
-	// yieldingUntil is a moment after a heavy token last had to yield.
+	// yieldingUntil is yieldSeconds after a heavy token last had to yield.
 	yieldingUntil float64
 }
 
-// of finds or starts a token's share, or with nil the strangers'. The caller has the lock.
+// of finds or creates a token's share. With nil claims it gives the one that anonymous callers share. The caller holds the lock.
 func (ss *shares) of(claims *token.Claims) *share {
 	var id token.ID
 	if claims != nil {
@@ -122,7 +63,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 	}
 	sh := ss.byToken[id]
 	if sh == nil {
-		sh = &share{id: id, limits: strangerLimits, speed: 1, calls: map[*caller]struct{}{}}
+		sh = &share{id: id, limits: anonymousLimits, speed: 1, calls: map[*caller]struct{}{}}
 		if claims != nil {
 			if sh.limits = staffLimits; claims.Role == token.Holder {
 				sh.limits = holderLimits
@@ -140,7 +81,7 @@ func (ss *shares) of(claims *token.Claims) *share {
 	return sh
 }
 
-// unused reports whether forgetting the share would change nothing. The caller has the lock.
+// unused reports whether forgetting the share would change nothing. The caller holds the lock.
 func (sh *share) unused(now float64) bool {
 	return len(sh.calls) == 0 && sh.idle.Len() == 0 && sh.trouble == trouble{} && now >= sh.heavyUntil &&
 		sh.demand.owed(now)+sh.work.owed(now)+sh.scanning.owed(now)+sh.rejections.owed(now)+sh.recorded.owed(now) == 0

@@ -226,10 +226,10 @@ func TestAHolderHasSoManyFeeds(t *testing.T) {
 	start := rig.Must(payee.GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:2"}))(t)
 	rig.Must(n.Client(0, 0, client.Config{Token: secret}).Pay(rig.Context(t), payment("k")))(t)
 	page := rig.Must(payee.GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:2", Cursor: start.Cursor, Wait: wait}))(t)
-	equal(t, "the payee has news", len(page.Entries) > 0, true)
+	equal(t, "the payee has new entries", len(page.Entries) > 0, true)
 }
 
-// Unfreezing an account that is not frozen changes none of its totals, so only a full look finds the entry.
+// Unfreezing an account that is not frozen changes none of its totals, so only a full poll finds the entry.
 func TestAFeedShowsEntriesThatMoveNoMoney(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})

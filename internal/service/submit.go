@@ -37,7 +37,8 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Recei
 
 // submitInParts submits a batch a part at a time, unless it is atomic. Every payment
 // of the outpost waits behind the commands ahead of it, so none should be long.
-// Staff that are past their allowance get parts as small and as few as a holder's, and those that yield get them as small.
+// Staff that are past their allowance or yielding get a holder's size of part.
+// Those past their allowance also get a holder's limit on parts in progress.
 func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
 	sh, limits := who.share, who.share.limits
 	if limits.public || who.indebted {

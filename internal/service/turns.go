@@ -6,9 +6,9 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-// A token that sends as fast as it is answered keeps the cores and the log busy, and then every step of
-// another's call waits behind its work. So while a light token is calling, a heavy one's work is spread
-// evenly over time. Heavy tokens don't slow each other.
+// A token that sends as fast as it is answered (a heavy token) keeps the cores and the log busy, so
+// every step of another token's call waits behind its work. While a light token is calling, a heavy
+// token's work is therefore spread evenly over time. Heavy tokens don't slow each other.
 //
 // The costs are in seconds. They trade a heavy token's speed for the others' latency, as journal/shares.md measures.
 const (
@@ -17,8 +17,8 @@ const (
 	turnTextByteCost = 100e-9
 	// turnSlack is the work that may go at once, since timers are no finer.
 	turnSlack = 1e-3
-	// A token is heavy once it has asked for heavyBurst more than heavyPart of what the costs allow.
-	// The part is well under one, so that a token that is being held back still counts as heavy.
+	// A token is heavy once its demand exceeds the fraction heavyPart of the rate that the costs allow, by heavyBurst seconds of work.
+	// The fraction is well under one, so that a token that is being held back still counts as heavy.
 	heavyPart  = 0.25
 	heavyBurst = 0.03
 	// heavySeconds is how long a token stays heavy.
@@ -27,7 +27,7 @@ const (
 	yieldSeconds = 0.25
 )
 
-// yields reports whether a token's work is being spread out. The caller has the lock.
+// yields reports whether a token's work is being spread out. The caller holds the lock.
 func (ss *shares) yields(sh *share, now float64) bool {
 	return now < sh.heavyUntil && ss.light.within(yieldSeconds, sh.id, now)
 }

@@ -84,11 +84,11 @@ func TestAHeavyTokenYieldsOnlyToLightOnes(t *testing.T) {
 
 func TestOnlyATokensOwnExcessIsItsTrouble(t *testing.T) {
 	who := enterAs(newShares(), 1, token.Gateway)
-	who.note(errOverloaded)
+	who.recordProblem(errOverloaded)
 	if who.share.trouble.metLimit() {
 		t.Error("a token is blamed for a replica that others have filled")
 	}
-	who.note(who.overShare())
+	who.recordProblem(who.overShare())
 	if !who.share.trouble.metLimit() {
 		t.Error("a token that has used up its memory is not named")
 	}

@@ -8,29 +8,30 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// A busy ledger changes thousands of times a second, so a held call rests between
-// looks, and for longer the more are held.
+// A held call polls the ledger. A busy ledger changes thousands of times a second, so the
+// call sleeps between polls, and sleeps longer the more calls are held.
 const (
-	minRest = 5 * time.Millisecond
-	// restPerHeld keeps the wake-ups of all held calls to about 20,000 a second.
-	restPerHeld = 50 * time.Microsecond
-	// restPerLook times the length of a look keeps all looks to about an eighth of a core.
-	restPerLook = 8
-	// A look is taken to last from minLook, for its read barrier, to maxLook. Longer ones are first pages and hiccups.
-	minLook = 25 * time.Microsecond
-	maxLook = 2 * time.Millisecond
-	// pacedRest keeps a holder's looks to a quarter of its allowance.
-	pacedRest = time.Duration(4 * callCost * float64(time.Second))
+	minSleep = 5 * time.Millisecond
+	// sleepPerHeld keeps the wake-ups of all held calls to about 20,000 a second.
+	sleepPerHeld = 50 * time.Microsecond
+	// sleepPerPoll is the ratio of sleep to polling, which keeps all polls to about an eighth of a core.
+	sleepPerPoll = 8
+	// A poll is assumed to cost at least minPoll, for its read barrier. Time beyond maxPoll is
+	// ignored, since it comes from a first page or a passing stall and won't be repeated.
+	minPoll = 25 * time.Microsecond
+	maxPoll = 2 * time.Millisecond
+	// pacedSleep keeps a holder's polls to a quarter of its allowance.
+	pacedSleep = time.Duration(4 * callCost * float64(time.Second))
 	// answerMargin is kept from a caller's deadline, so that the answer arrives before it.
 	answerMargin = 50 * time.Millisecond
 )
 
-// await calls look whenever the ledger may have changed, until it is done or has
+// await calls poll whenever the ledger may have changed, until it is done or has
 // failed, wait has passed, or the server stops.
 //
-// Looks are rationed. If hint is set, it is asked far more often, and by
-// reporting true has the next look made at once. It must cost next to nothing.
-func (s *service) await(ctx context.Context, wait time.Duration, hint func() bool, look func() (done bool, err error)) error {
+// Polls are rationed. If hint is set, it is asked far more often, and by
+// reporting true has the next poll made at once. It must cost next to nothing.
+func (s *service) await(ctx context.Context, wait time.Duration, hint func() bool, poll func() (done bool, err error)) error {
 	end := time.Now().Add(min(wait, api.MaxWait))
 	if deadline, ok := ctx.Deadline(); ok && deadline.Add(-answerMargin).Before(end) {
 		end = deadline.Add(-answerMargin)
@@ -40,11 +41,11 @@ func (s *service) await(ctx context.Context, wait time.Duration, hint func() boo
 	for who := callerOf(ctx); ; {
 		changed := s.node.Changed() // taken first, so that no change is missed
 		who.readTime = 0
-		if done, err := look(); done || err != nil || waiting.Err() != nil {
+		if done, err := poll(); done || err != nil || waiting.Err() != nil {
 			return err
 		}
 		s.shares.hold(who.share, who.readTime)
-		s.rest(waiting, who.share, changed, hint)
+		s.sleepUntilPoll(waiting, who.share, changed, hint)
 		s.shares.unhold(who.share)
 		if s.stopped() {
 			return errStopping
@@ -52,10 +53,10 @@ func (s *service) await(ctx context.Context, wait time.Duration, hint func() boo
 	}
 }
 
-// rest returns once the ledger has changed and another look is due, or waiting has ended.
-func (s *service) rest(waiting context.Context, sh *share, changed <-chan struct{}, hint func() bool) {
+// sleepUntilPoll returns once the ledger has changed and another poll is due, or waiting has ended.
+func (s *service) sleepUntilPoll(waiting context.Context, sh *share, changed <-chan struct{}, hint func() bool) {
 	for began := time.Now(); ; {
-		brief, full := s.shares.rests(sh)
+		brief, full := s.shares.pollIntervals(sh)
 		if !rpc.Pause(waiting, brief) {
 			return
 		}
@@ -72,10 +73,10 @@ func (s *service) rest(waiting context.Context, sh *share, changed <-chan struct
 	}
 }
 
-func (ss *shares) hold(sh *share, look time.Duration) {
+func (ss *shares) hold(sh *share, poll time.Duration) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	sh.look += (min(look, maxLook) - sh.look) / 8
+	sh.pollTime += (min(poll, maxPoll) - sh.pollTime) / 8
 	ss.held++
 	if sh.held++; sh.held == 1 {
 		ss.holding++
@@ -91,17 +92,17 @@ func (ss *shares) unhold(sh *share) {
 	}
 }
 
-// rests gives the time between one held call's hints, and between its looks. Every
+// pollIntervals gives the time between one held call's hints, and between its polls. Every
 // token gets an equal part of both, so one with thousands of feeds slows only its own.
-func (ss *shares) rests(sh *share) (brief, full time.Duration) {
+func (ss *shares) pollIntervals(sh *share) (brief, full time.Duration) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	crowd := time.Duration(min(sh.held*ss.holding, 2*ss.held))
-	full = crowd * restPerLook * (minLook + sh.look)
+	full = crowd * sleepPerPoll * (minPoll + sh.pollTime)
 	if sh.limits.public {
-		full = max(full, time.Duration(sh.held)*pacedRest)
+		full = max(full, time.Duration(sh.held)*pacedSleep)
 	}
-	return minRest + crowd*restPerHeld, full
+	return minSleep + crowd*sleepPerHeld, full
 }
 
 func (ss *shares) heldCalls() int {

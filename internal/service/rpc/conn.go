@@ -31,7 +31,7 @@ func (c *conn) secure(ctx context.Context, config *tls.Config) error {
 	return secured.HandshakeContext(ctx)
 }
 
-// close skips TLS's farewell, which could block. HTTP has its own framing.
+// close skips TLS's closing alert, which could block. HTTP has its own framing.
 func (c *conn) close() { c.socket.Close() }
 
 // open reports whether an idle connection has nothing to read, not even its end.
@@ -76,7 +76,7 @@ func (c *conn) earlyResponse(failure error) (response, error) {
 	return response{}, failure
 }
 
-// promptly is how long a call goes without watching its context. Most calls are
+// promptly is how long a call runs before it starts to watch its context. Most calls are
 // over by then, and watching takes a lock that all callers may share.
 const promptly = 20 * time.Millisecond
 

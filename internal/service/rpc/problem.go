@@ -16,7 +16,7 @@ import (
 
 // Headers beyond those of the protocols.
 const (
-	// HeaderForwarded marks a call from a fellow replica, which is not forwarded again.
+	// HeaderForwarded marks a call from another replica of the outpost, which is not forwarded again.
 	HeaderForwarded = "Meridian-Forwarded"
 	// HeaderLeader is the leader's address, in the response to a write that was forwarded to it.
 	HeaderLeader = "Meridian-Leader"

@@ -80,7 +80,7 @@ func callTo(ctx context.Context, p *Peer, request *api.PayBatchRequest) *Problem
 	return problem
 }
 
-func TestStrangersResponseIsUnknown(t *testing.T) {
+func TestAForeignResponseIsUnknown(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusBadRequest, http.StatusServiceUnavailable} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, `{"code":"unavailable","message":"says a proxy"}`, status)

@@ -1,0 +1,101 @@
+package service
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// curlDefault is what curl sends unless told otherwise. Connect would answer it with no explanation.
+const curlDefault = "application/x-www-form-urlencoded"
+
+// admissionMux puts admission in front of every handler that Connect mounts.
+type admissionMux struct {
+	s   *service
+	mux *http.ServeMux
+}
+
+func (g admissionMux) Handle(pattern string, h http.Handler) {
+	a := accessOf(pattern)
+	if _, known := accessByProcedure[pattern]; known && a.class.reads() && pattern != apiconnect.LedgerGetStatusProcedure {
+		h = g.s.relayIfPaused(h)
+	}
+	g.mux.Handle(pattern, g.s.withAdmission(pattern, a, h))
+}
+
+// admission guards one procedure. It makes every check that needs no body, and holds each call to its token's share.
+type admission struct {
+	access
+	s        *service
+	pattern  string
+	timer    func() prometheus.Observer
+	next     http.Handler
+	watching bool
+}
+
+func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
+	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern)}
+}
+
+func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	start, ctx := time.Now(), r.Context()
+	who := &caller{response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	if g.class.reads() {
+		ctx, who.cancel = context.WithCancel(ctx)
+		defer who.cancel()
+	}
+	problem := g.s.authenticate(r.Header, who)
+	who.enter()
+	defer who.leave()
+	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0}, &download{w, who}
+	if problem == nil {
+		problem = g.admit(ctx, r, who)
+	}
+	if problem != nil {
+		g.s.metrics.failed(g.pattern, problem.Reason)
+		who.recordProblem(problem)
+		who.beforeRejection(r, wire)
+		_ = g.s.errors.Write(response, r, problem.Wire()) // a caller that has gone needs no answer
+		return
+	}
+	if g.class == classStream {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // at worst the stream ends early, and is resumed
+	}
+	metered := r.WithContext(context.WithValue(ctx, callerKey{}, who))
+	meterBody(metered, wire, g.pattern)
+	g.next.ServeHTTP(response, metered)
+	g.timer().Observe(time.Since(start).Seconds())
+	if who.rejected {
+		who.beforeRejection(r, wire) // net/http is still holding the short answer
+	}
+}
+
+func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
+	switch {
+	case !g.allows(who.Claims):
+		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
+	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):
+		return rpc.TooLarge(g.pattern)
+	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
+		return malformed(`add the header "Content-Type: application/json"`)
+	case g.class == classPayment && g.s.node.Overloaded():
+		return errOverloaded
+	}
+	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
+		return problem
+	}
+	if problem := who.awaitAdmission(ctx); problem != nil {
+		return problem
+	}
+	if (g.class != classUrgent || !who.Operates()) && who.mustYield(turnCallCost) {
+		who.queue(ctx, turnCallCost)
+	}
+	return who.ended.Load()
+}

@@ -1,0 +1,138 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+const statementPage = 50
+
+// aboutAccount names the account in an error that says it is unknown.
+func (s *service) aboutAccount(account string, err error) error {
+	if errors.Is(err, ledger.ErrNotFound) {
+		return rpc.Problemf(api.ReasonNotFound, "%s knows of no account %s", s.net.Name(s.home), account)
+	}
+	return err
+}
+
+func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*api.Balance, error) {
+	account, err := s.readable(ctx, in.Account)
+	if err != nil {
+		return nil, err
+	}
+	if in.AsOf != nil {
+		return s.pastBalance(ctx, in, account)
+	}
+	b, err := read(ctx, s, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) })
+	if err != nil {
+		return nil, s.aboutAccount(in.Account, err)
+	}
+	out := &api.Balance{
+		Account: in.Account, Name: b.Name, FinalMinor: int64(b.Final), Frozen: b.Frozen,
+		PendingInMinor: b.PendingIn.String(), PendingOutMinor: b.PendingOut.String(), FinalPosition: uint64(b.FinalPosition),
+	}
+	if b.AtHome {
+		out.AvailableMinor = new(int64(b.Available))
+	}
+	return out, nil
+}
+
+func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, account entry.Account) (*api.Balance, error) {
+	at, err := endBound("as_of", in.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
+	b, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.PastBalance, err error) {
+		if at.Accepted != 0 {
+			if out.Coverage, err = s.coverage(l, at.Accepted); err != nil {
+				return none, err
+			}
+		}
+		return l.BalanceAt(account, at)
+	})
+	if err != nil {
+		return nil, s.aboutAccount(in.Account, err)
+	}
+	out.Name, out.FinalMinor, out.FinalPosition = b.Name, int64(b.Final), uint64(b.FinalPosition)
+	if at.Accepted == 0 {
+		out.AsOfPosition = new(uint64(b.Position))
+	}
+	return out, nil
+}
+
+func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest) (*api.Statement, error) {
+	account, accountErr := s.readable(ctx, in.Account)
+	within, periodErr := period(in.Since, in.Until)
+	limit, limitErr := pageSize(in.Limit, statementPage, api.MaxPage)
+	cursor, cursorErr := decodeCursor(in.Page)
+	if err := errors.Join(accountErr, periodErr, limitErr, cursorErr); err != nil {
+		return nil, err
+	}
+	var coverage *api.Coverage
+	page, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Page, err error) {
+		if cursor == nil { // later pages leave out what has arrived since the first
+			if coverage, err = s.periodCoverage(l, within); err != nil {
+				return none, err
+			}
+		}
+		return l.Statement(account, within, cursor, limit)
+	})
+	if err != nil {
+		return nil, s.aboutAccount(in.Account, err)
+	}
+	return &api.Statement{Entries: each(page.Rows, s.entry), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
+}
+
+func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {
+	return scan(ctx, s, func(l *ledger.Ledger) (*api.GetHashResponse, error) {
+		position := l.FinalPosition()
+		if in.Position != nil {
+			position = entry.Position(*in.Position)
+		}
+		hash, final, err := l.HashAt(position)
+		if err != nil {
+			return nil, fmt.Errorf("position %d: %w", position, err)
+		}
+		return &api.GetHashResponse{Position: uint64(position), Hash: hash.String(), FinalPosition: uint64(final)}, nil
+	})
+}
+
+func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementRequest) (*api.Settlement, error) {
+	within, err := period(in.Since, in.Until)
+	if err != nil {
+		return nil, err
+	}
+	var coverage *api.Coverage
+	sums, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Settlement, err error) {
+		if coverage, err = s.periodCoverage(l, within); err != nil {
+			return none, err
+		}
+		return l.Settlement(within)
+	})
+	if err != nil {
+		return nil, err
+	}
+	out := &api.Settlement{
+		FirstPosition: uint64(sums.First), LastPosition: uint64(sums.Last),
+		Final: sums.Complete || coverage.GetFinal(), FinalPosition: uint64(sums.FinalPosition), Coverage: coverage,
+	}
+	for from, row := range sums.Gross {
+		for to, gross := range row {
+			if from != to {
+				out.Flows = append(out.Flows, &api.Settlement_Flow{
+					From: s.net.Name(entry.Outpost(from)), To: s.net.Name(entry.Outpost(to)),
+					GrossMinor: gross.String(), NetMinor: new(big.Int).Sub(gross.Big(), sums.Gross[to][from].Big()).String(),
+				})
+			}
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,100 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+
+	"connectrpc.com/connect/v2"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// recordFailures passes the problems that a handler meets back to admission, which writes headers and delays rejections.
+func recordFailures(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		err := next(ctx, spec, stream)
+		who := callerOf(ctx)
+		if err == nil {
+			who.waste.neededBytes += api.MaxRequestBytes
+			return nil
+		}
+		if why := who.ended.Load(); why != nil && who.class.reads() { // a write says for itself whether it may have taken effect
+			err = why
+		}
+		if problem, ok := errors.AsType[*rpc.Problem](err); ok {
+			who.recordProblem(problem)
+		}
+		return err
+	}
+}
+
+// recordProblem counts a call that is turned away for its size or for lack of room, and sets Retry-After for plain HTTP clients.
+func (c *caller) recordProblem(problem *rpc.Problem) {
+	switch problem.Reason {
+	case api.ReasonRateLimited:
+		c.response.Set("Retry-After", strconv.Itoa(max(int(math.Ceil(problem.RetryAfter.Seconds())), 1)))
+		fallthrough
+	case api.ReasonOverloaded, api.ReasonTooLarge:
+		c.rejected, c.overloaded = true, problem.Reason == api.ReasonOverloaded
+		if c.overloaded && problem != errStaffBusy {
+			return // the whole replica is full, which may be any token's doing
+		}
+		c.shares.mu.Lock()
+		defer c.shares.mu.Unlock()
+		c.share.trouble.turnedAway++
+	}
+}
+
+// beforeRejection runs before the answer to a call that is being turned away.
+//
+// It delays a caller that is turned away too often, since a client that retries at once
+// would otherwise take whole cores. It also discards the rest of an HTTP/1 request, since
+// unread bytes would reset the connection and the answer would be lost.
+// Staff are told of overload without delay, unless they are in debt or yielding to
+// others, because overload is how a busy gateway finds the outpost's speed.
+func (c *caller) beforeRejection(r *http.Request, wire *upload) {
+	c.releaseMemory()
+	c.shares.mu.Lock()
+	c.spend(uptime()) // before the hold, during which the token's other calls would get in free
+	c.shares.mu.Unlock()
+	// A caller that asked whether to continue, and has not been told to, has sent no body.
+	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
+	if r.ProtoMajor > 1 {
+		r.Body.Close() // frees what has been buffered
+	}
+	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
+		size := int64(0)
+		if unread {
+			size = r.ContentLength - wire.bytes
+			if r.ContentLength < 0 {
+				size = api.MaxBatchBytes
+			}
+		}
+		wait, crowded := c.shares.holdRejection(c.share, size)
+		if c.pause(r.Context(), min(wait, maxHold)); wait > 0 && !crowded {
+			c.shares.releaseRejection(c.share)
+		}
+		if crowded || wait > maxHold && size > api.MaxRequestBytes {
+			c.hangUp(r)
+			return
+		}
+	}
+	if unread {
+		if _, err := io.Copy(io.Discard, wire); err != nil {
+			c.hangUp(r)
+		}
+	}
+}
+
+// hangUp closes the connection after the answer, and reads no more of the request.
+func (c *caller) hangUp(r *http.Request) {
+	c.response.Set("Connection", "close")
+	if r.ProtoMajor == 1 {
+		_ = http.NewResponseController(c.writer).SetReadDeadline(longAgo) // fails only if it has closed already
+	}
+}
