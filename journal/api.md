@@ -31,10 +31,10 @@ stand in for the timers and contexts that each attempt had. It is about 500 line
 knows nothing of HTTP proxy settings or redirects.
 
 On a real leader, net/http's connection goroutines then took 71% of the CPU, and our handler with
-the node's `Submit` only 10%. An express connection takes the socket over from net/http and reads
+the node's `Submit` only 10%. An express connection took the socket over from net/http and read
 one fixed shape of request. We did not try a stream of payments or a protocol of our own. Either
 would be cheaper still, but a payment would no longer be one standard request, and a proxy or a stock
-server could not take it. Each express request passes the same gate and handler as any other.
+server could not take it. Each express request passed the same admission and handler as any other.
 
 `bench capacity --outposts 1 --batch 1` on 16 cores, in pairs taken one after the other:
 
@@ -43,7 +43,9 @@ server could not take it. Each express request passes the same gate and handler 
 | 231 to 234 | 12,100 | 20,100 |
 | 174 to 196 | 26,700 | 44,600 |
 
-Express connections have since been [deleted](shares.md#the-express-path).
+Express connections have since been [deleted](shares.md#the-express-path). That cost a quarter of the rate of single
+payments on 16 cores, from 117,000 a second to 88,000, and raised user CPU from about 51 µs a payment to 87.
+A client that still sends their header is served as ordinary HTTP, as `TestTheOldExpressHeaderIsServedAsOrdinaryHTTP` shows.
 
 Stock clients still pay the full price: 215 µs a call for JSON and 219 for gRPC, at a load of about 100.
 
@@ -82,9 +84,8 @@ A single payment cost 25 µs of CPU with our client, 93 as JSON and 135 as gRPC,
 The server's JSON codec is 3% of a profile of the last two, so there was nothing cheap to gain.
 
 The widest gap was a JSON batch, at 17 times protobuf. protojson works by reflection on descriptors, and
-allocates for every field. Batches now go through plain structs and `go-json-experiment/json`, which
-refuses repeated names and bad UTF-8 as protojson does. What the structs don't fit goes to protojson, so
-it still defines the format and words every error. Three runs each, in turn:
+allocates for every field. The first release sent batches through plain structs and `go-json-experiment/json`,
+and left to protojson whatever those didn't fit. Three runs each, in turn:
 
 | ns a payment | protojson | Plain structs |
 |---|---|---|
@@ -94,6 +95,31 @@ it still defines the format and words every error. Three runs each, in turn:
 
 Most stock clients ask for gzip, which the benchmarks turn off. We expected its fastest level to help
 batches, and it made no difference. A page of history came 30% sooner and 42% larger, so we kept the default.
+
+## Deleting the second JSON path
+
+The plain structs repeated the schema by hand, and rested on an experimental library. They were to go
+unless JSON batches then fell below 100,000 payments a second.
+
+We ran one outpost of three replica processes on six cores, with fsync and tokens. A script sent prepared batches of 8,000
+to the leader without gzip, and counted the accepted answers: 240,000 payments one batch at a time, then
+960,000 with four in flight. The builds took turns, on a 32-core host at a load of 38 to 57, which about
+doubled protojson's times above. CPU is that of all the outpost's processes.
+
+| | Runs | Four in flight, a second | CPU a payment | One at a time, a second | CPU a payment |
+|---|---|---|---|---|---|
+| Plain structs | 6 | 498,000 to 725,000 | 6.5 to 7.9 µs | 177,000 to 215,000 | 8.3 to 11.0 µs |
+| protojson, after a walk over `encoding/json`'s tokens | 3 | 227,000 to 257,000 | 17.4 to 17.9 µs | 72,000 | 19.5 to 21.3 µs |
+| protojson, after our own scan (chosen) | 3 | 297,000 to 365,000 | 11.7 to 13.6 µs | 89,000 to 98,000 | 15.8 to 17.0 µs |
+
+So the deletion cost about half the rate, and 5 to 6 µs of CPU a payment. We judged it with several batches in flight,
+as `bench capacity` does, and that is three times the bar. A caller that sends one batch at a time was just under it on this busy host.
+
+Something must still read the text before protojson, which takes `"12.00"` for 12 and builds every row of an
+oversize batch. We expected the standard library's tokens to be cheap enough for that. They more than doubled the time to read
+a batch, from 4.1 µs a payment to 9.3. `precheckJSON` finds only strings, braces and colons, and a fuzz test compares it with `encoding/json`.
+
+The library is no longer in the binary. It stays in `go.mod` as an indirect requirement of chromedp, which drives the console's tests.
 
 ## Failover
 
@@ -117,7 +143,7 @@ With real processes, 32 callers, five faults of each kind, and a load of 70 to 9
 
 Three things turn a plain "unavailable" into "unknown", and each has a cure:
 
-- A server that answers before reading the body resets the connection. The gate discards the body first.
+- A server that answers before reading the body resets the connection. Admission discards the body first.
 - A pooled connection to a replica that died earlier takes the write. One that has been idle for
   10 ms is checked before use.
 - The last retry is held for an election and cut off by the caller's deadline. The client doesn't

@@ -18,7 +18,8 @@ import (
 )
 
 // Earlier Go clients name an option in the Connection header, which means nothing now.
-func TestConnectionChecksEveryRequest(t *testing.T) {
+// Each request on such a connection is checked like any other.
+func TestTheOldExpressHeaderIsServedAsOrdinaryHTTP(t *testing.T) {
 	script := &rig.Script{}
 	n := rig.Start(t, rig.Options{Node: script.Node})
 	conn := rig.Must(net.Dial("tcp", n.Address(0, 0)))(t)
