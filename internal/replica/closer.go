@@ -61,8 +61,24 @@ func (c *closer) hearEchoes(a *closing.Answer) {
 		c.ranks[o] = max(c.ranks[o], rank)
 	}
 	c.restored = true
+	l := c.state.ledger.Load()
+	idle := l != nil && c.idle(l.Summary())
 	c.mu.Unlock()
-	c.wake()
+	if !idle {
+		c.wake()
+	}
+}
+
+// idle reports whether every restore that this outpost knows of is over, so that there is no move to
+// look for. It judges the present state and not a change, so a move that failed is tried again.
+// The caller has the lock.
+func (c *closer) idle(own *ledger.Summary) bool {
+	if own.Answer.Frozen() || c.wait.Reason != 0 || c.ranks[c.home] > own.Rank || slices.Contains(own.Unchecked, true) {
+		return false
+	}
+	return !slices.ContainsFunc(c.peers, func(p *closing.Peer) bool {
+		return p != nil && (p.Frozen() || p.Lineage != own.Lineage.ID())
+	})
 }
 
 // hear takes in a peer's status.

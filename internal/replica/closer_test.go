@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
+	lineage := closing.Lineage{sampleClosing}
+	for name, c := range map[string]struct {
+		change func(*closer, *ledger.Summary)
+		idle   bool
+	}{
+		"all know the closing":      {func(*closer, *ledger.Summary) {}, true},
+		"this outpost is restored":  {func(_ *closer, s *ledger.Summary) { s.Answer.Recovering = true }, false},
+		"its backup is unchecked":   {func(_ *closer, s *ledger.Summary) { s.Unchecked = []bool{false, true, false} }, false},
+		"it is outranked":           {func(c *closer, _ *ledger.Summary) { c.ranks[0] = 8 }, false},
+		"it shows an outdated wait": {func(c *closer, _ *ledger.Summary) { c.wait.Reason = closing.Unaccepted }, false},
+		"a peer is restored":        {func(c *closer, _ *ledger.Summary) { c.peers[1].Recovering = true }, false},
+		"a peer has promised":       {func(c *closer, _ *ledger.Summary) { c.peers[1].Promised.Ballot = sampleBallot }, false},
+		"a peer knows more":         {func(c *closer, _ *ledger.Summary) { c.peers[1].Lineage++ }, false},
+	} {
+		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}})
+		closer.ranks[0], closer.peers[1] = 7, &closing.Peer{Answer: closing.Answer{Closings: 1, Lineage: lineage.ID()}}
+		own := &ledger.Summary{Lineage: lineage, Rank: 7}
+		if c.change(closer, own); closer.idle(own) != c.idle {
+			t.Errorf("%s: idle is %v", name, !c.idle)
+		}
+	}
+}
