@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,15 @@ type announcer struct {
 	status   []byte
 	statusAt time.Duration
 	statusOf *ledger.Summary
+
+	mu      sync.Mutex
+	waiting []awaitedSummary
+}
+
+// awaitedSummary is a task to run once a summary has been published with at least this index.
+type awaitedSummary struct {
+	index uint64
+	task  func()
 }
 
 // Holdings implements link.Ledger. It is nil until the ledger has been opened.
@@ -54,6 +64,27 @@ func (a *announcer) publish(s *ledger.Summary) {
 	})
 	if s.Answer.Frozen() {
 		a.onFrozen()
+	}
+	a.mu.Lock()
+	waiting := a.waiting
+	a.waiting = nil
+	a.mu.Unlock()
+	for _, w := range waiting {
+		a.afterPublishing(w.index, w.task)
+	}
+}
+
+// afterPublishing runs task once the published summary has reached index, which may be at once.
+func (a *announcer) afterPublishing(index uint64, task func()) {
+	a.mu.Lock()
+	s := a.summary()
+	due := s != nil && s.Index >= index
+	if !due {
+		a.waiting = append(a.waiting, awaitedSummary{index, task})
+	}
+	a.mu.Unlock()
+	if due {
+		task()
 	}
 }
 

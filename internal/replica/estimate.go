@@ -78,8 +78,8 @@ func estimate(net *network.Network, home entry.Outpost, statuses []OutpostStatus
 
 // watermark is stream s's usable watermark at an outpost, or 0 if that is not known.
 func (o *outlook) watermark(s, at entry.Outpost) entry.Stamp {
-	if marks := o.statuses[at].Watermarks; len(marks) > 0 {
-		return marks[s]
+	if watermarks := o.statuses[at].Watermarks; len(watermarks) > 0 {
+		return watermarks[s]
 	}
 	return 0
 }

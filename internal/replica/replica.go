@@ -76,8 +76,16 @@ func (r *Replica) InspectAsync(done func(*ledger.Ledger, error)) {
 // as it is now. Call it after reading l, and before passing on what was read.
 func (r *Replica) ConfirmAsync(l *ledger.Ledger, done func(error)) { r.digests.confirm(l, done) }
 
-// ControlAsync commits an operator's command.
-func (r *Replica) ControlAsync(c ledger.Control, done func(error)) { r.controller.commit(c, done) }
+// ControlAsync commits an operator's command. It reports success only once Status shows the result.
+func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
+	r.controller.commit(c, func(err error) {
+		if l := r.ledger.Load(); err == nil && l != nil {
+			r.announcer.afterPublishing(l.Summary().Index, func() { done(nil) })
+		} else {
+			done(err)
+		}
+	})
+}
 
 // AcceptClockAsync is how an operator declares that the replicas' wall clocks are
 // right. It moves the outpost's clock forward to them, however far, and gives the time.

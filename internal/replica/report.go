@@ -27,12 +27,9 @@ func (r *Replica) Status() Status {
 		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
 	}
 	s.Replicas[r.slot] = s.Self
-	if l := r.ledger.Load(); l != nil {
-		if s.Self.Role == string(raftgroup.RoleWaiting) { // no majority can confirm its state, so its last published summary is stale
-			s.Outposts[r.home] = r.ownStatus(l.Summary())
-		}
-		// A summary shows an operator's command only from the next step on.
-		s.Outposts[r.home].Lead, s.Outposts[r.home].Plans = l.Lead(), l.Plans()
+	// No majority can confirm a waiting replica's state, so its last published summary is stale.
+	if l := r.ledger.Load(); l != nil && s.Self.Role == string(raftgroup.RoleWaiting) {
+		s.Outposts[r.home] = r.ownStatus(l.Summary())
 	}
 	explainProgress(r.net, s.Outposts)
 	if r.leading.Load() {

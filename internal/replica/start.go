@@ -25,7 +25,7 @@ func Start(c Config) (*Replica, error) {
 
 	// Proposals have a loop to themselves, so that nothing slow delays them.
 	// So do closings, since rehearsing one can take minutes.
-	proposing, chores, closings := c.Runtime.NewLoop("lead"), c.Runtime.NewLoop("chores"), c.Runtime.NewLoop("closing")
+	proposing, chores, closings := c.Runtime.NewLoop("propose"), c.Runtime.NewLoop("chores"), c.Runtime.NewLoop("closing")
 	wakeStepper := loop.Trigger(proposing, r.stepper.step)
 
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
