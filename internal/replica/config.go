@@ -22,7 +22,7 @@ type Host interface {
 	Uptime() time.Duration
 	Boot() string
 	// Describe fills in the version, pid, memory, free disk and certificate expiry.
-	Describe(*ReplicaStatus)
+	Describe(*MemberStatus)
 }
 
 // Config is all that a Replica needs of the world.

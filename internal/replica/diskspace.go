@@ -23,7 +23,7 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 	for slot := range d.free {
 		d.free[slot].Store(math.MaxInt64)
 	}
-	var self ReplicaStatus
+	var self MemberStatus
 	host.Describe(&self)
 	d.free[here.slot].Store(self.DiskFreeBytes)
 	d.least.Store(self.DiskFreeBytes)
@@ -31,7 +31,7 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 	return d
 }
 
-func (d *diskSpace) update(replicas []ReplicaStatus) {
+func (d *diskSpace) update(replicas []MemberStatus) {
 	var free []int64
 	for slot, replica := range replicas {
 		if replica.Role != roleUnreachable {

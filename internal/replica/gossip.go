@@ -34,7 +34,7 @@ type gossip struct {
 	send func([]byte)
 	// onWall and onReplicas are called whenever a replica has described itself, this one included.
 	onWall     func(slot int, wall entry.Time)
-	onReplicas func([]ReplicaStatus)
+	onReplicas func([]MemberStatus)
 	// onLogPaused is called regularly while this replica's log is paused.
 	onLogPaused func()
 
@@ -42,7 +42,7 @@ type gossip struct {
 	certTrouble string
 
 	mu      sync.Mutex
-	latest  []ReplicaStatus
+	latest  []MemberStatus
 	heardAt []time.Duration
 	// first is the replica's size when first known, to tell how fast it grows.
 	first struct {
@@ -53,14 +53,14 @@ type gossip struct {
 
 // newGossip completes g, whose dependencies are set.
 func newGossip(g *gossip) *gossip {
-	g.latest, g.heardAt = make([]ReplicaStatus, g.replicas()), make([]time.Duration, g.replicas())
+	g.latest, g.heardAt = make([]MemberStatus, g.replicas()), make([]time.Duration, g.replicas())
 	return g
 }
 
 // self describes this replica.
-func (g *gossip) self() ReplicaStatus {
+func (g *gossip) self() MemberStatus {
 	raft := g.groupStatus()
-	s := ReplicaStatus{Slot: g.slot, Role: string(raft.Role), Why: raft.Why, Term: raft.Term, Commit: raft.Commit, Applied: raft.Applied, ReadsFormat: link.Format}
+	s := MemberStatus{Slot: g.slot, Role: string(raft.Role), Why: raft.Why, Term: raft.Term, Commit: raft.Commit, Applied: raft.Applied, ReadsFormat: link.Format}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
 		summary := l.Summary()
@@ -88,13 +88,13 @@ func (g *gossip) tell() {
 }
 
 func (g *gossip) hear(slot int, data []byte) {
-	var s ReplicaStatus
+	var s MemberStatus
 	if json.Unmarshal(data, &s) == nil && s.Slot == slot && slot < len(g.latest) {
 		g.record(s)
 	}
 }
 
-func (g *gossip) record(s ReplicaStatus) {
+func (g *gossip) record(s MemberStatus) {
 	g.onWall(s.Slot, s.Wall)
 	now := g.now()
 	g.mu.Lock()
@@ -107,14 +107,14 @@ func (g *gossip) record(s ReplicaStatus) {
 }
 
 // all lists the replicas by slot.
-func (g *gossip) all() []ReplicaStatus {
+func (g *gossip) all() []MemberStatus {
 	now := g.now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	all := make([]ReplicaStatus, len(g.latest))
+	all := make([]MemberStatus, len(g.latest))
 	for slot, s := range g.latest {
 		if s.Role == "" || now-g.heardAt[slot] > silentAfter {
-			s = ReplicaStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
+			s = MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
 		}
 		all[slot] = s
 	}

@@ -56,7 +56,7 @@ func (h *host) Uptime() time.Duration {
 
 func (h *host) Boot() string { return h.boot }
 
-func (h *host) Describe(s *ReplicaStatus) {
+func (h *host) Describe(s *MemberStatus) {
 	expires, err := h.folder.TLS.Check()
 	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < certWarning
 	if err != nil {

@@ -116,7 +116,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")
 	}
-	if slices.ContainsFunc(replicas, func(s ReplicaStatus) bool { return s.CertsExpiring }) {
+	if slices.ContainsFunc(replicas, func(s MemberStatus) bool { return s.CertsExpiring }) {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
 	for _, replica := range replicas {

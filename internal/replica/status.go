@@ -11,9 +11,9 @@ import (
 // needs no majority, so it may be stale.
 type Status struct {
 	Home entry.Outpost
-	Self ReplicaStatus
+	Self MemberStatus
 	// Replicas holds the outpost's replicas by slot, Self among them.
-	Replicas    []ReplicaStatus
+	Replicas    []MemberStatus
 	HasMajority bool
 	// Outposts holds the newest status of every outpost by index, this one's included.
 	Outposts []OutpostStatus
@@ -21,8 +21,8 @@ type Status struct {
 	Links []LinkStatus
 }
 
-// ReplicaStatus is one replica, as it last described itself.
-type ReplicaStatus struct {
+// MemberStatus is one of the outpost's replicas, as it last described itself.
+type MemberStatus struct {
 	Slot int
 	// Role is leader, follower, candidate, learner, waiting, rejoining or unreachable.
 	Role string

@@ -11,7 +11,7 @@ import (
 // coverage judges the entries accepted up to and including last. Call it before
 // the read that it describes, since more entries may arrive in between.
 func (s *service) coverage(l *ledger.Ledger, last entry.Time) (*api.Coverage, error) {
-	c, err := l.Coverage(last, s.node.ClockMarks())
+	c, err := l.Coverage(last, s.node.ClockReports())
 	return &api.Coverage{
 		Complete: len(c.Awaited) == 0, Final: c.Final, CompleteBefore: stamp(c.CompleteBefore),
 		Awaited: each(c.Awaited, func(o *entry.Outpost) string { return s.net.Name(*o) }),

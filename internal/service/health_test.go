@@ -21,7 +21,7 @@ type follower struct {
 }
 
 func (f follower) Status() replica.Status {
-	return replica.Status{HasMajority: f.hasMajority.Load(), Self: replica.ReplicaStatus{Role: "follower"}}
+	return replica.Status{HasMajority: f.hasMajority.Load(), Self: replica.MemberStatus{Role: "follower"}}
 }
 
 func TestGRPCHealthFollowsTheMajorityAndNeedsNoToken(t *testing.T) {

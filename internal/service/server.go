@@ -57,7 +57,7 @@ type Node interface {
 	Now() entry.Time
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
-	ClockMarks() []ledger.ClockReport
+	ClockReports() []ledger.ClockReport
 	Status() replica.Status
 }
 

@@ -49,7 +49,7 @@ func (s *service) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status
 	return out, nil
 }
 
-func (s *service) replicaStatus(r *replica.ReplicaStatus) *api.ReplicaStatus {
+func (s *service) replicaStatus(r *replica.MemberStatus) *api.ReplicaStatus {
 	return &api.ReplicaStatus{
 		Number: uint32(r.Slot + 1), Api: s.peer(r.Slot).Address, Pid: int32(r.PID), Role: r.Role, Why: r.Why, Version: r.Version,
 		Term: r.Term, Commit: r.Commit, Applied: r.Applied,

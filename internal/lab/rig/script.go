@@ -66,7 +66,7 @@ func (n *scripted) Leader() int {
 }
 
 func (n *scripted) Status() replica.Status {
-	return replica.Status{Self: replica.ReplicaStatus{Slot: n.slot, Term: n.script.term.Load()}}
+	return replica.Status{Self: replica.MemberStatus{Slot: n.slot, Term: n.script.term.Load()}}
 }
 
 func (n *scripted) Submit(_ context.Context, batch *ledger.Batch) (ledger.Receipt, error) {

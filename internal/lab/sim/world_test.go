@@ -246,7 +246,7 @@ func (m *machine) Uptime() time.Duration { return m.w.net.Mission(m.w.sim.Now())
 func (m *machine) Boot() string { return fmt.Sprint(m.boots) }
 
 // Describe implements replica.Host.
-func (m *machine) Describe(s *replica.ReplicaStatus) { s.DiskFreeBytes = m.diskFree }
+func (m *machine) Describe(s *replica.MemberStatus) { s.DiskFreeBytes = m.diskFree }
 
 // runtime names a process's loops after its machine, so that one disk can be slow.
 type runtime struct {
