@@ -42,17 +42,17 @@ func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry
 // balanceAccepted works from whichever has fewer entries between it and t: the
 // stored balances before t, or the running totals. In a blackout the first may be
 // weeks of entries back.
-func (l *Ledger) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
-	l.mu.RLock()
-	a, at := l.accounts.known(id), l.moment()
+func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, error) {
+	qs.mu.RLock()
+	a, at := qs.accounts.Known(id), qs.moment()
 	result := PastBalance{FinalPosition: at.tip.Position}
 	if a != nil {
-		result.Name, result.Final = l.accounts.names[a.name], a.final+entry.Amount(a.in.Lo-a.out.Lo)
+		result.Name, result.Final = qs.accounts.Name(a), a.Final+entry.Amount(a.In.Lo-a.Out.Lo)
 	}
-	if l.mu.RUnlock(); a == nil {
+	if qs.mu.RUnlock(); a == nil {
 		return result, ErrNotFound
 	}
-	p := l.past(at)
+	p := qs.past(at)
 	counts, countsErr := p.countsAt(Bound{Accepted: t}, 0)
 	start, startErr := p.pointAt(Bound{Stamp: entry.Stamp(t)}) // all stamped by then were accepted by then
 	if err := cmp.Or(countsErr, startErr); err != nil {
@@ -65,15 +65,15 @@ func (l *Ledger) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, e
 	var forward, back entry.Number
 	// The totals count entries behind gaps, which can be found only for an account at home.
 	totalsUsable, upTo := true, slices.Clone(counts)
-	for s := range entry.Outpost(l.outposts) {
+	for s := range entry.Outpost(qs.outposts) {
 		forward, back = forward+counts[s]-from.Counts[s], back+at.view.Count(s)-counts[s]
-		totalsUsable = totalsUsable && (id.Home() == l.home || len(at.view.Ahead(s)) == 0)
+		totalsUsable = totalsUsable && (id.Home() == qs.home || len(at.view.Ahead(s)) == 0)
 		if counts[s] == at.view.Count(s) {
 			upTo[s] = unbounded
 		}
 	}
 	if totalsUsable && back < forward {
-		later, err := at.change(id, counts, slices.Repeat([]entry.Number{unbounded}, l.outposts), func(e *entry.Entry) bool { return e.AcceptedAt > t })
+		later, err := at.change(id, counts, slices.Repeat([]entry.Number{unbounded}, qs.outposts), func(e *entry.Entry) bool { return e.AcceptedAt > t })
 		result.Final -= later
 		return result, err
 	}
@@ -82,7 +82,7 @@ func (l *Ledger) balanceAccepted(id entry.Account, t entry.Time) (PastBalance, e
 	return result, err
 }
 
-// ClockReport is an outpost's word that the first Count entries of its stream are
+// ClockReport is an outpost's statement that the first Count entries of its stream are
 // all that it accepted before Clock. A watermark can't say that, since a lead
 // or a promise puts it ahead of the clock.
 type ClockReport struct {
@@ -101,19 +101,19 @@ type Coverage struct {
 }
 
 // Coverage judges the entries accepted up to and including last, given the
-// latest mark heard of each stream. It holds for every read made after it.
-func (l *Ledger) Coverage(last entry.Time, heard []ClockReport) (Coverage, error) {
-	summary := l.Summary()
+// latest report heard of each stream. It holds for every read made after it.
+func (qs *Queries) Coverage(last entry.Time, heard []ClockReport) (Coverage, error) {
+	summary := qs.Summary()
 	view := summary.View
 	result := Coverage{CompleteBefore: math.MaxInt64, Final: true}
-	for s := range entry.Outpost(l.outposts) {
+	for s := range entry.Outpost(qs.outposts) {
 		before := summary.Reading
-		if s != l.home {
+		if s != qs.home {
 			newest, _, err := view.Get(s, view.Count(s))
 			if err != nil {
 				return result, err
 			}
-			before = max(newest.AcceptedAt, entry.Time(summary.Usable[s]).Add(-maxStampAhead), l.config.Genesis.Reading())
+			before = max(newest.AcceptedAt, entry.Time(summary.Usable[s]).Add(-maxStampAhead), qs.genesis.Reading())
 			if int(s) < len(heard) && heard[s].Count <= view.Count(s) {
 				before = max(before, heard[s].Clock)
 			}

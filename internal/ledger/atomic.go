@@ -8,8 +8,8 @@ import (
 
 // answerAtomic accepts a batch whole or not at all. The batch's key records
 // the first row's number, or the reason and the index of the row that was refused.
-func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
-	verdict, err := l.recall(&b.key, b.fields, b.rows)
+func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) error {
+	verdict, err := ba.keys.recall(&b.key, b.fields, b.rows)
 	if err != nil {
 		return err
 	}
@@ -21,28 +21,28 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 	}
 	if b.rowKeys {
 		for i := range b.rows {
-			if answers[i], err = l.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
+			if answers[i], err = ba.keys.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
 				return err
 			}
 		}
 	}
 	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
-	for verdict.Outcome == Accepted && !l.replayRows(b, verdict.Number, answers) {
+	for verdict.Outcome == Accepted && !ba.replayRows(b, verdict.Number, answers) {
 		b.key = b.key.Successor()
-		if verdict, err = l.recall(&b.key, b.fields, b.rows); err != nil {
+		if verdict, err = ba.keys.recall(&b.key, b.fields, b.rows); err != nil {
 			return err
 		}
 	}
 	if verdict.Outcome == 0 || verdict.Reason == PossibleDuplicate {
-		if err := l.checkDuplicateRows(b, answers); err != nil {
+		if err := ba.keys.checkDuplicateRows(b, answers); err != nil {
 			return err
 		}
 	}
 	if verdict.Reason == PossibleDuplicate {
 		verdict = Answer{Outcome: Invalid, Reason: InvalidBatch}
 	} else if verdict.Outcome == 0 {
-		if verdict = l.decide(b, answers); verdict.Outcome != Invalid {
-			l.record(b.key, b.fields, b.rows, verdict)
+		if verdict = ba.decide(b, answers); verdict.Outcome != Invalid {
+			ba.keys.record(b.key, b.fields, b.rows, verdict)
 		}
 	}
 	for i := range answers {
@@ -62,8 +62,8 @@ func (l *Ledger) answerAtomic(b *orders, answers []Answer) error {
 
 // replayRows answers the rows that were paid from entry first on and are still
 // held, unless they have keys of their own. It reports whether every row is paid.
-func (l *Ledger) replayRows(b *orders, first entry.Number, answers []Answer) bool {
-	_, last := l.state.Drops.origin(first)
+func (ba *batchApplier) replayRows(b *loggedBatch, first entry.Number, answers []Answer) bool {
+	_, last := ba.keys.Drops.origin(first)
 	for i := range answers {
 		if !b.rowKeys && answers[i].Outcome == 0 && first <= last {
 			answers[i] = Answer{Outcome: Accepted, Replayed: true, Number: first}
@@ -75,13 +75,13 @@ func (l *Ledger) replayRows(b *orders, first entry.Number, answers []Answer) boo
 
 // decide settles a new batch, given the earlier answers to its rows. If it
 // accepts the batch, it fills in the other answers.
-func (l *Ledger) decide(b *orders, answers []Answer) Answer {
+func (ba *batchApplier) decide(b *loggedBatch, answers []Answer) Answer {
 	for _, earlier := range answers {
 		if earlier.Outcome == Invalid {
 			return Answer{Outcome: Invalid, Reason: InvalidBatch}
 		}
 	}
-	if row, reason := l.rehearse(b, answers); reason != 0 {
+	if row, reason := ba.tryRows(b, answers); reason != 0 {
 		return Answer{Outcome: Refused, Reason: reason, Number: entry.Number(row)}
 	}
 	first := 0
@@ -90,24 +90,24 @@ func (l *Ledger) decide(b *orders, answers []Answer) Answer {
 	}
 	for i := range b.rows {
 		if o := &b.rows[i]; answers[i].Outcome == 0 {
-			answers[i] = l.accept(&o.Request)
+			answers[i] = ba.accept(&o.Request)
 			if b.rowKeys {
-				l.record(o.key, o.fields, b.rows[i:i+1], answers[i])
+				ba.keys.record(o.key, o.fields, b.rows[i:i+1], answers[i])
 			}
 		}
 	}
 	return Answer{Outcome: Accepted, Number: answers[first].Number}
 }
 
-// rehearse tries the unanswered rows in order, finds the first that would be
+// tryRows tries the unanswered rows in order, finds the first that would be
 // refused, and puts the money back.
-func (l *Ledger) rehearse(b *orders, answers []Answer) (row int, reason Reason) {
+func (ba *batchApplier) tryRows(b *loggedBatch, answers []Answer) (row int, reason Reason) {
 	for ; row < len(b.rows); row++ {
 		r := &b.rows[row]
 		if answers[row].Outcome != 0 {
 			reason = answers[row].Reason
-		} else if reason = l.authorize(r); reason == 0 {
-			l.accounts.spend(r.From, r.To, r.Amount)
+		} else if reason = ba.authorize(r); reason == 0 {
+			ba.accounts.Spend(r.From, r.To, r.Amount)
 		}
 		if reason != 0 {
 			break
@@ -115,7 +115,7 @@ func (l *Ledger) rehearse(b *orders, answers []Answer) (row int, reason Reason) 
 	}
 	for i := range row {
 		if r := &b.rows[i].Request; answers[i].Outcome == 0 {
-			l.accounts.spend(r.From, r.To, -r.Amount)
+			ba.accounts.Spend(r.From, r.To, -r.Amount)
 		}
 	}
 	return row, reason

@@ -2,13 +2,11 @@ package ledger
 
 import (
 	"encoding/json"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -164,96 +162,6 @@ func (r *Request) appendFields(dst []byte) []byte {
 // Fingerprint is the hash that is stored with the request's key.
 func (r *Request) Fingerprint() uint64 { return xxh3.Hash(r.appendFields(nil)) }
 
-// order is a request as read from the log.
-type order struct {
-	Request
-	fields  uint64
-	key     keys.Key
-	verdict verdict
-}
-
-// orders is a batch as read from the log.
-type orders struct {
-	token           TokenID
-	atomic, rowKeys bool
-	judged          bool // some row has a verdict
-	rows            []order
-	// key and fields are an atomic batch's own.
-	key    keys.Key
-	fields uint64
-}
-
-// read takes the space for the rows from the end of all.
-func (b *orders) read(r *wire.Reader, all *[]order, format Format, home entry.Outpost) error {
-	b.token = TokenID(r.Uint())
-	flags := r.Byte()
-	if flags&^(atomicFlag|rowKeysFlag|allowedFlag) != 0 || flags&allowedFlag != 0 && format < Format2 {
-		return unknown("a batch with the flags %#x", flags)
-	}
-	b.atomic, b.rowKeys = flags&atomicFlag != 0, flags&rowKeysFlag != 0
-	count := r.Below(MaxBatch + 1)
-	start, first := r.Rest, len(*all)
-	for i := uint64(0); i < count && r.Err() == nil; i++ {
-		*all = append(*all, order{})
-		o := &(*all)[len(*all)-1]
-		if o.read(r, home, b.rowKeys); o.Kind > format.lastKind() {
-			return unknown("a request of kind %d", o.Kind)
-		}
-	}
-	if b.rows = (*all)[first:]; len(b.rows) == 0 {
-		r.Fail()
-	} else if b.atomic {
-		scope := b.rows[0].From
-		for i := range b.rows {
-			if b.rows[i].From != scope {
-				scope = entry.NewAccount(home, 0)
-			}
-		}
-		// The seed keeps a batch of one from passing for the same single payment.
-		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
-		b.key = readKey(r, scope)
-	}
-	if format >= Format2 {
-		b.readVerdicts(r)
-	}
-	if flags&allowedFlag != 0 && r.Err() == nil {
-		for range r.Count() {
-			b.rows[r.Below(uint64(len(b.rows)))].AllowDuplicate = true
-		}
-	}
-	return r.Err()
-}
-
-func (o *order) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
-	start := r.Rest
-	tag := r.Byte()
-	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag))
-	if from := uint32(r.Below(entry.MaxAccountNumber + 1)); from != 0 {
-		o.From = entry.NewAccount(home, from)
-	}
-	to := uint32(r.Below(1 << 32))
-	o.To = entry.NewAccount(entry.Outpost(to%entry.MaxOutposts), to/entry.MaxOutposts)
-	o.Amount = entry.Amount(r.Below(1 << 63))
-	if tag&memoFlag != 0 {
-		o.Memo = string(r.Bytes())
-	}
-	if tag&nameFlag != 0 {
-		o.PayeeName = string(r.Bytes())
-	}
-	o.fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
-	if hasKey {
-		o.key = readKey(r, o.scope())
-	}
-}
-
-func readKey(r *wire.Reader, scope entry.Account) keys.Key {
-	key, rest, err := keys.Read(scope, r.Rest)
-	if r.Rest = rest; err != nil {
-		r.Fail()
-	}
-	return key
-}
-
 // Proposals is the tag of a command of batches, on the replica that proposed it.
 type Proposals []*Proposal
 
@@ -285,72 +193,4 @@ func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 		return nil, ErrOldFormat
 	}
 	return append(header(format, controlCommand, reading, len(body)), body...), err
-}
-
-// StreamWatermark is a watermark heard of a stream.
-type StreamWatermark struct {
-	Stream entry.Outpost
-	entry.Watermark
-}
-
-// Step is a tick of the clock, with whatever the links have brought.
-type Step struct {
-	// Limit bounds the entries that the step takes in. It may make half as many
-	// again final, so that the merge keeps up and finds them still decoded. It
-	// is in the log so that replicas of different releases agree on it.
-	Limit    int
-	FileLead time.Duration
-	// LinkCursor replaces the stored hint, unless it is empty.
-	LinkCursor []byte
-	Watermarks []StreamWatermark
-	Pieces     []block.Piece
-
-	// The rest is carried from Format2 on.
-
-	// Lineage names the closings that the leader knew of when it gathered the step (R14).
-	Lineage uint64
-}
-
-// Command encodes s. Its tag is a func(error), called with nil once it is applied.
-func (s *Step) Command(format Format, reading entry.Time) []byte {
-	size := len(s.LinkCursor) + 24*len(s.Watermarks)
-	for _, p := range s.Pieces {
-		size += len(p.Data) + 40
-	}
-	return s.append(header(format, stepCommand, reading, size+64), format)
-}
-
-func (s *Step) append(buf []byte, format Format) []byte {
-	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
-	if format >= Format2 {
-		buf = wire.Uint(buf, s.Lineage)
-	}
-	buf = wire.Uint(buf, len(s.Watermarks))
-	for _, m := range s.Watermarks {
-		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
-	}
-	for _, p := range s.Pieces {
-		buf = p.Append(buf)
-	}
-	return buf
-}
-
-func readStep(body []byte, format Format, outposts int) (*Step, error) {
-	r := wire.Reader{Rest: body}
-	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
-	if format >= Format2 {
-		s.Lineage = r.Uint()
-	}
-	for range r.Count() {
-		stream := entry.Outpost(r.Below(uint64(outposts)))
-		s.Watermarks = append(s.Watermarks, StreamWatermark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})
-	}
-	for len(r.Rest) > 0 {
-		piece, rest, err := block.ReadPiece(r.Rest)
-		if err != nil {
-			return nil, err
-		}
-		s.Pieces, r.Rest = append(s.Pieces, piece), rest
-	}
-	return s, r.Err()
 }

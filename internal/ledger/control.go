@@ -6,28 +6,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // ErrControl is the error of an operator's command that the ledger turned down.
 var ErrControl = errors.New("refused")
-
-// Limits on what operators may ask for.
-const (
-	// MaxPromise caps how far ahead a promise reaches, as it can't be taken back.
-	MaxPromise = 30 * 24 * time.Hour
-	// MaxPlans caps the plans that are not yet over.
-	MaxPlans = 16
-)
-
-// Defaults for a Plan, in mission time.
-const (
-	// DefaultNotice leaves time for many copies of a promise to leave before the link goes dark.
-	DefaultNotice = 10 * time.Minute
-	// DefaultDrain leaves time for the dark outpost's backlog to arrive.
-	DefaultDrain = 4 * time.Hour
-)
 
 // Control is an operator's command. Exactly one field besides By is set.
 // Repeating one is harmless.
@@ -40,7 +23,7 @@ type Control struct {
 	Lead        *time.Duration `json:",omitempty"`
 	// AcceptClock commits the command's reading, which an operator has vouched for.
 	AcceptClock bool `json:",omitempty"`
-	// Fork records what the leader found by comparing notes with a peer.
+	// Fork records what the leader found by comparing its state with a peer's status.
 	Fork *Fork `json:",omitempty"`
 	// Restore begins a recovery, and Move is a step of a closing (R14).
 	Restore *Restore      `json:",omitempty"`
@@ -64,36 +47,60 @@ type Fork struct {
 	Suspects []entry.Outpost `json:",omitempty"`
 }
 
-func refuse(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrControl, fmt.Sprintf(format, args...))
+func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
+	switch {
+	case c.Restore != nil:
+		return nil, l.betweenSteps(index, func() error { return l.recoverer.restore(c.Restore) })
+	case c.Move != nil:
+		return nil, l.betweenSteps(index, func() error { return l.recoverer.move(c.Move) })
+	}
+	answer = l.control(c)
+	l.publishSettings(index)
+	return answer, nil
 }
 
-// control applies c, given the length of the own stream. Its error is an answer to the operator, not a failure.
-func (s *state) control(c *Control, count entry.Number) error {
+// betweenSteps makes a change that needs the streams and the history to stand still, and publishes it at once.
+func (l *Ledger) betweenSteps(index uint64, change func() error) error {
+	if err := l.endStep(); err != nil {
+		return err
+	}
+	if err := change(); err != nil {
+		return err
+	}
+	l.publish(index)
+	return nil
+}
+
+// control applies any command but a Restore or a Move. Its error is an answer to the operator, not a failure.
+func (l *Ledger) control(c *Control) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var refusal error
 	switch {
-	case s.revoked(c.By):
+	case c.V1Update != nil:
+		if l.format.get() == Format1 {
+			l.recoverer.followV1Restore(c.V1Update)
+		}
+	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
+	case l.tokens.Revoked(c.By):
 		return ErrRevoked
 	case c.IssueToken != nil:
-		return s.issue(c.IssueToken)
+		refusal = l.tokens.Issue(c.IssueToken, l.format.get() >= Format2)
 	case c.RevokeToken != 0:
-		s.revoke(c.RevokeToken)
+		l.tokens.Revoke(c.RevokeToken)
 	case c.Plan != nil:
-		return s.plan(*c.Plan)
+		refusal = l.order.AddPlan(*c.Plan)
 	case c.CancelPlan != 0:
-		return s.cancel(c.CancelPlan)
+		refusal = l.order.CancelPlan(c.CancelPlan)
 	case c.Lead != nil:
-		if *c.Lead < 0 || *c.Lead > network.MaxLead {
-			return refuse("a lead must be between 0 and %v", network.MaxLead)
-		}
-		s.Lead = *c.Lead
+		refusal = l.order.SetLead(*c.Lead)
 	case c.Fork != nil:
-		held, current := c.Fork.PeerHolds, c.Fork.Lineage == s.Lineage.ID() && !s.Closing.Recovering
-		if current && (held == nil || held.Count > count || held.Time > s.Watermark) {
-			s.fork(c.Fork.Why, c.Fork.Suspects...)
-			s.Halted = s.Halted || c.Fork.Own
-		}
+		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
 	case !c.AcceptClock:
-		return refuse("the command is empty")
+		refusal = errors.New("the command is empty")
+	}
+	if refusal != nil {
+		return fmt.Errorf("%w: %w", ErrControl, refusal)
 	}
 	return nil
 }

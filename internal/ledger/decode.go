@@ -21,7 +21,7 @@ type command struct {
 	body    []byte
 
 	// One of these is set, by kind.
-	batches []orders
+	batches []loggedBatch
 	step    *Step
 	control *Control
 }
@@ -43,7 +43,7 @@ func (l *Ledger) readCommand(data []byte) (c command, err error) {
 	}
 	switch c.kind {
 	case batchesCommand:
-		c.batches, err = l.teller.read(&r, c.format, l.home)
+		c.batches, err = l.batches.scratch.read(&r, c.format, l.home)
 	case stepCommand:
 		c.step, err = readStep(c.body, c.format, l.outposts)
 	case controlCommand:
@@ -55,10 +55,10 @@ func (l *Ledger) readCommand(data []byte) (c command, err error) {
 }
 
 // read gives the batches of a command, which are valid until the next call.
-func (t *teller) read(r *wire.Reader, format Format, home entry.Outpost) ([]orders, error) {
+func (t *batchScratch) read(r *wire.Reader, format Format, home entry.Outpost) ([]loggedBatch, error) {
 	t.batches, t.rows = t.batches[:0], t.rows[:0]
 	for len(r.Rest) > 0 {
-		var b orders
+		var b loggedBatch
 		if err := b.read(r, &t.rows, format, home); err != nil {
 			return nil, err
 		}

@@ -3,11 +3,9 @@ package ledger
 import (
 	"errors"
 	"log/slog"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,50 +13,13 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/fieldtest"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
-// changeEachField calls check with each number or flag of *v changed in turn.
-func changeEachField[T any](t *testing.T, v *T, except []string, check func(field string)) {
-	var walk func(name string, f reflect.Value)
-	walk = func(name string, f reflect.Value) {
-		was := *v
-		switch f = reflect.NewAt(f.Type(), unsafe.Pointer(f.UnsafeAddr())).Elem(); {
-		case slices.Contains(except, name):
-			return
-		case f.Kind() == reflect.Struct:
-			for i := range f.NumField() {
-				walk(name+"."+f.Type().Field(i).Name, f.Field(i))
-			}
-			return
-		case f.CanInt():
-			f.SetInt(f.Int() + 1)
-		case f.CanUint():
-			f.SetUint(f.Uint() + 1)
-		case f.Kind() == reflect.Bool:
-			f.SetBool(!f.Bool())
-		default:
-			t.Fatalf("the digest must cover %s, and this test must change it", name)
-		}
-		check(name)
-		*v = was
-	}
-	walk("", reflect.ValueOf(v).Elem())
-}
-
 func TestTheDigestCoversEveryField(t *testing.T) {
-	a := account{opened: 1}
-	was := a.hash(1)
-	// A name's index differs between replicas, and the streams' chains cover the name.
-	changeEachField(t, &a, []string{".name", ".changing", ".check"}, func(field string) {
-		if a.hash(1) == was {
-			t.Errorf("an account's hash leaves out %s", field)
-		}
-	})
-	if a.hash(2) == was || unsafe.Sizeof(a) != 64 {
-		t.Error("an account's hash must cover its id, and an account must fill one cache line")
-	}
-
 	var all struct {
 		Answer Answer
 		Record keys.Record
@@ -76,7 +37,7 @@ func TestTheDigestCoversEveryField(t *testing.T) {
 	if len(seen) != 6 {
 		t.Error("the transcript leaves out part of a key")
 	}
-	changeEachField(t, &all, nil, func(field string) {
+	fieldtest.ChangeEach(t, &all, nil, func(field string) {
 		if seen[transcript(keys.Make(1, "k"))] {
 			t.Errorf("the transcript leaves out %s", field)
 		}
@@ -119,12 +80,12 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 		after, shows int
 		plant        func(*Ledger)
 	}{
-		"an idle account's balance": {0, 1, func(l *Ledger) { l.accounts.At(entry.NewAccount(1, 7)).final++ }},
-		"a bit of a balance":        {0, 1, func(l *Ledger) { l.accounts.Find(payer).available ^= 1 }},
+		"an idle account's balance": {0, 1, func(l *Ledger) { l.accounts.Spend(entry.NewAccount(1, 7), 0, 1) }},
+		"a bit of a balance":        {0, 1, func(l *Ledger) { l.accounts.Known(payer).Available ^= 1 }},
 		"a recorded answer":         {0, 1, func(l *Ledger) { l.keys.Put(keys.Make(payer, "other"), keys.Record{Code: 1}) }},
 		"a record that is replayed": {0, 1, func(l *Ledger) { l.keys.Store.Put(keys.Make(payer, "k"), keys.Record{Code: 1}) }},
-		"a stream":                  {2, 3, func(l *Ledger) { l.store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
-		"the small state":           {2, 3, func(l *Ledger) { l.state.Deposited++ }},
+		"a stream":                  {2, 3, func(l *Ledger) { l.streams.store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
+		"the small state":           {2, 3, func(l *Ledger) { l.accounts.Deposited++ }},
 	} {
 		for i, digest := range digests(t, c.after, c.plant) {
 			if (digest != right[i]) != (i >= c.shows) {
@@ -134,12 +95,12 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 	}
 	digests(t, 4, func(l *Ledger) {
 		before, _ := l.appendState(nil)
-		l.tip.Digest = slices.Clone(l.tip.Digest)
-		l.tip.Digest[10]++
+		l.streams.tip.Digest = slices.Clone(l.streams.tip.Digest)
+		l.streams.tip.Digest[10]++
 		if after, _ := l.appendState(nil); slices.Equal(before, after) {
 			t.Error("the digest leaves out the history's hash")
 		}
-		l.accounts.Find(payee).final ^= 1 << 40
+		l.accounts.Known(payee).Final ^= 1 << 40
 		if _, err := l.Balance(payee); !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("a balance that changed in memory was read with %v", err)
 		}
@@ -156,7 +117,7 @@ func TestFormat2DigestsNeverChange(t *testing.T) {
 // These decide what a command does, so other values must wait for a new Format.
 func TestLimitsChangeOnlyWithTheFormat(t *testing.T) {
 	const day = 24 * time.Hour
-	got := []any{MaxBatch, MaxPlans, MaxTokens, maxWaitingMarks, MaxPromise, DuplicateWindow, network.MaxLead}
+	got := []any{MaxBatch, MaxPlans, tokens.Max, order.MaxWaiting, MaxPromise, DuplicateWindow, network.MaxLead}
 	if want := []any{10_000, 16, 1_000_000, 32, 30 * day, 60 * day, day}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

@@ -3,11 +3,22 @@
 // so replicas that apply the same commands give the same answers.
 //
 // There are three commands. Batches are authorized and stamped on the spot.
-// A Control is an operator's word. A Step carries what the links brought: it
+// A Control is an operator's command. A Step carries what the links brought: it
 // installs the result of the previous step, and starts its own work (taking
 // pieces in, and merging and hashing up to the frontier) in the background, so
 // that the work stays off the acknowledgement path yet takes effect at the
 // same log index everywhere.
+//
+// The rules are in subpackages that do no I/O. Package order chooses stamps and
+// finds the frontier, money authorizes entries and makes credits spendable, and
+// tokens records what was issued and revoked. Package history merges the streams
+// into the final history, and closing decides where a restore cuts them.
+//
+// This package has the parts that join those rules to storage, and Ledger wires them:
+//   - batchApplier answers batches, with keyIndex for keys and ownStream for new entries;
+//   - ingester takes in what the links brought, and streams holds it;
+//   - recoverer applies restores and closings, and membership lists the outposts;
+//   - Queries answers reads.
 //
 // The caller must:
 //   - call Apply for every committed command, in order, from one loop;

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/keys"
 )
 
@@ -23,10 +22,6 @@ import (
 
 // DuplicateWindow is how long after its acceptance an entry without its key is guarded.
 const DuplicateWindow = 60 * 24 * time.Hour
-
-// guardsPerCommand is how many entries one command guards, which takes about as
-// long as a step's intake. It decides answers, so it is part of the format.
-const guardsPerCommand = 1 << 16
 
 // ErrGuarding is the error of a batch that came before the guards were complete.
 var ErrGuarding = errors.New("this outpost is indexing the entries whose keys were lost in a restore, which takes about a second for each million")
@@ -108,7 +103,7 @@ func (k *keyless) guardKeyOf(scope entry.Account, fields uint64) keys.Key {
 func (k *keyless) appendGuardKeys(dst []keys.Key, e *entry.Entry) []keys.Key {
 	r := Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
 	switch e.Kind {
-	case entry.Freeze, entry.Unfreeze: // they move no money, and a freeze must never wait for a flag
+	case entry.Freeze, entry.Unfreeze: // they move no money, and a freeze must never be held up as a possible duplicate
 		return dst
 	case entry.Open:
 		unnumbered := r
@@ -116,81 +111,6 @@ func (k *keyless) appendGuardKeys(dst []keys.Key, e *entry.Entry) []keys.Key {
 		dst = append(dst, k.guardKey(&unnumbered))
 	}
 	return append(dst, k.guardKey(&r))
-}
-
-// cameBack notes own entries that peers have given back.
-func (s *state) cameBack(first entry.Number, count int) {
-	if s.Format >= Format2 {
-		s.Keyless.add(first-1, first-1+entry.Number(count))
-	}
-}
-
-// adoptKeyless notes the entries that came back under Format1, which had no guards.
-func (l *Ledger) adoptKeyless() {
-	s := &l.state
-	for _, r := range s.Restorations {
-		s.Keyless.add(r.Backup, r.Recovered)
-	}
-	if l.recovering() {
-		s.Keyless.add(s.KeysUpTo, l.view.Count(l.home))
-	}
-}
-
-// guardsDue reports whether buildGuards has work to do.
-func (l *Ledger) guardsDue() bool { return l.state.Keyless.Next != 0 && !l.recovering() }
-
-// buildGuards guards the next entries, if any are due. It needs the lock.
-func (l *Ledger) buildGuards() error {
-	k := &l.state.Keyless
-	for done := 0; done < guardsPerCommand && l.guardsDue(); {
-		ranges := rangesUpTo(k.Ranges, k.Next)
-		if len(ranges) == 0 {
-			k.Next = 0
-			break
-		}
-		r := ranges[len(ranges)-1]
-		first := max(r.First, r.Last-(r.Last-1)%block.Size)
-		entries, err := l.view.Read(l.home, first)
-		if err != nil {
-			return err
-		}
-		entries = entries[:r.Last-first+1]
-		if err := l.guard(first, entries); err != nil {
-			return err
-		}
-		l.state.observe(k.Newest) // the restored clock may be behind, and times of acceptance must never fall
-		done += len(entries)
-		l.work += requestWork * len(entries)
-		// No entry was accepted after its stamp, and earlier entries have lower stamps.
-		if k.Next = first - 1; k.Next < k.Ranges[0].First || l.state.Reading.Sub(entry.Time(entries[0].Stamp)) >= DuplicateWindow {
-			k.Next = 0
-		}
-	}
-	return nil
-}
-
-// guard records the guards of consecutive entries, newest first. A guard holds
-// the time of acceptance where a key holds a fingerprint.
-func (l *Ledger) guard(first entry.Number, entries []entry.Entry) error {
-	k, t := &l.state.Keyless, &l.teller
-	var records []keys.Record
-	t.keys = t.keys[:0]
-	for i := len(entries) - 1; i >= 0; i-- {
-		e := &entries[i]
-		k.Newest = max(k.Newest, e.AcceptedAt)
-		for t.keys = k.appendGuardKeys(t.keys, e); len(records) < len(t.keys); {
-			records = append(records, keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(first) + uint64(i)})
-		}
-	}
-	l.keys.Prefetch(t.keys)
-	for i, key := range t.keys {
-		if _, found, err := l.keys.Get(key); err != nil {
-			return err
-		} else if !found {
-			l.keys.Put(key, records[i])
-		}
-	}
-	return nil
 }
 
 // duplicateOf gives the number of the guarded entry that has r's fields, or 0.
@@ -203,11 +123,11 @@ func (k *keyless) duplicateOf(r *Request, now entry.Time, get func(keys.Key) (ke
 }
 
 // checkDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.
-func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
+func (ix *keyIndex) checkDuplicate(r *Request) (Answer, error) {
 	if r.AllowDuplicate {
 		return Answer{}, nil
 	}
-	number, err := l.state.Keyless.duplicateOf(r, l.state.Reading, l.keys.Get)
+	number, err := ix.Keyless.duplicateOf(r, ix.stamps.Reading, ix.Get)
 	if number == 0 {
 		return Answer{}, err
 	}
@@ -215,52 +135,14 @@ func (l *Ledger) checkDuplicate(r *Request) (Answer, error) {
 }
 
 // checkDuplicateRows checks the unanswered rows of a new atomic batch.
-func (l *Ledger) checkDuplicateRows(b *orders, answers []Answer) (err error) {
-	if !l.state.Keyless.guarding(l.state.Reading) {
+func (ix *keyIndex) checkDuplicateRows(b *loggedBatch, answers []Answer) (err error) {
+	if !ix.guarding() {
 		return nil
 	}
 	for i := 0; i < len(answers) && err == nil; i++ {
 		if answers[i].Outcome == 0 {
-			answers[i], err = l.checkDuplicate(&b.rows[i].Request)
+			answers[i], err = ix.checkDuplicate(&b.rows[i].Request)
 		}
 	}
 	return err
-}
-
-// DuplicateOf gives the entry for which r would get PossibleDuplicate if its key were new, or ErrNotFound.
-func (l *Ledger) DuplicateOf(r *Request) (entry.ID, error) {
-	now := l.Summary().Reading
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	k := &l.state.Keyless
-	if k.Next != 0 {
-		return entry.ID{}, ErrGuarding
-	}
-	if k.guarding(now) {
-		if number, err := k.duplicateOf(r, now, l.keys.Lookup); number != 0 || err != nil {
-			return l.state.Lineage.Name(l.home, number), err
-		}
-	}
-	return entry.ID{}, ErrNotFound
-}
-
-// KeysLostUntil gives when the last entry that lacks its key was accepted, or 0 if every entry has its key.
-func (l *Ledger) KeysLostUntil() (entry.Time, error) {
-	l.mu.RLock()
-	at, last := l.moment(), entry.Number(0)
-	if ranges := l.state.Keyless.Ranges; len(ranges) > 0 {
-		last = ranges[len(ranges)-1].Last
-	} else if l.state.Format < Format2 {
-		for _, r := range l.state.Restorations {
-			if r.Recovered > r.Backup {
-				last = r.Recovered
-			}
-		}
-	}
-	l.mu.RUnlock()
-	if last == 0 {
-		return 0, nil
-	}
-	e, _, err := at.view.Get(at.home, last)
-	return e.AcceptedAt, err
 }

@@ -1,12 +1,10 @@
 package ledger
 
-import (
-	"meridian.example/meridian/internal/base/entry"
-)
+import "meridian.example/meridian/internal/base/entry"
 
 // FeedCursor starts a feed at a position or time, or with what is pending now if since is open.
-func (l *Ledger) FeedCursor(since Bound) ([]byte, error) {
-	p := l.past(l.current())
+func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
+	p := qs.past(qs.current())
 	counts := p.tip.Counts
 	if since != (Bound{}) {
 		var err error
@@ -24,8 +22,8 @@ func (l *Ledger) FeedCursor(since Bound) ([]byte, error) {
 // in final order. Before that it comes once as pending, unless it is final by
 // then or a later entry of its stream was seen first. A cursor is good on
 // every replica of the outpost, and after any restore.
-func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
-	_, at, err := l.about(id)
+func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
+	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
 	if err != nil {
 		return page, err
@@ -34,23 +32,23 @@ func (l *Ledger) Feed(id entry.Account, cursor []byte, limit int) (Page, error) 
 	if len(cursor) > 0 && cursor[0] == acceptedFeedCursor {
 		tag, timeOf = acceptedFeedCursor, acceptanceOf
 	}
-	numbers, cuts, err := at.decodeCursor(tag, cursor, 2*l.outposts+1)
+	numbers, cuts, err := at.decodeCursor(tag, cursor, 2*qs.outposts+1)
 	if err != nil {
 		return page, err
 	}
-	final, seen := numbers[:l.outposts], numbers[l.outposts:2*l.outposts]
+	final, seen := numbers[:qs.outposts], numbers[qs.outposts:2*qs.outposts]
 	clampToCuts(final, cuts)
 	clampToCuts(seen, cuts)
 	// Entries from before a feed's starting time can arrive after it has started.
-	since := int64(numbers[2*l.outposts])
+	since := int64(numbers[2*qs.outposts])
 	// drain reports the entries after done, up to top, and moves done past them.
 	drain := func(done []entry.Number, top func(s entry.Outpost) (scan, covered entry.Number)) error {
-		ranges := make([]entry.Range, l.outposts)
+		ranges := make([]entry.Range, qs.outposts)
 		for s := range ranges {
 			ranges[s].First = done[s] + 1
 			ranges[s].Last, _ = top(entry.Outpost(s))
 		}
-		for row, err := range at.mentions(id, ranges, stampOf, false) {
+		for row, err := range at.postings(id, ranges, stampOf, false) {
 			if err != nil || len(page.Rows) == limit {
 				return err
 			}

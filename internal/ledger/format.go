@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
 )
@@ -27,7 +28,7 @@ const (
 var ErrOldFormat = fmt.Errorf("%w: this needs format %d, which begins once every replica of the outpost runs a release that reads it", ErrControl, Format2)
 
 // Format is the outpost's format as of the last command applied. It takes no lock.
-func (l *Ledger) Format() Format { return Format(l.format.Load()) }
+func (l *Ledger) Format() Format { return l.format.get() }
 
 // readFormat checks the version byte of a command or a snapshot.
 func readFormat(what string, version byte) (Format, error) {
@@ -46,16 +47,17 @@ func (l *Ledger) raiseFormat(to Format) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.state.Format < Format2 {
-		l.adoptKeyless()
-		l.restartEra()
+	if l.format.get() < Format2 {
+		l.keys.adoptKeyless()
+		l.recoverer.restartV1Restore()
 	}
-	l.setFormat(to)
+	l.format.set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil
 }
 
-func (l *Ledger) setFormat(f Format) {
-	l.state.Format = f
-	l.format.Store(uint32(f))
-}
+// currentFormat is the outpost's format, which the parts share. It is atomic so that reading it never waits for Apply.
+type currentFormat struct{ value atomic.Uint32 }
+
+func (c *currentFormat) get() Format  { return Format(c.value.Load()) }
+func (c *currentFormat) set(f Format) { c.value.Store(uint32(f)) }

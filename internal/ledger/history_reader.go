@@ -11,8 +11,8 @@ const maxPackedBytes = 6 << 20
 
 // HistoryReader reads a period of the final history, and follows it as it grows.
 type HistoryReader struct {
-	ledger *Ledger
-	period Period
+	queries *Queries
+	period  Period
 	// merge is nil until the period's start is final. It stands after position.
 	merge    *history.Merge
 	position entry.Position
@@ -22,9 +22,9 @@ type HistoryReader struct {
 }
 
 // History starts reading a period.
-func (l *Ledger) History(period Period) (*HistoryReader, error) {
-	r := &HistoryReader{ledger: l, period: period}
-	return r, r.follow(l.past(l.current()))
+func (qs *Queries) History(period Period) (*HistoryReader, error) {
+	r := &HistoryReader{queries: qs, period: period}
+	return r, r.follow(qs.past(qs.current()))
 }
 
 func (r *HistoryReader) follow(p past) error {
@@ -47,7 +47,7 @@ func (r *HistoryReader) follow(p past) error {
 		return err
 	}
 	r.position, r.at = start.Position, p.moment
-	r.merge, err = history.NewMerge(p.view, start.Counts, r.ledger.config.Runtime.Parallel)
+	r.merge, err = history.NewMerge(p.view, start.Counts, r.queries.streams.parallel)
 	return err
 }
 
@@ -72,10 +72,10 @@ func (r *HistoryReader) Packed(limit int) (HistoryPage, error) {
 }
 
 func (r *HistoryReader) next(limit int, add func([]history.Item)) (HistoryPage, error) {
-	if r.ledger.Closed() {
+	if r.queries.Closed() {
 		return HistoryPage{}, ErrClosed
 	}
-	p := r.ledger.past(r.ledger.current())
+	p := r.queries.past(r.queries.current())
 	r.page = HistoryPage{First: r.period.Since.Position, Rows: r.page.Rows[:0], Packed: r.page.Packed[:0], FinalPosition: p.tip.Position, Lineage: p.lineage}
 	if err := r.follow(p); err != nil || r.merge == nil {
 		return r.page, err

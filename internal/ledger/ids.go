@@ -6,7 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// ErrLost is the kind of ErrNotFound that lasts: a restore cut the stream before that entry.
+// ErrLost is an ErrNotFound that is permanent, because a restore cut the stream before that entry.
 var ErrLost = fmt.Errorf("%w: it was lost in a restore", ErrNotFound)
 
 // ID is the row's full name.
@@ -15,8 +15,8 @@ func (r *Row) ID() entry.ID {
 }
 
 // PaymentByID finds an entry, and never another that has since taken its number (R14).
-func (l *Ledger) PaymentByID(id entry.ID) (Found, error) {
-	switch at := l.current(); {
+func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
+	switch at := qs.current(); {
 	case at.lineage.Name(id.Stream, id.Number) == id:
 		return at.payment(id.Stream, id.Number)
 	case at.lineage.Lost(id):

@@ -15,6 +15,9 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -55,7 +58,7 @@ type Loops struct{ Ingest, Final, Streams, Keys, Snapshots loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{rt.NewLoop("intake"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots")}
+	return Loops{rt.NewLoop("ingestResult"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.
@@ -67,70 +70,87 @@ type Options struct {
 	History      history.Options
 }
 
-// Ledger is one replica's copy of the state machine. Reads are safe beside Apply.
+// Ledger is one replica's copy of the state machine. It wires the parts together
+// and applies commands to them. Reads are safe beside Apply.
 type Ledger struct {
-	config   Config
-	options  Options
-	log      *slog.Logger
-	home     entry.Outpost
-	outposts int
+	*Queries
+	membership
+	config Config
+	log    *slog.Logger
+	fs     *disk.Recorder
+	format *currentFormat
 
-	fs        *disk.Recorder
-	store     *streamstore.Store
-	keys      keyStore
-	archive   *history.Archive
-	finalizer *history.Finalizer
-	// arrivals belongs to the intake.
-	arrivals history.Flows
-	upkeep   upkeep
-
-	// tokenLife is state.TokenLife, for readers that take no lock.
-	tokenLife atomic.Uint64
-
-	// mu guards what readers see. Only Apply changes it.
+	// mu guards the state that readers see, which is the parts down to streams. Only Apply changes it.
 	mu       sync.RWMutex
-	state    state
-	accounts accounts
-	view     *streamstore.View
-	tip      history.Tip
+	order    *order.State
+	accounts *money.Accounts
+	tokens   *tokens.Table
+	recovery *recoveryState
+	keys     *keyIndex
+	streams  *streams
 
-	// format mirrors state.Format, so that reading it never waits for Apply.
-	format atomic.Uint32
+	own       *ownStream
+	batches   *batchApplier
+	ingester  *ingester
+	recoverer *recoverer
+	upkeep    upkeep
 
-	digest     uint64
-	applying   atomic.Uint64
-	unreadable []streamstore.Unreadable
-
-	teller      teller
-	step        atomic.Pointer[step]
-	summary     atomic.Pointer[Summary]
-	unpublished atomic.Bool
+	step     atomic.Pointer[step]
+	summary  atomic.Pointer[Summary]
+	digest   uint64
+	applying atomic.Uint64
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool
 }
 
+// newLedger makes the parts, with no state, and gives each the others that it uses.
+func newLedger(c Config, table *tokens.Table) *Ledger {
+	m, format := membership{c.Home, len(c.Names), c.Names, c.Genesis}, new(currentFormat)
+	l := &Ledger{
+		membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
+		order: new(order.State), accounts: money.New(c.Home), tokens: table,
+		recovery: &recoveryState{membership: m, format: format},
+		streams:  &streams{membership: m, parallel: c.Runtime.Parallel},
+		ingester: &ingester{membership: m, format: format},
+		upkeep:   upkeep{onError: c.OnError},
+	}
+	stamps := &l.order.Stamps
+	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, streams: l.streams, recovery: l.recovery, work: &l.work}
+	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}
+	l.batches = &batchApplier{
+		log: l.log, format: format, work: &l.work,
+		stamps: stamps, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, recovery: l.recovery,
+	}
+	l.recoverer = &recoverer{
+		membership: m, mu: &l.mu, log: l.log, format: format, work: &l.work, state: l.recovery,
+		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams,
+	}
+	l.Queries = &Queries{
+		membership: m, mu: &l.mu, format: format, summary: &l.summary, closed: &l.upkeep.stopped,
+		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, streams: l.streams, recovery: l.recovery,
+	}
+	return l
+}
+
 // Open opens the ledger at a snapshot, or at genesis if that is nil. It
 // discards whatever the folder holds from later.
 func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
-	l := &Ledger{config: c, options: c.Options, log: c.Log, home: c.Home, outposts: len(c.Names), fs: disk.Record(c.FS)}
-	l.options.SnapshotWork = cmp.Or(l.options.SnapshotWork, 6_000_000)
-	l.accounts.home = c.Home
-	saved := &savedState{Tip: history.Tip{Point: history.Origin(l.outposts)}}
-	if snapshot != nil {
-		var err error
-		if saved, err = l.load(snapshot.State); err != nil {
-			return nil, err
-		}
-		l.tokenLife.Store(uint64(l.state.TokenLife))
+	c.Options.SnapshotWork = cmp.Or(c.Options.SnapshotWork, 6_000_000)
+	saved := &savedState{Tip: history.Tip{Point: history.Origin(len(c.Names))}}
+	var l *Ledger
+	var err error
+	if snapshot == nil {
+		l = newLedger(c, new(tokens.Table))
+	} else if l, saved, err = load(c, snapshot.State); err != nil {
+		return nil, err
 	}
 	if err := l.openParts(saved); err != nil {
 		return nil, errors.Join(err, l.closeParts())
 	}
 	l.startUpkeep()
-	var err error
 	if snapshot == nil {
-		err = l.genesis()
+		err = l.applyGenesis()
 	} else {
 		err = l.resume(snapshot.Index, saved)
 	}
@@ -142,28 +162,29 @@ func Open(c Config, snapshot *Snapshot) (*Ledger, error) {
 
 func (l *Ledger) openParts(saved *savedState) (err error) {
 	c := &l.config
-	streams, keyOptions := l.options.Store, l.options.Keys
+	streams, keyOptions := c.Options.Store, c.Options.Keys
 	streams.Streams, streams.Home, streams.Parallel = l.outposts, l.home, c.Runtime.Parallel
 	keyOptions.Parallel, keyOptions.Seed = c.Runtime.Parallel, c.Runtime.Uint64()
-	if l.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
+	if l.streams.store, err = streamstore.Open(l.fs, l.fs.PathJoin(c.Dir, streamsDir), streams, saved.Streams); err != nil {
 		return err
 	}
 	if l.keys.Store, err = keys.Open(l.fs, l.fs.PathJoin(c.Dir, keysDir), keyOptions, saved.Keys); err != nil {
 		return err
 	}
-	if l.archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), l.options.History, saved.Tip); err != nil {
+	if l.streams.archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
 		return err
 	}
-	l.view, l.tip = l.store.View(), saved.Tip
-	l.startFinalizer()
-	l.arrivals.Begin(l.accounts.finalBalances)
+	l.streams.view, l.streams.tip = l.streams.store.View(), saved.Tip
+	l.streams.startFinalizer(l.accounts)
+	l.ingester.store = l.streams.store
+	l.ingester.arrivals.Begin(l.accounts.FinalBalances)
 	return nil
 }
 
 // Close waits for background work and closes the files. Reads that are under way may fail.
 func (l *Ledger) Close() error {
 	if s := l.step.Load(); s != nil {
-		s.intake()
+		s.ingest()
 		s.final()
 	}
 	l.upkeep.stop()
@@ -173,14 +194,14 @@ func (l *Ledger) Close() error {
 }
 
 func (l *Ledger) closeParts() (err error) {
-	if l.store != nil {
-		err = l.store.Close()
+	if l.streams.store != nil {
+		err = l.streams.store.Close()
 	}
 	if l.keys.Store != nil {
 		err = errors.Join(err, l.keys.Close())
 	}
-	if l.archive != nil {
-		err = errors.Join(err, l.archive.Close())
+	if l.streams.archive != nil {
+		err = errors.Join(err, l.streams.archive.Close())
 	}
 	return err
 }
@@ -208,22 +229,24 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	if err != nil {
 		return nil, err
 	}
-	if max(c.format, l.state.Format) >= Format2 {
+	if max(c.format, l.format.get()) >= Format2 {
 		l.applying.Store(index)
 	}
-	if c.format > l.state.Format {
+	if c.format > l.format.get() {
 		if err := l.raiseFormat(c.format); err != nil {
 			return nil, err
 		}
 	}
-	l.state.observe(c.reading) // readers don't look at Reading
+	l.order.Observe(c.reading) // readers don't look at Reading
 	l.work += commandWork
 	if err := l.keepUp(c.kind, len(data)); err != nil {
 		return nil, err
 	}
 	switch c.kind {
 	case batchesCommand:
-		err = l.applyBatches(c.batches, proposals)
+		l.mu.Lock()
+		err = l.batches.apply(c.batches, proposals)
+		l.mu.Unlock()
 	case stepCommand:
 		err = l.applyStep(index, c.step, len(c.body))
 	case controlCommand:
@@ -234,32 +257,4 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		return nil, err
 	}
 	return answer, l.updateDigest(c.kind)
-}
-
-func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
-	switch {
-	case c.Restore != nil:
-		return nil, l.betweenSteps(index, func() error { return l.restore(c.Restore) })
-	case c.Move != nil:
-		return nil, l.betweenSteps(index, func() error { return l.move(c.Move) })
-	}
-	answer = l.control(c)
-	l.publishSettings(index)
-	return answer, nil
-}
-
-// control gives the answer to any command but a Restore or a Move.
-func (l *Ledger) control(c *Control) (answer error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case c.V1Update != nil:
-		if l.state.Format == Format1 {
-			l.followEra(c.V1Update)
-		}
-	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovering(): // peers are expected to hold more
-	default:
-		answer = l.state.control(c, l.view.Count(l.home))
-	}
-	return answer
 }

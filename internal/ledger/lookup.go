@@ -11,19 +11,19 @@ import (
 // KeyReader looks up many keys in turn. Unlike PaymentByKey it leaves out
 // positions, and decodes a block once for all its neighbouring entries.
 type KeyReader struct {
-	ledger *Ledger
-	first  entry.Number
-	run    []entry.Entry // from first on
+	queries *Queries
+	first   entry.Number
+	run     []entry.Entry // from first on
 	// rewinds is that of the view which run came from.
 	rewinds uint64
 }
 
 // KeyReader makes a reader for one goroutine.
-func (l *Ledger) KeyReader() *KeyReader { return &KeyReader{ledger: l} }
+func (qs *Queries) KeyReader() *KeyReader { return &KeyReader{queries: qs} }
 
 // Find gives the answer that settled a payer's key, or ErrNotFound.
 func (r *KeyReader) Find(payer entry.Account, key string) (Found, error) {
-	found, number, at, err := r.ledger.lookUp(payer, key)
+	found, number, at, err := r.queries.lookUp(payer, key)
 	if err != nil || found.Refusal != 0 {
 		return found, err
 	}
@@ -51,21 +51,59 @@ func (r *KeyReader) entry(at moment, n entry.Number) (e entry.Entry, err error) 
 }
 
 // lookUp gives a key's refusal, or else its entry's number and a moment that has the entry.
-func (l *Ledger) lookUp(payer entry.Account, key string) (Found, entry.Number, moment, error) {
+func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number, moment, error) {
 	if !ValidKey(key) {
-		return Found{FinalPosition: l.FinalPosition()}, 0, moment{}, ErrNotFound
+		return Found{FinalPosition: qs.FinalPosition()}, 0, moment{}, ErrNotFound
 	}
-	l.mu.RLock()
-	at := l.moment()
-	record, found, err := l.state.Drops.find(new(keys.Make(payer, key)), l.keys.Lookup)
+	qs.mu.RLock()
+	at := qs.moment()
+	record, found, err := qs.keys.Drops.find(new(keys.Make(payer, key)), qs.keys.Lookup)
 	if record.Code != 0 {
-		if found, err = l.refusalStands(payer, record); !found {
+		if found, err = qs.keys.refusalStands(payer, record); !found {
 			record = keys.Record{}
 		}
 	}
-	l.mu.RUnlock()
+	qs.mu.RUnlock()
 	if err == nil && !found {
 		err = ErrNotFound
 	}
 	return Found{Refusal: Reason(record.Code), Fingerprint: record.Fields, FinalPosition: at.tip.Position}, entry.Number(record.Number), at, err
+}
+
+// DuplicateOf gives the entry for which r would get PossibleDuplicate if its key were new, or ErrNotFound.
+func (qs *Queries) DuplicateOf(r *Request) (entry.ID, error) {
+	now := qs.Summary().Reading
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	k := &qs.keys.Keyless
+	if k.Next != 0 {
+		return entry.ID{}, ErrGuarding
+	}
+	if k.guarding(now) {
+		if number, err := k.duplicateOf(r, now, qs.keys.Lookup); number != 0 || err != nil {
+			return qs.recovery.Lineage.Name(qs.home, number), err
+		}
+	}
+	return entry.ID{}, ErrNotFound
+}
+
+// KeysLostUntil gives when the last entry that lacks its key was accepted, or 0 if every entry has its key.
+func (qs *Queries) KeysLostUntil() (entry.Time, error) {
+	qs.mu.RLock()
+	at, last := qs.moment(), entry.Number(0)
+	if ranges := qs.keys.Keyless.Ranges; len(ranges) > 0 {
+		last = ranges[len(ranges)-1].Last
+	} else if qs.format.get() < Format2 {
+		for _, r := range qs.recovery.Restorations {
+			if r.Recovered > r.Backup {
+				last = r.Recovered
+			}
+		}
+	}
+	qs.mu.RUnlock()
+	if last == 0 {
+		return 0, nil
+	}
+	e, _, err := at.view.Get(at.home, last)
+	return e.AcceptedAt, err
 }

@@ -24,7 +24,7 @@ type past struct {
 	summary *Summary
 }
 
-func (l *Ledger) past(at moment) past { return past{at, l.Summary()} }
+func (qs *Queries) past(at moment) past { return past{at, qs.Summary()} }
 
 // pointAt replays to the last entry at or before b, or to the tip if that comes first.
 func (p past) pointAt(b Bound) (history.Point, error) {
@@ -64,8 +64,8 @@ func (p past) finalPoint(b Bound) (history.Point, error) {
 }
 
 // HashAt gives the history's hash after a position, and the final position.
-func (l *Ledger) HashAt(position entry.Position) (entry.Hash, entry.Position, error) {
-	p := l.past(l.current())
+func (qs *Queries) HashAt(position entry.Position) (entry.Hash, entry.Position, error) {
+	p := qs.past(qs.current())
 	point, err := p.finalPoint(Bound{Position: position})
 	if err != nil {
 		return entry.Hash{}, p.tip.Position, err
@@ -76,16 +76,16 @@ func (l *Ledger) HashAt(position entry.Position) (entry.Hash, entry.Position, er
 // BalanceAt gives an account's final balance after a position, or after all
 // entries at or below a stamp. For a time of acceptance it gives the balance
 // after all the entries held here that were accepted by then, final or not.
-func (l *Ledger) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
+func (qs *Queries) BalanceAt(id entry.Account, b Bound) (PastBalance, error) {
 	if b.Accepted != 0 {
-		return l.balanceAccepted(id, b.Accepted)
+		return qs.balanceAccepted(id, b.Accepted)
 	}
-	name, at, err := l.about(id)
+	name, at, err := qs.about(id)
 	result := PastBalance{Name: name, FinalPosition: at.tip.Position}
 	if err != nil {
 		return result, err
 	}
-	to, err := l.past(at).finalPoint(b)
+	to, err := qs.past(at).finalPoint(b)
 	if err != nil {
 		return result, err
 	}
@@ -132,8 +132,8 @@ func (p past) finalCounts(b Bound) ([]entry.Number, error) {
 }
 
 // Settlement sums the final payments of a period for each pair of outposts.
-func (l *Ledger) Settlement(period Period) (Settlement, error) {
-	p := l.past(l.current())
+func (qs *Queries) Settlement(period Period) (Settlement, error) {
+	p := qs.past(qs.current())
 	result := Settlement{FinalPosition: p.tip.Position}
 	after, err := p.finalCounts(period.before())
 	if err != nil {
@@ -149,7 +149,7 @@ func (l *Ledger) Settlement(period Period) (Settlement, error) {
 		}
 	}
 	var before entry.Position
-	for s := range entry.Outpost(l.outposts) {
+	for s := range entry.Outpost(qs.outposts) {
 		before += entry.Position(after[s])
 		if err := p.addStream(&result, s, entry.Range{First: after[s] + 1, Last: upTo[s]}); err != nil {
 			return result, err

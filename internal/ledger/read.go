@@ -3,41 +3,19 @@ package ledger
 import (
 	"cmp"
 	"strings"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/ledger/closing"
-	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/storage/streamstore"
 )
 
-// moment is one consistent state, which a read can use without a lock.
-type moment struct {
-	home    entry.Outpost
-	view    *streamstore.View
-	tip     history.Tip
-	archive *history.Archive
-	lineage closing.Lineage
-}
-
-func (l *Ledger) current() moment {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.moment()
-}
-
-// moment needs the lock.
-func (l *Ledger) moment() moment { return moment{l.home, l.view, l.tip, l.archive, l.state.Lineage} }
-
 // about gives an account's name, and the moment at which it was known.
-func (l *Ledger) about(id entry.Account) (name string, at moment, err error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	a := l.accounts.known(id)
+func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	a := qs.accounts.Known(id)
 	if a == nil {
-		return "", l.moment(), ErrNotFound
+		return "", qs.moment(), ErrNotFound
 	}
-	return l.accounts.names[a.name], l.moment(), nil
+	return qs.accounts.Name(a), qs.moment(), nil
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
@@ -54,38 +32,35 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	return row
 }
 
-// FinalPosition is the length of the final history.
-func (l *Ledger) FinalPosition() entry.Position { return l.current().tip.Position }
-
 // Balance gives an account's running totals.
-func (l *Ledger) Balance(id entry.Account) (Balance, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	a := l.accounts.known(id)
+func (qs *Queries) Balance(id entry.Account) (Balance, error) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	a := qs.accounts.Known(id)
 	if a == nil {
-		return Balance{FinalPosition: l.tip.Position}, ErrNotFound
+		return Balance{FinalPosition: qs.streams.tip.Position}, ErrNotFound
 	}
-	if err := a.verify(id); err != nil {
+	if err := a.Verify(id); err != nil {
 		return Balance{}, err
 	}
 	return Balance{
-		Name: l.accounts.names[a.name], Final: a.final, PendingIn: a.in, PendingOut: a.out,
-		AtHome: id.Home() == l.home, Available: a.available, Frozen: a.frozen, FinalPosition: l.tip.Position,
+		Name: qs.accounts.Name(a), Final: a.Final, PendingIn: a.In, PendingOut: a.Out,
+		AtHome: id.Home() == qs.home, Available: a.Available, Frozen: a.Frozen, FinalPosition: qs.streams.tip.Position,
 	}, nil
 }
 
 // Payment finds the entry that has a number now.
-func (l *Ledger) Payment(s entry.Outpost, n entry.Number) (Found, error) {
-	return l.current().payment(s, n)
+func (qs *Queries) Payment(s entry.Outpost, n entry.Number) (Found, error) {
+	return qs.current().payment(s, n)
 }
 
 // PaymentByKey finds what settled a key. An atomic batch's key gives its first entry.
-func (l *Ledger) PaymentByKey(payer entry.Account, key string) (Found, error) {
-	found, number, at, err := l.lookUp(payer, key)
+func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) {
+	found, number, at, err := qs.lookUp(payer, key)
 	if err != nil || found.Refusal != 0 {
 		return found, err
 	}
-	return at.payment(l.home, number)
+	return at.payment(qs.home, number)
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
@@ -114,18 +89,4 @@ func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {
 		result.Row.Position += entry.Position(count)
 	}
 	return result, nil
-}
-
-// Lead is how far ahead of its clock this outpost stamps.
-func (l *Ledger) Lead() time.Duration {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.state.Lead
-}
-
-// Plans lists this outpost's planned conjunctions that are not over.
-func (l *Ledger) Plans() []Plan {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.state.Plans
 }

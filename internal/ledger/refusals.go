@@ -5,7 +5,7 @@ import (
 	"meridian.example/meridian/internal/storage/keys"
 )
 
-// A refusal in a backup may have been paid where that backup never looked: after
+// A request that a backup records as refused may have been paid elsewhere: after
 // an earlier restore, on another branch, or by the majority that a salvaged disk
 // was cut off from. Such a payment can only arrive as an entry without its key.
 // So once those entries have changed, a refusal gives way to any guard that matches.
@@ -34,8 +34,8 @@ func unpackRefusal(number uint64) refusal {
 }
 
 // newRefusal describes the refusal of a row, under a key that has those fields and rows.
-func (s *state) newRefusal(row entry.Number, fields uint64, rows []order) refusal {
-	return refusal{row: row, generation: s.Keyless.Generation, plain: s.Format >= Format2 && fields == rows[0].guardedFields()}
+func (ix *keyIndex) newRefusal(row entry.Number, fields uint64, rows []loggedRequest) refusal {
+	return refusal{row: row, generation: ix.Keyless.Generation, plain: ix.format.get() >= Format2 && fields == rows[0].guardedFields()}
 }
 
 // changedSince reports whether an entry without its key may have arrived after a refusal.
@@ -44,10 +44,10 @@ func (k *keyless) changedSince(r refusal) bool {
 }
 
 // replayRefusal gives the recorded refusal of some rows, unless one seems to have been paid.
-func (l *Ledger) replayRefusal(record keys.Record, rows []order) (Answer, error) {
+func (ix *keyIndex) replayRefusal(record keys.Record, rows []loggedRequest) (Answer, error) {
 	r := unpackRefusal(record.Number)
-	for i := 0; i < len(rows) && l.state.Keyless.changedSince(r); i++ {
-		if paid, err := l.checkDuplicate(&rows[i].Request); err != nil || paid.Outcome != 0 {
+	for i := 0; i < len(rows) && ix.Keyless.changedSince(r); i++ {
+		if paid, err := ix.checkDuplicate(&rows[i].Request); err != nil || paid.Outcome != 0 {
 			return paid, err
 		}
 	}
@@ -56,14 +56,14 @@ func (l *Ledger) replayRefusal(record keys.Record, rows []order) (Answer, error)
 
 // refusalStands reports whether a refusal is known not to have been paid, for a
 // look-up, which has no request to compare. It needs the read lock.
-func (l *Ledger) refusalStands(scope entry.Account, record keys.Record) (bool, error) {
-	k, r := &l.state.Keyless, unpackRefusal(record.Number)
+func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool, error) {
+	k, r := &ix.Keyless, unpackRefusal(record.Number)
 	if !k.changedSince(r) {
 		return true, nil
 	}
 	if !r.plain || k.Next != 0 {
 		return false, nil
 	}
-	_, guarded, err := l.keys.Lookup(k.guardKeyOf(scope, record.Fields))
+	_, guarded, err := ix.Lookup(k.guardKeyOf(scope, record.Fields))
 	return !guarded, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/money"
 )
 
 // MaxBatch is the most requests that one batch may hold.
@@ -61,15 +62,15 @@ type Reason uint8
 
 // Reasons for Refused. They are stored with keys, so their values are fixed.
 const (
-	InsufficientFunds Reason = iota + 1
-	UnknownPayee
-	UnknownAccount
-	Frozen
-	PayeeNameMismatch
-	AccountExists
-	DepositLimit
-	NoAccountNumbers
-	BatchRefused // another row of an atomic batch was refused
+	InsufficientFunds        = Reason(money.InsufficientFunds)
+	UnknownPayee             = Reason(money.UnknownPayee)
+	UnknownAccount           = Reason(money.UnknownAccount)
+	Frozen                   = Reason(money.Frozen)
+	PayeeNameMismatch        = Reason(money.PayeeNameMismatch)
+	AccountExists            = Reason(money.AccountExists)
+	DepositLimit             = Reason(money.DepositLimit)
+	NoAccountNumbers         = Reason(money.NoAccountNumbers)
+	BatchRefused      Reason = 9 // another row of an atomic batch was refused
 )
 
 // Reasons for Invalid.

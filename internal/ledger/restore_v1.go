@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// Format 1 restored an outpost by eras and phases. Nothing proposes those any
+// Format 1 restored an outpost by numbered restores, each in phases. Nothing proposes those any
 // more. This file only replays them, since a log or a backup of that format may
 // have some, and ends one that is under way when the format rises.
 
@@ -40,11 +40,11 @@ type V1Restore struct {
 	Heard entry.Watermark
 	// Cleared means that nothing from before the seal is parked here.
 	Cleared bool
-	// Earlier is the latest era before this one to have been cleared here, or 0.
+	// Earlier is the latest restore before this one to have been cleared here, or 0.
 	Earlier uint64 `json:",omitempty"`
 }
 
-// LastCleared is the latest era to have been cleared here, or 0.
+// LastCleared is the latest restore to have been cleared here, or 0.
 func (e V1Restore) LastCleared() uint64 {
 	if e.Cleared {
 		return e.ID
@@ -58,99 +58,99 @@ func (e V1Restore) after(old V1Restore) bool {
 	return cmp.Or(cmp.Compare(e.ID, old.ID), cmp.Compare(e.Phase, old.Phase), cmp.Compare(e.Limit, old.Limit)) > 0
 }
 
-// V1RestoreUpdate moves a stream on to a later era or phase.
+// V1RestoreUpdate moves a stream on to a later restore or phase.
 type V1RestoreUpdate struct {
 	Stream entry.Outpost
 	V1Restore
 }
 
-func (s *state) era(stream entry.Outpost) V1Restore {
+func (s *recoveryState) v1Restore(stream entry.Outpost) V1Restore {
 	if s.V1Restores == nil {
 		return V1Restore{}
 	}
 	return s.V1Restores[stream]
 }
 
-func (s *state) setEra(stream entry.Outpost, e V1Restore) {
-	eras := make([]V1Restore, len(s.Marks))
-	copy(eras, s.V1Restores)
-	eras[stream], s.V1Restores = e, eras
+func (s *recoveryState) setV1Restore(stream entry.Outpost, e V1Restore) {
+	all := make([]V1Restore, s.outposts)
+	copy(all, s.V1Restores)
+	all[stream], s.V1Restores = e, all
 }
 
-func (s *state) beginEra(home entry.Outpost, id uint64) {
-	old := s.era(home)
-	s.setEra(home, V1Restore{ID: max(id, old.ID+1), Phase: Gathering, Earlier: old.LastCleared()})
+func (s *recoveryState) beginV1Restore(id uint64) {
+	old := s.v1Restore(s.home)
+	s.setV1Restore(s.home, V1Restore{ID: max(id, old.ID+1), Phase: Gathering, Earlier: old.LastCleared()})
 	if s.Halted {
 		s.Halted, s.Fork = false, ""
 	}
 }
 
-// restartEra turns a restore that is under way into one of format 2. It needs the lock.
-func (l *Ledger) restartEra() {
-	if e := l.state.era(l.home); e.recovering() {
+// restartV1Restore turns a restore that is under way into one of format 2. It needs the lock.
+func (rc *recoverer) restartV1Restore() {
+	if e := rc.state.v1Restore(rc.home); e.recovering() {
 		// The reading is that of the last command, which no other copy of this state has committed.
-		life := xxh3.Hash(wire.Int(wire.Uint(nil, e.ID), l.state.Reading))
-		l.beginLife(closing.NewLife(life), uint64(l.state.Reading))
+		life := xxh3.Hash(wire.Int(wire.Uint(nil, e.ID), rc.order.Reading))
+		rc.beginLife(closing.NewLife(life), uint64(rc.order.Reading))
 	}
 }
 
-// followEra ignores news that is out of date, as its proposer may have been.
-func (l *Ledger) followEra(news *V1RestoreUpdate) {
-	if int(news.Stream) >= l.outposts {
+// followV1Restore ignores an update that is out of date, as its proposer may have been.
+func (rc *recoverer) followV1Restore(update *V1RestoreUpdate) {
+	if int(update.Stream) >= rc.outposts {
 		return
 	}
-	old, next := l.state.era(news.Stream), news.V1Restore
+	old, next := rc.state.v1Restore(update.Stream), update.V1Restore
 	if !next.after(old) {
 		return
 	}
 	next.Cleared, next.Earlier = false, old.LastCleared()
-	if news.Stream != l.home {
+	if update.Stream != rc.home {
 		if next.ID == old.ID {
 			next.Cleared, next.Heard = old.Cleared, old.Heard
 		}
-	} else if !old.recovering() || next.Phase == Reopened && l.view.Count(l.home) < old.Limit {
+	} else if !old.recovering() || next.Phase == Reopened && rc.streams.ownCount() < old.Limit {
 		return
 	}
-	l.state.setEra(news.Stream, next)
+	rc.state.setV1Restore(update.Stream, next)
 }
 
 // clearStreams discards the ends of old streams that can never be reached. It
-// runs between steps, when no intake does.
-func (l *Ledger) clearStreams() error {
-	if l.state.Format != Format1 {
+// runs between steps, when nothing is being ingested.
+func (rc *recoverer) clearStreams() error {
+	if rc.format.get() != Format1 {
 		return nil
 	}
-	for i, e := range l.state.V1Restores {
+	for i, e := range rc.state.V1Restores {
 		stream := entry.Outpost(i)
-		if e.Cleared || e.Phase < Sealed || stream == l.home && e.Phase == Sealed {
+		if e.Cleared || e.Phase < Sealed || stream == rc.home && e.Phase == Sealed {
 			continue
 		}
-		e.Heard = l.heard(stream, e.Heard)
-		if err := l.store.DiscardParked(stream, l.accounts.unpend); err != nil {
+		e.Heard = rc.heard(stream, e.Heard)
+		if err := rc.streams.store.DiscardParked(stream, rc.accounts.Unpend); err != nil {
 			return err
 		}
-		l.view, e.Cleared = l.store.View(), true
-		l.state.setEra(stream, e)
-		if stream == l.home {
-			l.reopen(e)
+		rc.streams.view, e.Cleared = rc.streams.store.View(), true
+		rc.state.setV1Restore(stream, e)
+		if stream == rc.home {
+			rc.reopen(e)
 		}
 	}
 	return nil
 }
 
-func (l *Ledger) reopen(e V1Restore) {
-	s, count := &l.state, l.view.Count(l.home)
-	s.Watermark = max(s.Watermark, e.Heard.Time)
-	r := Restoration{Ended: s.Reading, Backup: s.KeysUpTo, Recovered: count, Issued: max(count, e.Heard.Count)}
+func (rc *recoverer) reopen(e V1Restore) {
+	s, count := rc.state, rc.streams.ownCount()
+	rc.order.Cover(e.Heard.Time)
+	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: count, Issued: max(count, e.Heard.Count)}
 	s.Restorations = append(slices.Clone(s.Restorations), r)
-	l.log.Warn("recovered from a backup", "era", e.ID, "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)
+	rc.log.Warn("recovered from a backup", "era", e.ID, "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)
 }
 
 // screenSealed removes from a step what a seal keeps out.
-func (s *state) screenSealed(next *Step) {
+func (s *recoveryState) screenSealed(next *Step) {
 	next.Pieces = slices.DeleteFunc(next.Pieces, func(p block.Piece) bool {
-		e := s.era(p.Stream)
+		e := s.v1Restore(p.Stream)
 		return e.Phase == Sealed && p.Last() > e.Limit
 	})
-	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return s.era(m.Stream).Phase == Sealed })
+	next.Watermarks = slices.DeleteFunc(next.Watermarks, func(m StreamWatermark) bool { return s.v1Restore(m.Stream).Phase == Sealed })
 }

@@ -61,8 +61,8 @@ type Search struct {
 }
 
 // FindPayments gives a page of a search, oldest first. An empty cursor asks for the first.
-func (l *Ledger) FindPayments(q Search, cursor []byte, limit int) (Page, error) {
-	at := l.current()
+func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error) {
+	at := qs.current()
 	page := Page{FinalPosition: at.tip.Position}
 	done, end, err := q.remaining(at, cursor)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"path"
 	"slices"
 
@@ -12,6 +11,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/tokens"
 )
 
 // What things cost to replay, in units of one entry taken in or made final.
@@ -35,9 +36,10 @@ type Snapshot struct {
 type savedState struct {
 	Names []string
 	Home  entry.Outpost
-	State state
+	State smallState
 	Tip   history.Tip
-	// Digest has yet to cover the state at the step. That is hashed as the snapshot is opened, which checks it.
+	// Digest is from just before the state at the step was hashed. Opening the snapshot
+	// hashes that state, so a damaged one gives a digest that other replicas reject.
 	Digest uint64 `json:",omitempty"`
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
@@ -47,16 +49,15 @@ type savedState struct {
 // work and beginning the next, when nothing else is changing the state. Only
 // copying happens here; encoding and fsync run in the background.
 func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
-	// A snapshot rewrites every account, so many accounts space them out.
-	if l.work < l.options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
+	// A snapshot rewrites every account, so the more accounts there are, the rarer snapshots are.
+	if l.work < l.config.Options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
 		return
 	}
 	l.work = 0
-	saved := savedState{Names: l.config.Names, Home: l.home, State: l.state, Tip: l.tip, Digest: l.digest, Step: step.append(nil, l.state.Format)}
-	saved.State.Tokens = l.state.Tokens.clone()
-	accounts, names, archive := l.accounts.Copy(), l.accounts.names, l.archive
+	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
+	format, accounts, table, archive := l.format.get(), l.accounts.Copy(), l.tokens.Clone(), l.streams.archive
 	l.mu.Lock()
-	streams, keys := l.store.Checkpoint(), l.keys.Checkpoint()
+	streams, keys := l.streams.store.Checkpoint(), l.keys.Checkpoint()
 	l.mu.Unlock()
 
 	release := func() error {
@@ -64,7 +65,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 		keys.Release()
 		return errors.Join(streams.Release(), archive.Release())
 	}
-	l.background(l.config.Loops.Snapshots, func() (err error) {
+	l.upkeep.background(l.config.Loops.Snapshots, func() (err error) {
 		snapshot := Snapshot{Index: index}
 		var files [3][]disk.File
 		if saved.Streams, files[0], err = streams.Save(); err != nil {
@@ -82,7 +83,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 			}
 		}
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(accounts, names); err != nil {
+		if snapshot.State, err = saved.encode(format, accounts, table); err != nil {
 			return err
 		}
 		l.config.OnSnapshot(snapshot, func(err error) {
@@ -91,7 +92,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 				l.saving.Store(false)
 				return
 			}
-			l.background(l.config.Loops.Snapshots, release)
+			l.upkeep.background(l.config.Loops.Snapshots, release)
 		})
 		return nil
 	})
@@ -106,90 +107,63 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(accounts iter.Seq2[entry.Account, *account], names []string) ([]byte, error) {
-	tokens := s.State.Tokens
-	if s.State.Format >= Format2 {
-		s.State.Tokens = nil
+func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Table) ([]byte, error) {
+	if format == Format1 {
+		s.State.Tokens = table
 	}
 	small, err := json.Marshal(s)
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+tokens.bytes+48*len(names)+64), byte(s.State.Format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+table.Bytes()+accounts.EncodedSize()+64), byte(format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
 	}
-	if s.State.Format >= Format2 {
-		buf = tokens.append(buf)
+	if format >= Format2 {
+		buf = table.Append(buf)
 	}
-	var previous struct {
-		id     entry.Account
-		opened entry.Stamp
-	}
-	for id, a := range accounts {
-		if err := a.verify(id); err != nil {
-			return nil, err
-		}
-		buf = wire.Int(wire.Int(buf, int64(id)-int64(previous.id)), a.opened-previous.opened)
-		buf = wire.Bool(wire.Int(wire.Int(buf, a.final), a.available-a.final), a.frozen)
-		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.in.Hi), a.in.Lo), a.out.Hi), a.out.Lo)
-		if a.opened != 0 {
-			buf = wire.Bytes(buf, names[a.name])
-		}
-		previous.id, previous.opened = id, a.opened
-	}
-	return buf, nil
+	return accounts.Append(buf)
 }
 
-// load reads a snapshot's state into the ledger.
-func (l *Ledger) load(data []byte) (*savedState, error) {
+// load makes a ledger with a snapshot's state. Its files are yet to be opened.
+func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	r := wire.Reader{Rest: data}
 	format, err := readFormat("the ledger's snapshot", r.Byte())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	saved := &savedState{}
 	if err := json.Unmarshal(r.Bytes(), saved); err != nil {
-		return nil, disk.Corruptf("the ledger's snapshot: %v", err)
+		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
-	if saved.Home != l.home || !slices.Equal(saved.Names, l.config.Names) {
-		return nil, fmt.Errorf("this data belongs to outpost %d of %v; the outposts in a network file can't be changed or reordered", saved.Home, saved.Names)
+	if saved.Home != c.Home || !slices.Equal(saved.Names, c.Names) {
+		return nil, nil, fmt.Errorf("this data belongs to outpost %d of %v; the outposts in a network file can't be changed or reordered", saved.Home, saved.Names)
 	}
 	saved.Step, saved.Streams, saved.Keys = r.Bytes(), r.Bytes(), r.Bytes()
+	table := saved.State.Tokens
 	if format >= Format2 {
-		saved.State.Tokens = readTokenTable(&r)
-	} else if saved.State.Tokens == nil {
+		table = tokens.Read(&r)
+	} else if table == nil {
 		r.Fail()
 	}
-	var id entry.Account
-	var opened entry.Stamp
-	for len(r.Rest) > 0 {
-		id += entry.Account(r.Int())
-		opened += entry.Stamp(r.Int())
-		a := l.accounts.At(id)
-		a.opened, a.final = opened, entry.Amount(r.Int())
-		a.available, a.frozen = a.final+entry.Amount(r.Int()), r.Bool()
-		a.in, a.out = entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}
-		if opened != 0 {
-			a.name = uint32(len(l.accounts.names))
-			l.accounts.names = append(l.accounts.names, string(r.Bytes()))
-		}
-	}
+	l := newLedger(c, table)
+	l.accounts.Read(&r)
 	if err := r.Err(); err != nil {
-		return nil, disk.Corruptf("the ledger's snapshot: %v", err)
+		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
-	l.state = saved.State
-	l.setFormat(format)
-	return saved, nil
+	l.setSmallState(saved.State)
+	l.format.set(format)
+	table.SetLife(saved.State.TokenLife)
+	return l, saved, nil
 }
 
 // resume begins the work of the step at which the snapshot was cut.
 func (l *Ledger) resume(index uint64, saved *savedState) error {
-	next, err := readStep(slices.Clone(saved.Step), l.state.Format, l.outposts)
+	next, err := readStep(slices.Clone(saved.Step), l.format.get(), l.outposts)
 	if err != nil {
 		return err
 	}
-	if l.state.Format >= Format2 {
+	if l.format.get() >= Format2 {
 		l.applying.Store(index)
 	}
 	l.digest = saved.Digest

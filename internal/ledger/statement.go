@@ -13,9 +13,9 @@ import (
 func stampOf(r *Row) int64      { return int64(r.Stamp) }
 func acceptanceOf(r *Row) int64 { return int64(r.AcceptedAt) }
 
-// mentions merges an account's entries in one range of each stream, in order of
+// postings merges an account's entries in one range of each stream, in order of
 // time and outpost, or its reverse. By stamp, that is the final order.
-func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Row) int64, newestFirst bool) iter.Seq2[Row, error] {
+func (m moment) postings(id entry.Account, ranges []entry.Range, timeOf func(*Row) int64, newestFirst bool) iter.Seq2[Row, error] {
 	type source struct {
 		next func() (streamstore.Posting, error, bool)
 		head Row
@@ -24,11 +24,11 @@ func (m moment) mentions(id entry.Account, ranges []entry.Range, timeOf func(*Ro
 		var sources []*source
 		// pull moves a source on, and drops it at its end.
 		pull := func(src *source) error {
-			mention, err, ok := src.next()
+			posting, err, ok := src.next()
 			if !ok {
 				sources = slices.DeleteFunc(sources, func(other *source) bool { return other == src })
 			} else if err == nil {
-				src.head = m.row(src.head.Outpost, mention.Number, mention.Entry)
+				src.head = m.row(src.head.Outpost, posting.Number, posting.Entry)
 			}
 			return err
 		}
@@ -88,18 +88,18 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 // Statement gives a page of an account's entries, pending and final, newest
 // first: by acceptance time if either bound is one, and else by stamp. An empty
 // cursor asks for the first page.
-func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
-	_, at, err := l.about(id)
+func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
+	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
 	if err != nil {
 		return page, err
 	}
-	p := l.past(at)
+	p := qs.past(at)
 	after, err := p.countsAt(period.before(), 0)
 	if err != nil {
 		return page, err
 	}
-	upTo := slices.Repeat([]entry.Number{unbounded}, l.outposts)
+	upTo := slices.Repeat([]entry.Number{unbounded}, qs.outposts)
 	last, ends := period.last()
 	tag, timeOf := byte(statementCursor), stampOf
 	if period.ByAcceptance() {
@@ -110,8 +110,8 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 	shown := []entry.Number{unbounded, 0}
 	if len(cursor) > 0 {
 		var cuts closing.Lineage
-		if upTo, cuts, err = at.decodeCursor(tag, cursor, l.outposts+len(shown)); err == nil {
-			upTo, shown = upTo[:l.outposts], upTo[l.outposts:]
+		if upTo, cuts, err = at.decodeCursor(tag, cursor, qs.outposts+len(shown)); err == nil {
+			upTo, shown = upTo[:qs.outposts], upTo[qs.outposts:]
 			clampToCuts(upTo, cuts)
 		}
 	} else if ends {
@@ -120,8 +120,8 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 	if err != nil {
 		return page, err
 	}
-	ranges := make([]entry.Range, l.outposts)
-	for s := range entry.Outpost(l.outposts) {
+	ranges := make([]entry.Range, qs.outposts)
+	for s := range entry.Outpost(qs.outposts) {
 		// Pin the top, so that later pages don't take in what arrives meanwhile.
 		top := at.view.Count(s)
 		if ahead := at.view.Ahead(s); len(ahead) > 0 {
@@ -130,7 +130,7 @@ func (l *Ledger) Statement(id entry.Account, period Period, cursor []byte, limit
 		upTo[s] = min(upTo[s], top)
 		ranges[s] = entry.Range{First: after[s] + 1, Last: upTo[s]}
 	}
-	for row, err := range at.mentions(id, ranges, timeOf, true) {
+	for row, err := range at.postings(id, ranges, timeOf, true) {
 		if err != nil {
 			return page, err
 		}

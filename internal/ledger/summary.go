@@ -40,7 +40,7 @@ type Summary struct {
 	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
 	Recovering, CatchingUp bool
 	Rank                   uint64
-	// Unchecked is by stream, or nil: no survivor has yet borne out what the backup has of it.
+	// Unchecked is by stream, or nil: no outpost with a better claim to the stream has yet confirmed what the backup has of it.
 	Unchecked []bool
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.
 	V1Restores   []V1Restore
@@ -54,31 +54,28 @@ type Summary struct {
 // Serves reports whether reads and payments may be answered.
 func (s *Summary) Serves() bool { return s.serves }
 
-// Summary gives the state as of the last of those commands. It takes no lock.
-func (l *Ledger) Summary() *Summary { return l.summary.Load() }
-
 // Unpublished reports whether there are entries that the Summary doesn't show yet.
-func (l *Ledger) Unpublished() bool { return l.unpublished.Load() }
+func (l *Ledger) Unpublished() bool { return l.own.unpublished.Load() }
 
 func (l *Ledger) publish(index uint64) *Summary {
-	st := &l.state
+	st := l.recovery
 	s := &Summary{
-		Index: index, Format: st.Format, Reading: st.Reading, View: l.view, Final: l.tip.Point,
-		Watermark: entry.Watermark{Count: l.view.Count(l.home), Time: st.Watermark},
-		Usable:    st.usable(l.home),
-		Lead:      st.Lead, Plans: st.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: st.LinkCursor,
-		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.unclaimed(),
-		Answer: l.answer(), Recovering: l.recovering(), CatchingUp: st.Shown != 0, Rank: l.rank(), serves: !l.unfit(),
+		Index: index, Format: l.format.get(), Reading: l.order.Reading, View: l.streams.view, Final: l.streams.tip.Point,
+		Watermark: entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark},
+		Usable:    l.order.Usable(l.home),
+		Lead:      l.order.Lead, Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
+		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
+		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.Shown != 0, Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
-	s.Unreadable = l.describeUnreadable()
-	if st.Promise.Time > entry.Stamp(st.Reading) {
-		s.Promise = st.Promise
+	s.Unreadable = l.streams.describeUnreadable(l.format.get())
+	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
+		s.Promise = l.order.Promise
 	}
 	for _, count := range st.Unchecked {
 		s.Unchecked = append(s.Unchecked, count > 0)
 	}
-	s.Frontier, s.HeldBackBy = st.frontier(l.home)
-	l.unpublished.Store(false)
+	s.Frontier, s.HeldBackBy = st.frontier(l.order)
+	l.own.unpublished.Store(false)
 	l.summary.Store(s)
 	return s
 }
@@ -87,6 +84,6 @@ func (l *Ledger) publish(index uint64) *Summary {
 // stays as it was, because it describes the step whose work may still be running.
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
-	s.Index, s.Lead, s.Plans = index, l.state.Lead, l.state.Plans
+	s.Index, s.Lead, s.Plans = index, l.order.Lead, l.order.Plans
 	l.summary.Store(&s)
 }

@@ -13,35 +13,25 @@ import (
 
 // reopenUnclaimed opens each of this outpost's accounts that has been paid and
 // has no opening. The outpost must hold all that its closing needs. It needs the lock.
-func (l *Ledger) reopenUnclaimed() {
-	var paid []entry.Account
-	for id, a := range l.accounts.All() {
-		if id.Home() == l.home && a.opened == 0 && a.hasMoney() {
-			paid = append(paid, id)
-		}
+func (rc *recoverer) reopenUnclaimed() {
+	for _, id := range rc.accounts.PaidButNotOpen() {
+		rc.own.append(&Request{Kind: entry.Open, To: id, Memo: entry.UnclaimedName})
+		rc.log.Warn("an account that was paid has lost its opening, and is opened again", "account", id.Number())
 	}
-	slices.Sort(paid) // the table's order differs between replicas
-	for _, id := range paid {
-		l.appendEntry(&Request{Kind: entry.Open, To: id, Memo: entry.UnclaimedName})
-		l.log.Warn("an account that was paid has lost its opening, and is opened again", "account", id.Number())
-	}
-	l.flush()
+	rc.own.flush()
 }
 
-// hasMoney reports whether one of the outpost's own accounts has money to spend or on its way.
-func (a *account) hasMoney() bool { return a.available != 0 || a.in != entry.Total{} }
-
 // noteReopened follows an opening of the outpost's own stream, be it new or back from its peers.
-func (s *state) noteReopened(opening *entry.Entry) {
-	if s.Format >= Format2 && opening.Memo == entry.UnclaimedName && !slices.Contains(s.Reopened, opening.To) {
+func (s *recoveryState) noteReopened(opening *entry.Entry) {
+	if s.format.get() >= Format2 && opening.Memo == entry.UnclaimedName && !slices.Contains(s.Reopened, opening.To) {
 		s.Reopened = append(slices.Clone(s.Reopened), opening.To)
 	}
 }
 
 // unclaimed lists the reopened accounts that still have money.
-func (l *Ledger) unclaimed() (ids []entry.Account) {
-	for _, id := range l.state.Reopened {
-		if a := l.accounts.known(id); a != nil && a.hasMoney() && l.accounts.names[a.name] == entry.UnclaimedName {
+func (rc *recoverer) unclaimed() (ids []entry.Account) {
+	for _, id := range rc.state.Reopened {
+		if a := rc.accounts.Known(id); a != nil && a.HasMoney() && rc.accounts.Name(a) == entry.UnclaimedName {
 			ids = append(ids, id)
 		}
 	}

@@ -22,17 +22,17 @@ func (f Format) readable() *streamstore.Readable {
 
 // noteUnreadable keeps each stream's latest unreadable piece until a readable
 // one has taken its place. It only serves an alarm, so it is no replicated state.
-func (l *Ledger) noteUnreadable(found []streamstore.Unreadable) {
-	l.unreadable = append(slices.DeleteFunc(l.unreadable, func(old streamstore.Unreadable) bool {
+func (ss *streams) noteUnreadable(found []streamstore.Unreadable) {
+	ss.unreadable = append(slices.DeleteFunc(ss.unreadable, func(old streamstore.Unreadable) bool {
 		return slices.ContainsFunc(found, func(u streamstore.Unreadable) bool { return u.Stream == old.Stream })
 	}), found...)
-	l.unreadable = slices.DeleteFunc(l.unreadable, func(u streamstore.Unreadable) bool { return u.Number <= l.view.Count(u.Stream) })
+	ss.unreadable = slices.DeleteFunc(ss.unreadable, func(u streamstore.Unreadable) bool { return u.Number <= ss.view.Count(u.Stream) })
 }
 
-func (l *Ledger) describeUnreadable() string {
-	if len(l.unreadable) == 0 {
+func (ss *streams) describeUnreadable(format Format) string {
+	if len(ss.unreadable) == 0 {
 		return ""
 	}
-	u := l.unreadable[0]
-	return fmt.Sprintf("%s's stream has %s at number %d, which format %d doesn't have", l.config.Names[u.Stream], u.What, u.Number, l.state.Format)
+	u := ss.unreadable[0]
+	return fmt.Sprintf("%s's stream has %s at number %d, which format %d doesn't have", ss.names[u.Stream], u.What, u.Number, format)
 }

@@ -12,7 +12,8 @@ import (
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
 const maxUnsealed = 32 << 20
 
-// worthWaking is the size in bytes of a command that may leave the chores something to do.
+// worthWaking is the size in bytes from which a command of batches wakes the background
+// tasks. Waking costs time, and smaller commands seldom fill a block.
 const worthWaking = 32 << 10
 
 // upkeep runs the work that changes no answer: sealing blocks, writing keys,
@@ -21,26 +22,27 @@ type upkeep struct {
 	// open is held for reading by every task, so that Close can wait for them.
 	open    sync.RWMutex
 	stopped atomic.Bool
+	onError func(error)
 
-	streams, keys chore
+	streams, keys backgroundTask
 	scrubbed      uint64
 }
 
-// chore is work that the apply loop joins in when the background falls behind.
-type chore struct {
+// backgroundTask is recurring work. The apply loop helps with it when it falls behind.
+type backgroundTask struct {
 	mu   sync.Mutex
 	do   func() (more bool, err error)
 	wake func()
 }
 
-func (c *chore) once() (more bool, err error) {
+func (c *backgroundTask) once() (more bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.do()
 }
 
-// catchUp does the chore while it is behind.
-func (c *chore) catchUp(behind func() bool) (err error) {
+// catchUp does the work while it is behind.
+func (c *backgroundTask) catchUp(behind func() bool) (err error) {
 	for more := true; more && err == nil && behind(); {
 		c.mu.Lock()
 		if behind() { // the background may have caught up during the wait
@@ -58,26 +60,26 @@ func (u *upkeep) stop() {
 }
 
 // guarded runs a background task, unless the ledger is closed.
-func (l *Ledger) guarded(task func() error) {
-	l.upkeep.open.RLock()
-	defer l.upkeep.open.RUnlock()
-	if l.upkeep.stopped.Load() {
+func (u *upkeep) guarded(task func() error) {
+	u.open.RLock()
+	defer u.open.RUnlock()
+	if u.stopped.Load() {
 		return
 	}
 	if err := task(); err != nil {
-		l.config.OnError(err)
+		u.onError(err)
 	}
 }
 
-func (l *Ledger) background(on loop.Loop, task func() error) {
-	on.Post(func() { l.guarded(task) })
+func (u *upkeep) background(on loop.Loop, task func() error) {
+	on.Post(func() { u.guarded(task) })
 }
 
 func (l *Ledger) startUpkeep() {
-	start := func(c *chore, on loop.Loop, do func() (bool, error)) {
+	start := func(c *backgroundTask, on loop.Loop, do func() (bool, error)) {
 		c.do = do
 		c.wake = loop.Trigger(on, func() {
-			l.guarded(func() error {
+			l.upkeep.guarded(func() error {
 				more, err := c.once()
 				if more && err == nil {
 					c.wake()
@@ -86,19 +88,19 @@ func (l *Ledger) startUpkeep() {
 			})
 		})
 	}
-	start(&l.upkeep.streams, l.config.Loops.Streams, l.store.Maintain)
+	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.store.Maintain)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
 }
 
-// keepUp wakes the chores, unless the command is a small one of batches: those
-// are many, and a step soon follows. If the chores are far behind it slows the
+// keepUp wakes the background tasks, except for a small command of batches, since
+// those are many and a step soon follows. If the tasks are far behind, it slows the
 // apply loop down to their pace, which bounds memory.
 func (l *Ledger) keepUp(kind byte, size int) error {
 	if kind != batchesCommand || size >= worthWaking {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
-	if err := l.upkeep.streams.catchUp(func() bool { return l.store.UnsealedBytes() > maxUnsealed }); err != nil {
+	if err := l.upkeep.streams.catchUp(func() bool { return l.streams.store.UnsealedBytes() > maxUnsealed }); err != nil {
 		return err
 	}
 	return l.upkeep.keys.catchUp(l.keys.Behind)
@@ -107,8 +109,8 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 // Scrub checks a little old data in the background, so that damage is found
 // while the other replicas still have good copies.
 func (l *Ledger) Scrub() {
-	l.background(l.config.Loops.Snapshots, func() error {
-		if err := l.store.Scrub(); err != nil {
+	l.upkeep.background(l.config.Loops.Snapshots, func() error {
+		if err := l.streams.store.Scrub(); err != nil {
 			return err
 		}
 		if err := l.keys.Scrub(); err != nil {
@@ -119,17 +121,4 @@ func (l *Ledger) Scrub() {
 		somewhere := rand.New(rand.NewPCG(l.upkeep.scrubbed, uint64(at.tip.Position))).Uint64N(uint64(at.tip.Position) + 1)
 		return at.archive.Check(at.tip, entry.Position(somewhere))
 	})
-}
-
-// Closed reports whether Close has been called, which explains a failed read.
-func (l *Ledger) Closed() bool { return l.upkeep.stopped.Load() }
-
-// Bytes is the disk space that the history and the keys take.
-func (l *Ledger) Bytes() (history, keys int64) {
-	at := l.current()
-	history = at.view.Bytes()
-	for _, f := range at.archive.Files(at.tip) {
-		history += f.Size
-	}
-	return history, l.keys.Bytes()
 }

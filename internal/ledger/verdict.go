@@ -8,13 +8,14 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/money"
 )
 
 // ErrStaleVerdict is the error of a batch whose payee was opened after JudgeNames
 // looked. The batch had no effect: judge it again, and propose it again.
 var ErrStaleVerdict = errors.New("a payee was opened while the payment was on its way")
 
-// verdict is the leader's word on whether a row's payee name matches. From
+// verdict is the leader's decision on whether a row's payee name matches. From
 // Format2 on it travels in the command, so that no replica compares names (R13).
 // It follows its batch, and so is no part of any key's fingerprint.
 type verdict struct {
@@ -40,20 +41,6 @@ type namedPayee struct {
 	verdict
 }
 
-// JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
-func (l *Ledger) JudgeNames(p *Proposal) {
-	for i := range p.named {
-		row := &p.named[i]
-		if holder, _, err := l.about(row.payee); err != nil {
-			row.verdict = verdict{kind: payeeNotFound}
-		} else if SameName(row.name, holder) {
-			row.verdict = verdict{namesMatch, xxh3.HashString(holder)}
-		} else {
-			row.verdict = verdict{namesDiffer, xxh3.HashString(holder)}
-		}
-	}
-}
-
 func (p *Proposal) appendVerdicts(dst []byte) []byte {
 	for _, row := range p.named {
 		dst = binary.LittleEndian.AppendUint64(append(dst, byte(max(row.kind, payeeNotFound))), row.holder)
@@ -61,7 +48,7 @@ func (p *Proposal) appendVerdicts(dst []byte) []byte {
 	return dst
 }
 
-func (b *orders) readVerdicts(r *wire.Reader) {
+func (b *loggedBatch) readVerdicts(r *wire.Reader) {
 	for i := range b.rows {
 		if o := &b.rows[i]; o.PayeeName != "" {
 			kind, holder := verdictKind(r.Byte()), r.Fixed(8)
@@ -79,10 +66,10 @@ func (v verdict) isOn(holder string) bool {
 }
 
 // hasStaleVerdict reports whether a payee is open now under a name that the leader didn't see.
-func (l *Ledger) hasStaleVerdict(b *orders) bool {
+func (ba *batchApplier) hasStaleVerdict(b *loggedBatch) bool {
 	for i := 0; b.judged && i < len(b.rows); i++ {
 		if o := &b.rows[i]; o.PayeeName != "" {
-			if payee := l.accounts.known(o.To); payee != nil && !o.verdict.isOn(l.accounts.names[payee.name]) {
+			if payee := ba.accounts.Known(o.To); payee != nil && !o.verdict.isOn(ba.accounts.Name(payee)) {
 				return true
 			}
 		}
@@ -91,7 +78,7 @@ func (l *Ledger) hasStaleVerdict(b *orders) bool {
 }
 
 // checkName gives the reason, if any, to refuse a row whose payee has that holder.
-func (o *order) checkName(holder string) Reason {
+func (o *loggedRequest) checkName(holder string) money.Refusal {
 	switch {
 	case o.PayeeName == holder:
 		return 0
@@ -100,9 +87,23 @@ func (o *order) checkName(holder string) Reason {
 			return 0
 		}
 	case !o.verdict.isOn(holder): // an earlier row of the same batch opened it
-		return UnknownPayee
+		return money.UnknownPayee
 	case o.verdict.kind == namesMatch:
 		return 0
 	}
-	return PayeeNameMismatch
+	return money.PayeeNameMismatch
+}
+
+// JudgeNames reaches the verdicts on a proposal's payee names. It is safe beside Apply.
+func (qs *Queries) JudgeNames(p *Proposal) {
+	for i := range p.named {
+		row := &p.named[i]
+		if holder, _, err := qs.about(row.payee); err != nil {
+			row.verdict = verdict{kind: payeeNotFound}
+		} else if SameName(row.name, holder) {
+			row.verdict = verdict{namesMatch, xxh3.HashString(holder)}
+		} else {
+			row.verdict = verdict{namesDiffer, xxh3.HashString(holder)}
+		}
+	}
 }

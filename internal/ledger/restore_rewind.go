@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -28,38 +29,32 @@ type rewindTo struct {
 // It runs between steps, without the lock, and costs little if it changes nothing.
 // While entries may arrive that sort before the end of the history, it must
 // run before every step that finalizes, or they would be merged out of order.
-func (l *Ledger) rewind(to rewindTo) error {
-	r, err := l.planRewind(to)
+func (rc *recoverer) rewind(to rewindTo) error {
+	r, err := rc.planRewind(to)
 	if err != nil {
 		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.archive, l.tip = r.archive, r.tip
-	l.accounts.unsettle(r.unsettled)
-	for s := range entry.Outpost(l.outposts) {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	rc.streams.archive, rc.streams.tip = r.archive, r.tip
+	rc.accounts.Unsettle(r.unsettled)
+	for s := range entry.Outpost(rc.outposts) {
 		if to.Keep[s] == closing.Uncut {
 			continue
 		}
-		if err := l.store.DiscardParked(s, l.accounts.unpend); err != nil {
+		if err := rc.streams.store.DiscardParked(s, rc.accounts.Unpend); err != nil {
 			return err
 		}
-		if err := l.drop(s, &r.suffixes[s]); err != nil {
+		if err := rc.drop(s, &r.suffixes[s]); err != nil {
 			return err
 		}
 	}
-	l.view = l.store.View()
-	l.state.dropHoldersOf(r.suffixes[l.home].opened)
-	// A peer may have paid an account whose opening is lost. Its number must not go to someone else.
-	ids, _ := l.accounts.Slices()
-	for _, id := range ids {
-		if id.Home() == l.home {
-			l.state.HighestAccount = max(l.state.HighestAccount, id.Number())
-		}
-	}
+	rc.streams.view = rc.streams.store.View()
+	rc.tokens.EndHoldersOf(r.suffixes[rc.home].Opened)
+	rc.accounts.ReserveNamed()
 	if r.work > 0 {
-		l.work += r.work
-		l.startFinalizer() // the last one has read ahead
+		*rc.work += r.work
+		rc.streams.startFinalizer(rc.accounts) // the last one has read ahead
 	}
 	return nil
 }
@@ -75,75 +70,71 @@ type rewinding struct {
 	work      int
 }
 
-// suffix sums up the entries that a stream drops.
+// suffix is the entries of a stream after kept.
 type suffix struct {
-	kept   entry.Number
-	flows  []history.Flow
-	opened []entry.Account
-	// These are for the outpost's own stream. frozen is as the kept entries leave it.
-	deposited entry.Amount
-	frozen    map[entry.Account]bool
+	kept entry.Number
+	money.Dropped
 }
 
-func (l *Ledger) planRewind(to rewindTo) (r rewinding, err error) {
-	r = rewinding{suffixes: make([]suffix, l.outposts), archive: l.archive, tip: l.tip}
-	kept := make([]entry.Number, l.outposts)
-	for s := range entry.Outpost(l.outposts) {
-		if r.suffixes[s], err = l.suffixAfter(s, to.Keep[s]); err != nil {
+func (rc *recoverer) planRewind(to rewindTo) (r rewinding, err error) {
+	r = rewinding{suffixes: make([]suffix, rc.outposts), archive: rc.streams.archive, tip: rc.streams.tip}
+	kept := make([]entry.Number, rc.outposts)
+	for s := range entry.Outpost(rc.outposts) {
+		if r.suffixes[s], err = rc.suffixAfter(s, to.Keep[s]); err != nil {
 			return r, err
 		}
 		kept[s] = r.suffixes[s].kept
-		r.work += int(l.view.Count(s) - kept[s])
+		r.work += int(rc.streams.view.Count(s) - kept[s])
 	}
 	if to.FinalStays {
 		return r, nil
 	}
-	position, err := l.current().soundPosition(kept, to.Latest)
-	if err != nil || position == l.tip.Position {
+	position, err := rc.streams.moment(rc.state.Lineage).soundPosition(kept, to.Latest)
+	if err != nil || position == rc.streams.tip.Position {
 		return r, err
 	}
-	if r.archive, r.tip, err = l.archive.Rewind(l.view, l.tip, position); err != nil {
+	if r.archive, r.tip, err = rc.streams.archive.Rewind(rc.streams.view, rc.streams.tip, position); err != nil {
 		return r, err
 	}
 	var sums history.Flows
-	for s := range entry.Outpost(l.outposts) {
-		if err := l.view.Scan(s, entry.Range{First: r.tip.Counts[s] + 1, Last: l.tip.Counts[s]}, sums.Add); err != nil {
+	for s := range entry.Outpost(rc.outposts) {
+		if err := rc.streams.view.Scan(s, entry.Range{First: r.tip.Counts[s] + 1, Last: rc.streams.tip.Counts[s]}, sums.Add); err != nil {
 			return r, err
 		}
 	}
-	r.unsettled, r.work = sums.Take(), r.work+int(l.tip.Position-position)
-	l.log.Warn("the final history moves back", "from", l.tip.Position, "to", position)
+	r.unsettled, r.work = sums.Take(), r.work+int(rc.streams.tip.Position-position)
+	rc.log.Warn("the final history moves back", "from", rc.streams.tip.Position, "to", position)
 	return r, nil
 }
 
-func (l *Ledger) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, err error) {
-	if x.kept = l.view.Count(s); keep >= x.kept {
+func (rc *recoverer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, err error) {
+	if x.kept = rc.streams.view.Count(s); keep >= x.kept {
 		return x, nil
 	}
-	openings, err := l.view.CountAt(s, entry.OpeningsEnd(l.config.Genesis))
+	openings, err := rc.streams.view.CountAt(s, entry.OpeningsEnd(rc.genesis))
 	if err != nil {
 		return x, err
 	}
-	x.kept, x.frozen = max(keep, openings), map[entry.Account]bool{}
+	x.kept, x.Frozen = max(keep, openings), map[entry.Account]bool{}
 	var sums history.Flows
-	err = l.view.Scan(s, entry.Range{First: x.kept + 1, Last: l.view.Count(s)}, func(entries []entry.Entry) {
+	err = rc.streams.view.Scan(s, entry.Range{First: x.kept + 1, Last: rc.streams.view.Count(s)}, func(entries []entry.Entry) {
 		sums.Add(entries)
 		for i := range entries {
 			switch e := &entries[i]; e.Kind {
 			case entry.Open:
-				x.opened, x.deposited = append(x.opened, e.To), x.deposited+e.Amount
+				x.Opened, x.Deposited = append(x.Opened, e.To), x.Deposited+e.Amount
 			case entry.Deposit:
-				x.deposited += e.Amount
+				x.Deposited += e.Amount
 			case entry.Freeze, entry.Unfreeze:
-				x.frozen[e.From] = false
+				x.Frozen[e.From] = false
 			}
 		}
 	})
-	if x.flows = sums.Take(); err != nil || s != l.home {
+	if x.Flows = sums.Take(); err != nil || s != rc.home {
 		return x, err
 	}
-	for id := range x.frozen {
-		if x.frozen[id], err = frozenAfter(l.view, id, x.kept); err != nil {
+	for id := range x.Frozen {
+		if x.Frozen[id], err = frozenAfter(rc.streams.view, id, x.kept); err != nil {
 			break
 		}
 	}
@@ -200,43 +191,15 @@ func (m moment) soundPosition(kept []entry.Number, latest entry.Stamp) (entry.Po
 }
 
 // drop removes a suffix that is not final, and undoes its effects. It needs the lock.
-func (l *Ledger) drop(s entry.Outpost, x *suffix) error {
-	count := l.view.Count(s)
+func (rc *recoverer) drop(s entry.Outpost, x *suffix) error {
+	count := rc.streams.view.Count(s)
 	if x.kept == count {
 		return nil
 	}
-	l.log.Warn("entries are dropped", "stream", l.config.Names[s], "first", x.kept+1, "last", count)
-	for i := range x.flows {
-		f := &x.flows[i]
-		a := l.accounts.At(f.Account)
-		a.in, a.out = a.in.Minus(f.In), a.out.Minus(f.Out)
-		if s == l.home && f.Account.Home() == l.home {
-			a.available -= f.Net()
-		}
+	rc.log.Warn("entries are dropped", "stream", rc.names[s], "first", x.kept+1, "last", count)
+	rc.accounts.Drop(s, &x.Dropped)
+	if s == rc.home {
+		rc.keys.rewind(x.kept, count)
 	}
-	for _, id := range x.opened {
-		l.accounts.At(id).opened = 0
-	}
-	if s == l.home {
-		for id, frozen := range x.frozen {
-			l.accounts.At(id).frozen = frozen
-		}
-		l.state.Deposited -= x.deposited
-		l.state.Drops = l.state.Drops.with(x.kept, count)
-		l.state.Keyless.rewind(x.kept)
-	}
-	return l.store.Rewind(s, x.kept)
-}
-
-// unsettle undoes settle.
-func (as *accounts) unsettle(flows []history.Flow) {
-	for i := range flows {
-		f := &flows[i]
-		a := as.At(f.Account)
-		a.final -= f.Net()
-		a.in, a.out = a.in.Plus(f.In), a.out.Plus(f.Out)
-		if f.Account.Home() == as.home {
-			a.available -= f.RemoteIn
-		}
-	}
+	return rc.streams.store.Rewind(s, x.kept)
 }

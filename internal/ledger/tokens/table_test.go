@@ -1,4 +1,4 @@
-package ledger
+package tokens
 
 import (
 	"encoding/json"
@@ -17,15 +17,15 @@ import (
 // The table is held to a plain map, which is also how a version 1 snapshot has its tokens.
 func TestTokenTableAgreesWithAMap(t *testing.T) {
 	random, start := rand.New(rand.NewPCG(1, 2)), time.Date(2031, 1, 1, 0, 0, 0, 5, time.UTC)
-	s, model := &state{Tokens: new(tokenTable)}, map[TokenID]Token{}
+	s, model := new(Table), map[ID]Token{}
 	for i := range 20_000 {
-		id, now := TokenID(random.Uint64N(200)<<56|1+random.Uint64N(40)), start.Add(time.Duration(i)*time.Second)
+		id, now := ID(random.Uint64N(200)<<56|1+random.Uint64N(40)), start.Add(time.Duration(i)*time.Second)
 		switch old, known := model[id]; {
 		case i%1000 == 999:
-			s.Tokens.dropExpired(now)
-			maps.DeleteFunc(model, func(_ TokenID, t Token) bool { return !t.Revoked && t.Expires.Before(now) })
+			s.dropExpired(now)
+			maps.DeleteFunc(model, func(_ ID, t Token) bool { return !t.Revoked && t.Expires.Before(now) })
 		case i%5 == 0:
-			s.revoke(id)
+			s.Revoke(id)
 			old.ID, old.Revoked = id, true
 			model[id] = old
 		default:
@@ -33,32 +33,32 @@ func TestTokenTableAgreesWithAMap(t *testing.T) {
 				ID: id, Role: "holder", Account: entry.Account(random.Uint32()), ReadOnly: i%2 == 0, Label: strings.Repeat("水", i%141),
 				Issued: now, Expires: now.Add(time.Duration(random.IntN(3000)) * time.Second), Burst: uint64(i % 3), PerSecond: uint64(i % 7),
 			}
-			if err := s.issue(&issued); err != nil {
+			if err := s.Issue(&issued, false); err != nil {
 				t.Fatal(err)
 			}
 			if !known {
 				model[id] = issued
 			}
 		}
-		if got, found := s.Tokens.get(id); got != model[id] || found != (got.ID != 0) || s.revoked(id) != model[id].Revoked {
+		if got, found := s.Get(id); got != model[id] || found != (got.ID != 0) || s.Revoked(id) != model[id].Revoked {
 			t.Fatalf("step %d: got %+v, want %+v", i, got, model[id])
 		}
 	}
 
-	snapshot := s.Tokens.clone()
-	s.revoke(1 << 63)
-	asMap, fromJSON := map[TokenID]Token{}, new(tokenTable)
+	snapshot := s.Clone()
+	s.Revoke(1 << 63)
+	asMap, fromJSON := map[ID]Token{}, new(Table)
 	text, err := json.Marshal(snapshot)
 	if err = errors.Join(err, json.Unmarshal(text, &asMap), json.Unmarshal(text, fromJSON)); err != nil || !maps.Equal(asMap, model) {
 		t.Fatalf("the JSON is not the map's: %v", err)
 	}
 	ids := slices.Sorted(maps.Keys(model))
-	for name, table := range map[string]*tokenTable{"cloned": snapshot, "from JSON": fromJSON, "from bytes": readTokenTable(&wire.Reader{Rest: snapshot.append(nil)})} {
+	for name, table := range map[string]*Table{"cloned": snapshot, "from JSON": fromJSON, "from bytes": Read(&wire.Reader{Rest: snapshot.Append(nil)})} {
 		if table.count != len(model) || table.bytes != snapshot.bytes {
 			t.Errorf("%s: %d tokens in %d bytes, want %d in %d", name, table.count, table.bytes, len(model), snapshot.bytes)
 		}
 		for _, skip := range []int{0, len(ids) / 2, len(ids) - 1} {
-			if !slices.EqualFunc(slices.Collect(table.after(ids[skip])), ids[skip+1:], func(t Token, id TokenID) bool { return t == model[id] }) {
+			if !slices.EqualFunc(slices.Collect(table.After(ids[skip])), ids[skip+1:], func(t Token, id ID) bool { return t == model[id] }) {
 				t.Errorf("%s: the list after %d tokens differs", name, skip+1)
 			}
 		}
@@ -66,25 +66,26 @@ func TestTokenTableAgreesWithAMap(t *testing.T) {
 }
 
 func TestTokensAreBoundedByBytes(t *testing.T) {
-	s, now := &state{Format: Format2, Tokens: new(tokenTable)}, time.Now()
+	s, now := new(Table), time.Now()
+	limitBytes := true
 	issue := func(at time.Time) error {
-		return s.issue(&Token{ID: TokenID(rand.Uint64()), Label: strings.Repeat("𠀀", entry.MaxMemoRunes), Issued: at, Expires: at.Add(time.Hour)})
+		return s.Issue(&Token{ID: ID(rand.Uint64()), Label: strings.Repeat("𠀀", entry.MaxMemoRunes), Issued: at, Expires: at.Add(time.Hour)}, limitBytes)
 	}
 	for issue(now) == nil {
-		if s.Tokens.bytes > MaxTokenBytes+1000 {
-			t.Fatalf("%d tokens take %d bytes", s.Tokens.count, s.Tokens.bytes)
+		if s.bytes > MaxBytes+1000 {
+			t.Fatalf("%d tokens take %d bytes", s.count, s.bytes)
 		}
 	}
-	if s.Tokens.count < 100_000 {
-		t.Errorf("only %d tokens fit", s.Tokens.count)
+	if s.count < 100_000 {
+		t.Errorf("only %d tokens fit", s.count)
 	}
-	if s.revoke(7); !s.revoked(7) {
+	if s.Revoke(7); !s.Revoked(7) {
 		t.Error("a full table took no revocation")
 	}
-	if s.Format = Format1; issue(now) != nil {
+	if limitBytes = false; issue(now) != nil {
 		t.Error("format 1 has no such bound, and its replicas must agree")
 	}
-	if s.Format = Format2; issue(now.Add(2*time.Hour)) != nil || s.Tokens.count != 2 {
-		t.Errorf("once they have expired, %d are left", s.Tokens.count)
+	if limitBytes = true; issue(now.Add(2*time.Hour)) != nil || s.count != 2 {
+		t.Errorf("once they have expired, %d are left", s.count)
 	}
 }

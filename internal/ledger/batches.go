@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/tokens"
+)
+
+// batchApplier answers batches: it replays a key's first answer (R7), or else has
+// the request authorized (R6), stamped and recorded. Its methods need the lock.
+type batchApplier struct {
+	log      *slog.Logger
+	format   *currentFormat
+	stamps   *order.Stamps
+	accounts *money.Accounts
+	tokens   *tokens.Table
+	keys     *keyIndex
+	own      *ownStream
+	streams  *streams
+	recovery *recoveryState
+	work     *int
+
+	scratch batchScratch
+}
+
+// batchScratch is space that every command of batches uses again.
+type batchScratch struct {
+	batches []loggedBatch
+	rows    []loggedRequest // of all the batches
+	batch   *loggedBatch    // the one being answered
+	answers []Answer
+	// warmed keeps the compiler from dropping the loads in warm.
+	warmed entry.Stamp
+}
+
+// apply answers every request of a command.
+func (ba *batchApplier) apply(batches []loggedBatch, proposals Proposals) error {
+	if err := ba.keys.buildGuards(); err != nil {
+		return err
+	}
+	t := &ba.scratch
+	for i := range batches {
+		t.batch = &batches[i]
+		if err := ba.turnAway(t.batch); err != nil {
+			if proposals != nil {
+				proposals[i].Err = err
+			}
+			continue
+		}
+		if err := ba.answerBatch(t.batch); err != nil {
+			return err
+		}
+		ba.keys.answered(t.answers)
+		*ba.work += requestWork * len(t.batch.rows)
+		if proposals != nil {
+			if err := ba.deliver(proposals[i]); err != nil {
+				return err
+			}
+		}
+	}
+	ba.own.flush()
+	return nil
+}
+
+// turnAway gives the reason, if there is one, why a batch gets no answer at all.
+func (ba *batchApplier) turnAway(b *loggedBatch) error {
+	switch {
+	case ba.tokens.Revoked(b.token):
+		return ErrRevoked
+	case ba.recovery.recovering(), ba.recovery.unfit() && ba.format.get() >= Format2:
+		return ErrHalted
+	case ba.keys.Keyless.Next != 0:
+		return ErrGuarding
+	case ba.hasStaleVerdict(b):
+		return ErrStaleVerdict
+	}
+	return nil
+}
+
+// deliver fills in the rows that Prepare left unanswered.
+func (ba *batchApplier) deliver(p *Proposal) error {
+	t, row := &ba.scratch, 0
+	for i := range p.Receipt.Answers {
+		answer := &p.Receipt.Answers[i]
+		if answer.Outcome != 0 {
+			continue
+		}
+		*answer = t.answers[row]
+		if t.batch.rows[row].Kind == entry.Open && answer.Outcome == Accepted {
+			ba.own.flush()
+			opening, _, err := ba.streams.view.Get(ba.streams.home, answer.Number)
+			if err != nil {
+				return err
+			}
+			answer.Account = opening.To
+		}
+		row++
+	}
+	p.Receipt.FinalPosition, p.Receipt.Lineage = ba.streams.tip.Position, ba.recovery.Lineage
+	return nil
+}
+
+func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
+	t := &ba.scratch
+	t.answers = slices.Grow(t.answers[:0], len(b.rows))[:len(b.rows)]
+	clear(t.answers)
+	guarding := ba.keys.guarding()
+	if b.rowKeys && len(b.rows) > 1 {
+		ba.keys.prefetch(b)
+	}
+	if b.atomic {
+		return ba.answerAtomic(b, t.answers)
+	}
+	for i := range b.rows {
+		if i%warmRows == 0 && len(b.rows) > 1 {
+			ba.warm(b.rows[i:min(i+warmRows, len(b.rows))])
+		}
+		o := &b.rows[i]
+		if t.answers[i], err = ba.keys.recall(&o.key, o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
+			t.answers[i], err = ba.keys.checkDuplicate(&o.Request)
+		}
+		if err != nil {
+			return err
+		}
+		if t.answers[i].Outcome != 0 {
+			continue
+		}
+		if reason := ba.authorize(o); reason != 0 {
+			t.answers[i] = Answer{Outcome: Refused, Reason: reason}
+		} else {
+			t.answers[i] = ba.accept(&o.Request)
+		}
+		ba.keys.record(o.key, o.fields, b.rows[i:i+1], t.answers[i])
+	}
+	return nil
+}
+
+// warmRows is how many rows' accounts are warmed at a time: enough for their cache
+// misses to overlap, and few enough that all are still in the cache when they are used.
+const warmRows = 64
+
+// warm brings the rows' accounts into the processor's cache. In a loop this
+// tight the misses overlap, where authorizing would take them one by one.
+func (ba *batchApplier) warm(rows []loggedRequest) {
+	var sum entry.Stamp
+	for i := range rows {
+		sum += ba.accounts.Warm(rows[i].From) + ba.accounts.Warm(rows[i].To)
+	}
+	ba.scratch.warmed = sum
+}
+
+// authorize gives the reason, if any, why r may not be the stream's next entry.
+func (ba *batchApplier) authorize(r *loggedRequest) Reason {
+	terms := money.Terms{Stamp: ba.stamps.NextStamp(), Numbering: ba.recovery.numbering(), CheckPayee: func(payee *money.Account) money.Refusal {
+		switch {
+		case ba.recovery.mayCut(r.To.Home(), payee.Opened, ba.streams.tip.Stamp):
+			return money.UnknownPayee
+		case r.PayeeName != "":
+			return r.checkName(ba.accounts.Name(payee))
+		}
+		return 0
+	}}
+	return Reason(ba.accounts.Authorize(r.Kind, r.From, r.To, r.Amount, &terms))
+}
+
+// accept answers an authorized request.
+func (ba *batchApplier) accept(r *Request) Answer {
+	e, number := ba.own.append(r)
+	if e.Kind != entry.Payment {
+		ba.log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.token),
+			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
+	}
+	return Answer{Outcome: Accepted, Number: number}
+}

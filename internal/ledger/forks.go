@@ -1,0 +1,64 @@
+package ledger
+
+import "meridian.example/meridian/internal/base/entry"
+
+// fork stops finality. Restoring all the suspects lifts that.
+func (s *recoveryState) fork(why string, suspects ...entry.Outpost) {
+	if s.Fork == "" {
+		s.Fork = why
+	}
+	for _, o := range suspects {
+		if s.format.get() >= Format2 {
+			s.Suspects |= 1 << o
+		}
+	}
+}
+
+func (s *recoveryState) halt(why string) { s.Fork, s.Halted = why, true }
+
+// forkEnding reports whether a fork is blamed only on outposts that the closing under way restores.
+func (s *recoveryState) forkEnding() bool {
+	left := s.Suspects
+	for o, life := range s.Closing.Promised.Lives {
+		if life != 0 {
+			left &^= 1 << o
+		}
+	}
+	return s.Suspects != 0 && left == 0 && !s.Halted
+}
+
+// reportFork applies evidence that the leader found, unless it is out of date. own is the outpost's watermark.
+func (s *recoveryState) reportFork(f *Fork, own entry.Watermark) {
+	held, current := f.PeerHolds, f.Lineage == s.Lineage.ID() && !s.Closing.Recovering
+	if current && (held == nil || held.Count > own.Count || held.Time > own.Time) {
+		s.fork(f.Why, f.Suspects...)
+		s.Halted = s.Halted || f.Own
+	}
+}
+
+// While a stream is being closed, its entries come both from its home's last disk
+// and from late datagrams of the lost life. Those may differ, and the cut settles it.
+// So a conflict only makes the home a suspect, until the closing has been decided.
+
+// blame records a conflict in a stream. It needs the lock.
+func (s *recoveryState) blame(c conflict) {
+	// A recovering outpost may not know yet which others were lost.
+	if s.Closing.Recovering || s.Closing.HasPromised() && s.Closing.Promised.Lives[c.stream] != 0 {
+		s.Suspects |= 1 << c.stream
+		return
+	}
+	s.fork(c.why, c.stream)
+}
+
+// forkIfSuspected raises the fork of a suspect whose stream the closing didn't cut.
+// It must run before anything more becomes final, and needs the lock.
+func (s *recoveryState) forkIfSuspected() {
+	if s.Suspects == 0 || s.Closing.Frozen() {
+		return
+	}
+	for stream := range entry.Outpost(s.outposts) {
+		if s.Suspects&(1<<stream) != 0 {
+			s.fork(s.names[stream] + "'s stream forks: contradictory entries or watermarks arrived during a restore")
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// cameBack notes own entries that peers have given back.
+func (ix *keyIndex) cameBack(first entry.Number, count int) {
+	if ix.format.get() >= Format2 {
+		ix.Keyless.add(first-1, first-1+entry.Number(count))
+	}
+}
+
+// adoptKeyless notes the entries that came back under Format1, which had no guards.
+func (ix *keyIndex) adoptKeyless() {
+	s := ix.recovery
+	for _, r := range s.Restorations {
+		ix.Keyless.add(r.Backup, r.Recovered)
+	}
+	if ix.recovery.recovering() {
+		ix.Keyless.add(s.KeysUpTo, ix.streams.ownCount())
+	}
+}
+
+// guardsDue reports whether buildGuards has work to do.
+func (ix *keyIndex) guardsDue() bool { return ix.Keyless.Next != 0 && !ix.recovery.recovering() }
+
+// buildGuards guards the next entries, if any are due. It needs the lock.
+func (ix *keyIndex) buildGuards() error {
+	k := &ix.Keyless
+	for done := 0; done < guardsPerCommand && ix.guardsDue(); {
+		ranges := rangesUpTo(k.Ranges, k.Next)
+		if len(ranges) == 0 {
+			k.Next = 0
+			break
+		}
+		r := ranges[len(ranges)-1]
+		first := max(r.First, r.Last-(r.Last-1)%block.Size)
+		entries, err := ix.streams.view.Read(ix.home, first)
+		if err != nil {
+			return err
+		}
+		entries = entries[:r.Last-first+1]
+		if err := ix.guard(first, entries); err != nil {
+			return err
+		}
+		ix.stamps.Observe(k.Newest) // the restored clock may be behind, and times of acceptance must never fall
+		done += len(entries)
+		*ix.work += requestWork * len(entries)
+		// No entry was accepted after its stamp, and earlier entries have lower stamps.
+		if k.Next = first - 1; k.Next < k.Ranges[0].First || ix.stamps.Reading.Sub(entry.Time(entries[0].Stamp)) >= DuplicateWindow {
+			k.Next = 0
+		}
+	}
+	return nil
+}
+
+// guard records the guards of consecutive entries, newest first. A guard holds
+// the time of acceptance where a key holds a fingerprint.
+func (ix *keyIndex) guard(first entry.Number, entries []entry.Entry) error {
+	k := &ix.Keyless
+	var records []keys.Record
+	ix.scratch = ix.scratch[:0]
+	for i := len(entries) - 1; i >= 0; i-- {
+		e := &entries[i]
+		k.Newest = max(k.Newest, e.AcceptedAt)
+		for ix.scratch = k.appendGuardKeys(ix.scratch, e); len(records) < len(ix.scratch); {
+			records = append(records, keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(first) + uint64(i)})
+		}
+	}
+	ix.Prefetch(ix.scratch)
+	for i, key := range ix.scratch {
+		if _, found, err := ix.Get(key); err != nil {
+			return err
+		} else if !found {
+			ix.Put(key, records[i])
+		}
+	}
+	return nil
+}
+
+// guardsPerCommand is how many entries one command guards, which takes about as
+// long as a step takes to ingest its pieces. It decides answers, so it is part of the format.
+const guardsPerCommand = 1 << 16

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// keyIndex remembers the first answer to every key (R7), and guards the entries whose keys a restore has lost.
+type keyIndex struct {
+	keyStore
+	keyState
+
+	home     entry.Outpost
+	format   *currentFormat
+	stamps   *order.Stamps
+	streams  *streams
+	recovery *recoveryState
+	work     *int
+	// scratch is space for the keys that are fetched together.
+	scratch []keys.Key
+}
+
+// keyState is what restores have done to the match between keys and entries.
+type keyState struct {
+	// Drops tells which keys have lost their entries.
+	Drops drops `json:",omitempty"`
+	// Keyless tells which entries have lost their keys.
+	Keyless keyless `json:",omitzero"`
+}
+
+// guarding reports whether new requests must be checked against the guards.
+func (ix *keyIndex) guarding() bool { return ix.Keyless.guarding(ix.stamps.Reading) }
+
+// prefetch fetches a batch's keys together, which is faster than one by one.
+func (ix *keyIndex) prefetch(b *loggedBatch) {
+	guarding := ix.guarding() && !b.atomic
+	ix.scratch = ix.scratch[:0]
+	for i := range b.rows {
+		if ix.scratch = append(ix.scratch, b.rows[i].key); guarding {
+			ix.scratch = append(ix.scratch, ix.Keyless.guardKey(&b.rows[i].Request))
+		}
+	}
+	ix.Prefetch(ix.scratch)
+}
+
+// rewind follows a rewind of the own stream from count entries to kept.
+func (k *keyState) rewind(kept, count entry.Number) {
+	k.Drops = k.Drops.with(kept, count)
+	k.Keyless.rewind(kept)
+}
+
+// recall gives the answer that settled the key of some rows, or the zero Answer if it is new.
+// It moves the key past answers whose entries were dropped, ready for record.
+func (ix *keyIndex) recall(key *keys.Key, fields uint64, rows []loggedRequest) (Answer, error) {
+	record, found, err := ix.Drops.find(key, ix.Get)
+	switch {
+	case err != nil || !found:
+		return Answer{}, err
+	case record.Fields != fields:
+		return Answer{Outcome: Invalid, Reason: KeyReused}, nil
+	case record.Code != 0:
+		return ix.replayRefusal(record, rows)
+	}
+	return Answer{Outcome: Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
+}
+
+func (ix *keyIndex) record(key keys.Key, fields uint64, rows []loggedRequest, a Answer) {
+	record := keys.Record{Fields: fields, Code: uint8(a.Reason)}
+	if a.Outcome == Accepted {
+		record.Number = ix.Drops.serial(a.Number)
+	} else {
+		record.Number = ix.newRefusal(a.Number, fields, rows).pack()
+	}
+	ix.Put(key, record)
+}

@@ -1,0 +1,121 @@
+// Package money holds the accounts and the rules for spending from them (R6):
+// which requests are authorized, and when a credit becomes spendable. It does no I/O.
+//
+// It guarantees that an entry which Authorize lets through can never overdraw an
+// account in the final history. A debit counts at once. A credit from the same
+// outpost can be spent at once too (Book), and one from another outpost only when
+// it is final (Settle).
+//
+// The caller must Pend every entry that it learns of, Book every entry of its own
+// stream in order, and Settle entries as they become final. It must do the locking,
+// and must not change an Account itself.
+package money
+
+import (
+	"iter"
+	"strings"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+)
+
+// Account holds running totals, so that a balance costs the same however many
+// entries are pending. It fills one cache line.
+type Account struct {
+	// Available is what can be spent. It is kept for this outpost's own accounts only.
+	Available entry.Amount
+	Final     entry.Amount
+	// In and Out sum the pending entries.
+	In, Out entry.Total
+	// Opened is the stamp of the account's opening, or 0 if that isn't held.
+	Opened entry.Stamp
+	name   uint32
+	Frozen bool
+	// changing means that the account's hash is left out of the sum until the next
+	// call of Hash. Otherwise check holds the low bits of that hash.
+	changing bool
+	check    uint16
+}
+
+// HasMoney reports whether one of the outpost's own accounts has money to spend or on its way.
+func (a *Account) HasMoney() bool { return a.Available != 0 || a.In != entry.Total{} }
+
+// Totals sums up the outpost's own stream. Its fields are part of the stored format.
+type Totals struct {
+	// Deposited is all the money that the outpost has brought into the ledger.
+	Deposited      entry.Amount
+	HighestAccount uint32
+}
+
+// Accounts is every account that a held entry names, at any outpost.
+type Accounts struct {
+	Totals
+	table table.Table[Account]
+	home  entry.Outpost
+	names []string // append-only
+	// sum adds up the hashes of all accounts, except those whose indexes are in changed.
+	sum     uint64
+	changed []int32
+	// namedUpTo saves searching for a free number: an entry has named every number up to it.
+	namedUpTo uint32
+}
+
+// New gives the accounts of the outpost home before its first entry.
+func New(home entry.Outpost) *Accounts { return &Accounts{home: home} }
+
+// Len is the number of accounts.
+func (as *Accounts) Len() int { return as.table.Len() }
+
+// Known gives an account whose opening is held, or nil. The pointer is good until an account is added.
+func (as *Accounts) Known(id entry.Account) *Account {
+	if a := as.table.Find(id); a != nil && a.Opened != 0 {
+		return a
+	}
+	return nil
+}
+
+// Name gives the holder's name of a known account.
+func (as *Accounts) Name(a *Account) string { return as.names[a.name] }
+
+// Open records an account's opening.
+func (as *Accounts) Open(e *entry.Entry) {
+	a := as.change(e.To)
+	a.Opened, a.name = e.Stamp, uint32(len(as.names))
+	as.names = append(as.names, strings.Clone(e.Memo))
+}
+
+// FinalBalances lists the final balances that aren't zero.
+func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) {
+	for id, a := range as.table.All() {
+		if a.Final != 0 && !yield(id, a.Final) {
+			return
+		}
+	}
+}
+
+// Copy is the accounts at one moment. Later changes leave it alone, so it can be read without a lock.
+type Copy struct {
+	all   iter.Seq2[entry.Account, *Account]
+	names []string
+}
+
+// Copy copies the accounts.
+func (as *Accounts) Copy() Copy { return Copy{as.table.Copy(), as.names} }
+
+// OpenBalances lists the final balance of every known account.
+func (c Copy) OpenBalances(yield func(entry.Account, entry.Amount) bool) {
+	for id, a := range c.all {
+		if a.Opened != 0 && !yield(id, a.Final) {
+			return
+		}
+	}
+}
+
+// Warm loads an account into the processor's cache. The caller keeps the result,
+// which stops the compiler from dropping the load.
+func (as *Accounts) Warm(id entry.Account) entry.Stamp {
+	if a := as.table.Find(id); a != nil {
+		return a.Opened
+	}
+	return 0
+}

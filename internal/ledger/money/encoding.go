@@ -1,0 +1,48 @@
+package money
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// EncodedSize estimates the bytes that Append adds.
+func (c Copy) EncodedSize() int { return 48 * len(c.names) }
+
+// Append encodes the accounts for a snapshot, without their Totals. It fails if one is damaged.
+func (c Copy) Append(buf []byte) ([]byte, error) {
+	var previous struct {
+		id     entry.Account
+		opened entry.Stamp
+	}
+	for id, a := range c.all {
+		if err := a.Verify(id); err != nil {
+			return nil, err
+		}
+		buf = wire.Int(wire.Int(buf, int64(id)-int64(previous.id)), a.Opened-previous.opened)
+		buf = wire.Bool(wire.Int(wire.Int(buf, a.Final), a.Available-a.Final), a.Frozen)
+		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.In.Hi), a.In.Lo), a.Out.Hi), a.Out.Lo)
+		if a.Opened != 0 {
+			buf = wire.Bytes(buf, c.names[a.name])
+		}
+		previous.id, previous.opened = id, a.Opened
+	}
+	return buf, nil
+}
+
+// Read adds the accounts that Append wrote, up to the end of r.
+func (as *Accounts) Read(r *wire.Reader) {
+	var id entry.Account
+	var opened entry.Stamp
+	for len(r.Rest) > 0 {
+		id += entry.Account(r.Int())
+		opened += entry.Stamp(r.Int())
+		a := as.change(id)
+		a.Opened, a.Final = opened, entry.Amount(r.Int())
+		a.Available, a.Frozen = a.Final+entry.Amount(r.Int()), r.Bool()
+		a.In, a.Out = entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}
+		if opened != 0 {
+			a.name = uint32(len(as.names))
+			as.names = append(as.names, string(r.Bytes()))
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package money
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// Unpend undoes Pend, for an entry that is discarded before it was ever held.
+func (as *Accounts) Unpend(e *entry.Entry) {
+	if !e.From.None() {
+		as.change(e.From).Out.Sub(e.Amount)
+	}
+	if !e.To.None() {
+		as.change(e.To).In.Sub(e.Amount)
+	}
+}
+
+// Unsettle undoes Settle.
+func (as *Accounts) Unsettle(flows []history.Flow) {
+	for i := range flows {
+		f := &flows[i]
+		a := as.change(f.Account)
+		a.Final -= f.Net()
+		a.In, a.Out = a.In.Plus(f.In), a.Out.Plus(f.Out)
+		if f.Account.Home() == as.home {
+			a.Available -= f.RemoteIn
+		}
+	}
+}
+
+// Dropped sums up the pending entries that a restore drops from the end of a stream (R14).
+type Dropped struct {
+	Flows  []history.Flow
+	Opened []entry.Account
+	// These two count only for the outpost's own stream. Frozen gives each
+	// account's state after the entries that are kept.
+	Deposited entry.Amount
+	Frozen    map[entry.Account]bool
+}
+
+// Drop undoes the effects of dropped entries.
+func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
+	for i := range d.Flows {
+		f := &d.Flows[i]
+		a := as.change(f.Account)
+		a.In, a.Out = a.In.Minus(f.In), a.Out.Minus(f.Out)
+		if stream == as.home && f.Account.Home() == as.home {
+			a.Available -= f.Net()
+		}
+	}
+	for _, id := range d.Opened {
+		as.change(id).Opened = 0
+	}
+	if stream == as.home {
+		for id, frozen := range d.Frozen {
+			as.change(id).Frozen = frozen
+		}
+		as.Deposited -= d.Deposited
+	}
+}
+
+// ReserveNamed moves automatic numbering past every own account that an entry has
+// named. A peer may have paid an account whose opening is lost, and its number must not go to someone else.
+func (as *Accounts) ReserveNamed() {
+	ids, _ := as.table.Slices()
+	for _, id := range ids {
+		if id.Home() == as.home {
+			as.HighestAccount = max(as.HighestAccount, id.Number())
+		}
+	}
+}
+
+// PaidButNotOpen lists, in order, the outpost's own accounts that have money and no opening.
+func (as *Accounts) PaidButNotOpen() (paid []entry.Account) {
+	for id, a := range as.table.All() {
+		if id.Home() == as.home && a.Opened == 0 && a.HasMoney() {
+			paid = append(paid, id)
+		}
+	}
+	slices.Sort(paid) // the table's order differs between replicas
+	return paid
+}

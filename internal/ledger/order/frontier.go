@@ -1,0 +1,25 @@
+package order
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Usable gives each stream's usable watermark, at the outpost home.
+func (s *State) Usable(home entry.Outpost) []entry.Stamp {
+	usable := make([]entry.Stamp, len(s.Heard))
+	for i, h := range s.Heard {
+		usable[i] = h.Usable
+	}
+	usable[home] = s.Watermark
+	return usable
+}
+
+// Frontier gives the lowest usable watermark, and whose it is. Entries at or below
+// it are final. Every outpost counts, however long it has been silent (R3).
+func (s *State) Frontier(home entry.Outpost) (entry.Stamp, entry.Outpost) {
+	usable := s.Usable(home)
+	lowest := slices.Min(usable)
+	return lowest, entry.Outpost(slices.Index(usable, lowest))
+}

@@ -1,0 +1,100 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Limits on what operators may ask for.
+const (
+	// MaxPromise caps how far ahead a promise reaches, as it can't be taken back.
+	MaxPromise = 30 * 24 * time.Hour
+	// MaxPlans caps the plans that are not yet over.
+	MaxPlans = 16
+)
+
+// Schedule is the planned conjunctions that are not over.
+type Schedule struct {
+	Plans []Plan
+	// PlansMade counts every plan so far, and gives the next its ID.
+	PlansMade uint64
+}
+
+// Plan is a planned conjunction of this outpost.
+type Plan struct {
+	ID         uint64     // given by the ledger
+	Start, End entry.Time // the blackout
+	PromiseAt  entry.Time // when the promise is made: a little before Start
+	Until      entry.Time // what is promised: a little after End
+	Promised   bool
+}
+
+// Repeats reports whether p asks for just what other does. The same blackout
+// with a longer drain is a plan of its own, which is how a promise is extended.
+func (p Plan) Repeats(other Plan) bool {
+	p.ID, p.Promised = other.ID, other.Promised
+	return p == other
+}
+
+// AddPlan schedules a conjunction. Repeating a plan changes nothing.
+func (s *State) AddPlan(p Plan) error {
+	switch {
+	case p.PromiseAt > p.Start || p.Start >= p.End || p.End > p.Until:
+		return errors.New("a blackout needs a positive length, and its notice and drain can't be negative")
+	case p.End <= s.Reading:
+		return fmt.Errorf("that blackout is over: it is now %s", s.Reading.UTC().Format(time.RFC3339))
+	case p.Until > max(p.PromiseAt, s.Reading).Add(MaxPromise):
+		return errors.New("a promise can't be taken back, so it may reach at most 30 days ahead, notice and drain included")
+	}
+	if slices.ContainsFunc(s.Plans, p.Repeats) {
+		return nil
+	}
+	if len(s.Plans) >= MaxPlans {
+		return fmt.Errorf("this outpost has %d plans already", MaxPlans)
+	}
+	s.PlansMade++
+	p.ID, p.Promised = s.PlansMade, false
+	s.Plans = append(slices.Clone(s.Plans), p)
+	return nil
+}
+
+// CancelPlan removes a plan whose promise has not been made.
+func (s *State) CancelPlan(id uint64) error {
+	i := slices.IndexFunc(s.Plans, func(p Plan) bool { return p.ID == id })
+	switch {
+	case id > s.PlansMade:
+		return fmt.Errorf("there is no plan %d", id)
+	case i < 0:
+		return nil
+	case s.Plans[i].Promised:
+		return fmt.Errorf("the promise of plan %d is out and can't be taken back; it ends at %s", id, s.Plans[i].Until.UTC().Format(time.RFC3339))
+	}
+	s.Plans = slices.Delete(slices.Clone(s.Plans), i, i+1)
+	return nil
+}
+
+// keepPlans makes the promises that are due and forgets the plans that are over.
+func (s *State) keepPlans(count entry.Number) {
+	over := func(p Plan) bool { return p.Until <= s.Reading }
+	due := func(p Plan) bool { return !p.Promised && p.PromiseAt <= s.Reading }
+	if !slices.ContainsFunc(s.Plans, over) && !slices.ContainsFunc(s.Plans, due) {
+		return
+	}
+	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), over)
+	for i, p := range s.Plans {
+		if due(p) {
+			s.Plans[i].Promised = true
+			s.Cover(entry.Stamp(p.Until))
+			s.Promise = entry.Watermark{Count: count, Time: s.Watermark}
+		}
+	}
+}
+
+// ForgetUnpromised drops the plans whose promises have not been made.
+func (s *Schedule) ForgetUnpromised() {
+	s.Plans = slices.DeleteFunc(slices.Clone(s.Plans), func(p Plan) bool { return !p.Promised })
+}

@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"sync/atomic"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+)
+
+// ownStream extends the outpost's own stream. Its methods need the lock.
+type ownStream struct {
+	stamps   *order.Stamps
+	accounts *money.Accounts
+	streams  *streams
+	recovery *recoveryState
+
+	// unflushed holds the entries of the current command that are not yet in the store.
+	unflushed []entry.Entry
+	// unpublished means that there are entries which the Summary doesn't show yet.
+	unpublished atomic.Bool
+}
+
+// append stamps an authorized request and makes it the next entry, whose number it gives too.
+func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
+	own.unflushed = append(own.unflushed, entry.Entry{
+		Stamp: own.stamps.NextStamp(), AcceptedAt: own.stamps.Reading,
+		Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo,
+	})
+	e := &own.unflushed[len(own.unflushed)-1]
+	if e.Kind == entry.Open && e.To.None() {
+		e.To = own.accounts.NextAccount(own.recovery.numbering())
+	}
+	own.accounts.Pend(e)
+	own.book(e)
+	return e, own.streams.ownCount() + entry.Number(len(own.unflushed))
+}
+
+// book gives an entry its effect at home, whether it is new or has come back from a peer.
+func (own *ownStream) book(e *entry.Entry) {
+	own.stamps.Cover(e.Stamp)
+	own.accounts.Book(e)
+	if e.Kind == entry.Open {
+		own.recovery.noteReopened(e)
+	}
+}
+
+// flush hands the new entries to the store.
+func (own *ownStream) flush() {
+	if ss := own.streams; len(own.unflushed) > 0 {
+		ss.store.Append(ss.home, own.unflushed)
+		ss.view = ss.view.Extend(ss.home)
+		own.unpublished.Store(true)
+		own.unflushed = own.unflushed[:0]
+	}
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// Queries answers reads. They are safe beside Apply, and change nothing. Most hold
+// the read lock just long enough to take a moment, and then work from that.
+type Queries struct {
+	membership
+	mu      *sync.RWMutex
+	format  *currentFormat
+	summary *atomic.Pointer[Summary]
+	closed  *atomic.Bool
+
+	order    *order.State
+	accounts *money.Accounts
+	tokens   *tokens.Table
+	keys     *keyIndex
+	streams  *streams
+	recovery *recoveryState
+}
+
+// moment is one consistent state, which a read can use without a lock.
+type moment struct {
+	home    entry.Outpost
+	view    *streamstore.View
+	tip     history.Tip
+	archive *history.Archive
+	lineage closing.Lineage
+}
+
+// Closed reports whether the ledger has been closed, which explains a failed read.
+func (qs *Queries) Closed() bool { return qs.closed.Load() }
+
+// Summary gives the state as of the last of those commands. It takes no lock.
+func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
+
+// moment needs the lock.
+func (qs *Queries) moment() moment { return qs.streams.moment(qs.recovery.Lineage) }
+
+func (qs *Queries) current() moment {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return qs.moment()
+}
+
+// Serves reports whether reads and payments may be answered.
+func (qs *Queries) Serves() bool {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return !qs.recovery.unfit()
+}
+
+// FinalPosition is the length of the final history.
+func (qs *Queries) FinalPosition() entry.Position { return qs.current().tip.Position }
+
+// Lead is how far ahead of its clock this outpost stamps.
+func (qs *Queries) Lead() time.Duration {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return qs.order.Lead
+}
+
+// Plans lists this outpost's planned conjunctions that are not over.
+func (qs *Queries) Plans() []Plan {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return qs.order.Plans
+}
+
+// Bytes is the disk space that the history and the keys take.
+func (qs *Queries) Bytes() (history, keys int64) {
+	at := qs.current()
+	history = at.view.Bytes()
+	for _, f := range at.archive.Files(at.tip) {
+		history += f.Size
+	}
+	return history, qs.keys.Bytes()
+}
+
+// Rehearse is history.Rehearse from the end of the final history. It may take as long as making those entries final.
+func (qs *Queries) Rehearse(counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
+	qs.mu.RLock()
+	at, accounts := qs.moment(), qs.accounts.Copy()
+	qs.mu.RUnlock()
+	judged := make([]entry.Number, qs.outposts)
+	if n := len(at.lineage); n > 0 {
+		for s, need := range at.lineage[n-1].Needs {
+			judged[s] = need.Count
+		}
+	}
+	return history.Rehearse(at.view, at.tip.Point, accounts.OpenBalances, counts, judged, lost)
+}

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/order"
+)
+
+// recoveryState is the replicated state of forks, restores and closings (R5, R14).
+// The other parts ask it whether the outpost may serve, and the recoverer moves it on.
+type recoveryState struct {
+	membership
+	format *currentFormat
+
+	// Fork stops finalization (R5), until the outposts at fault have been restored.
+	Fork string
+	// Halted means that the outpost must not extend its own stream.
+	Halted bool
+	// Lineage is the closings that this outpost knows to be decided.
+	Lineage closing.Lineage `json:",omitempty"`
+	lifeState
+	// V1Restores holds each stream's latest restore by format 1, or is nil if none is known.
+	V1Restores []V1Restore `json:"Eras,omitempty"`
+	// KeysUpTo is the length of the own stream in the backup last restored.
+	KeysUpTo     entry.Number  `json:",omitempty"`
+	Restorations []Restoration `json:",omitempty"`
+	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
+	Reopened []entry.Account `json:",omitempty"`
+}
+
+// lifeState is the part of the recovery state that a restore starts afresh.
+type lifeState struct {
+	Closing closing.State `json:",omitzero"`
+	// Rank orders this outpost's lives for its peers. It decides nothing but whose reports they read.
+	Rank uint64 `json:",omitempty"`
+	// Pinned is the frontier at which finality stopped, while Closing is frozen.
+	Pinned entry.Stamp `json:",omitempty"`
+	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
+	Shown entry.Stamp `json:",omitempty"`
+	// Unchecked is by stream: the entries from the backup that no outpost with a
+	// better claim to the stream has confirmed yet. Doubts counts the times that one has contradicted them.
+	Unchecked []entry.Number `json:",omitempty"`
+	Doubts    int            `json:",omitempty"`
+	// Suspects has a bit for each outpost that is blamed for a fork.
+	Suspects uint64 `json:",omitempty"`
+	// TokenLife is the Life of the latest restore.
+	TokenLife entry.Incarnation `json:",omitempty"`
+	// SkippedTo is the highest account number that a lost opening is taken to have had.
+	SkippedTo uint32 `json:",omitempty"`
+}
+
+// recovering reports whether the outpost is waiting for its peers to send its
+// own stream back. It adds nothing to the stream meanwhile.
+func (s *recoveryState) recovering() bool {
+	return s.Closing.Recovering || s.format.get() == Format1 && s.v1Restore(s.home).recovering()
+}
+
+// unfit reports whether an answer from this outpost could leave out what it has acknowledged or shown.
+func (s *recoveryState) unfit() bool { return s.recovering() || s.Shown != 0 || s.Halted }
+
+func (s *recoveryState) rank() uint64 { return max(s.Rank, s.v1Restore(s.home).ID) }
+
+// frontier is the order's frontier, except that a closing holds it still.
+func (s *recoveryState) frontier(o *order.State) (entry.Stamp, entry.Outpost) {
+	lowest, by := o.Frontier(s.home)
+	if s.Closing.Frozen() {
+		return s.Pinned, by
+	}
+	return lowest, by
+}
+
+// mayCut reports whether the closing under way may drop a stream's entry, given the last final stamp.
+func (s *recoveryState) mayCut(stream entry.Outpost, stamp, final entry.Stamp) bool {
+	return s.Closing.HasPromised() && s.Closing.Promised.Lives[stream] != 0 && stamp > max(s.Pinned, final)
+}
+
+func (s *recoveryState) unchecked(stream entry.Outpost) entry.Number {
+	if s.Unchecked == nil {
+		return 0
+	}
+	return s.Unchecked[stream]
+}
+
+func (s *recoveryState) setUnchecked(stream entry.Outpost, count entry.Number) {
+	if s.unchecked(stream) != count {
+		s.Unchecked = slices.Clone(s.Unchecked)
+		s.Unchecked[stream] = count
+	}
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/tokens"
+)
+
+// ErrHalted is the error of a call at an outpost whose state can't be trusted yet, or any longer.
+var ErrHalted = errors.New("this outpost is recovering from a backup, or has found a fork; see the alarms in `meridian status`")
+
+// Restore is the first command of an outpost that was restored, from a backup or from the genesis.
+type Restore struct {
+	// Life is random, and not 0. It names the incarnation that the outpost will open.
+	Life entry.Incarnation `json:",omitempty"`
+	// Rank should exceed that of every earlier restore. If a peer knows better, the leader raises it.
+	Rank uint64 `json:",omitempty"`
+	// KeepTokens leaves the backup's tokens working. The operator vouches that Revoke is complete.
+	KeepTokens bool `json:",omitempty"`
+	// Revoke lists tokens that were revoked after the backup was made.
+	Revoke []TokenID `json:",omitempty"`
+	// V1ID is set in place of Life by format 1.
+	V1ID uint64 `json:"Era,omitempty"`
+}
+
+// Restoration is what one restore cost this outpost.
+type Restoration struct {
+	// Ended is the outpost's clock when it learned of the cut.
+	Ended entry.Time
+	// Entries after Backup, up to Recovered, came back from peers without their keys.
+	Backup, Recovered entry.Number
+	// Entries after Recovered, up to Issued, are known to have been acknowledged
+	// and are lost. So are any later ones, of which no peer had heard.
+	Issued entry.Number
+}
+
+// recoverer applies restores and the moves of a closing (R14). It is the only part
+// that takes entries back, so it reaches into most of the others. It runs between
+// steps, and takes the lock only around the changes that readers could see.
+type recoverer struct {
+	membership
+	mu     *sync.RWMutex
+	log    *slog.Logger
+	format *currentFormat
+	state  *recoveryState
+
+	order    *order.State
+	accounts *money.Accounts
+	tokens   *tokens.Table
+	keys     *keyIndex
+	own      *ownStream
+	streams  *streams
+	work     *int
+}
+
+func (rc *recoverer) restore(r *Restore) error {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	s := rc.state
+	for stream := range entry.Outpost(rc.outposts) { // peers send again whatever is sound
+		if err := rc.streams.store.DiscardParked(stream, rc.accounts.Unpend); err != nil {
+			return err
+		}
+	}
+	rc.streams.view = rc.streams.store.View()
+	if !rc.state.recovering() { // a backup made during a recovery lacks the same keys as the one before
+		s.KeysUpTo = rc.streams.ownCount()
+	}
+	// A plan may have been cancelled since, and its promise could not be taken back.
+	rc.order.ForgetUnpromised()
+	rc.streams.linkCursor = nil
+	for _, id := range r.Revoke {
+		rc.tokens.Revoke(id)
+	}
+	if r.Life == 0 {
+		s.beginV1Restore(r.V1ID)
+		return nil
+	}
+	rc.beginLife(r.Life, r.Rank)
+	s.TokenLife = r.Life
+	rc.tokens.SetLife(r.Life)
+	if !r.KeepTokens {
+		rc.tokens.EndAllButAdmin()
+	}
+	return nil
+}
+
+// beginLife forgets every promise and watermark of the life that the state comes from. It needs the lock.
+func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
+	s := rc.state
+	// Two restores at one instant must not have one rank.
+	rank = max(rank, rc.state.rank()+1) + uint64(life)%(1<<20)
+	s.lifeState = lifeState{Closing: closing.State{Life: life, Recovering: true}, Rank: rank}
+	for stream := range entry.Outpost(rc.outposts) {
+		s.Unchecked = append(s.Unchecked, rc.streams.view.Count(stream))
+	}
+	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
+}

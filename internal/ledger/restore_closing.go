@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
+)
+
+// move applies a step of the closing protocol, unless it is out of date.
+func (rc *recoverer) move(m *closing.Move) error {
+	s := rc.state
+	switch {
+	case s.Halted || !s.Closing.Allows(m, s.Lineage):
+		return nil
+	case m.Learn != nil:
+		return rc.learn(m.Learn)
+	case m.Doubt != nil:
+		held, same, err := m.Doubt.Compare(rc.streams.view)
+		if err != nil || !held || same {
+			return err
+		}
+		return rc.doubt(m.Doubt.Stream, m.Doubt.Count)
+	case m.Forget != 0:
+		return rc.forget(m.Forget, m.Shared)
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	switch {
+	case m.Promise != nil:
+		s.Pinned, _ = s.frontier(rc.order)
+		s.Closing.Promised = *m.Promise
+		s.Closing.AtPromise = entry.Watermark{Count: rc.streams.ownCount(), Time: rc.order.Watermark}
+	case m.Accept != nil:
+		s.Closing.Accepted = m.Accept
+	case m.Superseded:
+		s.halt(superseded)
+	case m.Missed != 0:
+		s.halt("the other outposts have been through a restore that this one knows nothing of, so its disks are from the past")
+	}
+	for _, stream := range m.Trust {
+		s.setUnchecked(stream, 0)
+	}
+	s.Rank = max(s.Rank, m.Rank)
+	return nil
+}
+
+const superseded = "another copy of this outpost has been restored, so this one must not go on"
+
+// learn gives effect to the next closing. A survivor is an outpost that is not being restored.
+func (rc *recoverer) learn(c *closing.Closing) error {
+	s := rc.state
+	keep, floor, survivor := rc.uncut(), history.Endless, !s.Closing.Recovering
+	for _, cut := range c.Cuts {
+		keep[cut.Stream], floor = cut.Count, min(floor, cut.Floor)
+		if survivor && (cut.Stream == rc.home || cut.Count < rc.streams.tip.Counts[cut.Stream]) {
+			rc.mu.Lock()
+			defer rc.mu.Unlock()
+			s.halt(superseded) // a live outpost's answer would have kept either from happening
+			return nil
+		}
+	}
+	// A backup may have made entries final on a watermark that nobody else heard.
+	if err := rc.rewind(rewindTo{Keep: keep, Latest: floor, FinalStays: survivor}); err != nil {
+		return err
+	}
+	sound, err := rc.streams.moment(rc.state.Lineage).soundPosition(rc.streams.counts(), history.Endless)
+	if err != nil {
+		return err
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	rc.order.Heard = slices.Clone(rc.order.Heard)
+	for _, cut := range c.Cuts {
+		rc.order.Heard[cut.Stream] = order.Heard{Usable: cut.Floor}
+		if rc.streams.view.Count(cut.Stream) < cut.Count {
+			rc.order.Heard[cut.Stream] = order.Heard{Waiting: []entry.Watermark{{Count: cut.Count, Time: cut.Floor}}}
+		}
+		s.setUnchecked(cut.Stream, min(s.unchecked(cut.Stream), cut.Count))
+		s.Suspects &^= 1 << cut.Stream
+	}
+	if s.Suspects == 0 && sound == rc.streams.tip.Position {
+		s.Fork = "" // any other cause raises it again
+	}
+	if cut, ok := c.Cut(rc.home); ok {
+		if err := rc.closeOwn(cut); err != nil {
+			return err
+		}
+	}
+	if s.Closing.Opens(c, rc.home) {
+		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
+		rc.reopenUnclaimed()
+		s.skipLostNumbers(rc.accounts.HighestAccount)
+	}
+	s.Closing.Learn(c, rc.home)
+	s.Lineage, s.Pinned, rc.streams.linkCursor = append(slices.Clone(s.Lineage), *c), 0, nil
+	return nil
+}
+
+// closeOwn ends an incarnation of the outpost's own stream. It needs the lock.
+func (rc *recoverer) closeOwn(cut closing.Cut) error {
+	s := rc.state
+	rc.order.Heard[rc.home] = order.Heard{}
+	rc.order.Cover(cut.Floor)
+	rc.order.Promise = entry.Watermark{}
+	s.KeysUpTo = min(s.KeysUpTo, cut.Count)
+	last, _, err := rc.streams.view.Get(rc.home, cut.Count)
+	rc.order.Observe(last.AcceptedAt) // times of acceptance never fall within a stream
+	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
+	s.Restorations = append(slices.Clone(s.Restorations), r)
+	rc.log.Warn("an incarnation of this outpost has been closed", "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)
+	return err
+}
+
+// heard raises a count and a time to the highest that a stream's watermarks and its pieces behind gaps have told of.
+func (rc *recoverer) heard(stream entry.Outpost, least entry.Watermark) entry.Watermark {
+	heard := rc.order.Heard[stream].Highest()
+	heard.Count, heard.Time = max(heard.Count, least.Count), max(heard.Time, least.Time)
+	for _, r := range rc.streams.view.Ahead(stream) {
+		heard.Count = max(heard.Count, r.Last)
+	}
+	return heard
+}
+
+// answer is this outpost's part in a closing.
+func (rc *recoverer) answer() closing.Answer {
+	s := rc.state
+	a := closing.Answer{
+		State: s.Closing, Halted: s.Halted,
+		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
+	}
+	if !a.HasPromised() {
+		return a
+	}
+	a.Final, a.FinalStamp = rc.streams.tip.Counts, rc.streams.tip.Stamp
+	for stream := range entry.Outpost(rc.outposts) {
+		heard := rc.heard(stream, entry.Watermark{Count: rc.streams.view.Count(stream)})
+		if stream == rc.home {
+			heard.Time = rc.order.Watermark
+		}
+		relied := cmp.Or(rc.order.Heard[stream].Broken, entry.Watermark{Count: rc.streams.view.Count(stream), Time: rc.order.Heard[stream].Usable})
+		a.Heard, a.Relied = append(a.Heard, heard), append(a.Relied, relied)
+	}
+	return a
+}

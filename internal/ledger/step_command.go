@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// StreamWatermark is a watermark heard of a stream.
+type StreamWatermark struct {
+	Stream entry.Outpost
+	entry.Watermark
+}
+
+// Step is a tick of the clock, with whatever the links have brought.
+type Step struct {
+	// Limit bounds the entries that the step takes in. It may make half as many
+	// again final, so that the merge keeps up and finds them still decoded. It
+	// is in the log so that replicas of different releases agree on it.
+	Limit    int
+	FileLead time.Duration
+	// LinkCursor replaces the stored hint, unless it is empty.
+	LinkCursor []byte
+	Watermarks []StreamWatermark
+	Pieces     []block.Piece
+
+	// The rest is carried from Format2 on.
+
+	// Lineage names the closings that the leader knew of when it gathered the step (R14).
+	Lineage uint64
+}
+
+// Command encodes s. Its tag is a func(error), called with nil once it is applied.
+func (s *Step) Command(format Format, reading entry.Time) []byte {
+	size := len(s.LinkCursor) + 24*len(s.Watermarks)
+	for _, p := range s.Pieces {
+		size += len(p.Data) + 40
+	}
+	return s.append(header(format, stepCommand, reading, size+64), format)
+}
+
+func (s *Step) append(buf []byte, format Format) []byte {
+	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
+	if format >= Format2 {
+		buf = wire.Uint(buf, s.Lineage)
+	}
+	buf = wire.Uint(buf, len(s.Watermarks))
+	for _, m := range s.Watermarks {
+		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
+	}
+	for _, p := range s.Pieces {
+		buf = p.Append(buf)
+	}
+	return buf
+}
+
+func readStep(body []byte, format Format, outposts int) (*Step, error) {
+	r := wire.Reader{Rest: body}
+	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
+	if format >= Format2 {
+		s.Lineage = r.Uint()
+	}
+	for range r.Count() {
+		stream := entry.Outpost(r.Below(uint64(outposts)))
+		s.Watermarks = append(s.Watermarks, StreamWatermark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})
+	}
+	for len(r.Rest) > 0 {
+		piece, rest, err := block.ReadPiece(r.Rest)
+		if err != nil {
+			return nil, err
+		}
+		s.Pieces, r.Rest = append(s.Pieces, piece), rest
+	}
+	return s, r.Err()
+}

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// streams is the entries that the outpost holds, and the final history that it has made of them.
+type streams struct {
+	membership
+	parallel func(n int, f func(i int))
+
+	store *streamstore.Store
+	// view and tip are what readers see. The store and the finalizer run ahead of them during a step.
+	view      *streamstore.View
+	tip       history.Tip
+	archive   *history.Archive
+	finalizer *history.Finalizer
+	// linkCursor is the links' hint of how far they have sent.
+	linkCursor []byte
+	unreadable []streamstore.Unreadable
+}
+
+// counts gives the length of each stream.
+func (ss *streams) counts() (counts []entry.Number) {
+	for stream := range entry.Outpost(ss.outposts) {
+		counts = append(counts, ss.view.Count(stream))
+	}
+	return counts
+}
+
+// ownCount is the length of the outpost's own stream.
+func (ss *streams) ownCount() entry.Number { return ss.view.Count(ss.home) }
+
+// moment needs the lock, except on the apply loop.
+func (ss *streams) moment(lineage closing.Lineage) moment {
+	return moment{ss.home, ss.view, ss.tip, ss.archive, lineage}
+}
+
+// startFinalizer begins again at the tip, and forgets whatever the last finalizer had read ahead.
+func (ss *streams) startFinalizer(accounts *money.Accounts) {
+	ss.finalizer = history.NewFinalizer(ss.archive, ss.tip, accounts.FinalBalances, ss.parallel)
+}

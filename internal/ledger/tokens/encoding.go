@@ -1,0 +1,133 @@
+package tokens
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// record is an encoded token: 8 bytes of id, a byte of flags, and then the other fields behind their length.
+type record []byte
+
+const (
+	tokenHeader   = 9
+	tokenRevoked  = 1 << 0
+	tokenReadOnly = 1 << 1
+)
+
+func encodeToken(t *Token) record {
+	var flags byte
+	if t.Revoked {
+		flags |= tokenRevoked
+	}
+	if t.ReadOnly {
+		flags |= tokenReadOnly
+	}
+	var fields []byte
+	for _, at := range [...]time.Time{t.Expires, t.Issued} {
+		fields = wire.Uint(wire.Int(fields, at.Unix()), at.Nanosecond())
+	}
+	fields = wire.Uint(wire.Uint(wire.Uint(fields, t.Account), t.Burst), t.PerSecond)
+	fields = wire.Bytes(wire.Bytes(fields, t.Role), t.Label)
+	return wire.Bytes(append(binary.LittleEndian.AppendUint64(nil, uint64(t.ID)), flags), fields)
+}
+
+// cutToken takes the first record off data. It gives nil if there is no whole one.
+func cutToken(data []byte) (_ record, rest []byte) {
+	if len(data) <= tokenHeader {
+		return nil, data
+	}
+	size, n := binary.Uvarint(data[tokenHeader:])
+	if n <= 0 || size > uint64(len(data)-tokenHeader-n) {
+		return nil, data
+	}
+	end := tokenHeader + n + int(size)
+	return data[:end], data[end:]
+}
+
+func (r record) id() ID { return ID(binary.LittleEndian.Uint64(r)) }
+
+func (r record) revoked() bool { return r[8]&tokenRevoked != 0 }
+
+func (r record) fields() wire.Reader {
+	outer := wire.Reader{Rest: r[tokenHeader:]}
+	return wire.Reader{Rest: outer.Bytes()}
+}
+
+func readTime(in *wire.Reader) time.Time { return time.Unix(in.Int(), int64(in.Uint())).UTC() }
+
+func (r record) expires() time.Time {
+	in := r.fields()
+	return readTime(&in)
+}
+
+func (r record) decode() Token {
+	in := r.fields()
+	return Token{
+		ID: r.id(), Revoked: r.revoked(), ReadOnly: r[8]&tokenReadOnly != 0, Expires: readTime(&in), Issued: readTime(&in),
+		Account: entry.Account(in.Uint()), Burst: in.Uint(), PerSecond: in.Uint(), Role: string(in.Bytes()), Label: string(in.Bytes()),
+	}
+}
+
+// Append writes every record, in order of id, behind their total length.
+func (ts *Table) Append(dst []byte) []byte {
+	dst = wire.Uint(dst, ts.bytes)
+	for i := range ts.buckets {
+		dst = append(dst, ts.buckets[i].Load().data()...)
+	}
+	return dst
+}
+
+// Read reads what Append wrote, and keeps no reference to it.
+func Read(in *wire.Reader) *Table {
+	ts := new(Table)
+	for data := in.Bytes(); len(data) > 0; {
+		first, _ := cutToken(data)
+		if first == nil {
+			in.Fail()
+			break
+		}
+		size := 0
+		for r, rest := cutToken(data); r != nil && ts.bucket(r.id()) == ts.bucket(first.id()); r, rest = cutToken(rest) {
+			size += len(r)
+		}
+		ts.replace(ts.bucket(first.id()), slices.Clone(data[:size]))
+		data = data[size:]
+	}
+	return ts
+}
+
+// MarshalJSON gives the form that a version 1 snapshot has: an object of tokens by id.
+func (ts *Table) MarshalJSON() ([]byte, error) {
+	out := []byte{'{'}
+	for i := range ts.buckets {
+		for r := range ts.buckets[i].Load().all {
+			text, err := json.Marshal(r.decode())
+			if err != nil {
+				return nil, err
+			}
+			if len(out) > 1 {
+				out = append(out, ',')
+			}
+			out = append(append(strconv.AppendUint(append(out, '"'), uint64(r.id()), 10), `":`...), text...)
+		}
+	}
+	return append(out, '}'), nil
+}
+
+// UnmarshalJSON undoes MarshalJSON.
+func (ts *Table) UnmarshalJSON(text []byte) error {
+	var tokens map[ID]*Token
+	err := json.Unmarshal(text, &tokens)
+	for _, t := range tokens {
+		if t != nil {
+			ts.put(t)
+		}
+	}
+	return err
+}

@@ -1,0 +1,59 @@
+package tokens
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// A signed token outlives the disks, but its revocation and its account may not.
+// So a token from before a restore works only while it has a record that isn't
+// revoked, and a restore leaves such records only if the operator asks it to.
+
+// Life names the latest restore, or is 0 if there was none.
+func (ts *Table) Life() entry.Incarnation { return entry.Incarnation(ts.life.Load()) }
+
+// SetLife records a restore.
+func (ts *Table) SetLife(life entry.Incarnation) { ts.life.Store(uint64(life)) }
+
+// EndedByRestore reports whether a token that was issued in the given life has lost its record since.
+func (ts *Table) EndedByRestore(id ID, issuedIn entry.Incarnation) bool {
+	if life := ts.Life(); life == 0 || life == issuedIn {
+		return false // a replica that lags may not have the record yet
+	}
+	return ts.find(id) == nil
+}
+
+// EndAllButAdmin ends every token except the first administrator's.
+func (ts *Table) EndAllButAdmin() {
+	// Holders' tokens are dropped, because they are many and a revoked record stays for ever.
+	ts.dropHolders(func(entry.Account) bool { return true })
+	for t := range ts.After(0) {
+		if !t.Revoked && t.Label != token.AdminLabel {
+			ts.Revoke(t.ID)
+		}
+	}
+}
+
+// EndHoldersOf ends the tokens of accounts whose openings are dropped, since
+// a later incarnation may have given their numbers to others.
+func (ts *Table) EndHoldersOf(accounts []entry.Account) {
+	if len(accounts) == 0 {
+		return
+	}
+	accounts = slices.Sorted(slices.Values(accounts))
+	ts.dropHolders(func(a entry.Account) bool {
+		_, found := slices.BinarySearch(accounts, a)
+		return found
+	})
+}
+
+func (ts *Table) dropHolders(of func(entry.Account) bool) {
+	for i := range ts.buckets {
+		ts.drop(i, func(r record) bool {
+			a := r.decode().Account
+			return !a.None() && of(a)
+		})
+	}
+}

@@ -1,0 +1,66 @@
+// Package tokens is an outpost's replicated record of the tokens that it has issued
+// and revoked. It does no I/O. Signing and checking a token's text is in base/token.
+//
+// It guarantees that a revocation is never forgotten, and that reads need no lock.
+// The caller must make all changes from one goroutine.
+package tokens
+
+import (
+	"fmt"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Limits on an outpost's tokens that are revoked or have not expired.
+const (
+	Max = 1_000_000
+	// MaxBytes holds from format 2 on. A token takes about 45 bytes and its label.
+	MaxBytes = 64 << 20
+)
+
+// ID names a token. It is random, and never 0.
+type ID uint64
+
+// Token is what the ledger remembers of a token that was issued or revoked.
+type Token struct {
+	ID       ID
+	Role     string
+	Account  entry.Account
+	ReadOnly bool
+	Label    string
+	Issued   time.Time // wall time
+	Expires  time.Time // wall time; zero for a token known only by its revocation
+	Revoked  bool
+	// Burst and PerSecond are the share that an operator set, if any. They need format 2.
+	Burst, PerSecond uint64 `json:",omitempty"`
+}
+
+// Issue records a token, unless it is known. limitBytes says whether MaxBytes holds.
+func (ts *Table) Issue(t *Token, limitBytes bool) error {
+	if ts.find(t.ID) != nil {
+		return nil
+	}
+	full := func() bool { return ts.count >= Max || limitBytes && ts.bytes >= MaxBytes }
+	if full() {
+		ts.dropExpired(t.Issued)
+	}
+	if full() {
+		return fmt.Errorf("this outpost has %d tokens already, in %d MiB with their labels; wait for some to expire", ts.count, ts.bytes>>20)
+	}
+	ts.put(t)
+	return nil
+}
+
+// Revoke revokes a token, even one that has no record.
+func (ts *Table) Revoke(id ID) {
+	t, _ := ts.Get(id)
+	t.ID, t.Revoked = id, true
+	ts.put(&t)
+}
+
+// Revoked reports whether a token has been revoked.
+func (ts *Table) Revoked(id ID) bool {
+	r := ts.find(id)
+	return r != nil && r.revoked()
+}
