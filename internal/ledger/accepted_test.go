@@ -13,12 +13,12 @@ import (
 )
 
 // clockReports is what every outpost would say of itself now.
-func clockReports(all []*outpost) (marks []ledger.ClockReport) {
+func clockReports(all []*outpost) (reports []ledger.ClockReport) {
 	for _, o := range all {
 		s := o.Summary()
-		marks = append(marks, ledger.ClockReport{Count: s.Watermark.Count, Clock: s.Reading})
+		reports = append(reports, ledger.ClockReport{Count: s.Watermark.Count, Clock: s.Reading})
 	}
-	return marks
+	return reports
 }
 
 // readAccepted makes every read of a period by acceptance time. Its result judges them, given the whole history.
@@ -71,7 +71,7 @@ func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockReport, since, u
 			want(t, "positions", [2]entry.Position{settlement.First, settlement.Last}, [2]entry.Position{final[0].Position, final[len(final)-1].Position})
 		}
 
-		mine := mentioning(inside, id)
+		mine := postingsOf(inside, id)
 		slices.SortStableFunc(mine, func(a, b ledger.Row) int {
 			return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), cmp.Compare(a.Outpost, b.Outpost))
 		})
@@ -87,7 +87,7 @@ func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockReport, since, u
 		}
 		page, err := o.Feed(id, cursor, len(rows))
 		must(t, err)
-		want(t, "feed", slices.Equal(page.Rows, mentioning(accepted(since, o.clock+1), id)), true)
+		want(t, "feed", slices.Equal(page.Rows, postingsOf(accepted(since, o.clock+1), id)), true)
 	}
 }
 

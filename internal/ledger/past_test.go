@@ -20,8 +20,8 @@ func within(rows []ledger.Row, p ledger.Period) []ledger.Row {
 	})
 }
 
-// mentioning is an account's rows, as statements and feeds show them once they are final.
-func mentioning(rows []ledger.Row, id entry.Account) (mine []ledger.Row) {
+// postingsOf is an account's rows, as statements and feeds show them once they are final.
+func postingsOf(rows []ledger.Row, id entry.Account) (mine []ledger.Row) {
 	for _, row := range rows {
 		if row.Position = 0; row.From == id || row.To == id {
 			mine = append(mine, row)
@@ -71,7 +71,7 @@ func readPeriod(t *testing.T, o *outpost, period ledger.Period, id entry.Account
 		}
 		want(t, "gross", settlement.Gross[mars][earth], gross)
 		if stated {
-			done, all := mentioning(final, id), mentioning(inside, id)
+			done, all := postingsOf(final, id), postingsOf(inside, id)
 			want(t, "the statement's final rows", len(statement) >= len(done) && slices.Equal(statement[:len(done)], done), true)
 			for _, row := range statement {
 				row.State = ledger.StateFinal
@@ -83,7 +83,7 @@ func readPeriod(t *testing.T, o *outpost, period ledger.Period, id entry.Account
 		if cursor != nil {
 			page, err := o.Feed(id, cursor, len(rows))
 			must(t, err)
-			want(t, "feed", slices.Equal(page.Rows, mentioning(within(rows, ledger.Period{Since: period.Since}), id)), true)
+			want(t, "feed", slices.Equal(page.Rows, postingsOf(within(rows, ledger.Period{Since: period.Since}), id)), true)
 		}
 	}
 }
