@@ -14,7 +14,7 @@ import (
 
 // rivalBackups gives the backups of a calm network, and two that contradict each other: far's last
 // disk, with a tail that was never committed, and near's backup, with what far committed in its place.
-func (w *world) rivalBackups(tail, committed int) (before []*vfs.MemFS, lastDisk, witness *vfs.MemFS) {
+func (w *world) rivalBackups(tail, committed int) (before []*vfs.MemFS, lastDisk, reference *vfs.MemFS) {
 	w.opened = nil
 	w.converge()
 	before = w.backUpAll()
@@ -25,8 +25,8 @@ func (w *world) rivalBackups(tail, committed int) (before []*vfs.MemFS, lastDisk
 	w.sim.Run(100 * ms)
 	w.payUnchecked(far, w.bulk(far, committed))
 	w.await(10*time.Second, "near to hold them", func() bool { return w.heldAt(near, far) == w.count[far] })
-	witness = w.backUp(near)
-	return before, w.salvageLastDisk(deposed), witness
+	reference = w.backUp(near)
+	return before, w.salvageLastDisk(deposed), reference
 }
 
 // farChain is the chain of far's stream at a count, as an outpost holds it.
@@ -47,10 +47,10 @@ func eachRivalry(t *testing.T, test func(w *world, tail, committed int)) {
 
 func TestAnotherOutpostsBackupBeatsAnUncommittedTail(t *testing.T) {
 	eachRivalry(t, func(w *world, tail, committed int) {
-		backups, lastDisk, witness := w.rivalBackups(tail, committed)
+		backups, lastDisk, reference := w.rivalBackups(tail, committed)
 		count := w.count[far]
 		acknowledged := w.farChain(near, count)
-		backups[far], backups[near] = lastDisk, witness
+		backups[far], backups[near] = lastDisk, reference
 		w.rebuildAll(backups)
 		w.require(w.farChain(far, count) == acknowledged, "acknowledged payments gave way to the tail")
 	})
@@ -59,13 +59,13 @@ func TestAnotherOutpostsBackupBeatsAnUncommittedTail(t *testing.T) {
 // Once a closing has kept the tail, acknowledged payments follow it.
 func TestATailThatAClosingKeptBeatsAnOlderBackup(t *testing.T) {
 	eachRivalry(t, func(w *world, tail, committed int) {
-		before, lastDisk, witness := w.rivalBackups(tail, committed)
+		before, lastDisk, reference := w.rivalBackups(tail, committed)
 		backups := slices.Clone(before)
 		backups[far] = lastDisk
 		w.rebuildAll(backups)
 		count := w.count[far]
 		acknowledged := w.farChain(far, count)
-		backups[far], backups[near] = w.backUp(far), witness
+		backups[far], backups[near] = w.backUp(far), reference
 		w.rebuildAll(backups)
 		w.require(w.farChain(near, count) == acknowledged, "acknowledged payments gave way to the older backup")
 	})
