@@ -32,7 +32,7 @@ followers, and 10 ms longer. It hands over after three half seconds in a row in 
 
 We first weighed entries by the time that they took. The lead then moved within 20 seconds when every disk
 stalled for 150 ms on one write in fifty. Counting entries, it stays put there, and when all disks are slow or
-erratic (`TestLeaderKeepsTheLeadUnlessItsDiskIsFarSlower`). The price is that a leader whose disk alone stalls on
+erratic (`TestLeaderKeepsLeadershipUnlessItsDiskIsFarSlower`). The price is that a leader whose disk alone stalls on
 fewer than half its writes keeps the lead, unless one stall lasts a second.
 
 If leading is itself what slows a disk, no hand-over helps. So a replica wants four times the evidence after each
