@@ -4,6 +4,7 @@ package console_test
 
 import (
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
 
@@ -14,9 +15,23 @@ import (
 	"meridian.example/meridian/internal/lab/rig"
 )
 
+// runBackup runs `meridian backup` on earth-1's only replica.
+func runBackup(t *testing.T, l *lab.Lab, args ...string) {
+	t.Helper()
+	args = append([]string{"backup"}, append(args, "--replica", "earth-1/1", "--dir", l.Dir())...)
+	if out, err := exec.CommandContext(t.Context(), labtest.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
 func TestAHolderAfterARestore(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
 	kept, doubtful, lost := signIn(t, l, "earth-1:1"), signIn(t, l, "earth-1:2"), signIn(t, l, "earth-1:3")
+	// A restore ends every token that its backup lacks, so this one has the tokens and none of the payments.
+	// One more write first puts on disk that the last holder's token is committed.
+	holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:4"})
+	backup := filepath.Join(t.TempDir(), "backup")
+	runBackup(t, l, "create", backup)
 	kept.payTen("rent")
 	kept.await("#paid", "Accepted.")
 	doubtful.intercept(loseAnswer)
@@ -33,10 +48,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 
 	labtest.Fault(t, l, "kill", "earth-1", "")
 	labtest.Fault(t, l, "wipe", "earth-1", "")
-	restore := exec.CommandContext(t.Context(), labtest.Binary(t), "backup", "restore", "--from-peers", "--replica", "earth-1/1", "--yes", "--dir", l.Dir())
-	if out, err := restore.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	runBackup(t, l, "restore", backup, "--keep-tokens", "--yes")
 	labtest.Fault(t, l, "restart", "earth-1", "")
 	kept.await("#account-problem", "The outpost is being repaired")
 	kept.payTen("rent")
