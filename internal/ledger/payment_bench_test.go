@@ -1,35 +1,42 @@
 package ledger_test
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/ledger"
 )
 
 // BenchmarkPayments times the apply loop's work for ordinary payments, by the size of a batch.
 func BenchmarkPayments(b *testing.B) {
+	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5})
+	own := slices.DeleteFunc(slices.Clone(people.Openings()), func(o network.Opening) bool { return o.Account.Home() != benchHome })
 	for _, size := range []int{1, 1000} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			o, batch, paid := newOutpost(b, earth), ledger.Batch{Requests: make([]ledger.Request, size)}, 0
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			l, batch, paid := startCatchingUp(b, people), ledger.Batch{Requests: make([]ledger.Request, size)}, 0
+			random := rand.New(rand.NewPCG(1, 2))
+			anyone := func() entry.Account { return own[random.IntN(len(own))].Account }
 			var applying time.Duration
 			for index := uint64(1); b.Loop(); index++ {
 				for i := range batch.Requests {
-					from, to := account(earth, uint32(paid%2+1)), account(earth, uint32(2-paid%2))
-					batch.Requests[i] = ledger.Request{Kind: entry.Payment, From: from, To: to, Amount: 1, Key: strconv.Itoa(paid)}
+					batch.Requests[i] = ledger.Request{Kind: entry.Payment, From: anyone(), To: anyone(), Amount: 1, Key: strconv.Itoa(paid)}
 					paid++
 				}
-				p, err := ledger.Prepare(&batch, earth, 3)
+				p, err := ledger.Prepare(&batch, benchHome, people.Outposts())
 				must(b, err)
-				command := ledger.Proposals{p}.Command(ledger.NewestFormat, o.clock)
+				command := ledger.Proposals{p}.Command(ledger.NewestFormat, genesis.Add(time.Hour))
 				start := time.Now()
-				must(b, o.Apply(index, command, nil))
+				err = l.Apply(index, command, nil)
 				applying += time.Since(start)
+				must(b, err)
 			}
-			want(b, "the entries", o.Count(earth), entry.Number(accountsEach+paid))
+			want(b, "the entries", l.Count(benchHome), entry.Number(len(own)+paid))
 			b.ReportMetric(float64(applying)/float64(paid), "ns/payment")
 		})
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
@@ -64,13 +63,6 @@ func (qs *Queries) Serves() bool {
 
 // FinalPosition is the length of the final history.
 func (qs *Queries) FinalPosition() entry.Position { return qs.current().tip.Position }
-
-// Lead is how far ahead of its clock this outpost stamps.
-func (qs *Queries) Lead() time.Duration {
-	qs.mu.RLock()
-	defer qs.mu.RUnlock()
-	return qs.order.Lead
-}
 
 // Plans lists this outpost's planned conjunctions that are not over.
 func (qs *Queries) Plans() []Plan {
