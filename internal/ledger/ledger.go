@@ -58,7 +58,7 @@ type Loops struct{ Ingest, Final, Streams, Keys, Snapshots loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{rt.NewLoop("ingestResult"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.

@@ -230,7 +230,7 @@ func (s *storm) diskFaults(m *machine) []fault {
 }
 
 func (s *storm) roughFaults(m *machine) []fault {
-	kind := pick(s.sim, "raft", "raft-files", "raft-spare", "apply", "intake", "final", "streams", "keys", "snapshots", "propose", "chores", "link", "link-build", "link-repair")
+	kind := pick(s.sim, "raft", "raft-files", "raft-spare", "apply", "ingest", "final", "streams", "keys", "snapshots", "propose", "chores", "link", "link-build", "link-repair")
 	wait := pick(s.sim, 5*ms, 50*ms, time.Second)
 	faults := []fault{
 		{fmt.Sprint("its ", kind, " loop waits up to ", wait), func() { s.slowLoops[m.loopName(kind)] = wait }},
