@@ -34,8 +34,6 @@ type batchScratch struct {
 	rows    []loggedRequest // of all the batches
 	batch   *loggedBatch    // the one being answered
 	answers []Answer
-	// warmed keeps the compiler from dropping the loads in warm.
-	warmed entry.Stamp
 }
 
 // apply answers every request of a command.
@@ -144,14 +142,13 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 // misses to overlap, and few enough that all are still in the cache when they are used.
 const warmRows = 64
 
-// warm brings the rows' accounts into the processor's cache. In a loop this
-// tight the misses overlap, where authorizing would take them one by one.
+// warm brings the rows' accounts into the processor's cache.
 func (ba *batchApplier) warm(rows []loggedRequest) {
-	var sum entry.Stamp
+	var ids [2 * warmRows]entry.Account
 	for i := range rows {
-		sum += ba.accounts.Warm(rows[i].From) + ba.accounts.Warm(rows[i].To)
+		ids[2*i], ids[2*i+1] = rows[i].From, rows[i].To
 	}
-	ba.scratch.warmed = sum
+	ba.accounts.Warm(ids[:2*len(rows)])
 }
 
 // authorize gives the reason, if any, why r may not be the stream's next entry.

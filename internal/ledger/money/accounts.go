@@ -58,6 +58,8 @@ type Accounts struct {
 	changed []int32
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
 	namedUpTo uint32
+	// warmed keeps the compiler from dropping the loads in Warm.
+	warmed entry.Stamp
 }
 
 // New gives the accounts of the outpost home before its first entry.
@@ -111,11 +113,14 @@ func (c Copy) OpenBalances(yield func(entry.Account, entry.Amount) bool) {
 	}
 }
 
-// Warm loads an account into the processor's cache. The caller keeps the result,
-// which stops the compiler from dropping the load.
-func (as *Accounts) Warm(id entry.Account) entry.Stamp {
-	if a := as.table.Find(id); a != nil {
-		return a.Opened
+// Warm brings accounts into the processor's cache. In a loop this tight the misses
+// overlap, where authorizing would take them one by one.
+func (as *Accounts) Warm(ids []entry.Account) {
+	var sum entry.Stamp
+	for _, id := range ids {
+		if a := as.table.Find(id); a != nil {
+			sum += a.Opened
+		}
 	}
-	return 0
+	as.warmed = sum
 }
