@@ -7,9 +7,9 @@ a time, and every harness was run against it. None of them was committed.
 
 | Bug | How it was planted |
 |---|---|
-| Stamps from the clock alone | `nextStamp` ignores the watermark, the committed reading may fall, and the leader proposes its raw wall clock. Stamps still rise within a stream, or the store would panic at once |
+| Stamps from the clock alone | `NextStamp` ignores the watermark, the committed reading may fall, and the leader proposes its raw wall clock. Stamps still rise within a stream, or the store would panic at once |
 | An uncommitted watermark | With no payment in flight, the leader advertises a step's watermark when it proposes the step |
-| A watermark without its count | `marks.use` takes a watermark whether or not its entries are held |
+| A watermark without its count | `Heard.Use` takes a watermark whether or not its entries are held |
 | Acknowledging before fsync | The Raft log syncs each record only when it writes the next |
 | Spending a credit that isn't final | A remote credit becomes available when it is first seen |
 | A wiped replica votes | An empty folder is formatted as its founding member, and trusted |
