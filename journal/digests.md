@@ -29,7 +29,7 @@ undoes a saving in [bottlenecks.md](bottlenecks.md).
 ## What to hash
 
 Hashing all accounts at each command is out of the question, so the digest has the sum of their hashes. A sum also
-ignores the table's order, which differs after a restart. `accounts.At` takes an account out of the sum, and the end of the command puts it back,
+ignores the table's order, which differs after a restart. `Accounts.change` takes an account out of the sum, and the end of the command puts it back,
 so new code needs no call of its own. The sum is rebuilt when a snapshot is opened, which checks the snapshot.
 
 Keys can't be summed from scratch, at hundreds of millions, so the digest has each record as it is stored and each
