@@ -127,6 +127,9 @@ of a tail, which then counts as committed.
 A tail that nobody contradicts is sent out, and late datagrams of the lost life may contradict it then. That used to raise a fork, which
 the alarm hid until the cut lifted it. Now a conflict in a stream that is being closed, or at a recovering outpost, only marks a suspect.
 Ignoring it would be wrong, since the closing that is decided may be an earlier one that doesn't cut that stream. The fork is raised then.
+The entries can also arrive before the ballot does, as one seed in about 4,000 showed. The survivor then raised a fork and turned payments
+away until the cut. Now its promise turns that fork back into a suspicion, so the alarm lasts only until the ballot arrives. Holding the
+entries back until every survivor had promised would have prevented it, at the cost of a round trip before a long backlog could leave.
 
 ## An opening that is cut after it was paid
 

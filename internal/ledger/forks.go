@@ -50,6 +50,14 @@ func (s *recoveryState) blame(c conflict) {
 	s.fork(c.why, c.stream)
 }
 
+// deferFork turns a fork back into a suspicion once the closing that will settle it is promised,
+// since the entries can arrive before the ballot does. Finality stays stopped, and payments resume.
+func (s *recoveryState) deferFork() {
+	if s.forkEnding() {
+		s.Fork = ""
+	}
+}
+
 // forkIfSuspected raises the fork of a suspect whose stream the closing didn't cut.
 // It must run before anything more becomes final, and needs the lock.
 func (s *recoveryState) forkIfSuspected() {

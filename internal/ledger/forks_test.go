@@ -12,9 +12,11 @@ import (
 
 // Earth holds the tail of Mars's last disk, and then gets late datagrams with what Mars committed in its place.
 func TestAContradictionDuringAClosingIsAForkOnlyIfItsStreamIsNotCut(t *testing.T) {
-	for name, c := range map[string]struct{ recovering, cut bool }{
+	for name, c := range map[string]struct{ recovering, cut, early bool }{
 		"at a survivor":                    {cut: true},
 		"at a restored outpost":            {recovering: true, cut: true},
+		"just before a survivor's promise": {cut: true, early: true},
+		"just before the promise, uncut":   {early: true},
 		"at a survivor, uncut":             {},
 		"at a restored outpost, and uncut": {recovering: true},
 	} {
@@ -27,6 +29,13 @@ func TestAContradictionDuringAClosingIsAForkOnlyIfItsStreamIsNotCut(t *testing.T
 			move := func(m closing.Move) { must(t, e.control(ledger.Control{Move: &m})) }
 			outposts := len(e.Summary().Usable)
 			decided := closing.Closing{ID: 1, Needs: make([]closing.Prefix, outposts)}
+			contradict := func() {
+				e.step(salvaged.entries(accountsEach + 1))
+				e.step(dead.entries(accountsEach + 1))
+			}
+			if c.early {
+				contradict()
+			}
 			if c.recovering {
 				must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
 				decided.Cuts = append(decided.Cuts, closing.Cut{Stream: earth, Count: accountsEach, Opens: 7})
@@ -38,8 +47,11 @@ func TestAContradictionDuringAClosingIsAForkOnlyIfItsStreamIsNotCut(t *testing.T
 			if c.cut {
 				decided.Cuts = append(decided.Cuts, closing.Cut{Stream: mars, Count: accountsEach + 1, Opens: 8})
 			}
-			e.step(salvaged.entries(accountsEach + 1))
-			e.step(dead.entries(accountsEach + 1))
+			if c.early {
+				e.tick(time.Second)
+			} else {
+				contradict()
+			}
 			want(t, "the fork during the closing", e.Summary().Fork, "")
 			e.crash()
 

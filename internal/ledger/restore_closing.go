@@ -34,6 +34,7 @@ func (rc *recoverer) move(m *closing.Move) error {
 		s.Pinned, _ = s.frontier(rc.order)
 		s.Closing.Promised = *m.Promise
 		s.Closing.AtPromise = entry.Watermark{Count: rc.streams.ownCount(), Time: rc.order.Watermark}
+		s.deferFork()
 	case m.Accept != nil:
 		s.Closing.Accepted = m.Accept
 	case m.Superseded:
@@ -73,6 +74,9 @@ func (rc *recoverer) learn(c *closing.Closing) error {
 	}
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
+	if s.Suspects != 0 && sound != rc.streams.tip.Position {
+		s.fork("the final history here holds entries that a restore has contradicted")
+	}
 	rc.order.Heard = slices.Clone(rc.order.Heard)
 	for _, cut := range c.Cuts {
 		rc.order.Heard[cut.Stream] = order.Heard{Usable: cut.Floor}

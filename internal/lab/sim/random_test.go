@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -231,6 +232,9 @@ func (s *storm) diskFaults(m *machine) []fault {
 
 func (s *storm) roughFaults(m *machine) []fault {
 	kind := pick(s.sim, "raft", "raft-files", "raft-spare", "apply", "ingest", "final", "streams", "keys", "snapshots", "propose", "chores", "link", "link-build", "link-repair")
+	if m.process != nil && m.votes() && !slices.Contains(m.loops, kind) {
+		s.t.Fatalf("a replica has no %s loop to slow down", kind)
+	}
 	wait := pick(s.sim, 5*ms, 50*ms, time.Second)
 	faults := []fault{
 		{fmt.Sprint("its ", kind, " loop waits up to ", wait), func() { s.slowLoops[m.loopName(kind)] = wait }},

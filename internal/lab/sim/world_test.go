@@ -76,9 +76,11 @@ type world struct {
 
 // machine is where a replica runs. It outlives its processes.
 type machine struct {
-	w    *world
-	home entry.Outpost
-	slot int
+	// loops are the kinds of loop that its replica has made.
+	loops []string
+	w     *world
+	home  entry.Outpost
+	slot  int
 
 	disk    *vfs.MemFS
 	witness *witness.Memory
@@ -254,7 +256,10 @@ type runtime struct {
 	m *machine
 }
 
-func (r runtime) NewLoop(name string) loop.Loop { return r.Process.NewLoop(r.m.loopName(name)) }
+func (r runtime) NewLoop(kind string) loop.Loop {
+	r.m.loops = append(r.m.loops, kind)
+	return r.Process.NewLoop(r.m.loopName(kind))
+}
 
 func (m *machine) loopName(kind string) string {
 	return kind + " " + string([]byte{byte(m.home), '0' + byte(m.slot)})
