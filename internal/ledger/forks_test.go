@@ -61,3 +61,15 @@ func TestAContradictionDuringAClosingIsAForkOnlyIfItsStreamIsNotCut(t *testing.T
 		})
 	}
 }
+
+func TestTokensThatARestoreEndedStayEndedAfterABranchIsGivenUp(t *testing.T) {
+	e := newOutpost(t, earth)
+	e.cutMars(accountsEach, 8)
+	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 7}}))
+	must(t, e.control(ledger.Control{Move: &closing.Move{Lineage: e.Summary().Lineage.ID(), Forget: 9}}))
+	e.untilSnapshot()
+	e.crash()
+	want(t, "the closings known", len(e.Summary().Lineage), 0)
+	want(t, "the life that new tokens carry", e.TokenLife(), 7)
+	want(t, "whether an earlier token has ended", e.EndedByRestore(1, 0), true)
+}

@@ -21,6 +21,8 @@ type recoveryState struct {
 	// Lineage is the closings that this outpost knows to be decided.
 	Lineage closing.Lineage `json:",omitempty"`
 	lifeState
+	// TokenLife is the Life of the latest restore. Giving up a branch begins another life, and leaves this as it is.
+	TokenLife entry.Incarnation `json:",omitempty"`
 	// V1Restores holds each stream's latest restore by format 1, or is nil if none is known.
 	V1Restores []V1Restore `json:"Eras,omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.
@@ -45,8 +47,6 @@ type lifeState struct {
 	Doubts    int            `json:",omitempty"`
 	// Suspects has a bit for each outpost that is blamed for a fork.
 	Suspects uint64 `json:",omitempty"`
-	// TokenLife is the Life of the latest restore.
-	TokenLife entry.Incarnation `json:",omitempty"`
 	// SkippedTo is the highest account number that a lost opening is taken to have had.
 	SkippedTo uint32 `json:",omitempty"`
 }

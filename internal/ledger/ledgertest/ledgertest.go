@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/money"
 )
 
 // AddInMemory changes an account's available balance behind the ledger's back, as bad memory would.
@@ -15,10 +16,5 @@ func AddInMemory(l *ledger.Ledger, id entry.Account, amount entry.Amount) {
 	mu := (*sync.RWMutex)(fields.FieldByName("mu").Addr().UnsafePointer())
 	mu.Lock()
 	defer mu.Unlock()
-	table := fields.FieldByName("accounts").FieldByName("Table")
-	for i, ids := 0, table.FieldByName("accounts"); i < ids.Len(); i++ {
-		if entry.Account(ids.Index(i).Uint()) == id {
-			*(*entry.Amount)(table.FieldByName("values").Index(i).FieldByName("available").Addr().UnsafePointer()) += amount
-		}
-	}
+	(*money.Accounts)(fields.FieldByName("accounts").UnsafePointer()).Known(id).Available += amount
 }
