@@ -14,8 +14,8 @@ const (
 	MaxSpeed    = 100_000
 	MaxReplicas = 7
 	MaxLead     = 24 * time.Hour
-	maxDelay    = 30 * 24 * time.Hour
-	minRate     = 1000
+	MaxDelay    = 30 * 24 * time.Hour
+	MinRate     = 1000
 )
 
 var namePattern = regexp.MustCompile(`^[a-z][a-z0-9-]{0,31}$`)
@@ -73,10 +73,10 @@ func (l Link) check(outposts int) error {
 	switch {
 	case int(max(l.From, l.To)) >= outposts || l.From == l.To:
 		return errors.New("it must join two different outposts")
-	case min(l.Delay, l.Jitter) < 0 || max(l.Delay, l.Jitter) > maxDelay:
-		return fmt.Errorf("delay and jitter must be from 0s to %v", maxDelay)
-	case l.Rate < minRate:
-		return fmt.Errorf("rate is %d bit/s; it must be at least %d", l.Rate, minRate)
+	case min(l.Delay, l.Jitter) < 0 || max(l.Delay, l.Jitter) > MaxDelay:
+		return fmt.Errorf("delay and jitter must be from 0s to %v", MaxDelay)
+	case l.Rate < MinRate:
+		return fmt.Errorf("rate is %d bit/s; it must be at least %d", l.Rate, MinRate)
 	case !(l.Burst >= 0 && l.Burst <= MaxBurst):
 		return fmt.Errorf("burst is %v; it is a mean number of datagrams, up to a million", l.Burst)
 	}

@@ -1,0 +1,96 @@
+// Package delimited opens CSV files as spreadsheets save them: with any of the usual separators
+// and line ends, a byte-order mark, and titles above the header.
+package delimited
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"meridian.example/meridian/internal/base/words"
+)
+
+// MaxTitleRows is how far down the header may be.
+const MaxTitleRows = 100
+
+// ReadText gives a file's text, with every line end as a newline.
+func ReadText(source io.Reader) (string, error) {
+	decoded, err := io.ReadAll(words.NewTextReader(source))
+	if err != nil {
+		return "", err
+	}
+	text := string(decoded)
+	if strings.Contains(text, "\r") {
+		text = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(text)
+	}
+	if bad := strings.IndexFunc(text, func(r rune) bool { return r == utf8.RuneError || r == 0 }); bad >= 0 {
+		return "", NotText{Line: 1 + strings.Count(text[:bad], "\n")}
+	}
+	return text, nil
+}
+
+// NotText is the error of a file that is not UTF-8 text.
+type NotText struct{ Line int }
+
+func (e NotText) Error() string { return fmt.Sprintf("line %d is not UTF-8 text", e.Line) }
+
+// File is a CSV file that has been read as far as its header.
+type File struct {
+	Separator rune
+	Body      string // what follows the header
+}
+
+var separatorLine = regexp.MustCompile(`^"?(?i:sep)=(.)"?$`)
+
+// Open shows isHeader the text's first lines, each split by every likely separator, until it accepts one.
+func Open(text string, isHeader func(line int, cells []string) bool) (f File, found bool) {
+	f.Body = text
+	separators := []rune{',', ';', '\t', '|'}
+	for number := 1; number <= MaxTitleRows && f.Body != ""; number++ {
+		var line string
+		line, f.Body, _ = strings.Cut(f.Body, "\n")
+		if m := separatorLine.FindStringSubmatch(line); m != nil {
+			separators = append([]rune(m[1]), separators...)
+		}
+		for _, f.Separator = range separators {
+			if isHeader(number, f.LiteralCells(line)) {
+				return f, true
+			}
+		}
+	}
+	return f, false
+}
+
+// Reader reads rows of text with the file's separator. It reuses each row's slice.
+func (f File) Reader(text string) *csv.Reader {
+	r := csv.NewReader(strings.NewReader(text))
+	// Trimming would swallow the empty cells between tabs.
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord, r.TrimLeadingSpace = f.Separator, -1, true, !unicode.IsSpace(f.Separator)
+	return r
+}
+
+// LiteralCells reads one line, and takes a quote that is out of place for part of its cell.
+func (f File) LiteralCells(line string) []string {
+	r := f.Reader(line)
+	r.LazyQuotes = true
+	cells, _ := r.Read() // only an empty line or an impossible separator fails, and neither has cells
+	return cells
+}
+
+// Blank reports whether r is a space, or one of the invisible marks that pasted text brings along.
+func Blank(r rune) bool {
+	return unicode.IsSpace(r) || r == '\u200b' || r == '\ufeff' || r == '\u200e' || r == '\u200f'
+}
+
+// Trim takes the blanks off both ends of each cell, and reports whether any has something left.
+func Trim(cells []string) (filled bool) {
+	for i := range cells {
+		cells[i] = strings.TrimFunc(cells[i], Blank)
+		filled = filled || cells[i] != ""
+	}
+	return filled
+}
