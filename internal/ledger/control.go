@@ -21,6 +21,9 @@ type Control struct {
 	Plan        *Plan          `json:",omitempty"`
 	CancelPlan  uint64         `json:",omitempty"`
 	Lead        *time.Duration `json:",omitempty"`
+	// LoadContacts is an encoded contact plan from an operator, and AdoptContacts one from another outpost.
+	LoadContacts  []byte `json:",omitempty"`
+	AdoptContacts []byte `json:",omitempty"`
 	// AcceptClock commits the command's reading, which an operator has vouched for.
 	AcceptClock bool `json:",omitempty"`
 	// Fork records what the leader found by comparing its state with a peer's status.
@@ -94,6 +97,10 @@ func (l *Ledger) control(c *Control) error {
 		refusal = l.order.CancelPlan(c.CancelPlan)
 	case c.Lead != nil:
 		refusal = l.order.SetLead(*c.Lead)
+	case c.LoadContacts != nil:
+		refusal = l.loadContacts(c.LoadContacts)
+	case c.AdoptContacts != nil:
+		refusal = l.adoptContacts(c.AdoptContacts)
 	case c.Fork != nil:
 		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
 	case !c.AcceptClock:
@@ -103,4 +110,14 @@ func (l *Ledger) control(c *Control) error {
 		return fmt.Errorf("%w: %w", ErrControl, refusal)
 	}
 	return nil
+}
+
+// logControl logs a command as it was committed, but a contact plan only by its version, since it can take megabytes.
+func (l *Ledger) logControl(c *command, refusal error) {
+	if c.control.LoadContacts == nil && c.control.AdoptContacts == nil {
+		l.log.Info("operator command", "command", string(c.body), "refusal", refusal)
+		return
+	}
+	v := l.contacts.Version()
+	l.log.Info("contact plan", "loaded", v.Loaded.UTC(), "at_outpost", v.By, "contacts", l.contacts.Len(), "refusal", refusal)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
@@ -86,6 +87,7 @@ type Ledger struct {
 	accounts *money.Accounts
 	tokens   *tokens.Table
 	recovery *recoveryState
+	contacts *contacts.Plan
 	keys     *keyIndex
 	streams  *streams
 
@@ -251,7 +253,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		err = l.applyStep(index, c.step, len(c.body))
 	case controlCommand:
 		answer, err = l.applyControl(index, c.control)
-		l.log.Info("operator command", "command", string(c.body), "refusal", answer)
+		l.logControl(&c, answer)
 	}
 	if err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type savedState struct {
 	// Digest is from just before the state at the step was hashed. Opening the snapshot
 	// hashes that state, so a damaged one gives a digest that other replicas reject.
 	Digest uint64 `json:",omitempty"`
+	// Contacts is the encoded contact plan.
+	Contacts []byte `json:",omitempty"`
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
 }
@@ -55,6 +57,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.work = 0
 	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
+	saved.Contacts = l.contacts.Encoded()
 	format, accounts, table, archive := l.format.get(), l.accounts.Copy(), l.tokens.Clone(), l.streams.archive
 	l.mu.Lock()
 	streams, keys := l.streams.store.Checkpoint(), l.keys.Checkpoint()
@@ -148,6 +151,9 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	}
 	l := newLedger(c, table)
 	l.accounts.Read(&r)
+	if saved.Contacts != nil && l.adoptContacts(saved.Contacts) != nil {
+		r.Fail()
+	}
 	if err := r.Err(); err != nil {
 		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}

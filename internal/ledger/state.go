@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
@@ -21,13 +22,15 @@ type smallState struct {
 	// Tokens is set only in a snapshot of Format1. Later ones have the tokens apart.
 	Tokens     *tokens.Table
 	LinkCursor []byte
+	// ContactsVersion stands for the contact plan in digests. Snapshots have the plan apart.
+	ContactsVersion contacts.Version `json:",omitzero"`
 }
 
 // smallState collects the parts' state, without the tokens.
 func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
-		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor,
+		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
 	}
 }
 

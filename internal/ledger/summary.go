@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
@@ -10,7 +11,7 @@ import (
 )
 
 // Summary is the committed state as of a Step, a Restore or a Move. Any other
-// Control brings only Index, Lead and Plans up to date. A Summary is never
+// Control brings only Index, Lead, Plans and Contacts up to date. A Summary is never
 // changed, and it is all that the links may tell other outposts.
 type Summary struct {
 	// Index is the log index of the last command that the Summary shows.
@@ -28,7 +29,9 @@ type Summary struct {
 	Final      history.Point
 	Lead       time.Duration
 	Plans      []Plan
-	Fork       string
+	// Contacts is the newest contact plan that the outpost has, or nil.
+	Contacts *contacts.Plan
+	Fork     string
 	// ForkEnding means that the outposts to blame for the Fork are being restored, which will end it.
 	ForkEnding bool
 	Halted     bool
@@ -67,6 +70,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.Shown != 0, Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
+	s.Contacts = l.contacts
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise
@@ -84,6 +88,6 @@ func (l *Ledger) publish(index uint64) *Summary {
 // stays as it was, because it describes the step whose work may still be running.
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
-	s.Index, s.Lead, s.Plans = index, l.order.Lead, l.order.Plans
+	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.Lead, l.order.Plans, l.contacts
 	l.summary.Store(&s)
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
@@ -28,6 +29,8 @@ type Holdings struct {
 	Recovering bool   // the outpost wants its own stream back
 	Status     []byte // opaque, a few hundred bytes, flooded with reports
 	Cursor     []byte // the last committed result of Links.Cursor
+	// Contacts is the outpost's contact plan, or nil. It is only a hint.
+	Contacts *contacts.Plan
 }
 
 // Streams is a view of every stream, safe for concurrent use.

@@ -1,0 +1,22 @@
+package ledger
+
+import "meridian.example/meridian/internal/base/contacts"
+
+// loadContacts makes an operator's plan the newest. Its version is chosen here, so that it follows
+// even a plan that arrived from another outpost while the command was on its way.
+func (l *Ledger) loadContacts(encoded []byte) error {
+	plan, err := contacts.Decode(encoded)
+	if err == nil {
+		l.contacts = plan.Replacing(l.contacts, l.home, l.order.Reading)
+	}
+	return err
+}
+
+// adoptContacts takes a plan from another outpost or from a snapshot, if it is the newer.
+func (l *Ledger) adoptContacts(encoded []byte) error {
+	plan, err := contacts.Decode(encoded)
+	if err == nil && plan.Version().After(l.contacts.Version()) {
+		l.contacts = plan
+	}
+	return err
+}
