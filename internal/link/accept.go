@@ -45,6 +45,9 @@ func (l *Links) accept(p payload, lane frame.Lane) {
 			l.forgetFlightsTo(r.from)
 		}
 	}
+	for _, c := range p.chunks {
+		l.acceptChunk(c)
+	}
 	l.wake()
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -33,6 +34,11 @@ type Config struct {
 	// Forward, if set, should pass a payload to the leader's AcceptForwarded. Delivery need not be
 	// reliable.
 	Forward func(payload []byte)
+	// AdoptContacts, if set, should commit a newer contact plan that the leader has heard. It is
+	// called again until Holdings show that plan.
+	AdoptContacts func(*contacts.Plan)
+	// ReadsFormat, if set, finds in an outpost's Holdings.Status the newest Format that it reads.
+	ReadsFormat func(status []byte) byte
 	// Damaged, if set, is given errors from reading held entries.
 	Damaged func(error)
 	Log     *slog.Logger
@@ -73,6 +79,9 @@ type Links struct {
 	nextReport  time.Duration
 	nextRound   time.Duration
 	committed   seenCursor
+
+	committedContacts *contacts.Plan // as of the last tick
+	heardContacts     heardContacts
 }
 
 // Start starts the links of a replica, as a follower.

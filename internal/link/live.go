@@ -84,12 +84,13 @@ func (l *Links) flood(p block.Piece) {
 
 // liveLane is one link's state for sending new entries and announcements.
 type liveLane struct {
-	queue       []block.Piece
-	queuedBytes int
-	sending     *stripe
-	nextFlush   time.Duration
-	nextFlood   time.Duration
-	nextRelay   time.Duration // of other outposts' reports
+	queue        []block.Piece
+	queuedBytes  int
+	sending      *stripe
+	nextFlush    time.Duration
+	nextFlood    time.Duration
+	nextRelay    time.Duration // of other outposts' reports
+	contactsCopy contactsCopy
 }
 
 func (s *sender) offerLive(p block.Piece) {
@@ -129,12 +130,15 @@ func (s *sender) flushLive(now time.Duration) {
 
 	payload, f := s.takeLive()
 	payload = s.appendAnnouncements(payload, now)
+	announced := len(payload)
+	payload = s.appendChunks(payload, now)
+	entries := f != nil || len(payload) > announced // chunks are as slow to repeat as entries
 	if len(payload) == 0 {
 		return
 	}
 	payload = s.names.appendLabels(payload, len(s.in))
 	k := shardsFor(len(payload))
-	parity := s.liveParity(k, f != nil, period/2)
+	parity := s.liveParity(k, entries, period/2)
 	st := newStripe(frame.Live, payload, parity)
 	if s.long() && s.busy {
 		st.gap = period / 2 / time.Duration(k+parity)
@@ -212,7 +216,7 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 		// A neighbour on a short link needs our report at once, or it would retransmit what we
 		// have just received.
 		if r != nil && origin != s.link.To && (all || relay || own && !s.long() && r.made == now) {
-			payload = r.append(append(payload, tagReport), now)
+			payload = s.appendContactsVersion(r.append(append(payload, tagReport), now), r)
 		}
 	}
 	return payload

@@ -22,10 +22,17 @@ const (
 	tagIncarnation
 )
 
+// These records carry the contact plan, from format 2.
+const (
+	tagContactsVersion byte = 12
+	tagContactsChunk   byte = 13
+)
+
 type payload struct {
 	pieces     []block.Piece
 	watermarks []StreamWatermark
 	reports    []*report
+	chunks     []chunk
 	labels
 }
 
@@ -108,6 +115,10 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			p.watermarks = append(p.watermarks, readWatermark(r, outposts))
 		case tagReport:
 			p.reports = append(p.reports, readReport(r, outposts, written))
+		case tagContactsVersion:
+			readContactsVersion(r, p.reports)
+		case tagContactsChunk:
+			p.chunks = append(p.chunks, readChunk(r))
 		case tagStage:
 			readLabel(r, &p.stages, outposts)
 		case tagIncarnation:

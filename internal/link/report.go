@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
@@ -25,6 +26,7 @@ type report struct {
 	held       []spans.Set // by stream
 	inbound    []inboundState
 	status     []byte
+	contacts   contacts.Version // of the committed plan; it travels in a record of its own
 }
 
 // inboundState is the state of one link, as its receiver sees it.

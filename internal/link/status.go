@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
@@ -39,6 +40,8 @@ type OutpostStatus struct {
 	Peer PeerStatus
 	Age  time.Duration  // light time included
 	Held []entry.Number // by stream, without a gap
+	// Contacts is the version of its contact plan.
+	Contacts contacts.Version
 }
 
 // Refused counts what was heard and not used.
@@ -88,7 +91,7 @@ func (l *Links) publishStatus(now time.Duration) {
 		if r == nil || r.from == l.Home {
 			continue
 		}
-		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made}
+		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made, Contacts: r.contacts}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}

@@ -51,6 +51,7 @@ func (l *Links) tick() {
 	}
 	l.committed.observe(h.Cursor, now)
 	l.followNames(h)
+	l.followContacts(h, now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {
 		l.resume(h, now)

@@ -135,6 +135,8 @@ func (o *outpost) start() *replica {
 	return &replica{process: p, Links: Start(Config{
 		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Options: o.options,
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
+
+		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return Format },
 	})}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
@@ -69,6 +70,7 @@ func Start(c Config) (*Replica, error) {
 		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Wake: r.stepper.onWork, Forward: group.forwardToLeader,
+		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) }, ReadsFormat: r.formatRead,
 		Log: c.Log, Options: c.Options.Link,
 	})
 	r.stepper.links = r.links

@@ -1,0 +1,156 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// A contact plan spreads from neighbour to neighbour. Every report says which version its outpost
+// has committed. A sender with a newer one sends it in chunks, and repeats them until a report shows
+// that the far end has it. journal/contact-plans.md compares this with other designs.
+const (
+	// chunkBytes is small enough to cross the slowest link in seconds. It is part of the format.
+	chunkBytes = 1024
+	// A copy of the plan takes at most 1/copyShare of the link while it is sent, and the copies
+	// together 1/repeatShare.
+	copyShare, repeatShare = 10, 100
+	// maxStripeChunks bounds what a plan adds to one live stripe, and so the delay of live entries.
+	maxStripeChunks = 64
+)
+
+// chunk is a part of an encoded contact plan.
+type chunk struct {
+	version contacts.Version
+	total   int // the whole plan's bytes
+	index   int
+	data    []byte
+}
+
+func chunksIn(bytes int) int { return (bytes + chunkBytes - 1) / chunkBytes }
+
+func appendChunk(dst []byte, plan *contacts.Plan, index int) []byte {
+	rest := plan.Encoded()[index*chunkBytes:]
+	dst = plan.Version().Append(append(dst, tagContactsChunk))
+	return append(wire.Uint(wire.Uint(dst, len(plan.Encoded())), index), rest[:min(len(rest), chunkBytes)]...)
+}
+
+func readChunk(r *wire.Reader) chunk {
+	c := chunk{version: contacts.ReadVersion(r), total: int(r.Below(contacts.MaxEncodedBytes + 1))}
+	c.index = int(r.Below(uint64(chunksIn(c.total))))
+	c.data = slices.Clone(r.Fixed(min(c.total-c.index*chunkBytes, chunkBytes)))
+	return c
+}
+
+// farReadsContacts reports whether the far end reads the records of this file. They are never relayed as
+// they are, so other outposts don't matter, and a plan spreads while one of those is dark.
+func (s *sender) farReadsContacts() bool {
+	const contactsFormat = 2
+	far, c := s.far(), &s.contactsCopy
+	if far != c.far && s.ReadsFormat != nil {
+		c.far, c.farReads = far, far != nil && s.ReadsFormat(far.status) >= contactsFormat
+	}
+	return c.farReads
+}
+
+// appendContactsVersion adds the record that follows a report whose outpost has a plan.
+func (s *sender) appendContactsVersion(dst []byte, r *report) []byte {
+	if r.contacts == (contacts.Version{}) || !s.farReadsContacts() {
+		return dst
+	}
+	return r.contacts.Append(append(dst, tagContactsVersion))
+}
+
+// readContactsVersion completes the last of the reports that have been read.
+func readContactsVersion(r *wire.Reader, reports []*report) {
+	if len(reports) == 0 {
+		r.Fail()
+		return
+	}
+	reports[len(reports)-1].contacts = contacts.ReadVersion(r)
+}
+
+// contactsCopy is how far one link has come with sending a plan.
+type contactsCopy struct {
+	version contacts.Version
+	next    int           // chunk
+	began   time.Duration // when this copy's first chunk was sent
+	due     time.Duration // when the next chunk may be
+	// farReads is what the report far says, which is kept because decoding a status is slow.
+	far      *report
+	farReads bool
+}
+
+// appendChunks adds the chunks that are due to a live payload, if the far end lacks our plan.
+func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
+	plan, c := s.committedContacts, &s.contactsCopy
+	if plan == nil || !s.farReadsContacts() || !plan.Version().After(s.far().contacts) {
+		return payload
+	}
+	if c.version != plan.Version() {
+		c.version, c.next, c.due = plan.Version(), 0, 0
+	}
+	count, airtime := chunksIn(len(plan.Encoded())), s.airtime(shardsFor(chunkBytes))
+	// The allowance builds up between stripes, but only for as long as they can be apart.
+	c.due = max(c.due, now-busyTicks*s.timing.tick)
+	for sent := 0; c.due <= now && sent < maxStripeChunks; sent++ {
+		if c.next == 0 {
+			c.began = now
+		}
+		payload = appendChunk(payload, plan, c.next)
+		c.due += copyShare * airtime
+		if c.next++; c.next == count {
+			c.next, c.due = 0, c.began+max(s.timing.flood, repeatShare*time.Duration(count)*airtime)
+			break
+		}
+	}
+	return payload
+}
+
+// heardContacts collects the chunks of the newest plan that this replica has heard of.
+type heardContacts struct {
+	version contacts.Version
+	data    []byte
+	have    []bool         // by chunk
+	plan    *contacts.Plan // once all have come
+	offerAt time.Duration
+}
+
+func (l *Links) acceptChunk(c chunk) {
+	h := &l.heardContacts
+	if !c.version.After(l.committedContacts.Version()) {
+		return
+	}
+	if c.version.After(h.version) {
+		*h = heardContacts{version: c.version, data: make([]byte, c.total), have: make([]bool, chunksIn(c.total))}
+	}
+	if c.version != h.version || c.total != len(h.data) || h.have[c.index] {
+		return
+	}
+	copy(h.data[c.index*chunkBytes:], c.data)
+	if h.have[c.index] = true; slices.Contains(h.have, false) {
+		return
+	}
+	plan, err := contacts.Decode(h.data)
+	if err != nil || plan.Version() != h.version {
+		l.refused.malformed.Add(1)
+		l.warn("dropping a contact plan that can't be read", "err", err)
+		*h = heardContacts{}
+		return
+	}
+	h.plan = plan
+}
+
+// followContacts notes the committed plan, and has the leader commit a newer one that it has heard.
+func (l *Links) followContacts(h *Holdings, now time.Duration) {
+	l.committedContacts = h.Contacts
+	switch heard := &l.heardContacts; {
+	case !heard.version.After(h.Contacts.Version()):
+		*heard = heardContacts{}
+	case heard.plan != nil && l.leading && now >= heard.offerAt && l.AdoptContacts != nil:
+		heard.offerAt = now + l.timing.commitTimeout
+		l.AdoptContacts(heard.plan)
+	}
+}
