@@ -13,15 +13,16 @@ import (
 
 // Limits on calls.
 const (
-	MaxBatch        = 10_000                         // payments in a batch
-	MaxBatchBytes   = 16 << 20                       // the body of a batch
-	MaxRequestBytes = 64 << 10                       // the body of any other call
-	MaxLookUps      = 500                            // keys in one LookUpKeys
-	MaxDigests      = 1 << 20                        // digests in one FindPayments
-	MaxSearchBytes  = 4*MaxDigests + MaxRequestBytes // the body of that call
-	MaxPage         = 10_000                         // entries in a page
-	MaxPackedPage   = 1 << 16                        // entries in a packed page of the history
-	MaxWait         = 30 * time.Second               // how long a call can be held, in wall time
+	MaxBatch         = 10_000                         // payments in a batch
+	MaxBatchBytes    = 16 << 20                       // the body of a batch
+	MaxRequestBytes  = 64 << 10                       // the body of any other call
+	MaxLookUps       = 500                            // keys in one LookUpKeys
+	MaxDigests       = 1 << 20                        // digests in one FindPayments
+	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes // the body of that call
+	MaxContactsBytes = 12 << 20                       // the body of a LoadContacts, which has room for the largest file in base64
+	MaxPage          = 10_000                         // entries in a page
+	MaxPackedPage    = 1 << 16                        // entries in a packed page of the history
+	MaxWait          = 30 * time.Second               // how long a call can be held, in wall time
 )
 
 // Decimals is how many decimals the currency has: an amount of 1250 minor units is 12.50.

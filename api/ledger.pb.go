@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xd3\x10\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xbe\x12\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
@@ -55,7 +55,10 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a\x11.meridian.v1.Done\x12I\n" +
 	"\x0fPlanConjunction\x12#.meridian.v1.PlanConjunctionRequest\x1a\x11.meridian.v1.Plan\x12d\n" +
 	"\x10ListConjunctions\x12$.meridian.v1.ListConjunctionsRequest\x1a%.meridian.v1.ListConjunctionsResponse\"\x03\x90\x02\x01\x12M\n" +
-	"\x11CancelConjunction\x12%.meridian.v1.CancelConjunctionRequest\x1a\x11.meridian.v1.Done\x129\n" +
+	"\x11CancelConjunction\x12%.meridian.v1.CancelConjunctionRequest\x1a\x11.meridian.v1.Done\x12S\n" +
+	"\fLoadContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12E\n" +
+	"\rClearContacts\x12!.meridian.v1.ClearContactsRequest\x1a\x11.meridian.v1.Done\x12M\n" +
+	"\vGetContacts\x12\x1f.meridian.v1.GetContactsRequest\x1a\x18.meridian.v1.ContactPlan\"\x03\x90\x02\x01\x129\n" +
 	"\aSetLead\x12\x1b.meridian.v1.SetLeadRequest\x1a\x11.meridian.v1.Done\x12P\n" +
 	"\vAcceptClock\x12\x1f.meridian.v1.AcceptClockRequest\x1a .meridian.v1.AcceptClockResponse\x125\n" +
 	"\x05Vouch\x12\x19.meridian.v1.VouchRequest\x1a\x11.meridian.v1.Done\x12D\n" +
@@ -83,30 +86,35 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*PlanConjunctionRequest)(nil),   // 17: meridian.v1.PlanConjunctionRequest
 	(*ListConjunctionsRequest)(nil),  // 18: meridian.v1.ListConjunctionsRequest
 	(*CancelConjunctionRequest)(nil), // 19: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 20: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 21: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 22: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 23: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 24: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 25: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 26: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 27: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 28: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 29: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 30: meridian.v1.Balance
-	(*Statement)(nil),                // 31: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 32: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 33: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 34: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 35: meridian.v1.Settlement
-	(*IssueTokenResponse)(nil),       // 36: meridian.v1.IssueTokenResponse
-	(*ListTokensResponse)(nil),       // 37: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 38: meridian.v1.Done
-	(*Plan)(nil),                     // 39: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 40: meridian.v1.ListConjunctionsResponse
-	(*AcceptClockResponse)(nil),      // 41: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 42: meridian.v1.Status
-	(*Location)(nil),                 // 43: meridian.v1.Location
+	(*LoadContactsRequest)(nil),      // 20: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 21: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 22: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 23: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 24: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 25: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 26: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 27: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 28: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 29: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 30: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 31: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 32: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 33: meridian.v1.Balance
+	(*Statement)(nil),                // 34: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 35: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 36: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 37: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 38: meridian.v1.Settlement
+	(*IssueTokenResponse)(nil),       // 39: meridian.v1.IssueTokenResponse
+	(*ListTokensResponse)(nil),       // 40: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 41: meridian.v1.Done
+	(*Plan)(nil),                     // 42: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 43: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 44: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 45: meridian.v1.ContactPlan
+	(*AcceptClockResponse)(nil),      // 46: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 47: meridian.v1.Status
+	(*Location)(nil),                 // 48: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -133,42 +141,48 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	17, // 21: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
 	18, // 22: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
 	19, // 23: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	20, // 24: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	21, // 25: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	22, // 26: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	23, // 27: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	24, // 28: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	25, // 29: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	26, // 30: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	27, // 31: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	28, // 32: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	29, // 33: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	30, // 34: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	31, // 35: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	32, // 36: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	32, // 37: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	33, // 38: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	33, // 39: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	34, // 40: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	35, // 41: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	25, // 42: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	25, // 43: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	25, // 44: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	25, // 45: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	25, // 46: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	36, // 47: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	37, // 48: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	38, // 49: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	39, // 50: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	40, // 51: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	38, // 52: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	38, // 53: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	41, // 54: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	38, // 55: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	42, // 56: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	43, // 57: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	29, // [29:58] is the sub-list for method output_type
-	0,  // [0:29] is the sub-list for method input_type
+	20, // 24: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	21, // 25: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	22, // 26: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	23, // 27: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	24, // 28: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	25, // 29: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	26, // 30: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	27, // 31: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	28, // 32: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	29, // 33: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	30, // 34: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	31, // 35: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	32, // 36: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	33, // 37: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	34, // 38: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	35, // 39: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	35, // 40: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	36, // 41: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	36, // 42: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	37, // 43: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	38, // 44: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	28, // 45: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	28, // 46: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	28, // 47: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	28, // 48: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	28, // 49: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	39, // 50: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	40, // 51: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	41, // 52: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	42, // 53: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	43, // 54: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	41, // 55: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	44, // 56: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	41, // 57: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	45, // 58: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	41, // 59: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	46, // 60: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	41, // 61: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	47, // 62: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	48, // 63: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -179,6 +193,7 @@ func file_meridian_v1_ledger_proto_init() {
 	if File_meridian_v1_ledger_proto != nil {
 		return
 	}
+	file_meridian_v1_contacts_proto_init()
 	file_meridian_v1_operations_proto_init()
 	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_init()

@@ -72,6 +72,12 @@ const (
 	LedgerListConjunctionsProcedure = "/meridian.v1.Ledger/ListConjunctions"
 	// LedgerCancelConjunctionProcedure is the procedure name of the Ledger's CancelConjunction RPC.
 	LedgerCancelConjunctionProcedure = "/meridian.v1.Ledger/CancelConjunction"
+	// LedgerLoadContactsProcedure is the procedure name of the Ledger's LoadContacts RPC.
+	LedgerLoadContactsProcedure = "/meridian.v1.Ledger/LoadContacts"
+	// LedgerClearContactsProcedure is the procedure name of the Ledger's ClearContacts RPC.
+	LedgerClearContactsProcedure = "/meridian.v1.Ledger/ClearContacts"
+	// LedgerGetContactsProcedure is the procedure name of the Ledger's GetContacts RPC.
+	LedgerGetContactsProcedure = "/meridian.v1.Ledger/GetContacts"
 	// LedgerSetLeadProcedure is the procedure name of the Ledger's SetLead RPC.
 	LedgerSetLeadProcedure = "/meridian.v1.Ledger/SetLead"
 	// LedgerAcceptClockProcedure is the procedure name of the Ledger's AcceptClock RPC.
@@ -264,6 +270,28 @@ var (
 			Procedure:  LedgerCancelConjunctionProcedure,
 		}
 	})
+	ledgerLoadContactsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("LoadContacts"),
+			Procedure:  LedgerLoadContactsProcedure,
+		}
+	})
+	ledgerClearContactsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ClearContacts"),
+			Procedure:  LedgerClearContactsProcedure,
+		}
+	})
+	ledgerGetContactsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("GetContacts"),
+			Procedure:        LedgerGetContactsProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 	ledgerSetLeadSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -356,6 +384,12 @@ type LedgerClient interface {
 	ListConjunctions(context.Context, *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error)
 	// CancelConjunction drops a plan whose promise is not yet committed.
 	CancelConjunction(context.Context, *api.CancelConjunctionRequest) (*api.Done, error)
+	// LoadContacts replaces the contact plan, here at once and at the other outposts as they hear of it.
+	LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
+	// ClearContacts drops the contact plan in the same way.
+	ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error)
+	// GetContacts gives the contact plan that this outpost has.
+	GetContacts(context.Context, *api.GetContactsRequest) (*api.ContactPlan, error)
 	// SetLead sets how far ahead of its clock this outpost stamps.
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
@@ -467,6 +501,12 @@ type LedgerHandler interface {
 	ListConjunctions(context.Context, *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error)
 	// CancelConjunction drops a plan whose promise is not yet committed.
 	CancelConjunction(context.Context, *api.CancelConjunctionRequest) (*api.Done, error)
+	// LoadContacts replaces the contact plan, here at once and at the other outposts as they hear of it.
+	LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
+	// ClearContacts drops the contact plan in the same way.
+	ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error)
+	// GetContacts gives the contact plan that this outpost has.
+	GetContacts(context.Context, *api.GetContactsRequest) (*api.ContactPlan, error)
 	// SetLead sets how far ahead of its clock this outpost stamps.
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
@@ -507,6 +547,9 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerPlanConjunctionSpec(), Handler: adapter.planConjunction},
 		connect.Method{Spec: ledgerListConjunctionsSpec(), Handler: adapter.listConjunctions},
 		connect.Method{Spec: ledgerCancelConjunctionSpec(), Handler: adapter.cancelConjunction},
+		connect.Method{Spec: ledgerLoadContactsSpec(), Handler: adapter.loadContacts},
+		connect.Method{Spec: ledgerClearContactsSpec(), Handler: adapter.clearContacts},
+		connect.Method{Spec: ledgerGetContactsSpec(), Handler: adapter.getContacts},
 		connect.Method{Spec: ledgerSetLeadSpec(), Handler: adapter.setLead},
 		connect.Method{Spec: ledgerAcceptClockSpec(), Handler: adapter.acceptClock},
 		connect.Method{Spec: ledgerVouchSpec(), Handler: adapter.vouch},
@@ -642,6 +685,18 @@ func (UnimplementedLedgerHandler) ListConjunctions(context.Context, *api.ListCon
 
 func (UnimplementedLedgerHandler) CancelConjunction(context.Context, *api.CancelConjunctionRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.CancelConjunction is not implemented")
+}
+
+func (UnimplementedLedgerHandler) LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.LoadContacts is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.ClearContacts is not implemented")
+}
+
+func (UnimplementedLedgerHandler) GetContacts(context.Context, *api.GetContactsRequest) (*api.ContactPlan, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.GetContacts is not implemented")
 }
 
 func (UnimplementedLedgerHandler) SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error) {
@@ -855,6 +910,30 @@ func (c *ledgerClient) ListConjunctions(ctx context.Context, req *api.ListConjun
 func (c *ledgerClient) CancelConjunction(ctx context.Context, req *api.CancelConjunctionRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerCancelConjunctionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) LoadContacts(ctx context.Context, req *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	var res api.LoadContactsResponse
+	if err := c.client.CallUnary(ctx, ledgerLoadContactsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ClearContacts(ctx context.Context, req *api.ClearContactsRequest) (*api.Done, error) {
+	var res api.Done
+	if err := c.client.CallUnary(ctx, ledgerClearContactsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) GetContacts(ctx context.Context, req *api.GetContactsRequest) (*api.ContactPlan, error) {
+	var res api.ContactPlan
+	if err := c.client.CallUnary(ctx, ledgerGetContactsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1176,6 +1255,42 @@ func (h ledgerHandler) cancelConjunction(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.CancelConjunction(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) loadContacts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.LoadContactsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.LoadContacts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) clearContacts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.ClearContactsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ClearContacts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) getContacts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.GetContactsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetContacts(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -66,15 +66,16 @@ Examples:
 	meridian conjunction plan ceres --start 2028-03-21T06:00Z --for 9d --yes`
 }
 
-func (c *planCommand) start(now time.Time) (time.Time, error) {
-	if c.Start == "now" {
+// startTime reads a --start flag: "now", a time from now such as +2h, or a time.
+func startTime(text string, now time.Time) (time.Time, error) {
+	if text == "now" {
 		return now, nil
 	}
-	if length, relative := strings.CutPrefix(c.Start, "+"); relative {
+	if length, relative := strings.CutPrefix(text, "+"); relative {
 		d, err := words.ParseDuration(length)
 		return now.Add(d), err
 	}
-	return words.ParseTime(c.Start)
+	return words.ParseTime(text)
 }
 
 func (c *planCommand) Run(ctx context.Context, env *Env) error {
@@ -87,7 +88,7 @@ func (c *planCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	now := status.Clock.AsTime().Truncate(time.Second)
-	start, err := c.start(now)
+	start, err := startTime(c.Start, now)
 	if err != nil {
 		return usagef("--start: %w", err)
 	}

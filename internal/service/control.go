@@ -2,8 +2,10 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,11 +20,19 @@ func (s *service) audit(who *caller, procedure string, request any, result ...an
 	s.log.Info("operator call", append([]any{"call", path.Base(procedure), "token", who.ID.String(), "request", fmt.Sprint(request)}, result...)...)
 }
 
+// formatWait is how long a command that needs a newer format waits for it. A new outpost's format
+// rises moments after it begins to serve, once its replicas have heard from each other.
+const formatWait = 2 * time.Second
+
 // control commits an operator's command here. Only the leader can.
 func (s *service) control(ctx context.Context, procedure string, in proto.Message, c ledger.Control) error {
 	who := callerOf(ctx)
 	c.By = who.tokenID()
 	err := s.node.Control(ctx, c)
+	for start := time.Now(); errors.Is(err, ledger.ErrOldFormat) && time.Since(start) < formatWait; {
+		time.Sleep(formatWait / 40)
+		err = s.node.Control(ctx, c)
+	}
 	s.audit(who, procedure, in, "error", err)
 	return err
 }

@@ -29,6 +29,7 @@ import (
 	"connectrpc.com/grpcreflect/v2"
 
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
@@ -58,6 +59,7 @@ type Node interface {
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
 	ClockReports() []ledger.ClockReport
+	LackingContacts(contacts.Version) []entry.Outpost
 	Status() replica.Status
 }
 

@@ -151,3 +151,10 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestTheExampleFitsTheReferenceNetwork(t *testing.T) {
+	p, notes, err := contacts.ReadFile("../../../examples/contacts.csv", reference, contacts.Options{Start: origin})
+	if err != nil || len(notes) > 0 || p.Len() != 84 {
+		t.Errorf("got %d contacts, the notes %q and the error %v", p.Len(), notes, err)
+	}
+}

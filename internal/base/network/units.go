@@ -52,22 +52,30 @@ var rateUnits = []struct {
 	size int64
 }{{"Gbit/s", 1e9}, {"Mbit/s", 1e6}, {"kbit/s", 1e3}, {"bit/s", 1}}
 
-func (r rate) MarshalText() ([]byte, error) {
-	unit := rateUnits[0]
-	for i := 1; r.v%unit.size != 0; i++ {
-		unit = rateUnits[i]
-	}
-	return fmt.Appendf(nil, "%d %s", r.v/unit.size, unit.name), nil
+func (r rate) MarshalText() ([]byte, error) { return []byte(FormatRate(r.v)), nil }
+
+func (r *rate) UnmarshalText(text []byte) (err error) {
+	r.v, err = ParseRate(string(text))
+	return err
 }
 
-func (r *rate) UnmarshalText(text []byte) error {
+// FormatRate writes bit/s exactly, as the network file does.
+func FormatRate(bits int64) string {
+	unit := rateUnits[0]
+	for i := 1; bits%unit.size != 0; i++ {
+		unit = rateUnits[i]
+	}
+	return fmt.Sprintf("%d %s", bits/unit.size, unit.name)
+}
+
+// ParseRate reads a rate with its unit, and gives bit/s.
+func ParseRate(text string) (int64, error) {
 	for _, unit := range rateUnits {
-		number, ok := strings.CutSuffix(string(text), unit.name)
+		number, ok := strings.CutSuffix(text, unit.name)
 		v, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 		if v *= float64(unit.size); ok && err == nil && v >= 0 && v <= 1e13 {
-			r.v = int64(math.Round(v))
-			return nil
+			return int64(math.Round(v)), nil
 		}
 	}
-	return fmt.Errorf(`%q is not a rate such as "2 Mbit/s" (or bit/s, kbit/s, Gbit/s)`, text)
+	return 0, fmt.Errorf(`%q is not a rate such as "2 Mbit/s" (or bit/s, kbit/s, Gbit/s)`, text)
 }

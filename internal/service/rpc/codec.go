@@ -181,6 +181,8 @@ func MaxRequestBytes(procedure string) int {
 		return api.MaxBatchBytes
 	case apiconnect.LedgerFindPaymentsProcedure:
 		return api.MaxSearchBytes
+	case apiconnect.LedgerLoadContactsProcedure:
+		return api.MaxContactsBytes
 	}
 	return api.MaxRequestBytes
 }

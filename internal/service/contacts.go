@@ -1,0 +1,116 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	const procedure = apiconnect.LedgerLoadContactsProcedure
+	return write(ctx, s, procedure, in, func() (*api.LoadContactsResponse, error) {
+		now := s.node.Now()
+		if now == 0 {
+			return nil, replica.ErrNoMajority
+		}
+		options := contacts.Options{Map: in.Map, Start: now}
+		if in.Start != nil {
+			options.Start = missionTime(in.Start)
+		}
+		plan, notes, err := contacts.Read(in.File, s.net, options)
+		if err != nil {
+			return nil, malformed("%v", err)
+		}
+		if _, until := plan.Period(); !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, max(now, until-1)) }) {
+			notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
+		}
+		logged := &api.LoadContactsRequest{Start: stamp(options.Start)} // the file is too large for the log
+		if err := s.control(ctx, procedure, logged, ledger.Control{LoadContacts: plan.Encoded()}); err != nil {
+			return nil, err
+		}
+		l, err := s.readBack(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &api.LoadContactsResponse{Plan: s.describeContacts(l.Summary().Contacts), Notes: notes}, nil
+	})
+}
+
+// ClearContacts loads a plan with no contacts, so that the clearing spreads as any plan does.
+func (s *service) ClearContacts(ctx context.Context, in *api.ClearContactsRequest) (*api.Done, error) {
+	empty, err := contacts.New(0, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.command(ctx, apiconnect.LedgerClearContactsProcedure, in, ledger.Control{LoadContacts: empty.Encoded()})
+}
+
+func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {
+	plan, err := inspect(ctx, s, func(l *ledger.Ledger) (*contacts.Plan, error) { return l.Summary().Contacts, nil })
+	if err != nil {
+		return nil, err
+	}
+	var since entry.Time
+	if in.Upcoming > 0 {
+		since = s.node.Now()
+	}
+	var list []contacts.Contact
+	for _, id := range plan.Links() {
+		list = slices.AppendSeq(list, plan.Contacts(id, since))
+	}
+	slices.SortStableFunc(list, func(a, b contacts.Contact) int { return cmp.Compare(a.Start, b.Start) })
+	if in.Upcoming > 0 {
+		list = list[:min(len(list), int(in.Upcoming))]
+	}
+	out := s.describeContacts(plan)
+	out.Contacts = each(list, s.contactMessage)
+	return out, nil
+}
+
+// describeContacts gives all of a plan but its list of contacts.
+func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
+	now := s.node.Now()
+	out := &api.ContactPlan{Clock: stamp(now)}
+	if plan == nil {
+		return out
+	}
+	version := plan.Version()
+	from, until := plan.Period()
+	out.LoadedAt, out.LoadedBy, out.Start, out.End = stamp(version.Loaded), s.net.Name(version.By), stamp(from), stamp(until)
+	for _, o := range s.node.LackingContacts(version) {
+		out.Unconfirmed = append(out.Unconfirmed, s.net.Name(o))
+	}
+	for _, id := range plan.Links() {
+		link := &api.PlannedLink{From: s.net.Name(id.From), To: s.net.Name(id.To), Booked: 1}
+		var booked entry.Time
+		for c := range plan.Contacts(id, 0) {
+			link.Contacts++
+			booked += min(c.End, until) - c.Start
+		}
+		if until > from {
+			link.Booked = float64(booked) / float64(until-from)
+		}
+		if c, ok := plan.Next(id, now); ok {
+			link.Next = s.contactMessage(&c)
+		}
+		out.Links = append(out.Links, link)
+	}
+	return out
+}
+
+func (s *service) contactMessage(c *contacts.Contact) *api.Contact {
+	return &api.Contact{
+		From: s.net.Name(c.Link.From), To: s.net.Name(c.Link.To), Start: stamp(c.Start), End: stamp(c.End), Rate: c.Rate, Delay: durationpb.New(c.Delay),
+	}
+}
