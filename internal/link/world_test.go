@@ -252,10 +252,13 @@ func (p *progress) advance(births []birth, held spans.Set, due time.Duration) {
 	})
 }
 
-// watch starts measuring lateness afresh, against the links that are lit now.
+// watch starts measuring lateness afresh, against the links that are lit now and their true delays.
 func (w *world) watch() {
 	w.open = w.net.Clone()
 	w.open.Links = slices.DeleteFunc(w.open.Links, func(l network.Link) bool { return w.models[l.ID()].Weather.Dark })
+	for i, l := range w.open.Links {
+		w.open.Links[i].Delay = w.models[l.ID()].At(w.now()).Delay
+	}
 	for _, o := range w.outposts {
 		for s, home := range w.outposts {
 			o.seen[s], o.usable[s] = progress{next: len(home.births)}, progress{next: len(home.births)}

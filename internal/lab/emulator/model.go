@@ -7,9 +7,12 @@
 package emulator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -24,7 +27,7 @@ const (
 )
 
 // Weather is the part of a link that faults change. The fields other than
-// Dark are those of network.Link.
+// Dark mean what those of network.Link do.
 type Weather struct {
 	Dark    bool    `json:"dark"`
 	Loss    float64 `json:"loss"`
@@ -32,6 +35,9 @@ type Weather struct {
 	Reorder float64 `json:"reorder"`
 	Repeat  float64 `json:"repeat"`
 	Corrupt float64 `json:"corrupt"`
+	// Delay and Rate replace those of the network file and of any contact, unless they are zero.
+	Delay time.Duration `json:"delay_ns,omitempty"`
+	Rate  int64         `json:"rate,omitempty"`
 }
 
 // Usual is a link's weather as the network file gives it.
@@ -84,37 +90,76 @@ type Model struct {
 	Counters Counters
 
 	link    network.Link
-	queue   time.Duration
+	plan    *contacts.Plan
+	origin  entry.Time    // when the clock given to Send read zero
+	queue   time.Duration // the shortest that the queue gets
 	random  *rand.Rand
 	idleAt  time.Duration // when all that is queued will have left
+	rate    int64         // at which idleAt was worked out
 	inBurst bool
 }
 
 // NewModel makes a link in a network that runs at the given speed. The same seed and calls give
 // the same results. Different links get different random numbers from one seed.
 func NewModel(link network.Link, speed float64, seed uint64) *Model {
-	m := &Model{Weather: Usual(link), link: link, random: rand.New(rand.NewPCG(seed, uint64(link.From)<<8|uint64(link.To)))}
-	m.queue = max(time.Duration(float64(queueWall)*speed), queueDatagrams*m.airtime(network.MaxDatagram))
-	return m
+	return &Model{
+		Weather: Usual(link), link: link, queue: time.Duration(float64(queueWall) * speed), rate: link.Rate,
+		random: rand.New(rand.NewPCG(seed, uint64(link.From)<<8|uint64(link.To))),
+	}
+}
+
+// Follow makes a plan the truth: where it speaks for the link, the link is dark between contacts
+// and has each contact's rate and delay. The clock given to Send read zero at origin. A nil plan
+// ends this.
+func (m *Model) Follow(plan *contacts.Plan, origin entry.Time) { m.plan, m.origin = plan, origin }
+
+// Conditions are what a link really does at one moment.
+type Conditions struct {
+	Lit   bool          `json:"lit"`
+	Delay time.Duration `json:"delay_ns"`
+	Rate  int64         `json:"rate"` // bit/s
+}
+
+// Conditions gives what a link does at t in this weather, if it follows a plan, which may be nil.
+func (w Weather) Conditions(link network.Link, plan *contacts.Plan, t entry.Time) Conditions {
+	if contact, ok := plan.At(link.ID(), t); ok {
+		link.Delay, link.Rate = contact.Delay, contact.Rate
+	}
+	return Conditions{Lit: !w.Dark && !plan.Gap(link.ID(), t), Delay: cmp.Or(w.Delay, link.Delay), Rate: cmp.Or(w.Rate, link.Rate)}
+}
+
+// At gives the link's conditions at a time on the clock given to Send, in its present weather.
+func (m *Model) At(now time.Duration) Conditions {
+	return m.Weather.Conditions(m.link, m.plan, m.origin.Add(now))
 }
 
 func (m *Model) airtime(size int) time.Duration {
 	bits := int64(size+network.HeaderBytes) * 8
-	return time.Duration((bits*int64(time.Second) + m.link.Rate - 1) / m.link.Rate)
+	return time.Duration((bits*int64(time.Second)-1)/m.rate + 1)
+}
+
+// setRate drains the queue at a new rate, so that a link that was very slow doesn't stay blocked.
+func (m *Model) setRate(now time.Duration, rate int64) {
+	if rate != m.rate && m.idleAt > now {
+		m.idleAt = now + time.Duration(float64(m.idleAt-now)*float64(m.rate)/float64(rate))
+	}
+	m.rate = rate
 }
 
 // Send puts a datagram of size bytes on the link, and appends its arrivals:
 // none, one or two. now is mission time from any origin, and not negative.
 func (m *Model) Send(dst []Arrival, now time.Duration, size int) []Arrival {
 	m.Counters.Sent.add(size)
+	conditions := m.At(now)
+	m.setRate(now, conditions.Rate)
 	switch {
 	case size > network.MaxDatagram:
 		m.Counters.Oversize.add(size)
 		return dst
-	case m.Weather.Dark:
+	case !conditions.Lit, m.plan.Gap(m.link.ID(), m.origin.Add(max(m.idleAt, now))): // the contact ends while it waits
 		m.Counters.Dark.add(size)
 		return dst
-	case m.idleAt-now > m.queue:
+	case m.idleAt-now > max(m.queue, queueDatagrams*m.airtime(network.MaxDatagram)):
 		m.Counters.Overflow.add(size)
 		return dst
 	}
@@ -125,16 +170,16 @@ func (m *Model) Send(dst []Arrival, now time.Duration, size int) []Arrival {
 		return dst
 	}
 	m.Counters.Carried.add(size)
-	dst = append(dst, m.arrival(size, m.chance(m.Weather.Reorder)))
+	dst = append(dst, m.arrival(size, conditions.Delay, m.chance(m.Weather.Reorder)))
 	if m.chance(m.Weather.Repeat) {
 		m.Counters.Repeated.add(size)
-		dst = append(dst, m.arrival(size, true))
+		dst = append(dst, m.arrival(size, conditions.Delay, true))
 	}
 	return dst
 }
 
-func (m *Model) arrival(size int, late bool) Arrival {
-	a := Arrival{At: m.idleAt + m.link.Delay + m.upTo(m.link.Jitter), Bit: -1}
+func (m *Model) arrival(size int, delay time.Duration, late bool) Arrival {
+	a := Arrival{At: m.idleAt + delay + m.upTo(m.link.Jitter), Bit: -1}
 	if late {
 		a.At += m.link.Jitter + m.upTo(reorderHold)
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -104,6 +106,69 @@ func TestDisturbancesHaveTheirSharesAndNothingBeatsLight(t *testing.T) {
 	}
 	if !near(late/count, link.Reorder) || !near(twice/count, link.Repeat) || !near(flipped/count, link.Corrupt) {
 		t.Errorf("of %d: %v late, %v twice, %v flipped", count, late, twice, flipped)
+	}
+}
+
+func TestASlowerRateIsABottleneckThatDrops(t *testing.T) {
+	m := NewModel(testLink, 1, 1)
+	m.Weather.Rate, m.Weather.Delay = testLink.Rate/2, time.Hour
+	var carried float64
+	for i, arrivals := range paced(m, 10_000) {
+		for _, a := range arrivals {
+			carried++
+			if wait := a.At - time.Duration(i)*time.Millisecond - time.Hour; wait < 2*time.Millisecond || wait > 102*time.Millisecond {
+				t.Fatalf("datagram %d took %v beyond the delay", i, wait)
+			}
+		}
+	}
+	if carried < 5000 || carried > 5051 || m.Counters.Overflow.Datagrams != 10_000-uint64(carried) {
+		t.Errorf("%+v", m.Counters)
+	}
+}
+
+func TestAVerySlowLinkIsNotBlockedOnceItsRateIsBack(t *testing.T) {
+	m := NewModel(testLink, 1, 1)
+	m.Weather.Rate = network.MinRate
+	paced(m, 100)
+	m.Weather.Rate = 0
+	if arrivals := m.Send(nil, time.Second, 100); len(arrivals) != 1 || arrivals[0].At > testLink.Delay+1100*time.Millisecond {
+		t.Errorf("got %v", arrivals)
+	}
+}
+
+func TestALinkKeepsToItsActualContacts(t *testing.T) {
+	const origin, ms = entry.Time(100 * time.Hour), time.Millisecond
+	plan, err := contacts.New(origin, []contacts.Contact{
+		{Link: testLink.ID(), Start: origin.Add(10 * time.Second), End: origin.Add(20 * time.Second), Rate: testLink.Rate / 4, Delay: time.Hour},
+		{Link: testLink.ID(), Start: origin.Add(30 * time.Second), End: origin.Add(40 * time.Second), Rate: testLink.Rate * 2},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := NewModel(testLink, 1, 1)
+	m.Follow(plan, origin)
+	for _, c := range []struct {
+		weather    Weather
+		sent, took time.Duration // took is zero for a datagram that is lost
+	}{
+		{sent: 9 * time.Second},
+		{sent: 10 * time.Second, took: time.Hour + 4*ms},
+		{Weather{Dark: true}, 11 * time.Second, 0},
+		{Weather{Delay: time.Second, Rate: testLink.Rate}, 12 * time.Second, time.Second + ms},
+		{sent: 20*time.Second - ms, took: time.Hour + 4*ms},
+		{sent: 20*time.Second - ms}, // its turn comes after the contact's end
+		{sent: 25 * time.Second},
+		{sent: 30 * time.Second, took: ms / 2},
+		{sent: 40 * time.Second, took: testLink.Delay + ms}, // the plan is over
+	} {
+		m.Weather = c.weather
+		var took time.Duration
+		for _, a := range m.Send(nil, c.sent, network.MaxDatagram) {
+			took = a.At - c.sent
+		}
+		if took != c.took {
+			t.Errorf("sent at %v, it took %v; want %v", c.sent, took, c.took)
+		}
 	}
 }
 
