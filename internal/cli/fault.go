@@ -34,6 +34,8 @@ Examples:
 
 	meridian fault blackout mars
 	meridian fault loss 'earth-1>mars' 10
+	meridian fault delay 'earth-1>mars' 24m
+	meridian fault rate mars "1 Mbit/s"
 	meridian fault kill luna/leader && meridian fault restart luna/leader
 	meridian fault clock ceres/2 -3600000`
 }

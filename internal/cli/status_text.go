@@ -130,7 +130,9 @@ func (r restorationReport) describe(outpost string) string {
 // linkFaults describes the links whose emulated conditions differ from the network file's.
 func linkFaults(n *network.Network, links []emulator.LinkState) (faults []string) {
 	for i, l := range links[:min(len(links), len(n.Links))] {
-		usual := emulator.Usual(n.Links[i])
+		file := n.Links[i]
+		usual := emulator.Usual(file)
+		usual.Delay, usual.Rate = l.Delay, l.Rate
 		switch {
 		case l.Dark:
 			faults = append(faults, l.Link+" is blacked out")
@@ -138,6 +140,12 @@ func linkFaults(n *network.Network, links []emulator.LinkState) (faults []string
 			faults = append(faults, fmt.Sprintf("%s loses %.3g%%", l.Link, 100*l.Loss))
 		case l.Weather != usual:
 			faults = append(faults, l.Link+" is disturbed")
+		}
+		if l.Delay != 0 && l.Delay != file.Delay {
+			faults = append(faults, fmt.Sprintf("%s has a delay of %v", l.Link, l.Delay))
+		}
+		if l.Rate != 0 && l.Rate != file.Rate {
+			faults = append(faults, l.Link+" carries "+network.FormatRate(l.Rate))
 		}
 	}
 	return faults

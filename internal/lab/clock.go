@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -60,7 +61,7 @@ func (l *Lab) releaseClock() error {
 	if err := each(l.Replicas(), func(r Replica) error { return folder.WriteAnchor(r.Dir, anchor) }); err != nil {
 		return err
 	}
-	if err := folder.WriteAnchor(l.Admin.Dir, anchor); err != nil {
+	if err := errors.Join(folder.WriteAnchor(l.Admin.Dir, anchor), folder.WriteAnchor(folder.EmulatorDir(l.root), anchor)); err != nil {
 		return err
 	}
 	return os.Remove(l.heldPath())

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -43,15 +42,6 @@ type hit struct {
 	value *float64 // nil if none was given
 }
 
-// Values that actions take.
-const (
-	percent      = "percent"
-	datagrams    = "datagrams"
-	missionMilli = "mission ms"
-	freeBytes    = "[free bytes]"
-	seed         = "[seed]"
-)
-
 // Actions lists every fault, in the order that help shows them.
 var Actions = []Action{
 	{Name: "blackout", Help: "lose all that is sent", onLinks: func(float64) emulator.Change { return emulator.Change{Dark: new(true)} }},
@@ -61,6 +51,8 @@ var Actions = []Action{
 	{Name: "reorder", Value: percent, Help: "hold this share back", onLinks: func(v float64) emulator.Change { return emulator.Change{Reorder: new(v / 100)} }},
 	{Name: "repeat", Value: percent, Help: "deliver this share twice", onLinks: func(v float64) emulator.Change { return emulator.Change{Repeat: new(v / 100)} }},
 	{Name: "corrupt", Value: percent, Help: "flip a bit in this share", onLinks: func(v float64) emulator.Change { return emulator.Change{Corrupt: new(v / 100)} }},
+	{Name: "delay", Value: lightTime, Help: "change the light time, and tell no replica; 0 undoes it", onLinks: func(v float64) emulator.Change { return emulator.Change{Delay: new(time.Duration(v))} }},
+	{Name: "rate", Value: bitRate, Help: "change the rate, and tell no replica; 0 undoes it", onLinks: func(v float64) emulator.Change { return emulator.Change{Rate: new(int64(v))} }},
 
 	{Name: "kill", Help: "end the process at once", onReplica: kill, begins: "killed"},
 	{Name: "stop", Help: "ask it to hand over leadership and exit", onReplica: stop, begins: "killed"},
@@ -85,28 +77,6 @@ var Actions = []Action{
 
 // OnLinks reports whether the action's target is links, and not replicas.
 func (a Action) OnLinks() bool { return a.onLinks != nil }
-
-func (a Action) parseValue(text string) (*float64, error) {
-	switch {
-	case text == "" && (a.Value == "" || a.Value[0] == '['):
-		return nil, nil
-	case a.Value == "":
-		return nil, fmt.Errorf("%s takes no value", a.Name)
-	}
-	low, high := 0.0, 1e18
-	switch a.Value {
-	case percent:
-		text, high = strings.TrimSuffix(text, "%"), 100
-	case missionMilli:
-		high = float64(100 * 365 * 24 * time.Hour / time.Millisecond)
-		low = -high
-	}
-	v, err := strconv.ParseFloat(text, 64)
-	if err != nil || !(v >= low && v <= high) {
-		return nil, fmt.Errorf("the value of %s is %s, from %.0f to %.0f, and %q is not", a.Name, strings.Trim(a.Value, "[]"), low, high, text)
-	}
-	return &v, nil
-}
 
 // fault is a fault that has been checked against the network.
 type fault struct {

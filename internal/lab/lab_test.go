@@ -193,6 +193,8 @@ func TestCheckFault(t *testing.T) {
 	n := must(lab.Options{}.Plan())
 	for line, good := range map[string]bool{
 		"blackout,mars,": true, "loss,earth-1>mars,2.5": true, "clock,luna,-5": true, "kill,mars/leader,": true, "flip,mars/3,": true,
+		"delay,mars,24m": true, "delay,mars,1440000": true, "delay,mars,1.44e+06": true, "delay,mars,0": true, "rate,mars,1 Mbit/s": true, "rate,mars,2e+06": true, "rate,mars,0": true,
+		"delay,mars,": false, "delay,mars,-1s": false, "delay,mars,721h": false, "delay,mars,NaN": false, "rate,mars,999": false, "rate,mars,0.1": false, "rate,mars,Inf": false, "rate,mars,1 MB/s": false,
 		"explode,mars,": false, "blackout,luna>mars,": false, "blackout,mars/1,": false, "loss,mars,": false, "loss,mars,101": false, "loss,mars,NaN": false,
 		"kill,mars/0,": false, "kill,mars/4,": false, "kill,pluto/leader,": false, "kill,mars/1,5": false, "clock,mars,1e30": false,
 	} {

@@ -74,6 +74,7 @@ func (p *replay) heal() error {
 		name := p.network.FormatLink(l.ID())
 		cures = append(cures,
 			trace.Fault{Action: "restore", Target: name},
+			trace.Fault{Action: "delay", Target: name, Value: "0"}, trace.Fault{Action: "rate", Target: name, Value: "0"},
 			trace.Fault{Action: "loss", Target: name, Value: fmt.Sprint(100 * l.Loss)},
 			trace.Fault{Action: "corrupt", Target: name, Value: fmt.Sprint(100 * l.Corrupt)})
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -31,45 +32,61 @@ func Dial(admin *folder.Admin) (*Control, error) {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
-	url := network.Origin(admin.Network.Emulator.Control) + controlPath
+	url := network.Origin(admin.Network.Emulator.Control)
 	return &Control{url, admin.EmulatorToken(), &http.Client{Transport: transport, Timeout: 20 * time.Second}}, nil
 }
 
 // Links reports every link, in the order of the network file.
-func (c *Control) Links(ctx context.Context) ([]LinkState, error) {
-	return c.call(ctx, http.MethodGet, nil)
+func (c *Control) Links(ctx context.Context) (states []LinkState, err error) {
+	err = c.call(ctx, http.MethodGet, linksPath, nil, &states)
+	return states, err
 }
 
 // Change returns once the change is in force.
 func (c *Control) Change(ctx context.Context, change Change) error {
-	body, err := json.Marshal(change)
-	if err == nil {
-		_, err = c.call(ctx, http.MethodPost, body)
-	}
-	return err
+	return c.call(ctx, http.MethodPost, linksPath, change, new([]LinkState))
 }
 
-func (c *Control) call(ctx context.Context, method string, body []byte) ([]LinkState, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.url, bytes.NewReader(body))
-	if err != nil {
+// Follow makes the links keep to a plan, in place of any earlier one. The anchor is the network's.
+func (c *Control) Follow(ctx context.Context, plan *contacts.Plan, anchor folder.Anchor) error {
+	return c.call(ctx, http.MethodPut, actualPath, actualContacts{plan.Encoded(), anchor}, new([]LinkState))
+}
+
+// ActualContacts gives the plan that the links keep to, or nil.
+func (c *Control) ActualContacts(ctx context.Context) (*contacts.Plan, error) {
+	var actual actualContacts
+	if err := c.call(ctx, http.MethodGet, actualPath, nil, &actual); err != nil || len(actual.Plan) == 0 {
 		return nil, err
+	}
+	return contacts.Decode(actual.Plan)
+}
+
+func (c *Control) call(ctx context.Context, method, path string, body, result any) error {
+	var encoded bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, &encoded)
+	if err != nil {
+		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("can't reach the emulator: %w", err)
+		return fmt.Errorf("can't reach the emulator: %w", err)
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxControlBody))
 	if err != nil {
-		return nil, fmt.Errorf("read the emulator's answer: %w", err)
+		return fmt.Errorf("read the emulator's answer: %w", err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("the emulator refused: %s", bytes.TrimSpace(answer))
+		return fmt.Errorf("the emulator refused: %s", bytes.TrimSpace(answer))
 	}
-	var states []LinkState
-	if err := json.Unmarshal(answer, &states); err != nil {
-		return nil, fmt.Errorf("read the emulator's answer: %w", err)
+	if err := json.Unmarshal(answer, result); err != nil {
+		return fmt.Errorf("read the emulator's answer: %w", err)
 	}
-	return states, nil
+	return nil
 }

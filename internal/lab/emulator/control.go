@@ -4,12 +4,18 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/network"
 )
 
 const (
-	controlPath    = "/v1/links"
+	linksPath      = "/v1/links"
+	actualPath     = "/v1/actual-contacts"
 	maxControlBody = 16 << 20
 )
 
@@ -18,8 +24,10 @@ const (
 type LinkState struct {
 	Link string `json:"link"`
 	Weather
-	Counters      Counters `json:"counters"`
-	InFlightBytes int64    `json:"in_flight_bytes"`
+	// Now is what comes of the weather, the actual contacts and the network file.
+	Now           Conditions `json:"now"`
+	Counters      Counters   `json:"counters"`
+	InFlightBytes int64      `json:"in_flight_bytes"`
 }
 
 // Change sets part of the weather on some links. A nil field is left as it is.
@@ -32,6 +40,9 @@ type Change struct {
 	Reorder *float64 `json:"reorder,omitempty"`
 	Repeat  *float64 `json:"repeat,omitempty"`
 	Corrupt *float64 `json:"corrupt,omitempty"`
+	// Zero gives a link back the delay or rate of its contact, or of the network file.
+	Delay *time.Duration `json:"delay_ns,omitempty"`
+	Rate  *int64         `json:"rate,omitempty"`
 }
 
 func set[T any](field, to *T) {
@@ -47,6 +58,8 @@ func (c Change) applyTo(w *Weather) {
 	set(&w.Reorder, c.Reorder)
 	set(&w.Repeat, c.Repeat)
 	set(&w.Corrupt, c.Corrupt)
+	set(&w.Delay, c.Delay)
+	set(&w.Rate, c.Rate)
 }
 
 func (e *emulator) change(c Change) error {
@@ -58,6 +71,9 @@ func (e *emulator) change(c Change) error {
 	c.applyTo(&w)
 	if min(w.Loss, w.Burst, w.Reorder, w.Repeat, w.Corrupt) < 0 || max(w.Loss, w.Reorder, w.Repeat, w.Corrupt) > 1 {
 		return errors.New("loss, reorder, repeat and corrupt must be from 0% to 100%, and burst can't be negative")
+	}
+	if w.Delay < 0 || w.Delay > network.MaxDelay || w.Rate != 0 && w.Rate < network.MinRate {
+		return fmt.Errorf("delay must be from 0 to %v, and rate 0 or at least %d bit/s", network.MaxDelay, network.MinRate)
 	}
 	e.changing.Lock()
 	defer e.changing.Unlock()
@@ -75,33 +91,52 @@ func (e *emulator) change(c Change) error {
 	return nil
 }
 
-func (e *emulator) handler() http.Handler {
-	report := func(w http.ResponseWriter, _ *http.Request) {
-		states := []LinkState{}
-		for _, r := range e.relays {
-			states = append(states, r.state())
-		}
-		w.Header().Set("Content-Type", "application/json")
-		encoder := json.NewEncoder(w)
-		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(states) // it fails only if the caller has gone
+func (e *emulator) reportLinks(w http.ResponseWriter, _ *http.Request) {
+	states := []LinkState{}
+	for _, r := range e.relays {
+		states = append(states, r.state())
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+controlPath, report)
-	mux.HandleFunc("POST "+controlPath, func(w http.ResponseWriter, r *http.Request) {
-		var c Change
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096))
+	answer(w, states)
+}
+
+func (e *emulator) reportActual(w http.ResponseWriter, _ *http.Request) {
+	e.changing.Lock()
+	actual := e.actual
+	e.changing.Unlock()
+	answer(w, actual)
+}
+
+func answer(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(v) // it fails only if the caller has gone
+}
+
+// changer handles a request of up to limit bytes by applying it, and answers with the links' state.
+func changer[T any](e *emulator, limit int64, apply func(T) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var request T
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
 		decoder.DisallowUnknownFields()
-		err := decoder.Decode(&c)
+		err := decoder.Decode(&request)
 		if err == nil {
-			err = e.change(c)
+			err = apply(request)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		report(w, r)
-	})
+		e.reportLinks(w, r)
+	}
+}
+
+func (e *emulator) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+linksPath, e.reportLinks)
+	mux.HandleFunc("POST "+linksPath, changer(e, 4096, e.change))
+	mux.HandleFunc("GET "+actualPath, e.reportActual)
+	mux.HandleFunc("PUT "+actualPath, changer(e, 2*contacts.MaxEncodedBytes, e.setActual))
 	want := []byte("Bearer " + e.folder.Token)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), want) != 1 {

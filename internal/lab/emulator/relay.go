@@ -59,6 +59,7 @@ type relay struct {
 	model    *Model
 	flights  flights
 	inFlight int64 // bytes
+	topRate  int64 // the highest at which anything was sent
 }
 
 func newRelay(n *network.Network, link network.Link, seed uint64) (*relay, error) {
@@ -68,7 +69,7 @@ func newRelay(n *network.Network, link network.Link, seed uint64) (*relay, error
 	}
 	return &relay{
 		name: n.FormatLink(link.ID()), network: n, link: link, started: time.Now(), sender: out,
-		sooner: make(chan struct{}, 1), model: NewModel(link, n.Speed, seed),
+		sooner: make(chan struct{}, 1), model: NewModel(link, n.Speed, seed), topRate: link.Rate,
 	}, nil
 }
 
@@ -97,6 +98,7 @@ func (r *relay) launch(batch []ipv4.Message) {
 	wall, now := time.Now(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.topRate = max(r.topRate, r.model.At(now).Rate)
 	var arrivals [2]Arrival
 	for _, m := range batch {
 		// The kernel's time of arrival is used, so that a stall in this process doesn't look like
@@ -126,14 +128,12 @@ func (r *relay) hold(f flight) {
 
 // deliver hands datagrams to the far outpost as they fall due.
 func (r *relay) deliver(ctx context.Context) {
-	perTick := float64(r.link.Rate) / 8 * r.network.Mission(tick).Seconds()
-	budget := int(min(max(catchUp*perTick, batchSize*network.MaxDatagram), 1<<20))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var due [][]byte
 	for ctx.Err() == nil {
 		var wait time.Duration
-		due, wait = r.takeDue(due[:0], budget)
+		due, wait = r.takeDue(due[:0])
 		if len(due) > 0 {
 			began := time.Now()
 			r.send(due, *r.targets.Load())
@@ -149,11 +149,13 @@ func (r *relay) deliver(ctx context.Context) {
 	}
 }
 
-// takeDue appends up to budget bytes that have arrived, and gives the wall time until the next.
-func (r *relay) takeDue(due [][]byte, budget int) ([][]byte, time.Duration) {
+// takeDue appends a tick's worth of what has arrived, and gives the wall time until the next.
+func (r *relay) takeDue(due [][]byte) ([][]byte, time.Duration) {
 	now := r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	perTick := float64(r.topRate) / 8 * r.network.Mission(tick).Seconds()
+	budget := int(min(max(catchUp*perTick, batchSize*network.MaxDatagram), 1<<20))
 	for len(r.flights) > 0 && r.flights[0].due <= now && budget > 0 {
 		data := heap.Pop(&r.flights).(flight).data
 		r.inFlight -= int64(len(data))
@@ -187,5 +189,5 @@ func (r *relay) resolve(replicas []network.Replica) error {
 func (r *relay) state() LinkState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return LinkState{Link: r.name, Weather: r.model.Weather, Counters: r.model.Counters, InFlightBytes: r.inFlight}
+	return LinkState{Link: r.name, Weather: r.model.Weather, Now: r.model.At(r.now()), Counters: r.model.Counters, InFlightBytes: r.inFlight}
 }

@@ -25,7 +25,8 @@ type emulator struct {
 	log    *slog.Logger
 	relays []*relay
 
-	changing sync.Mutex // orders changes of weather and their saving
+	changing sync.Mutex // orders changes and their saving, and guards actual
+	actual   actualContacts
 }
 
 // Run emulates every link of a network until ctx ends. It then saves what is
@@ -70,7 +71,7 @@ func (e *emulator) open(seed uint64) (net.Listener, error) {
 		}
 		e.relays = append(e.relays, r)
 	}
-	if err := e.loadWeather(); err != nil {
+	if err := errors.Join(e.loadWeather(), e.loadActual()); err != nil {
 		return nil, err
 	}
 	control, err := net.Listen("tcp", network.ListenAddress(n.Emulator.Control))

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/emulator"
@@ -158,6 +159,53 @@ func TestFlightsAndWeatherOutlastAStop(t *testing.T) {
 	r.expect("in flight")
 }
 
+func TestATrueDelayAndRateOutlastAStopAndCanBeUndone(t *testing.T) {
+	r := newRig(t, lossless(500*time.Hour))
+	stop := r.start()
+	change := func(delay time.Duration, rate int64) {
+		if err := r.control.Change(t.Context(), emulator.Change{Target: "earth-1", Delay: &delay, Rate: &rate}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	change(time.Second, 50_000)
+	stop()
+	r.start()
+	r.send("far sooner than the file says")
+	r.expect("far sooner than the file says")
+	if now := r.awaitSent(1).Now; now != (emulator.Conditions{Lit: true, Delay: time.Second, Rate: 50_000}) {
+		t.Errorf("after a restart: %+v", now)
+	}
+	change(0, 0)
+	if l, now := r.admin.Network.Links[0], r.awaitSent(1).Now; now.Delay != l.Delay || now.Rate != l.Rate {
+		t.Errorf("once undone: %+v", now)
+	}
+}
+
+func TestActualContactsKeepMissionTimeAcrossAStop(t *testing.T) {
+	r := newRig(t, lossless(time.Second))
+	stop := r.start()
+	const day = 24 * time.Hour
+	anchor := must(folder.ReadAnchor(r.admin.Dir))
+	pass := contacts.Contact{Link: r.admin.Network.Links[0].ID(), Start: anchor.Mission.Add(10 * day), End: anchor.Mission.Add(20 * day), Rate: 64_000}
+	if err := r.control.Follow(t.Context(), must(contacts.New(anchor.Mission, []contacts.Contact{pass})), anchor); err != nil {
+		t.Fatal(err)
+	}
+	r.send("before the pass")
+	if link := r.awaitSent(1); link.Now.Lit || link.Counters.Dark.Datagrams != 1 {
+		t.Errorf("before the pass: %+v", link)
+	}
+	stop()
+	if err := folder.WriteAnchor(folder.EmulatorDir(r.admin.Root()), folder.Anchor{Mission: pass.Start, Wall: time.Now()}); err != nil {
+		t.Fatal(err)
+	}
+	r.start()
+	r.send("in the pass")
+	r.expect("in the pass")
+	if now, plan := r.awaitSent(1).Now, must(r.control.ActualContacts(t.Context())); now.Rate != pass.Rate || plan.Len() != 1 {
+		t.Errorf("in the pass: %+v, with %d contacts", now, plan.Len())
+	}
+}
+
 func TestControlRefusesStrangersAndNonsense(t *testing.T) {
 	r := newRig(t, lossless(0))
 	r.start()
@@ -173,7 +221,7 @@ func TestControlRefusesStrangersAndNonsense(t *testing.T) {
 			t.Errorf("with the token %q: %s", token, response.Status)
 		}
 	}
-	for _, c := range []emulator.Change{{Target: "pluto", Dark: new(true)}, {Target: "earth-1", Dark: new(true), Loss: new(1.5)}} {
+	for _, c := range []emulator.Change{{Target: "pluto", Dark: new(true)}, {Target: "earth-1", Dark: new(true), Loss: new(1.5)}, {Target: "earth-1", Dark: new(true), Rate: new(int64(-1))}} {
 		if err := r.control.Change(t.Context(), c); err == nil {
 			t.Errorf("%+v was accepted", c)
 		}

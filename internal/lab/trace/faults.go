@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // How long an episode lasts, in mission time.
@@ -101,7 +102,9 @@ func (r Recipe) linkEpisodes(from entry.Outpost, rng *rand.Rand) (episodes []epi
 				undone("blackout", "restore", r.Network.Name(from)), undone("blackout", "restore", link),
 				setting("loss", link, 1+rng.IntN(30), 100*l.Loss), setting("burst", link, 20, l.Burst),
 				setting("reorder", link, 10, 100*l.Reorder), setting("repeat", link, 10, 100*l.Repeat),
-				setting("corrupt", link, 5, 100*l.Corrupt))
+				setting("corrupt", link, 5, 100*l.Corrupt),
+				setting("delay", link, 1+rng.Int64N(2*l.Delay.Milliseconds()+1), 0),
+				setting("rate", link, max(network.MinRate, l.Rate>>(1+rng.IntN(4))), 0))
 		}
 	}
 	return episodes
