@@ -189,16 +189,30 @@ type catchUpCommand struct {
 	BothLinks bool            `help:"Mars's channel with Ceres returns too."`
 	Duty      time.Duration   `placeholder:"10h" help:"The channel is up for only this much of each mission day."`
 	DarkRate  float64         `placeholder:"N" help:"Payments a wall second in the dark (default: as many as are answered)."`
-	Trouble   []bench.Trouble `enum:"kill-sender,kill-receiver,blackout,wipe" help:"Any of kill-sender, kill-receiver and blackout during the catch-up, and wipe at full backlog."`
+	Trouble   []bench.Trouble `enum:"kill-sender,kill-receiver,blackout,wipe,drift,slow,flap,hiccup" help:"Any of kill-sender, kill-receiver, blackout, drift, slow, flap and hiccup during the catch-up, and wipe at full backlog."`
+	TrueDelay time.Duration   `placeholder:"24m" help:"With drift, the channel's real delay (default: 2 minutes more than the network file's)."`
+	FlapLit   time.Duration   `placeholder:"4m" help:"With flap, the mission time for which the channel is lit."`
+	FlapDark  time.Duration   `placeholder:"2m" help:"With flap, the mission time for which it is then dark."`
+	HiccupAt  time.Duration   `placeholder:"1h" help:"With hiccup, the mission time from the channel's return to its 30 s of darkness (default: about halfway through sending the backlog)."`
 }
 
 func (c *catchUpCommand) Run(ctx context.Context, env *Env) error {
 	if c.Duty < 0 || c.Duty > 24*time.Hour || !(c.DarkRate >= 0) {
 		return usagef("--duty must be at most 24h, and --dark-rate above 0")
 	}
+	for _, f := range []struct {
+		name    string
+		value   time.Duration
+		trouble bench.Trouble
+	}{{"true-delay", c.TrueDelay, bench.Drift}, {"flap-lit", c.FlapLit, bench.Flap}, {"flap-dark", c.FlapDark, bench.Flap}, {"hiccup-at", c.HiccupAt, bench.Hiccup}} {
+		if f.value != 0 && (f.value < time.Second || f.value > network.MaxDelay || !slices.Contains(c.Trouble, f.trouble)) {
+			return usagef("--%s must be from 1s to 30 days, and needs --trouble %s", f.name, f.trouble)
+		}
+	}
 	return c.measure(ctx, env, c.options, func(ctx context.Context, o bench.Options) (*bench.Report, error) {
 		return bench.Conjunction(ctx, o, bench.ConjunctionOptions{
 			Planned: c.Planned, Drain: c.Drain, BothLinks: c.BothLinks, Duty: c.Duty, DarkRate: c.DarkRate, Trouble: c.Trouble,
+			TrueDelay: c.TrueDelay, FlapLit: c.FlapLit, FlapDark: c.FlapDark, HiccupAt: c.HiccupAt,
 		})
 	})
 }

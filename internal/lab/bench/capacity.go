@@ -50,7 +50,7 @@ func Capacity(ctx context.Context, o Options, overload bool) (*Report, error) {
 			return err
 		}
 		// Nothing can be final everywhere until the pipe has filled, so that time is left out.
-		flowing := max(time.Since(l.began)-r.network.Wall(longestFloor(r.network)), l.ended.Sub(l.began))
+		flowing := max(time.Since(l.began)-r.network.Wall(r.longestFloor()), l.ended.Sub(l.began))
 		f := &r.report.Figures
 		f.add("payments_per_s", math.Round(float64(l.total().accepted)/flowing.Seconds()))
 		f.add("batch", o.Batch)

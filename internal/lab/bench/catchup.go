@@ -10,25 +10,7 @@ import (
 	"meridian.example/meridian/internal/lab/check"
 )
 
-const (
-	missionDay = 24 * time.Hour
-	// floorBytes is the order-0 entropy of a payment of the reference workload.
-	floorBytes = 5.0
-	// secondBlackout is mission time.
-	secondBlackout = 20 * time.Minute
-	leaderDown     = 3 * time.Second
-)
-
-// Trouble is something that goes wrong in a conjunction.
-type Trouble string
-
-// The kinds of trouble. All but Wipe come during the catch-up.
-const (
-	KillSender   Trouble = "kill-sender"   // earth-1's leader dies
-	KillReceiver Trouble = "kill-receiver" // Mars's leader dies
-	Blackout     Trouble = "blackout"      // the channel goes dark again for a while
-	Wipe         Trouble = "wipe"          // a replica loses its disk at full backlog
-)
+const missionDay = 24 * time.Hour
 
 // inflow is what has gone to Mars so far.
 type inflow struct {
@@ -71,11 +53,14 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 		return err
 	}
 	earlier, backlog, outflow := c.highestAcknowledged(), c.backlog(c.progressOf(c.mars)), c.unheld(c.earth, c.mars)
-	floor := c.floor(backlog, outflow)
-	c.enter("catch-up", "%v return with %s payments to carry to Mars; the floor is %v of mission time",
-		c.returning, grouped(backlog), floor.Round(time.Minute))
+	sending, expected := c.guessSending(max(backlog, outflow)), c.guessCatchUp(max(backlog, outflow))
+	c.enter("catch-up", "%v return with %s payments to carry to Mars; that should take about %v of mission time",
+		c.returning, grouped(backlog), expected.Round(time.Minute))
 	if c.Duty > 0 {
 		c.slack += c.network.Wall(missionDay - c.Duty)
+	}
+	if c.has(Flap) {
+		c.slack += c.network.Wall(c.FlapDark)
 	}
 	returned := time.Now()
 	if err := c.faults("restore", c.returning...); err != nil {
@@ -87,8 +72,7 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	}))
 	over := make(chan struct{})
 	var weather sync.WaitGroup
-	weather.Go(func() { c.abortOn(c.cycle(over, returned)) })
-	weather.Go(func() { c.abortOn(c.makeTrouble(over, c.network.Wall(min(floor, missionDay)))) })
+	weather.Go(func() { c.makeTrouble(over, returned, sending, expected) })
 	_, caughtUp, err := c.awaitFinal(earlier)
 	c.abortOn(err)
 	after, err := c.inflow()
@@ -104,7 +88,6 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	took := c.network.Mission(caughtUp.Sub(returned))
 	wire := float64(after.bytes-before.bytes) / float64(after.entries-before.entries)
 	f.add("catchup_s", took.Seconds())
-	f.add("catchup_floor_s", floor.Seconds())
 	f.add("backlog_payments", backlog)
 	f.add("wire_bytes_per_payment", wire)
 	live.reportAnswers(f)
@@ -113,11 +96,19 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 		return err
 	}
 	lane.report(f)
-	c.lightUp()
+	if err := c.faults("restore", c.network.Name(c.mars)); err != nil {
+		return err
+	}
 	if err := c.drain(); err != nil {
 		return err
 	}
-	c.reportRealStamps(took, backlog, wire)
+	darkRate, _ := f.Get("dark_payments_per_s").(float64)
+	spaced, packed := c.codecBytes(c.mars, c.options.Batch, darkRate/c.network.Speed)
+	// The limit is only there to end the search. A floor above the catch-up would be shown.
+	floor := c.floor(packed*float64(backlog), packed*float64(outflow), c.missionTime(returned), 2*took)
+	f.add("catchup_floor_s", floor.Seconds())
+	f.add("catchup_over_floor", float64(took)/float64(floor))
+	c.reportRealStamps(took, backlog, wire, spaced, packed)
 	return nil
 }
 
@@ -127,73 +118,9 @@ func (r *rig) unheld(at, stream entry.Outpost) uint64 {
 	return max(last, held) - held
 }
 
-// rate is the bit/s that the returning links have towards Mars.
-func (c *conjunction) rate() (bits float64) {
-	for _, l := range c.paths.Links {
-		if l.To == c.mars {
-			bits += float64(l.Rate)
-		}
-	}
-	return bits
-}
-
-// floor is the mission time that a catch-up would take with a perfect order-0
-// codec and no loss, or that the watermarks need if that is longer.
-func (c *conjunction) floor(inflow, outflow uint64) time.Duration {
-	sending := time.Duration(float64(max(inflow, outflow)) * floorBytes * 8 / c.rate() * float64(time.Second))
-	if c.Duty > 0 {
-		sending += sending / c.Duty * (missionDay - c.Duty)
-	}
-	return max(sending+c.paths.LightTime(c.earth, c.mars), longestFloor(c.paths))
-}
-
-// cycle keeps the channel to its hours of each day.
-func (c *conjunction) cycle(over <-chan struct{}, day time.Time) error {
-	for c.Duty > 0 && c.Duty < missionDay && sleepUntil(over, day.Add(c.network.Wall(c.Duty))) {
-		day = day.Add(c.network.Wall(missionDay))
-		if err := c.darkUntil(over, day); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *conjunction) darkUntil(over <-chan struct{}, end time.Time) error {
-	c.say("the channel is dark for %v of mission time", c.network.Mission(time.Until(end)).Round(time.Minute))
-	if err := c.faults("blackout", c.returning...); err != nil {
-		return err
-	}
-	sleepUntil(over, end)
-	return c.faults("restore", c.returning...)
-}
-
-// makeTrouble spreads the trouble evenly over the wall time that the catch-up should take.
-func (c *conjunction) makeTrouble(over <-chan struct{}, expected time.Duration) (err error) {
-	start := time.Now()
-	for i, trouble := range c.Trouble {
-		if !sleepUntil(over, start.Add(expected*time.Duration(i+1)/time.Duration(len(c.Trouble)+1))) {
-			break
-		}
-		switch {
-		case trouble == Blackout:
-			err = c.darkUntil(over, time.Now().Add(c.network.Wall(secondBlackout)))
-		case trouble == KillSender && c.local():
-			err = c.interrupt(c.earth, "kill", "restart", leaderDown)
-		case trouble == KillReceiver && c.local():
-			err = c.interrupt(c.mars, "kill", "restart", leaderDown)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // reportRealStamps corrects for the speed of the dark phase, whose closely spaced stamps are cheaper
 // to encode than those of two real weeks.
-func (c *conjunction) reportRealStamps(took time.Duration, backlog uint64, wire float64) {
-	darkRate, _ := c.report.Figures.Get("dark_payments_per_s").(float64)
-	spaced, packed := c.codecBytes(c.mars, c.options.Batch, darkRate/c.network.Speed)
+func (c *conjunction) reportRealStamps(took time.Duration, backlog uint64, wire, spaced, packed float64) {
 	// The extra bytes would carry the same share of framing and repair as the rest did.
 	extraWire := (spaced - packed) * max(1, wire/packed)
 	f := &c.report.Figures

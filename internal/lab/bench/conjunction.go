@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -34,11 +35,16 @@ const (
 // ConjunctionOptions choose a variant of the conjunction.
 type ConjunctionOptions struct {
 	Planned   bool          // Mars announces it, so that the others keep finalizing
-	Drain     time.Duration // the plan's, in mission time; 0 for half as much again as the catch-up's floor
+	Drain     time.Duration // the plan's, in mission time; 0 for half as much again as the catch-up should take
 	BothLinks bool          // all of Mars's channels return, and not only that with earth-1
 	Duty      time.Duration // the channel is up for this much of each mission day
 	DarkRate  float64       // payments a wall second in the dark; 0 for as fast as they are answered
 	Trouble   []Trouble
+
+	// These shape the troubles, in mission time. Zero means the default.
+	TrueDelay         time.Duration // of Drift; by default 2 minutes more than the network file's
+	FlapLit, FlapDark time.Duration
+	HiccupAt          time.Duration // after the channel's return; by default halfway through sending the backlog
 }
 
 // conjunction is one run of the scenario.
@@ -47,11 +53,16 @@ type conjunction struct {
 	ConjunctionOptions
 	mars, earth entry.Outpost
 	payments    int64
-	// returning names the links that come back, and paths is the network with only those to and from Mars.
+	// channel is the links that come back, returning is their names, and paths is the network with only
+	// those to and from Mars.
+	channel   []network.Link
 	returning []string
 	paths     *network.Network
 	// plannedEnd is when a plan says that the links return.
 	plannedEnd time.Time
+
+	darkening sync.Mutex
+	outages   int // that are under way
 }
 
 // Conjunction builds up a backlog while Mars is dark, and times the catch-up.
@@ -59,6 +70,7 @@ func Conjunction(ctx context.Context, o Options, variant ConjunctionOptions) (*R
 	o.setDefaults()
 	o.Batch = cmp.Or(o.Batch, capacityBatch)
 	c := &conjunction{ConjunctionOptions: variant}
+	c.FlapLit, c.FlapDark = cmp.Or(c.FlapLit, usualFlapLit), cmp.Or(c.FlapDark, usualFlapDark)
 	if c.Planned {
 		c.DarkRate = cmp.Or(c.DarkRate, plannedRate)
 	}
@@ -68,7 +80,7 @@ func Conjunction(ctx context.Context, o Options, variant ConjunctionOptions) (*R
 	}
 	return run(ctx, o, scenario{name: "conjunction", prepare: c.choosePaths, payments: planned, drive: func(r *rig) error {
 		c.rig = r
-		defer c.lightUp()
+		defer c.undoTrouble()
 		return c.drive()
 	}})
 }
@@ -86,18 +98,11 @@ func (c *conjunction) choosePaths(n *network.Network) error {
 		}
 		returns := c.BothLinks || l.From == c.earth || l.To == c.earth
 		if returns {
-			c.returning = append(c.returning, n.FormatLink(l.ID()))
+			c.channel, c.returning = append(c.channel, l), append(c.returning, n.FormatLink(l.ID()))
 		}
 		return !returns
 	})
 	return nil
-}
-
-// lightUp restores every link of a network that outlives the run, even after an interrupt.
-func (c *conjunction) lightUp() {
-	if _, err := c.lab.Fault(context.WithoutCancel(c.ctx), "restore", c.network.Name(c.mars), ""); err != nil {
-		c.say("Mars's links may still be dark: %v", err)
-	}
 }
 
 func (c *conjunction) drive() error {
@@ -136,7 +141,7 @@ func (c *conjunction) drive() error {
 // drainTime is how long a plan's promise outlasts the blackout. The others stop
 // finalizing if the backlog takes longer, so it has a wide margin.
 func (c *conjunction) drainTime() time.Duration {
-	return cmp.Or(c.Drain, c.floor(uint64(c.payments), 0)*3/2)
+	return cmp.Or(c.Drain, c.guessCatchUp(uint64(c.payments))*3/2)
 }
 
 // reportDrain shows what Mars's return costs the others. The drain is too
@@ -153,7 +158,7 @@ func (c *conjunction) reportDrain(samples []sample) error {
 // awaitOthers waits until the outposts that are not dark hold each other's
 // entries, as they would after two real weeks. A fast load outruns a far link.
 func (c *conjunction) awaitOthers(loaded []entry.Number) error {
-	c.slack += c.network.Wall(c.floor(uint64(c.payments), 0))
+	c.slack += c.network.Wall(c.guessCatchUp(uint64(c.payments)))
 	return c.await("the outposts that are not dark to hold each other's entries", func() (bool, error) {
 		for at := range c.outposts() {
 			for stream, held := range c.progressOf(at).held {
@@ -179,6 +184,9 @@ func (c *conjunction) goDark(samples *sampler) error {
 		c.plannedEnd = time.Now().Add(lasting)
 	}
 	if err := c.faults("blackout", c.network.Name(c.mars)); err != nil {
+		return err
+	}
+	if err := c.changeChannel(); err != nil {
 		return err
 	}
 	c.enter("dark", "Mars is dark for %s payments", grouped(uint64(c.payments)))
@@ -244,7 +252,7 @@ func (c *conjunction) atFullBacklog() error {
 		slowest = max(slowest, took)
 	}
 	c.report.Figures.add("restart_s", slowest.Seconds())
-	if slices.Contains(c.Trouble, Wipe) {
+	if c.has(Wipe) {
 		c.say("wiping a replica of %s", c.network.Name(c.earth))
 		c.slack += time.Duration(c.payments/slowestRebuild) * time.Second
 		took, err := c.bringBack(c.earth, "kill", "wipe")

@@ -12,7 +12,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
 )
 
@@ -124,16 +123,6 @@ func (r *rig) awaitFinal(last []entry.Number) (end entry.Position, when time.Tim
 	return end, when, nil
 }
 
-// longestFloor is how long the network takes to fill up, or to drain.
-func longestFloor(n *network.Network) (longest time.Duration) {
-	for payer := range n.Outposts {
-		for at := range n.Outposts {
-			longest = max(longest, n.FinalityFloor(entry.Outpost(payer), entry.Outpost(at)))
-		}
-	}
-	return longest
-}
-
 // sample is a payment whose way through the network is timed.
 type sample struct {
 	due         time.Time
@@ -199,20 +188,22 @@ func (r *rig) timeFinality(samples []sample) (*finalityTimes, error) {
 		return nil, err
 	}
 	times := &finalityTimes{atPayee: newDurations(), between: make([][]durations, len(r.sites))}
+	floors := make([][]time.Duration, len(samples))
+	for i, s := range samples {
+		floors[i] = r.truth.finalityFloors(r.network, s.home, r.missionTime(s.due))
+	}
 	for at := range r.outposts() {
 		times.excessAt = append(times.excessAt, newDurations())
-		var floors []time.Duration
 		for payer := range r.outposts() {
 			times.between[payer] = append(times.between[payer], newDurations())
-			floors = append(floors, r.network.FinalityFloor(payer, at))
 		}
-		for _, s := range samples {
+		for i, s := range samples {
 			reached, ok := r.growth[at].reached(s.position)
 			if !ok || s.position == 0 {
 				return nil, fmt.Errorf("%s was never seen final at %s", r.id(s.home, s.number), r.network.Name(at))
 			}
 			took := r.network.Mission(reached.Sub(s.due))
-			times.excessAt[at].add(took-floors[s.home], 1)
+			times.excessAt[at].add(took-floors[i][at], 1)
 			times.between[s.home][at].add(took, 1)
 			if at == s.payee {
 				times.atPayee.add(took, 1)

@@ -16,7 +16,7 @@ const (
 )
 
 // liveLane times how long new payments take to show at their payee's outpost,
-// beyond the light time over the links that are up.
+// beyond the true light time over the links that are up.
 type liveLane struct {
 	rig     *rig
 	at      entry.Outpost
@@ -43,7 +43,8 @@ func (l *liveLane) offer(due time.Time, r *check.Receipt) {
 
 func (l *liveLane) watch(due time.Time, home entry.Outpost, number entry.Number) {
 	r := l.rig
-	earliest := due.Add(r.network.Wall(l.paths.LightTime(home, l.at)))
+	paid := r.missionTime(due)
+	earliest := due.Add(r.network.Wall(r.truth.arrivals(l.paths, home, paid)[l.at].Sub(paid)))
 	request := &api.GetPaymentRequest{Id: r.id(home, number)}
 	// Polls thin out as a payment gets late, which adds at most a tenth to its excess.
 	for wait := time.Until(earliest) + livePoll; r.sleep(wait); wait = max(livePoll, time.Since(earliest)/10) {

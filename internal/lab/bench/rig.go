@@ -19,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -42,6 +43,9 @@ type rig struct {
 	lab     *lab.Lab
 	network *network.Network
 	began   time.Time
+	anchor  folder.Anchor
+	truth   truth
+	noting  sync.Mutex // keeps the truth's periods in order
 
 	population *workload.Population
 	names      accountNames
@@ -247,6 +251,9 @@ func (r *rig) fault(action, target, value string) ([]string, error) {
 	hit, err := r.lab.Fault(r.ctx, action, target, value)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", action, target, err)
+	}
+	if onLinks(action) {
+		return hit, r.noteWeather()
 	}
 	for _, p := range slices.Concat(r.replicas...) {
 		switch {

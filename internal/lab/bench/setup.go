@@ -64,6 +64,9 @@ func (r *rig) open(s scenario) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.learnTruth(); err != nil {
+		return err
+	}
 	f := &r.report.Figures
 	f.add("seed", o.Seed)
 	f.add("speed", r.network.Speed)
