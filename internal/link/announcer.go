@@ -118,3 +118,15 @@ func (l *Links) report(h *Holdings, now time.Duration) *report {
 	}
 	return r
 }
+
+// commonFormat is the newest format that every outpost, this one included, is known to read.
+func (l *Links) commonFormat() byte {
+	format := byte(Format)
+	for _, r := range l.announcer.reports {
+		if r == nil || l.ReadsFormat == nil {
+			return 1 // an outpost that was never heard may run any release
+		}
+		format = min(format, max(l.ReadsFormat(r.status), 1))
+	}
+	return format
+}

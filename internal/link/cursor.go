@@ -69,7 +69,7 @@ func (s *sender) cursor() linkCursor {
 		if !s.long() || f.lane != frame.Backlog || f.end == pending {
 			continue
 		}
-		if n := len(c.flights); n == 0 || f.end-c.flights[n-1].start > s.link.Delay/cursorSteps {
+		if n := len(c.flights); n == 0 || f.end-c.flights[n-1].start > s.delay()/cursorSteps {
 			c.flights = append(c.flights, flight{start: f.start, entries: make([]spans.Set, len(s.in))})
 		}
 		merged := &c.flights[len(c.flights)-1]

@@ -25,6 +25,9 @@ type Config struct {
 	Home    entry.Outpost
 	Keys    map[network.LinkID][32]byte // for each link to or from Home
 	Ledger  Ledger
+	// Clock reads the outpost's clock, which the replicas share and which outlasts a failover. It
+	// gives zero while the time is unknown, and must be safe for concurrent use.
+	Clock func() entry.Time
 	// Send is given each datagram, and may keep it. Flush, if set, is called after each run of
 	// datagrams, on the same loop.
 	Send  func(link network.LinkID, datagram []byte)
@@ -75,6 +78,7 @@ type Links struct {
 	openings    []spans.Set // by stream: what every outpost has from genesis
 	aged, aging []spans.Set // what was held two rounds and one round ago
 	names       Names       // as of the last call of followNames
+	format      byte        // the newest that every outpost reads, as of the last round
 	leading     bool
 	nextReport  time.Duration
 	nextRound   time.Duration

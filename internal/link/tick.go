@@ -69,6 +69,7 @@ func (l *Links) tick() {
 	if round {
 		l.nextRound = now + l.timing.round
 		l.aged, l.aging = l.aging, l.held
+		l.format = l.commonFormat()
 		l.inbox.repeatWatermarks()
 		l.wake()
 		l.reportAbandoned()

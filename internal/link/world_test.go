@@ -44,6 +44,7 @@ type world struct {
 	models   map[network.LinkID]*emulator.Model
 	outposts []*outpost
 	rate     float64 // entries a second, over all outposts
+	format   byte    // that every outpost says it reads
 	tap      func(network.LinkID, []byte)
 }
 
@@ -57,10 +58,11 @@ type outpost struct {
 	watermarks map[int]StreamWatermark
 	statuses   map[entry.Outpost]PeerStatus
 	forks      int
-	stalled    bool       // it takes nothing in
-	births     []birth    // of its own entries
-	seen       []progress // by stream: held at all
-	usable     []progress // by stream: held without a gap
+	skew       time.Duration // of its clock
+	stalled    bool          // it takes nothing in
+	births     []birth       // of its own entries
+	seen       []progress    // by stream: held at all
+	usable     []progress    // by stream: held without a gap
 }
 
 type replica struct {
@@ -81,7 +83,7 @@ type progress struct {
 }
 
 func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, options Options) *world {
-	w := &world{t: t, sim: loop.NewSim(seed), net: net, open: net, options: options, models: map[network.LinkID]*emulator.Model{}, rate: peakRate}
+	w := &world{t: t, sim: loop.NewSim(seed), net: net, open: net, options: options, models: map[network.LinkID]*emulator.Model{}, rate: peakRate, format: Format}
 	net.ID = "test"
 	if net.Genesis.IsZero() {
 		net.Genesis = time.Unix(-1, 0) // so that no entry is an opening
@@ -134,9 +136,10 @@ func (o *outpost) start() *replica {
 	p := o.sim.NewProcess()
 	return &replica{process: p, Links: Start(Config{
 		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Options: o.options,
+		Clock:   func() entry.Time { return entry.Time(1e18).Add(o.now() + o.skew) },
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
-		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return Format },
+		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return o.format },
 	})}
 }
 
