@@ -55,6 +55,7 @@ type networkFlags struct {
 	Loss     *float64 `placeholder:"2" help:"The far links' loss, in percent."`
 	Burst    *float64 `placeholder:"1" help:"The mean length of their runs of losses."`
 	Timeline string   `placeholder:"FILE" help:"Write backlog, finality and memory through the run as CSV."`
+	contactFlags
 }
 
 // loadFlags scale the reference workload.
@@ -76,6 +77,9 @@ func (f *networkFlags) options() (o bench.Options, err error) {
 		Leads: f.Leads, LinkRate: int64(f.LinkRate * 1e6), Burst: f.Burst,
 	}
 	if err := checkEmulation(f.Speed, &f.BasePort); err != nil {
+		return o, err
+	}
+	if o.Contacts, err = f.plans(); err != nil {
 		return o, err
 	}
 	if f.Speed != nil {

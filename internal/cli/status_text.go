@@ -136,6 +136,8 @@ func linkFaults(n *network.Network, links []emulator.LinkState) (faults []string
 		switch {
 		case l.Dark:
 			faults = append(faults, l.Link+" is blacked out")
+		case !l.Now.Lit && l.Now.Rate != 0: // an older emulator says nothing of its conditions
+			faults = append(faults, l.Link+" is between its actual contacts")
 		case l.Loss != usual.Loss:
 			faults = append(faults, fmt.Sprintf("%s loses %.3g%%", l.Link, 100*l.Loss))
 		case l.Weather != usual:

@@ -26,6 +26,7 @@ type upCommand struct {
 	BasePort *int     `placeholder:"7400" help:"The first of the loopback ports to use; the reference network takes 58. With 0, a new network takes any that are free."`
 	Leads    bool     `help:"Give each outpost of a new network its light time to the first as its lead."`
 	Detach   bool     `help:"Return once it is serving, and leave it running until 'meridian down'."`
+	contactFlags
 }
 
 func (*upCommand) Help() string {
@@ -34,19 +35,20 @@ func (*upCommand) Help() string {
 Examples:
 
 	meridian up --detach
-	meridian up --dir /tmp/shop --accounts accounts.csv --speed 600 --base-port 9400`
+	meridian up --dir /tmp/shop --accounts accounts.csv --speed 600 --base-port 9400
+	meridian up --contacts planned.csv --actual-contacts actual.csv --map dish=earth-1,orbiter=mars`
 }
 
-func (c *upCommand) options(env *Env) (o lab.Options, err error) {
+func (c *upCommand) options(env *Env) (o lab.Options, n *network.Network, err error) {
 	o = lab.Options{Dir: env.Dir, Leads: c.Leads, Detach: c.Detach}
-	n := network.Reference()
+	n = network.Reference()
 	if existing, err := lab.Attach(env.Dir); err == nil {
 		n = existing.Network
 	} else {
 		o.BasePort = defaultBasePort
 	}
 	if err := checkEmulation(c.Speed, c.BasePort); err != nil {
-		return o, err
+		return o, nil, err
 	}
 	if c.BasePort != nil {
 		o.BasePort = *c.BasePort
@@ -56,19 +58,26 @@ func (c *upCommand) options(env *Env) (o lab.Options, err error) {
 	}
 	if c.Network != "" {
 		if n, err = network.Load(c.Network); err != nil {
-			return o, err
+			return o, nil, err
 		}
 		o.Network = n
 	}
 	if c.Accounts != "" {
 		o.Openings = accountsFile(c.Accounts, n)
 	}
-	return o, nil
+	return o, n, nil
 }
 
 func (c *upCommand) Run(ctx context.Context, env *Env) error {
-	options, err := c.options(env)
+	options, n, err := c.options(env)
 	if err != nil {
+		return err
+	}
+	plans, err := c.plans()
+	if err != nil {
+		return err
+	}
+	if err := plans.Check(n); err != nil {
 		return err
 	}
 	l, err := lab.Start(ctx, options)
@@ -76,6 +85,9 @@ func (c *upCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	result, err := describeUp(ctx, l)
+	if err == nil {
+		result.Notes, err = l.LoadContacts(ctx, plans)
+	}
 	if err == nil {
 		err = env.Print(result, func(w io.Writer) { result.write(w, env, c.Detach) })
 	}
@@ -108,6 +120,7 @@ type upResult struct {
 	Console  string       `json:"console"`
 	Curl     string       `json:"curl,omitempty"`
 	Faults   []string     `json:"link_faults,omitempty"` // from before it was stopped
+	Notes    []string     `json:"notes,omitempty"`       // on the contact plans
 }
 
 type outpostURL struct {
@@ -181,6 +194,9 @@ func (r *upResult) write(w io.Writer, env *Env, detached bool) {
 	rows.Flush()
 	if len(r.Faults) > 0 {
 		fmt.Fprintf(w, "\nFaults from before are still on: %s\n", strings.Join(r.Faults, ", "))
+	}
+	if len(r.Notes) > 0 {
+		fmt.Fprintf(w, "\n%s\n", strings.Join(r.Notes, "\n"))
 	}
 	fmt.Fprintf(w, "\nThe console (this link signs you in as the operator of %s):\n  %s\n", r.Outposts[0].Name, r.Console)
 	fmt.Fprintf(w, "\nTry the API:\n  %s\n", r.Curl)

@@ -68,6 +68,14 @@ func (l *Lab) ownConfig(home entry.Outpost) (client.Config, error) {
 	return config, err
 }
 
+func (l *Lab) ownClient(home entry.Outpost) (*client.Client, error) {
+	config, err := l.ownConfig(home)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
 // Status asks one replica what it knows.
 func (l *Lab) Status(ctx context.Context, r Replica) (*api.Status, error) {
 	c, err := l.Pinned(r)
@@ -138,11 +146,7 @@ func (l *Lab) locate(ctx context.Context, r Replica) *api.Location {
 // AwaitServing returns once an outpost answers a read, which takes a leader
 // that has committed an entry with a majority.
 func (l *Lab) AwaitServing(ctx context.Context, home entry.Outpost) error {
-	config, err := l.ownConfig(home)
-	if err != nil {
-		return err
-	}
-	c, err := client.New(config)
+	c, err := l.ownClient(home)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,6 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
@@ -86,28 +85,6 @@ func (l *Lab) Links(ctx context.Context) ([]emulator.LinkState, error) {
 		return nil, err
 	}
 	return control.Links(ctx)
-}
-
-// Follow makes the emulator's links keep to a plan, and tells no replica.
-func (l *Lab) Follow(ctx context.Context, actual *contacts.Plan) error {
-	control, err := emulator.Dial(l.Admin)
-	if err != nil {
-		return err
-	}
-	anchor, err := l.Anchor()
-	if err != nil {
-		return err
-	}
-	return control.Follow(ctx, actual, anchor)
-}
-
-// ActualContacts is the plan that the emulator's links keep to, or nil.
-func (l *Lab) ActualContacts(ctx context.Context) (*contacts.Plan, error) {
-	control, err := emulator.Dial(l.Admin)
-	if err != nil {
-		return nil, err
-	}
-	return control.ActualContacts(ctx)
 }
 
 // Replica is one replica of the network, whether or not it runs.

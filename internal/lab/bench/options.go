@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/workload"
 )
 
@@ -32,6 +33,9 @@ type Options struct {
 	// These replace what the links of a minute or more have.
 	LinkRate    int64 // bit/s
 	Loss, Burst *float64
+
+	// Contacts are loaded just before the scenario begins.
+	Contacts lab.Contacts
 
 	// The load.
 	Seed     uint64

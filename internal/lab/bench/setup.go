@@ -40,6 +40,9 @@ func (r *rig) open(s scenario) (err error) {
 	if err := r.findNetwork(s); err != nil {
 		return err
 	}
+	if err := o.Contacts.Check(r.network); err != nil {
+		return err
+	}
 	if s.prepare != nil {
 		if err := s.prepare(r.network); err != nil {
 			return err
@@ -63,6 +66,13 @@ func (r *rig) open(s scenario) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	notes, err := r.lab.LoadContacts(r.ctx, o.Contacts)
+	if err != nil {
+		return err
+	}
+	for _, note := range notes {
+		r.caveat("%s", note)
 	}
 	if err := r.learnTruth(); err != nil {
 		return err
