@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
@@ -69,8 +70,8 @@ func account(n *network.Network, column, text string) (entry.Account, error) {
 	if text == "" {
 		return 0, fmt.Errorf("%q is empty; fill it in, delete the row if it is a note, or label it Total if it is one", column)
 	}
-	if name, number, found := strings.Cut(text, ":"); found && strings.ContainsFunc(text, blank) {
-		text = strings.TrimFunc(name, blank) + ":" + strings.TrimFunc(number, blank)
+	if name, number, found := strings.Cut(text, ":"); found && strings.ContainsFunc(text, delimited.Blank) {
+		text = strings.TrimFunc(name, delimited.Blank) + ":" + strings.TrimFunc(number, delimited.Blank)
 	}
 	a, err := n.ParseAccount(strings.ToLower(text))
 	if err != nil {

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-)
 
-// maxTitleRows is how far down the header may be.
-const maxTitleRows = 100
+	"meridian.example/meridian/internal/base/delimited"
+)
 
 // header is the row that names a sheet's columns.
 type header struct {
@@ -57,7 +56,7 @@ func (s *headerSearch) try(row int, cells []string) bool {
 
 // heading gives a column's name, however its words are joined.
 func (l layout) heading(cell string) string {
-	parts := strings.FieldsFunc(strings.ToLower(cell), func(r rune) bool { return blank(r) || strings.ContainsRune("-_*:", r) })
+	parts := strings.FieldsFunc(strings.ToLower(cell), func(r rune) bool { return delimited.Blank(r) || strings.ContainsRune("-_*:", r) })
 	for _, known := range l.columns {
 		if strings.Join(parts, "") == strings.ReplaceAll(known, "_", "") {
 			return known

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
+	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
 )
 
@@ -20,14 +21,14 @@ import (
 // letter case, spacing, and a number's leading zeros. Keys are made from it, so
 // a change here would pay old sheets again.
 func Identity(text string) string {
-	text = strings.TrimPrefix(strings.TrimFunc(text, blank), "'")
+	text = strings.TrimPrefix(strings.TrimFunc(text, delimited.Blank), "'")
 	switch {
 	case words.Digits(text):
 		return strings.TrimLeft(text[:len(text)-1], "0") + text[len(text)-1:]
 	case !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r >= utf8.RuneSelf }) && !strings.Contains(text, "  ") && !strings.HasPrefix(text, " "):
 		return strings.ToLower(text)
 	}
-	return norm.NFC.String(cases.Fold().String(strings.Join(strings.FieldsFunc(text, blank), " ")))
+	return norm.NFC.String(cases.Fold().String(strings.Join(strings.FieldsFunc(text, delimited.Blank), " ")))
 }
 
 const (

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
 )
 
@@ -25,7 +26,7 @@ var (
 // splitAmount finds what may be one amount, such as 310,50 or 1,250, in two cells. Line is the row as the file has it.
 func (t *textTable) splitAmount(cells []string, line string) error {
 	whole, rest := t.amountAndNext(cells)
-	if t.separator != ',' || !startsWithDigit(rest) || !beforeComma.MatchString(whole) {
+	if t.Separator != ',' || !startsWithDigit(rest) || !beforeComma.MatchString(whole) {
 		return nil
 	}
 	if afterComma.MatchString(rest) {
@@ -79,14 +80,14 @@ func (t *textTable) readAmountStyle() *amountStyle {
 		return t.amountStyle
 	}
 	h := &amountStyle{firstWords: map[string]bool{}}
-	for r := t.reader(t.body); ; {
+	for r := t.Reader(t.Body); ; {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
 			t.amountStyle = h
 			return h
 		}
 		// A total says nothing of how the rows were typed.
-		if place := t.places[t.account]; err == nil && trim(cells) && place < len(cells) && strings.Contains(cells[place], ":") {
+		if place := t.places[t.account]; err == nil && delimited.Trim(cells) && place < len(cells) && strings.Contains(cells[place], ":") {
 			h.add(t.amountAndNext(cells))
 		}
 	}

@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strings"
-	"unicode"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -62,20 +60,6 @@ func readTable(source io.Reader, worksheet string, l layout, read func(*table) e
 		return err
 	}
 	return read(t)
-}
-
-// blank reports whether r is a space, or one of the invisible marks that pasted text brings along.
-func blank(r rune) bool {
-	return unicode.IsSpace(r) || r == '\u200b' || r == '\ufeff' || r == '\u200e' || r == '\u200f'
-}
-
-// trim takes the blanks off both ends of each cell, and reports whether any has something left.
-func trim(cells []string) (filled bool) {
-	for i := range cells {
-		cells[i] = strings.TrimFunc(cells[i], blank)
-		filled = filled || cells[i] != ""
-	}
-	return filled
 }
 
 // each calls take with the cells of every row that is neither empty nor a total, and gathers the

@@ -13,6 +13,7 @@ import (
 
 	"github.com/xuri/excelize/v2"
 
+	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
 )
 
@@ -89,7 +90,7 @@ func (e *WorksheetsError) Error() string {
 func searchWorksheet(book *excelize.File, name string, l layout) *headerSearch {
 	search := newHeaderSearch(l)
 	for r := range worksheetRows(book, name, false) {
-		if r.err != nil || r.row > maxTitleRows || search.try(r.row, r.cells) {
+		if r.err != nil || r.row > delimited.MaxTitleRows || search.try(r.row, r.cells) {
 			break
 		}
 	}
@@ -113,7 +114,7 @@ func (w *worksheet) records(yield func(record) bool) {
 			r.cells = append(r.cells, make([]string, max(0, place+1-len(r.cells)))...)
 			r.cells[place], r.err = storedAmount(stored.cells[place], r.cells[place])
 		}
-		switch filled := trim(r.cells); {
+		switch filled := delimited.Trim(r.cells); {
 		case r.err != nil:
 		case !filled && len(r.cells) > 0: // the library gives empty cells only where there are formulas or blanks
 			r.cells, r.err = nil, w.checkCalculated(r.row)

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/xuri/excelize/v2"
+
+	"meridian.example/meridian/internal/base/delimited"
 )
 
 // Reading single cells loads the whole worksheet, so these checks do it only when there is reason to
@@ -44,7 +46,7 @@ func (w *worksheet) checkStruck(row int, styles map[int]bool) error {
 // checkCalculated refuses a row that looks empty only because its formulas were saved without their results.
 func (w *worksheet) checkCalculated(row int) error {
 	for _, place := range w.places[:w.required] {
-		if value, err := w.book.CalcCellValue(w.name, cellName(place, row)); err != nil || strings.TrimFunc(value, blank) != "" && value != "0" {
+		if value, err := w.book.CalcCellValue(w.name, cellName(place, row)); err != nil || strings.TrimFunc(value, delimited.Blank) != "" && value != "0" {
 			return errors.New("its formulas have no results; open the workbook in a spreadsheet and save it again, or delete the row if it is a spare one")
 		}
 	}
