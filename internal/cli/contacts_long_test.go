@@ -20,7 +20,7 @@ func TestAYearOfPassesSpreadsInProduction(t *testing.T) {
 	o.write("plan.csv", plan.String())
 	labtest.Await(t, "Ceres to reach format 2", func() bool { return o.command("contacts clear --at ceres").Run() == nil })
 	o.run("contacts load plan.csv --map dish=earth,orbiter=mars --start +1d --at ceres", 0, "4000")
-	o.awaitOutput("contacts show --at ceres", 0, "Every outpost has")
+	o.awaitOutput("contacts show --at mars", 0, "4000")
 
 	// Mars keeps it with no help from the others.
 	for _, stop := range stops {

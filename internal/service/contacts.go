@@ -32,7 +32,7 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 		if err != nil {
 			return nil, malformed("%v", err)
 		}
-		if _, until := plan.Period(); !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, max(now, until-1)) }) {
+		if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
 			notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
 		}
 		logged := &api.LoadContactsRequest{Start: stamp(options.Start)} // the file is too large for the log

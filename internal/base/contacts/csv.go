@@ -205,7 +205,7 @@ func (r *csvRow) booking(style numberStyle, origin entry.Time) (booking, error) 
 		b.delay = seconds(delay)
 	}
 	err := cmp.Or(badStart, badEnd, badRate, badDelay)
-	if err == nil && b.end <= b.start {
+	if err == nil && b.end < b.start {
 		err = errBackwards
 	}
 	return b, err

@@ -120,7 +120,7 @@ func (s *ionScript) add(table ionTable, line int, args []string) error {
 	if err := cmp.Or(badStart, badEnd, p.setValues(args[4:])); err != nil {
 		return err
 	}
-	if p.end <= p.start {
+	if p.end < p.start {
 		return errBackwards
 	}
 	if s.added++; s.added > maxBookings {
@@ -236,11 +236,13 @@ func (p ionPeriod) split(bookings []booking, ranges []ionPeriod) []booking {
 		return append(bookings, b)
 	}
 	started, _ := slices.BinarySearchFunc(ranges, p.start+1, func(r ionPeriod, t entry.Time) int { return cmp.Compare(r.start, t) })
-	for ranges = ranges[max(0, started-1):]; b.start < p.end; ranges = ranges[1:] {
+	for ranges = ranges[max(0, started-1):]; len(ranges) > 0; ranges = ranges[1:] {
 		if b.end, b.delay = p.end, seconds(ranges[0].value); len(ranges) > 1 {
 			b.end = min(p.end, ranges[1].start)
 		}
-		bookings, b.start = append(bookings, b), b.end
+		if bookings, b.start = append(bookings, b), b.end; b.end == p.end {
+			break
+		}
 	}
 	return bookings
 }

@@ -21,6 +21,7 @@ type nodeMap struct {
 	unknown  map[string]bool
 	leftOut  int // contacts with an unknown node
 	internal int // contacts inside one outpost
+	empty    int // contacts of no length
 	fromFile int // contacts that take a rate or a delay from the network file
 }
 
@@ -85,6 +86,9 @@ func (m *nodeMap) contact(b booking) (c Contact, ok bool, err error) {
 	case c.Link.From == c.Link.To:
 		m.internal++
 		return c, false, nil
+	case c.Start == c.End:
+		m.empty++
+		return c, false, nil
 	case !linked:
 		return c, false, fmt.Errorf("the contact from %.40q to %.40q needs a link from %s to %s, and the network has none; map those nodes to outposts that have one, or leave one of them out",
 			b.from, b.to, m.net.Name(c.Link.From), m.net.Name(c.Link.To))
@@ -107,6 +111,9 @@ func (m *nodeMap) notes(p *Plan) (notes []string) {
 	}
 	if m.internal > 0 {
 		notes = append(notes, fmt.Sprintf("Left out %s inside one outpost.", counted(m.internal)))
+	}
+	if m.empty > 0 {
+		notes = append(notes, fmt.Sprintf("Left out %s of no length.", counted(m.empty)))
 	}
 	if len(m.unused) > 0 {
 		notes = append(notes, fmt.Sprintf("The map has nodes that no contact names: %s.", listed(m.unused)))

@@ -114,4 +114,4 @@ func absolute(t time.Time) (entry.Time, error) {
 // bitRate converts to whole bits a second. It gives a rate that no plan allows in place of one that would overflow.
 func bitRate(rate float64) int64 { return int64(math.Round(min(rate, maxRate+1))) }
 
-var errBackwards = errors.New("the end must be later than the start; write -1 for a contact with no end")
+var errBackwards = errors.New("the end is before the start; write -1 for a contact with no end")

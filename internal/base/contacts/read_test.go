@@ -53,7 +53,7 @@ func TestEverySpellingOfAPlanReadsAlike(t *testing.T) {
 }
 
 func TestIONRangesGiveEachPartOfAContactItsDelay(t *testing.T) {
-	p, _, err := read("a contact +0 +300 1 2 1000\na contact +0 +300 2 1 1000\na range +50 +100 1 2 7\na range +100 +150 1 2 8\na range +0 +1 2 1 9\n", stations)
+	p, _, err := read("a contact +0 +300 1 2 1000\na contact +0 +300 2 1 1000\na range +50 +100 1 2 7\na range +100 +150 1 2 8\na range +0 +1 2 1 9\na contact +400 +400 1 2 1000\n", stations)
 	want := []contacts.Contact{
 		{Link: toMars, Start: at(0), End: at(100), Rate: 8000, Delay: 7 * time.Second},
 		{Link: toMars, Start: at(100), End: at(300), Rate: 8000, Delay: 8 * time.Second},
@@ -65,7 +65,7 @@ func TestIONRangesGiveEachPartOfAContactItsDelay(t *testing.T) {
 }
 
 func TestNotesSayWhatWasLeftOutOrFilledIn(t *testing.T) {
-	p, notes, err := read(header+"dish,orbiter,100,200,,\noffice,dish,0,-1,9000,0\nrover,orbiter,0,5,9000,0\n", stations)
+	p, notes, err := read(header+"dish,orbiter,100,200,,\noffice,dish,0,-1,9000,0\nrover,orbiter,0,5,9000,0\ndish,orbiter,7,7,9000,0\n", stations)
 	link, _ := reference.Link(toMars)
 	if want := []contacts.Contact{{Link: toMars, Start: at(100), End: at(200), Rate: link.Rate, Delay: link.Delay}}; err != nil || !slices.Equal(all(p), want) {
 		t.Fatalf("got %+v, %v", all(p), err)
@@ -73,7 +73,7 @@ func TestNotesSayWhatWasLeftOutOrFilledIn(t *testing.T) {
 	if !p.Gap(toMars, origin) {
 		t.Error("the time from the start to the first contact is not a gap")
 	}
-	for _, want := range []string{`no outpost: "rover"`, "1 contact inside one outpost", `no contact names: "1" "2" "3"`, "from the network file", "but not mars>earth-1"} {
+	for _, want := range []string{`no outpost: "rover"`, "1 contact inside one outpost", "1 contact of no length", `no contact names: "1" "2" "3"`, "from the network file", "but not mars>earth-1"} {
 		if !strings.Contains(notes, want) {
 			t.Errorf("the notes lack %q:\n%s", want, notes)
 		}
@@ -92,7 +92,7 @@ func TestABadPlanGetsAMessageWithItsLine(t *testing.T) {
 		strings.Replace(good, "link_type", "delay", 1):     "line 1: two columns",
 		good + "earth-1,marz,0,10,9000,5":                  `line 3: "marz" is not an outpost`,
 		good + "luna,mars,0,10,9000,5":                     "line 3: the contact from \"luna\" to \"mars\" needs a link",
-		good + "\nearth-1,mars,10,10,9000,5":               "line 4: the end must be later",
+		good + "\nearth-1,mars,10,9,9000,5":                "line 4: the end is before",
 		good + "earth-1,mars,-1,10,9000,5":                 "line 3: contact_start(s): -1 is negative",
 		good + "earth-1,mars,0,1e300,9000,5":               "line 3: times must lie",
 		good + "earth-1,mars,0,10,0,5":                     "line 3: the rate is 0 bit/s",
