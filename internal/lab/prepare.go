@@ -59,6 +59,9 @@ func (o Options) plan(was *network.Network) (*network.Network, error) {
 	}
 	n.Speed = cmp.Or(o.Speed, n.Speed)
 	n.Emulator = &network.Emulator{}
+	for i := range n.Outposts {
+		n.Outposts[i].Receiver = "" // the emulator's process runs them
+	}
 	if err := n.Check(); err != nil {
 		return nil, err
 	}

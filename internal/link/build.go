@@ -12,6 +12,7 @@ import (
 
 // buildJob asks the build loop for one backlog stripe.
 type buildJob struct {
+	shardSize
 	streams  Streams
 	labels   []byte // the records that name their incarnations
 	outposts int
@@ -55,7 +56,7 @@ type buildResult struct {
 // build reads pieces until the stripe is full or nothing is left, and computes its parity.
 func (job *buildJob) build() buildResult {
 	b := buildResult{entries: make([]spans.Set, job.outposts)}
-	room := job.dataShards()*frame.MaxShard - len(job.labels)
+	room := job.dataShards()*int(job.shardSize) - len(job.labels)
 	payload := make([]byte, 0, min(room, job.likelyBytes()))
 	for _, selections := range job.passes {
 		for len(selections) > 0 && !b.full {
@@ -80,7 +81,7 @@ func (job *buildJob) build() buildResult {
 	}
 	if len(payload) > 0 {
 		payload = append(payload, job.labels...)
-		b.stripe = newStripe(frame.Backlog, payload, job.parity(shardsFor(len(payload))))
+		b.stripe = job.newStripe(frame.Backlog, payload, job.parity(job.shardsFor(len(payload))))
 	}
 	return b
 }

@@ -38,7 +38,7 @@ func retransmitOnly(c conjunction) (took time.Duration) {
 	net := shrunk(1, c.loss, c.burst)
 	link, _ := net.Link(network.LinkID{From: earth1, To: mars})
 	model := emulator.NewModel(link, net.Speed, c.seed)
-	fresh := shardsFor(int(fullConjunction * (1 - share(mars)) * blockBytes))
+	fresh := shardSizeOf(link).shardsFor(int(fullConjunction * (1 - share(mars)) * blockBytes))
 	var again []time.Duration
 	for now := time.Duration(0); fresh+len(again) > 0; now += fullDatagram * 8 * time.Second / time.Duration(link.Rate) {
 		if fresh == 0 || len(again) > 0 && again[0] <= now {

@@ -28,10 +28,12 @@ type Config struct {
 	// Clock reads the outpost's clock, which the replicas share and which outlasts a failover. It
 	// gives zero while the time is unknown, and must be safe for concurrent use.
 	Clock func() entry.Time
-	// Send is given each datagram, and may keep it. Flush, if set, is called after each run of
-	// datagrams, on the same loop.
-	Send  func(link network.LinkID, datagram []byte)
+	// Send is given each datagram, and may keep it. It returns the datagram's size with its IP and
+	// UDP headers. Flush, if set, is called after each run of datagrams, on the same loop.
+	Send  func(link network.LinkID, to network.Destination, datagram []byte) (wireBytes int)
 	Flush func()
+	// Entrance, if set, reads from another outpost's Holdings.Status where it can be reached.
+	Entrance func(status []byte) Entrance
 	// Wake, if set, tells the leader that Take has something.
 	Wake func()
 	// Forward, if set, should pass a payload to the leader's AcceptForwarded. Delivery need not be

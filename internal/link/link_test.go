@@ -308,7 +308,7 @@ func earth2Key(net *network.Network, to entry.Outpost) frame.Key {
 
 // inject hands earth-1 a payload of one shard.
 func (w *world) inject(key frame.Key, payload []byte) {
-	st := newStripe(frame.Backlog, payload, 0)
+	st := shardSize(frame.MaxShard).newStripe(frame.Backlog, payload, 0)
 	w.outposts[earth1].leader.Deliver(frame.NewSealer(key, w.sim.Rand).Seal(st.shard(0)))
 }
 

@@ -107,7 +107,7 @@ func (s *sender) offerLive(p block.Piece) {
 	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
 	// than many short ones.
-	if s.queuedBytes > maxLiveBytes || s.airtime(shardsFor(s.queuedBytes)) > maxLiveWait {
+	if s.queuedBytes > maxLiveBytes || s.airtime(s.shardsFor(s.queuedBytes)) > maxLiveWait {
 		s.queue, s.queuedBytes = nil, 0
 	}
 	s.queue, s.queuedBytes = append(s.queue, p), s.queuedBytes+len(p.Data)
@@ -115,7 +115,7 @@ func (s *sender) offerLive(p block.Piece) {
 
 // flushLive sends the next live stripe, if one is due.
 func (s *sender) flushLive(now time.Duration) {
-	overfull := shardsFor(s.queuedBytes) >= maxLiveShards
+	overfull := s.shardsFor(s.queuedBytes) >= maxLiveShards
 	if s.sending != nil || now < s.nextFlush && !overfull {
 		return
 	}
@@ -137,9 +137,9 @@ func (s *sender) flushLive(now time.Duration) {
 		return
 	}
 	payload = s.names.appendLabels(payload, len(s.in))
-	k := shardsFor(len(payload))
+	k := s.shardsFor(len(payload))
 	parity := s.liveParity(k, entries, period/2)
-	st := newStripe(frame.Live, payload, parity)
+	st := s.newStripe(frame.Live, payload, parity)
 	if s.long() && s.busy {
 		st.gap = period / 2 / time.Duration(k+parity)
 	} else if s.long() && parity > 0 {
@@ -181,7 +181,7 @@ func (s *sender) takeLive() (payload []byte, f *flight) {
 		return nil, nil
 	}
 	f = &flight{lane: frame.Live, entries: make([]spans.Set, len(s.in))}
-	for len(s.queue) > 0 && shardsFor(len(payload)) < maxLiveShards {
+	for len(s.queue) > 0 && s.shardsFor(len(payload)) < maxLiveShards {
 		p := s.queue[0]
 		s.queue[0] = block.Piece{}
 		s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(p.Data)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type pacedLink struct {
 	sent    [2]atomic.Uint64 // bytes on the wire, by lane
 	parity  atomic.Uint64    // how many of those were parity
 	waiting atomic.Int64     // backlog shards queued
+	to      atomic.Pointer[[]network.Destination]
 
 	sealer        *frame.Sealer
 	lanes         [2][]*stripe
@@ -131,14 +133,32 @@ func (o *pacedLink) choose(now time.Duration) *stripe {
 	return ready[frame.Backlog]
 }
 
+// midStripe reports whether either lane has sent only part of a stripe.
+func (o *pacedLink) midStripe() bool {
+	return slices.ContainsFunc(o.lanes[:], func(queue []*stripe) bool { return len(queue) > 0 && queue[0].next > 0 })
+}
+
+// transmit sends a datagram to each destination, and gives the bytes that all the copies cost.
+func (p *pacer) transmit(o *pacedLink, to []network.Destination, datagram []byte) (bytes int) {
+	if to == nil {
+		to = *o.to.Load()
+	}
+	for _, destination := range to {
+		bytes += p.links.Send(o.id, destination, datagram)
+	}
+	return bytes
+}
+
 func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
 	if st.next == 0 {
 		st.start, st.due = now, now
+		if !o.midStripe() {
+			o.sealer.Renew()
+		}
 	}
 	shard := st.shard(st.next)
 	datagram := o.sealer.Seal(shard)
-	bytes := len(datagram) + network.HeaderBytes
-	p.links.Send(o.id, datagram)
+	bytes := p.transmit(o, st.to, datagram)
 
 	o.clock += time.Duration(float64(bytes) / o.rate * float64(time.Second))
 	o.sent[st.lane].Add(uint64(bytes))

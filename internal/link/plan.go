@@ -22,7 +22,7 @@ func (s *sender) plan(now time.Duration) *buildJob {
 	if !unheard {
 		s.cycle = cycle{}
 	}
-	job := &buildJob{streams: s.streams, labels: s.labels, outposts: len(s.in)}
+	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in)}
 	var again, cycling []selection
 	for i := range s.aged {
 		stream := entry.Outpost(i)

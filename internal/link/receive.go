@@ -71,10 +71,11 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 	return inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss()}
 }
 
-// Deliver takes a datagram from the network. It keeps no reference to it.
-func (l *Links) Deliver(datagram []byte) {
+// Deliver takes a datagram from the network. It keeps no reference to it. It reports whether the
+// datagram was authentic and new.
+func (l *Links) Deliver(datagram []byte) (fresh bool) {
 	if l.stopped.Load() {
-		return
+		return false
 	}
 	from, err := frame.Sender(datagram)
 	if err == nil && (int(from) >= len(l.in) || l.in[from] == nil) {
@@ -82,7 +83,7 @@ func (l *Links) Deliver(datagram []byte) {
 	}
 	if err != nil {
 		l.refuse(err)
-		return
+		return false
 	}
 	r := l.in[from]
 	stripe, err := r.receive(datagram, l.now())
@@ -91,6 +92,7 @@ func (l *Links) Deliver(datagram []byte) {
 	} else if stripe != nil {
 		l.unpack(r, stripe)
 	}
+	return err == nil
 }
 
 // receive returns the stripe that a datagram completes, if any.

@@ -15,6 +15,8 @@ import (
 // sender decides what goes out on one link. It belongs to the control loop.
 type sender struct {
 	*Links
+	shardSize
+	aim
 	link   network.Link
 	index  int // in Network.Links
 	paced  *pacedLink
@@ -50,8 +52,9 @@ const (
 )
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
-	s := &sender{Links: l, link: link, index: slices.Index(l.Network.Links, link), belief: belief{lit: true}}
+	s := &sender{Links: l, shardSize: shardSizeOf(link), link: link, index: slices.Index(l.Network.Links, link), belief: belief{lit: true}}
 	s.paced = l.pacer.newPacedLink(link, key)
+	s.startAiming()
 	return s
 }
 
@@ -95,7 +98,7 @@ func (s *sender) loss() erasure.Loss {
 
 // airtime is how long the link takes to send this many full datagrams.
 func (s *sender) airtime(shards int) time.Duration {
-	return time.Duration(float64(shards*fullDatagram) / s.paced.rate * float64(time.Second))
+	return time.Duration(float64(shards*s.wireBytes()) / s.paced.rate * float64(time.Second))
 }
 
 // observe updates what is believed of the link, and ends the flights that are

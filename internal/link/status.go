@@ -123,7 +123,7 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d.BytesPerEntry = u.bytesPerEntry()
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	if d.BacklogEntries > 0 {
-		k := shardsFor(int(d.BacklogBytes))
+		k := s.shardsFor(int(d.BacklogBytes))
 		d.CatchUp = s.link.Delay + s.airtime(k+s.loss().Parity(k, backlogRisk, 2*k))
 	}
 	return d

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 )
@@ -16,6 +17,8 @@ type stripe struct {
 	// burst of loss can't take them all.
 	gap        time.Duration
 	spreadFrom int
+	// to, if set, replaces the link's current destinations.
+	to []network.Destination
 	// sent runs on the control loop after the last shard.
 	sent func(start, end time.Duration)
 
@@ -24,13 +27,23 @@ type stripe struct {
 	start, due time.Duration
 }
 
+// shardSize is the size of a link's largest shard.
+type shardSize int
+
+func shardSizeOf(link network.Link) shardSize {
+	return shardSize(link.DatagramBytes()-frame.Overhead) &^ 1
+}
+
 // shardsFor is how many data shards a payload takes.
-func shardsFor(bytes int) int { return (bytes + frame.MaxShard - 1) / frame.MaxShard }
+func (z shardSize) shardsFor(bytes int) int { return (bytes + int(z) - 1) / int(z) }
+
+// wireBytes is what a full shard costs a link, over IPv4.
+func (z shardSize) wireBytes() int { return int(z) + frame.Overhead + network.HeaderBytes }
 
 // newStripe cuts a payload into shards and computes their parity. It takes ownership of the
 // payload.
-func newStripe(lane frame.Lane, payload []byte, parity int) *stripe {
-	k := shardsFor(len(payload))
+func (z shardSize) newStripe(lane frame.Lane, payload []byte, parity int) *stripe {
+	k := z.shardsFor(len(payload))
 	size := (len(payload) + 2*k - 1) / (2 * k) * 2
 	data := append(payload, make([]byte, k*size-len(payload))...) //nolint:gocritic // the payload is ours
 	return &stripe{lane: lane, size: size, data: data, parity: erasure.Encode(data, size, parity)}

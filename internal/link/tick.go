@@ -86,6 +86,7 @@ func (l *Links) tick() {
 	}
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
+		s.takeAim(now)
 		s.flushLive(now)
 		s.feedBacklog(now, round || changed)
 	}

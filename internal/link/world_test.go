@@ -63,11 +63,15 @@ type outpost struct {
 	births     []birth       // of its own entries
 	seen       []progress    // by stream: held at all
 	usable     []progress    // by stream: held without a gap
+
+	receiverDown  bool
+	copiesNothing bool // its replicas pass no datagrams to each other, as in the first release
 }
 
 type replica struct {
 	*Links
 	process *loop.Process
+	slot    int
 }
 
 type birth struct {
@@ -92,6 +96,9 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 		w.models[link.ID()] = emulator.NewModel(link, net.Speed, seed)
 	}
 	for i := range net.Outposts {
+		if net.Outposts[i].Replicas[0].Link == "" { // a test that gives addresses chooses its own set-up
+			net.Outposts[i].Receiver = "simulated"
+		}
 		n := len(net.Outposts)
 		o := &outpost{
 			world: w, id: entry.Outpost(i), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
@@ -134,8 +141,8 @@ func testKeys(net *network.Network) map[network.LinkID][32]byte {
 
 func (o *outpost) start() *replica {
 	p := o.sim.NewProcess()
-	return &replica{process: p, Links: Start(Config{
-		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Options: o.options,
+	return &replica{process: p, slot: len(o.replicas), Links: Start(Config{
+		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Entrance: readEntrance, Options: o.options,
 		Clock:   func() entry.Time { return entry.Time(1e18).Add(o.now() + o.skew) },
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
@@ -143,7 +150,7 @@ func (o *outpost) start() *replica {
 	})}
 }
 
-func (w *world) send(id network.LinkID, datagram []byte) {
+func (w *world) send(id network.LinkID, to network.Destination, datagram []byte) int {
 	if w.tap != nil {
 		w.tap(id, datagram)
 	}
@@ -153,16 +160,14 @@ func (w *world) send(id network.LinkID, datagram []byte) {
 		if a.Bit >= 0 {
 			d = a.Copy(datagram)
 		}
-		w.after(a.At-w.now(), func() {
-			for _, r := range w.outposts[id.To].replicas {
-				r.Deliver(d)
-			}
-		})
+		w.after(a.At-w.now(), func() { w.outposts[id.To].arrive(to, d) })
 	}
+	return len(datagram) + network.HeaderBytes
 }
 
 func (o *outpost) Holdings() *Holdings {
 	h := o.holdings
+	h.Status = o.withEntrance(h.Status)
 	return &h
 }
 
@@ -177,7 +182,9 @@ func (o *outpost) elect() {
 func (o *outpost) killLeader(gap time.Duration) {
 	o.leader.process.Kill()
 	o.leader.Stop()
-	o.leader, o.replicas = nil, append(o.replicas[1:], o.start())
+	restarted := o.start()
+	restarted.slot = o.leader.slot
+	o.leader, o.replicas = nil, append(o.replicas[1:], restarted)
 	o.after(gap, o.elect)
 }
 

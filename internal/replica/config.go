@@ -40,8 +40,8 @@ type Config struct {
 
 	Transport raftgroup.Transport
 	Witness   raftgroup.Witness
-	// SendDatagram may queue until FlushDatagrams, which is optional.
-	SendDatagram   func(network.LinkID, []byte)
+	// SendDatagram and FlushDatagrams are link.Config's Send and Flush.
+	SendDatagram   func(network.LinkID, network.Destination, []byte) int
 	FlushDatagrams func()
 
 	Log *slog.Logger

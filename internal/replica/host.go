@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -25,6 +26,7 @@ type host struct {
 	started time.Time
 	uptime  time.Duration // of the machine, at started
 	faults  atomic.Pointer[folder.Faults]
+	socket  *udp.Socket
 }
 
 func newHost(f *folder.Replica, version string) (*host, error) {
@@ -62,6 +64,7 @@ func (h *host) Describe(s *MemberStatus) {
 	if err != nil {
 		s.CertTrouble = err.Error()
 	}
+	s.ReceiverSilent = h.socket.ReceiverSilent()
 	if self, err := procfs.Self(); err == nil { // on Linux only
 		if memory, err := self.Statm(); err == nil {
 			s.RSSBytes = int64(memory.Resident) * int64(os.Getpagesize())

@@ -28,7 +28,6 @@ type Node struct {
 	host      *host
 	runtime   *loop.Real
 	transport *tcp.Transport
-	socket    *udp.Socket
 	// resources are closed in reverse order.
 	resources []io.Closer
 
@@ -67,7 +66,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
-	n.socket, n.resources = socket, append(n.resources, socket)
+	n.host.socket, n.resources = socket, append(n.resources, socket)
 	n.Replica, err = Start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys,
@@ -84,8 +83,19 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 
 // SetAddresses reaches other replicas at their addresses in moved from now on.
 func (n *Node) SetAddresses(moved *network.Network) error {
-	n.socket.SetAddresses(moved)
+	n.host.socket.SetAddresses(moved)
 	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.home].Replicas))
+}
+
+// Status is Replica.Status with what only the socket knows: which datagrams really left.
+func (n *Node) Status() Status {
+	s := n.Replica.Status()
+	for i := range s.Links {
+		l := &s.Links[i]
+		sent := n.host.socket.Traffic(l.To)
+		l.SentBytes, l.SendErrors, l.SendError = sent.Bytes, sent.Errors, sent.Error
+	}
+	return s
 }
 
 func raftAddresses(peers []network.Replica) (addresses []string) {

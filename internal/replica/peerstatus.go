@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -71,6 +72,15 @@ func (o *peerStatus) encode() []byte {
 		buf = o.answer.Append(buf)
 	}
 	return buf
+}
+
+// entrance reads from another outpost's encoded status where datagrams can reach it.
+func (p place) entrance(status []byte) link.Entrance {
+	o, err := decodePeerStatus(status, len(p.net.Outposts))
+	if err != nil {
+		return link.Entrance{Leader: -1}
+	}
+	return link.Entrance{Leader: o.Leader, ReceiverDown: slices.ContainsFunc(o.Alarms, func(a Alarm) bool { return a.Kind == AlarmReceiver })}
 }
 
 func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {

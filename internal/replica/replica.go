@@ -37,8 +37,8 @@ type Replica struct {
 // Group gives the Raft group, for delivering its messages and for upkeep.
 func (r *Replica) Group() *raftgroup.Group { return r.group.Load() }
 
-// DeliverDatagram hands over a datagram from any link.
-func (r *Replica) DeliverDatagram(datagram []byte) { r.links.Deliver(datagram) }
+// DeliverDatagram hands over a datagram from any link, and reports whether it was authentic and new.
+func (r *Replica) DeliverDatagram(datagram []byte) bool { return r.links.Deliver(datagram) }
 
 // Leader is the slot of the outpost's leader, or -1.
 func (r *Replica) Leader() int { return r.group.leader() }

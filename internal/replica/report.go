@@ -113,6 +113,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if detail := r.space.alarm(); detail != "" {
 		alarm(AlarmDisk, "%s", detail)
 	}
+	if replicas[r.slot].ReceiverSilent {
+		alarm(AlarmReceiver, "the receiver is not heard, so other outposts are asked to send straight to the leader; start `meridian receiver` on its machine")
+	}
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")
 	}

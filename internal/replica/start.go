@@ -69,7 +69,7 @@ func Start(c Config) (*Replica, error) {
 	r.links = link.Start(link.Config{
 		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
-		Wake: r.stepper.onWork, Forward: group.forwardToLeader,
+		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) }, ReadsFormat: r.formatRead,
 		Log: c.Log, Options: c.Options.Link,
 	})

@@ -39,6 +39,8 @@ type MemberStatus struct {
 	ReadsFormat            byte
 	// CertTrouble says why the certificate file can't be used, if it can't.
 	CertTrouble string `json:",omitempty"`
+	// ReceiverSilent says that the outpost has a receiver, and that this replica doesn't hear it.
+	ReceiverSilent bool `json:",omitempty"`
 	// FinalPosition and AppliedAt, the outpost's clock, are as of the last step that it applied.
 	FinalPosition entry.Position
 	AppliedAt     entry.Time
@@ -103,10 +105,11 @@ const (
 	AlarmDiverged     AlarmKind = "diverged"
 	AlarmUpgrade      AlarmKind = "upgrade_needed"
 	AlarmUnclaimed    AlarmKind = "unclaimed"
+	AlarmReceiver     AlarmKind = "receiver"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {
@@ -127,6 +130,9 @@ type LinkStatus struct {
 	// CatchUp is the mission time that the backlog needs once the link is up.
 	CatchUp   time.Duration
 	SentBytes uint64
+	// SendErrors counts the datagrams that could not be sent. SendError is the cause, while that goes on.
+	SendErrors uint64
+	SendError  string
 }
 
 // Estimate says when an entry should be final at some outpost.

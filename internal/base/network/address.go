@@ -13,15 +13,18 @@ type Endpoint struct {
 	Address  *string // points into the network
 }
 
-// Endpoints lists every address, in a fixed order: the APIs, the Raft and link
-// addresses, then the emulator's.
+// Endpoints lists every address, in a fixed order: the APIs, the Raft, link and
+// receiver addresses, then the emulator's.
 func (n *Network) Endpoints() []Endpoint {
 	var apis, rest []Endpoint
-	for _, o := range n.Outposts {
+	for i, o := range n.Outposts {
 		for slot := range o.Replicas {
 			r, name := &o.Replicas[slot], fmt.Sprintf("%s/%d", o.Name, slot+1)
 			apis = append(apis, Endpoint{"the api address of " + name, "tcp", &r.API})
 			rest = append(rest, Endpoint{"the raft address of " + name, "tcp", &r.Raft}, Endpoint{"the link address of " + name, "udp", &r.Link})
+		}
+		if o.Receiver != "" {
+			rest = append(rest, Endpoint{"the receiver address of " + o.Name, "udp", &n.Outposts[i].Receiver})
 		}
 	}
 	if n.Emulator != nil {

@@ -16,6 +16,7 @@ const (
 	MaxLead     = 24 * time.Hour
 	MaxDelay    = 30 * 24 * time.Hour
 	MinRate     = 1000
+	minMTU      = 576 // what every IPv4 host must accept
 )
 
 var namePattern = regexp.MustCompile(`^[a-z][a-z0-9-]{0,31}$`)
@@ -77,6 +78,8 @@ func (l Link) check(outposts int) error {
 		return fmt.Errorf("delay and jitter must be from 0s to %v", MaxDelay)
 	case l.Rate < MinRate:
 		return fmt.Errorf("rate is %d bit/s; it must be at least %d", l.Rate, MinRate)
+	case l.MTU != 0 && l.MTU < minMTU:
+		return fmt.Errorf("mtu is %d bytes; it must be at least %d", l.MTU, minMTU)
 	case !(l.Burst >= 0 && l.Burst <= MaxBurst):
 		return fmt.Errorf("burst is %v; it is a mean number of datagrams, up to a million", l.Burst)
 	}

@@ -29,8 +29,9 @@ var forms = map[string]string{
 	"between":  `a list of two names, such as ["earth", "mars"]`,
 	"rate":     `a rate in quotes, such as "2 Mbit/s"`,
 	"burst":    "a number without quotes, such as 4",
+	"mtu":      "a number of bytes without quotes, such as 1280",
 
-	"control": anAddress, "api": anAddress, "raft": anAddress, "via": anAddress, "outpost.replica.link": anAddress,
+	"control": anAddress, "api": anAddress, "raft": anAddress, "via": anAddress, "receiver": anAddress, "outpost.replica.link": anAddress,
 	"lead": aDuration, "delay": aDuration, "jitter": aDuration,
 	"name": aName, "from": aName, "to": aName,
 	"loss": aPercentage, "reorder": aPercentage, "repeat": aPercentage, "corrupt": aPercentage,

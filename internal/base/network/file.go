@@ -31,6 +31,7 @@ type outpostFile struct {
 	Name     string        `toml:"name"`
 	Lead     duration      `toml:"lead"`
 	Count    *int          `toml:"replicas,omitempty"`
+	Receiver string        `toml:"receiver,omitempty"`
 	Replicas []replicaFile `toml:"replica,omitempty"`
 }
 
@@ -53,6 +54,7 @@ type linkFile struct {
 	Repeat  fraction  `toml:"repeat,omitzero"`
 	Corrupt fraction  `toml:"corrupt,omitzero"`
 	Via     string    `toml:"via,omitempty"`
+	MTU     int       `toml:"mtu,omitempty"`
 }
 
 // Load reads and checks a network file.
@@ -107,7 +109,7 @@ func (f *networkFile) network() (*Network, error) {
 		if err != nil {
 			return nil, fmt.Errorf("outpost %q: %w", o.Name, err)
 		}
-		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas})
+		n.Outposts = append(n.Outposts, Outpost{Name: o.Name, Lead: o.Lead.v, Replicas: replicas, Receiver: o.Receiver})
 	}
 	for i, l := range f.Links {
 		links, err := l.links(n)
@@ -170,7 +172,7 @@ func (f linkFile) links(n *Network) ([]Link, error) {
 	}
 	there := Link{
 		From: from, To: to, Delay: f.Delay.v, Jitter: f.Jitter.v, Rate: f.Rate.v,
-		Loss: f.Loss.v, Burst: f.Burst, Reorder: f.Reorder.v, Repeat: f.Repeat.v, Corrupt: f.Corrupt.v, Via: f.Via,
+		Loss: f.Loss.v, Burst: f.Burst, Reorder: f.Reorder.v, Repeat: f.Repeat.v, Corrupt: f.Corrupt.v, Via: f.Via, MTU: f.MTU,
 	}
 	if f.Between == nil {
 		return []Link{there}, nil
@@ -190,7 +192,7 @@ func (n *Network) Marshal() ([]byte, error) {
 		f.Emulator = &emulatorFile{Control: n.Emulator.Control}
 	}
 	for _, o := range n.Outposts {
-		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}}
+		out := outpostFile{Name: o.Name, Lead: duration{o.Lead}, Receiver: o.Receiver}
 		for _, r := range o.Replicas {
 			out.Replicas = append(out.Replicas, replicaFile(r))
 		}
@@ -199,7 +201,7 @@ func (n *Network) Marshal() ([]byte, error) {
 	for _, l := range n.Links {
 		f.Links = append(f.Links, linkFile{
 			From: n.Name(l.From), To: n.Name(l.To), Delay: &duration{l.Delay}, Jitter: duration{l.Jitter}, Rate: &rate{l.Rate},
-			Loss: fraction{l.Loss}, Burst: l.Burst, Reorder: fraction{l.Reorder}, Repeat: fraction{l.Repeat}, Corrupt: fraction{l.Corrupt}, Via: l.Via,
+			Loss: fraction{l.Loss}, Burst: l.Burst, Reorder: fraction{l.Reorder}, Repeat: fraction{l.Repeat}, Corrupt: fraction{l.Corrupt}, Via: l.Via, MTU: l.MTU,
 		})
 	}
 	return toml.Marshal(f)

@@ -19,8 +19,11 @@ import (
 // MaxDatagram is the most that a datagram on a link may carry.
 const MaxDatagram = 1400
 
-// HeaderBytes is the IP and UDP header, which counts against a link's rate.
-const HeaderBytes = 28
+// The IP and UDP headers of a datagram, which count against a link's rate.
+const (
+	HeaderBytes     = 28
+	IPv6HeaderBytes = 48
+)
 
 // MaxBurst is the longest mean run of losses that a link may have.
 const MaxBurst = 1_000_000
@@ -40,7 +43,14 @@ type Outpost struct {
 	Name     string
 	Lead     time.Duration // how far ahead of its clock it stamps
 	Replicas []Replica     // an index here is a slot
+	Receiver string        // host:port of the process that copies datagrams to the replicas, if any
 }
+
+// Destination is where a datagram enters an outpost: a replica's slot, or ToReceiver.
+type Destination int
+
+// ToReceiver is the outpost's receiver.
+const ToReceiver Destination = -1
 
 // Replica is where one process listens, each as host:port.
 type Replica struct {
@@ -70,6 +80,16 @@ type Link struct {
 	Repeat   float64       // fraction delivered twice
 	Corrupt  float64       // fraction delivered with a flipped bit
 	Via      string        // the emulator's UDP address for this link, if any
+	MTU      int           // the largest IP packet that the path carries whole, or 0 for no limit
+}
+
+// DatagramBytes is the size of the link's largest datagram. It leaves room for IPv6's headers,
+// because a host name may resolve to either kind of address.
+func (l Link) DatagramBytes() int {
+	if l.MTU == 0 {
+		return MaxDatagram
+	}
+	return min(l.MTU-IPv6HeaderBytes, MaxDatagram)
 }
 
 // ID names the link.

@@ -4,18 +4,16 @@ import (
 	"container/heap"
 	"context"
 	"errors"
-	"net"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/ipv4"
-
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/udp"
 )
 
 const (
-	batchSize = 64
 	// tick is the shortest sleep between deliveries, which lets them go in batches.
 	tick = time.Millisecond
 	// After the emulator has stalled, a link delivers at up to catchUp times its rate. Delivering
@@ -45,15 +43,16 @@ func (f *flights) Pop() any {
 	return x
 }
 
-// relay is one link: a Model between a socket and the far outpost's replicas.
+// relay is one link: a Model between a socket and the far outpost's receiver.
 type relay struct {
-	sender
-	name    string
-	network *network.Network
-	link    network.Link
-	started time.Time
-	targets atomic.Pointer[[]*net.UDPAddr]
-	sooner  chan struct{} // the next arrival has changed
+	socket   *udp.Conn
+	resolver udp.Resolver
+	name     string
+	network  *network.Network
+	link     network.Link
+	started  time.Time
+	target   atomic.Pointer[string]
+	sooner   chan struct{} // the next arrival has changed
 
 	mu       sync.Mutex
 	model    *Model
@@ -62,39 +61,24 @@ type relay struct {
 	topRate  int64 // the highest at which anything was sent
 }
 
-func newRelay(n *network.Network, link network.Link, seed uint64) (*relay, error) {
-	out, err := listen(link.Via)
+func newRelay(n *network.Network, link network.Link, seed uint64, log *slog.Logger) (*relay, error) {
+	socket, err := udp.Open(link.Via, log)
 	if err != nil {
 		return nil, err
 	}
+	if err := socket.Configure(askForTimestamps); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
 	return &relay{
-		name: n.FormatLink(link.ID()), network: n, link: link, started: time.Now(), sender: out,
+		name: n.FormatLink(link.ID()), network: n, link: link, started: time.Now(), socket: socket,
 		sooner: make(chan struct{}, 1), model: NewModel(link, n.Speed, seed), topRate: link.Rate,
 	}, nil
 }
 
 func (r *relay) now() time.Duration { return r.network.Mission(time.Since(r.started)) }
 
-// receive takes datagrams in until the socket is closed.
-func (r *relay) receive() error {
-	batch := make([]ipv4.Message, batchSize)
-	for i := range batch {
-		// One byte more than is allowed, so that an oversize datagram shows as such.
-		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, network.MaxDatagram+1)}, OOB: make([]byte, timestampSpace)}
-	}
-	for {
-		count, err := r.socket.ReadBatch(batch, 0)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		r.launch(batch[:count])
-	}
-}
-
-func (r *relay) launch(batch []ipv4.Message) {
+// launch puts datagrams on the link.
+func (r *relay) launch(batch []udp.Datagram) {
 	wall, now := time.Now(), r.now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -103,14 +87,14 @@ func (r *relay) launch(batch []ipv4.Message) {
 	for _, m := range batch {
 		// The kernel's time of arrival is used, so that a stall in this process doesn't look like
 		// a burst from the sender (journal/emulator.md).
-		sent := max(0, now-r.network.Mission(waited(m.OOB[:m.NN], wall)))
+		sent := max(0, now-r.network.Mission(waited(m.Control, wall)))
 		if r.inFlight > maxInFlight {
-			r.model.Counters.Sent.add(m.N)
-			r.model.Counters.Overflow.add(m.N)
+			r.model.Counters.Sent.add(len(m.Bytes))
+			r.model.Counters.Overflow.add(len(m.Bytes))
 			continue
 		}
-		for _, a := range r.model.Send(arrivals[:0], sent, m.N) {
-			r.hold(flight{a.At, a.Copy(m.Buffers[0][:m.N])})
+		for _, a := range r.model.Send(arrivals[:0], sent, len(m.Bytes)) {
+			r.hold(flight{a.At, a.Copy(m.Bytes)})
 		}
 	}
 }
@@ -131,12 +115,13 @@ func (r *relay) deliver(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var due [][]byte
+	out := r.socket.NewWriter(&r.resolver)
 	for ctx.Err() == nil {
 		var wait time.Duration
 		due, wait = r.takeDue(due[:0])
 		if len(due) > 0 {
 			began := time.Now()
-			r.send(due, *r.targets.Load())
+			_, _ = out.Write(due, *r.target.Load()) // it is logged, and the datagrams are lost
 			time.Sleep(tick - time.Since(began))
 			continue
 		}
@@ -155,7 +140,7 @@ func (r *relay) takeDue(due [][]byte) ([][]byte, time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	perTick := float64(r.topRate) / 8 * r.network.Mission(tick).Seconds()
-	budget := int(min(max(catchUp*perTick, batchSize*network.MaxDatagram), 1<<20))
+	budget := int(min(max(catchUp*perTick, udp.BatchSize*network.MaxDatagram), 1<<20))
 	for len(r.flights) > 0 && r.flights[0].due <= now && budget > 0 {
 		data := heap.Pop(&r.flights).(flight).data
 		r.inFlight -= int64(len(data))
@@ -166,24 +151,6 @@ func (r *relay) takeDue(due [][]byte) ([][]byte, time.Duration) {
 		return due, time.Hour
 	}
 	return due, r.network.Wall(r.flights[0].due - now)
-}
-
-// resolve looks up the far outpost's replicas. A replica whose name doesn't resolve keeps its
-// previous address.
-func (r *relay) resolve(replicas []network.Replica) error {
-	targets := make([]*net.UDPAddr, len(replicas))
-	if old := r.targets.Load(); old != nil {
-		copy(targets, *old)
-	}
-	var failures error
-	for slot, replica := range replicas {
-		address, err := net.ResolveUDPAddr("udp", replica.Link)
-		if failures = errors.Join(failures, err); err == nil {
-			targets[slot] = address
-		}
-	}
-	r.targets.Store(&targets)
-	return failures
 }
 
 func (r *relay) state() LinkState {

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -21,9 +23,10 @@ import (
 const resolveEvery = 5 * time.Second
 
 type emulator struct {
-	folder *folder.Emulator
-	log    *slog.Logger
-	relays []*relay
+	folder    *folder.Emulator
+	log       *slog.Logger
+	relays    []*relay
+	receivers receivers
 
 	changing sync.Mutex // orders changes and their saving, and guards actual
 	actual   actualContacts
@@ -32,7 +35,7 @@ type emulator struct {
 // Run emulates every link of a network until ctx ends. It then saves what is
 // in flight in its folder, and the next Run carries on with it.
 func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger) error {
-	e := &emulator{folder: f, log: log}
+	e := &emulator{folder: f, log: log, receivers: receivers{log, map[entry.Outpost]*udp.Receiver{}}}
 	defer e.closeSockets()
 	control, err := e.open(seed)
 	if err != nil {
@@ -49,7 +52,7 @@ func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger)
 		return nil
 	})
 	for _, r := range e.relays {
-		workers.Go(r.receive)
+		workers.Go(func() error { r.socket.Serve(r.launch); return nil })
 		workers.Go(func() error { r.deliver(ctx); return nil })
 	}
 	e.followReplicas(ctx)
@@ -65,7 +68,7 @@ func Run(ctx context.Context, f *folder.Emulator, seed uint64, log *slog.Logger)
 func (e *emulator) open(seed uint64) (net.Listener, error) {
 	n := e.folder.Network
 	for _, link := range n.Links {
-		r, err := newRelay(n, link, seed)
+		r, err := newRelay(n, link, seed, e.log)
 		if err != nil {
 			return nil, fmt.Errorf("link %s: %w", n.FormatLink(link.ID()), err)
 		}
@@ -81,7 +84,9 @@ func (e *emulator) open(seed uint64) (net.Listener, error) {
 	if !network.IsLoopback(n.Emulator.Control) {
 		control = tls.NewListener(control, e.folder.TLS.Server())
 	}
-	e.resolve(n)
+	if err := e.resolve(n); err != nil {
+		return nil, errors.Join(err, control.Close())
+	}
 	for _, r := range e.relays {
 		if err := r.loadFlights(e.folder.Dir); err != nil {
 			e.log.Warn("the datagrams that were in flight are lost", "link", r.name, "err", err)
@@ -94,6 +99,7 @@ func (e *emulator) closeSockets() {
 	for _, r := range e.relays {
 		r.socket.Close()
 	}
+	e.receivers.close()
 }
 
 // followReplicas rereads the replicas' addresses until ctx ends, so that a replica can move
@@ -105,18 +111,24 @@ func (e *emulator) followReplicas(ctx context.Context) {
 			return
 		case <-time.After(resolveEvery):
 		}
-		if fresh, err := folder.LoadEmulator(e.folder.Dir); err != nil {
+		fresh, err := folder.LoadEmulator(e.folder.Dir)
+		if err == nil {
+			err = e.resolve(fresh.Network)
+		}
+		if err != nil {
 			e.log.Warn("keeping the replicas' addresses", "err", err)
-		} else {
-			e.resolve(fresh.Network)
 		}
 	}
 }
 
-func (e *emulator) resolve(n *network.Network) {
+func (e *emulator) resolve(n *network.Network) error {
 	for _, r := range e.relays {
-		if err := r.resolve(n.Outposts[r.link.To].Replicas); err != nil {
-			e.log.Warn("can't look up a replica", "link", r.name, "err", err)
+		target, err := e.receivers.addressOf(n, r.link.To)
+		if err != nil {
+			return err
 		}
+		r.resolver.Prepare(target)
+		r.target.Store(&target)
 	}
+	return nil
 }

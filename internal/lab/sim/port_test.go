@@ -42,7 +42,13 @@ func (m *machine) tell(peer *machine, arrive func(*raftgroup.Group)) {
 	}
 }
 
-func (p port) sendDatagram(id network.LinkID, datagram []byte) {
+// sendDatagram models the documented set-up, in which every outpost has a receiver.
+func (p port) sendDatagram(id network.LinkID, to network.Destination, datagram []byte) int {
+	p.carry(id, to, datagram)
+	return len(datagram) + network.HeaderBytes
+}
+
+func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) {
 	w := p.from.w
 	if p.from.process != p.process || slices.Contains(w.severed, id) {
 		return
@@ -52,11 +58,20 @@ func (p port) sendDatagram(id network.LinkID, datagram []byte) {
 	}
 	now := w.net.Mission(w.sim.Now())
 	for _, arrival := range w.links[id].Send(nil, now, len(datagram)) {
-		w.inject(id.To, w.net.Wall(arrival.At-now), arrival.Copy(datagram))
+		delay, arrived := w.net.Wall(arrival.At-now), arrival.Copy(datagram)
+		if to == network.ToReceiver {
+			w.inject(id.To, delay, arrived)
+			continue
+		}
+		w.outposts[id.To][to].receive(delay, func(r *replica.Replica) {
+			if r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+				w.inject(id.To, 0, arrived)
+			}
+		})
 	}
 }
 
-// inject hands a datagram to every replica of an outpost.
+// inject hands a datagram to every replica of an outpost, as its receiver does.
 func (w *world) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
 	for _, m := range w.outposts[to] {
 		m.receive(delay, func(r *replica.Replica) {

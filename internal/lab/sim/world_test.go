@@ -161,6 +161,7 @@ func newWorld(t testing.TB, sim *loop.Sim, net *network.Network) *world {
 			w.openings = append(w.openings, o)
 		}
 		w.checker.SoleClient(home, accountsEach+1)
+		net.Outposts[home].Receiver = "simulated"
 		var machines []*machine
 		for slot := range net.Outposts[home].Replicas {
 			m := &machine{w: w, home: home, slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}, diskFree: roomy}

@@ -14,7 +14,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,6 +31,11 @@ const (
 	headerBytes = 9  // lane:1 stripe:2 index:2 data:2 parity:2
 	tagBytes    = 16
 	maxSessions = 8 // a failover leaves two in flight, and the rest allow for rapid changes of leader
+
+	// A session's key seals at most sessionLimit datagrams. That is QUIC's limit for AES-GCM with
+	// packets of up to 2 KiB (RFC 9001, appendix B.1.1). From renewFrom on, Renew ends the session.
+	sessionLimit = 1 << 28
+	renewFrom    = sessionLimit - 1<<20
 
 	// Overhead is what a datagram adds to its shard.
 	Overhead = clearBytes + headerBytes + tagBytes
@@ -100,9 +104,17 @@ type Sealer struct {
 // NewSealer draws its session ids from random, which must be unpredictable.
 func NewSealer(key Key, random rand.Source) *Sealer { return &Sealer{key: key, random: random} }
 
+// Renew begins a new session if this one is near its limit. Call it whenever no stripe is partly
+// sent, because a receiver can't join the shards of two sessions.
+func (s *Sealer) Renew() {
+	if s.counter >= renewFrom {
+		s.aead = nil
+	}
+}
+
 // Seal makes a new datagram.
 func (s *Sealer) Seal(shard Shard) []byte {
-	if s.aead == nil || s.counter == math.MaxUint32 {
+	if s.aead == nil || s.counter == sessionLimit {
 		s.session, s.counter = s.random.Uint64(), 0
 		s.aead = s.key.session(s.session)
 	}

@@ -60,10 +60,10 @@ func TestEveryBitIsAuthenticated(t *testing.T) {
 	}
 }
 
-func TestASessionEndsBeforeItsNoncesRunOut(t *testing.T) {
+func TestAKeySealsAtMost2To28Datagrams(t *testing.T) {
 	s, o := newPair()
 	first := s.Seal(shard)
-	s.counter = math.MaxUint32 - 1
+	s.counter = 1<<28 - 1
 	sessions := map[uint64]bool{}
 	for _, d := range [][]byte{first, s.Seal(shard), s.Seal(shard)} {
 		got, err := open(o, d, 0)
@@ -77,6 +77,19 @@ func TestASessionEndsBeforeItsNoncesRunOut(t *testing.T) {
 	}
 	if _, err := open(o, first, 0); len(sessions) != 2 || !errors.Is(err, ErrRepeated) {
 		t.Fatalf("%d sessions, and an old datagram gave %v", len(sessions), err)
+	}
+}
+
+func TestRenewEndsASessionOnlyNearItsLimit(t *testing.T) {
+	s, _ := newPair()
+	s.Seal(shard)
+	first := s.session
+	for _, counter := range []uint32{renewFrom - 1, renewFrom} {
+		s.counter = counter
+		s.Renew()
+		if s.Seal(shard); (s.session != first) != (counter == renewFrom) {
+			t.Errorf("at %d, the session went from %x to %x", counter, first, s.session)
+		}
 	}
 }
 

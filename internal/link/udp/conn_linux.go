@@ -1,4 +1,4 @@
-package emulator
+package udp
 
 import (
 	"encoding/binary"

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package emulator
+package udp
 
 import "golang.org/x/sys/unix"
 

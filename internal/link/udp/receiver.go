@@ -1,0 +1,83 @@
+package udp
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+// These are in wall time. Replicas take their receiver for dead after ten missed heartbeats.
+const (
+	heartbeatEvery = 200 * time.Millisecond
+	silentAfter    = 10 * heartbeatEvery
+)
+
+// heartbeat is what a receiver tells its replicas to show that it runs. It begins with the version
+// of a link's datagrams and is too short to be one, so every release can discard it quietly.
+var heartbeat = []byte("\x01receiver")
+
+// Receiver copies each datagram that reaches an outpost to all its replicas. It has no keys and
+// keeps nothing, and the replicas authenticate what it passes on.
+type Receiver struct {
+	*Conn
+	resolver Resolver
+	replicas atomic.Pointer[[]network.Replica]
+}
+
+// NewReceiver binds a receiver's address.
+func NewReceiver(address string, replicas []network.Replica, log *slog.Logger) (*Receiver, error) {
+	conn, err := Open(address, log)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for links on %s: %w", address, err)
+	}
+	r := &Receiver{Conn: conn}
+	r.SetReplicas(replicas)
+	return r, nil
+}
+
+// SetReplicas copies to these replicas from now on.
+func (r *Receiver) SetReplicas(replicas []network.Replica) {
+	for _, replica := range replicas {
+		r.resolver.Prepare(replica.Link)
+	}
+	r.replicas.Store(&replicas)
+}
+
+// Copy passes datagrams on until Close.
+func (r *Receiver) Copy() {
+	w := r.NewWriter(&r.resolver)
+	var datagrams [][]byte
+	r.Serve(func(batch []Datagram) {
+		datagrams = datagrams[:0]
+		for _, d := range batch {
+			if len(d.Bytes) <= network.MaxDatagram && !bytes.Equal(d.Bytes, heartbeat) {
+				datagrams = append(datagrams, d.Bytes)
+			}
+		}
+		r.tell(w, datagrams)
+	})
+}
+
+// SendHeartbeats tells the replicas that their receiver runs, until ctx ends.
+func (r *Receiver) SendHeartbeats(ctx context.Context) {
+	w := r.NewWriter(&r.resolver)
+	for {
+		r.tell(w, [][]byte{heartbeat})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(heartbeatEvery):
+		}
+	}
+}
+
+func (r *Receiver) tell(w *Writer, datagrams [][]byte) {
+	for _, replica := range *r.replicas.Load() {
+		_, _ = w.Write(datagrams, replica.Link) // it is logged, and must not cost the others their copies
+	}
+}

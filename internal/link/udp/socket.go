@@ -1,0 +1,211 @@
+package udp
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// errorLasts is how long a failure to send is shown. It is longer than any pause between a link's
+// datagrams.
+const errorLasts = 15 * time.Second
+
+// Socket is one replica's end of its outpost's links. The caller starts its links with Send and
+// Flush, and runs Serve on a goroutine of its own.
+type Socket struct {
+	conn     *Conn
+	home     entry.Outpost
+	slot     int
+	network  atomic.Pointer[network.Network]
+	resolver Resolver
+	// receiverHeard is when the last heartbeat came, or when a receiver was first expected.
+	receiverHeard atomic.Pointer[time.Time]
+
+	// These belong to the caller of Send and Flush.
+	writer  *Writer
+	queues  map[route]*queue
+	waiting []*queue
+
+	mu      sync.Mutex
+	traffic map[entry.Outpost]Traffic
+}
+
+type route struct {
+	link network.LinkID
+	to   network.Destination
+}
+
+// queue is the datagrams that wait to go by one route.
+type queue struct {
+	route
+	address     string
+	headerBytes int
+	datagrams   [][]byte
+}
+
+// Traffic is what a Socket has sent on one link.
+type Traffic struct {
+	Bytes    uint64 // that the kernel took, with their headers
+	Errors   uint64 // datagrams that could not be sent
+	Error    string // why, if that has happened lately
+	failedAt time.Time
+}
+
+// Listen binds the link address of one replica.
+func Listen(n *network.Network, home entry.Outpost, slot int, log *slog.Logger) (*Socket, error) {
+	address := n.Outposts[home].Replicas[slot].Link
+	conn, err := Open(address, log)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for links on %s: %w", address, err)
+	}
+	s := &Socket{conn: conn, home: home, slot: slot, queues: map[route]*queue{}, traffic: map[entry.Outpost]Traffic{}}
+	s.writer = conn.NewWriter(&s.resolver)
+	s.writer.segments = false // a traffic shaper on the way to the link would queue or drop a whole run as one packet
+	s.SetAddresses(n)
+	return s, nil
+}
+
+// SetAddresses sends to the addresses in n from now on, as when a machine is replaced.
+func (s *Socket) SetAddresses(n *network.Network) {
+	for _, link := range n.Links {
+		if link.From == s.home {
+			s.resolver.Prepare(linkAddresses(n.Outposts[link.To])...)
+		}
+	}
+	s.resolver.Prepare(linkAddresses(n.Outposts[s.home])...)
+	if old := s.network.Load(); old == nil || old.Outposts[s.home].Receiver == "" {
+		s.receiverHeard.Store(new(time.Now()))
+	}
+	s.network.Store(n)
+}
+
+// linkAddresses lists an outpost's replicas by slot, and then its receiver if it has one.
+func linkAddresses(o network.Outpost) (addresses []string) {
+	for _, r := range o.Replicas {
+		addresses = append(addresses, r.Link)
+	}
+	if o.Receiver != "" {
+		addresses = append(addresses, o.Receiver)
+	}
+	return addresses
+}
+
+func (s *Socket) addressOf(r route) string {
+	n := s.network.Load()
+	if link, _ := n.Link(r.link); link.Via != "" {
+		return link.Via
+	}
+	addresses := linkAddresses(n.Outposts[r.link.To])
+	if r.to == network.ToReceiver {
+		return addresses[len(addresses)-1] // a replica stands in for a receiver that has just left the file
+	}
+	return addresses[r.to]
+}
+
+// Send queues one datagram for one address, and gives its size on the wire. Send and Flush take
+// one caller at a time.
+func (s *Socket) Send(link network.LinkID, to network.Destination, datagram []byte) (wireBytes int) {
+	q := s.queues[route{link, to}]
+	if q == nil {
+		q = &queue{route: route{link, to}}
+		s.queues[q.route] = q
+	}
+	if len(q.datagrams) == 0 {
+		q.address, q.headerBytes = s.addressOf(q.route), network.HeaderBytes
+		if address, _ := s.resolver.Lookup(q.address); address.Addr().Is6() {
+			q.headerBytes = network.IPv6HeaderBytes
+		}
+		s.waiting = append(s.waiting, q)
+	}
+	if q.datagrams = append(q.datagrams, datagram); len(q.datagrams) >= BatchSize {
+		s.Flush()
+	}
+	return len(datagram) + q.headerBytes
+}
+
+// Flush sends what is queued. A datagram that can't be sent is counted, and lost like any other.
+func (s *Socket) Flush() {
+	for _, q := range s.waiting {
+		sent, err := s.writer.Write(q.datagrams, q.address)
+		s.count(q, sent, err)
+		clear(q.datagrams)
+		q.datagrams = q.datagrams[:0]
+	}
+	s.waiting = s.waiting[:0]
+}
+
+func (s *Socket) count(q *queue, sent int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.traffic[q.link.To]
+	for _, d := range q.datagrams[:sent] {
+		t.Bytes += uint64(len(d) + q.headerBytes)
+	}
+	if err != nil {
+		t.Errors += uint64(len(q.datagrams) - sent)
+		t.Error, t.failedAt = fmt.Sprintf("cannot send to %s: %v", q.address, err), time.Now()
+	}
+	s.traffic[q.link.To] = t
+}
+
+// Traffic is what has been sent on the link to an outpost.
+func (s *Socket) Traffic(to entry.Outpost) Traffic {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.traffic[to]
+	if time.Since(t.failedAt) > errorLasts {
+		t.Error = ""
+	}
+	return t
+}
+
+// ReceiverSilent reports whether the outpost has a receiver that this replica doesn't hear.
+func (s *Socket) ReceiverSilent() bool {
+	return s.network.Load().Outposts[s.home].Receiver != "" && time.Since(*s.receiverHeard.Load()) > silentAfter
+}
+
+// Serve hands each datagram to deliver, which must not keep it, until Close. If deliver finds it
+// authentic and new, and it came straight from a link, the outpost's other replicas get a copy.
+//
+// A copy is known by its source address. If that is hidden, as by address translation, it is
+// copied once more by each replica, and then dropped as a repeat.
+func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
+	w := s.conn.NewWriter(&s.resolver)
+	var copies [][]byte
+	var local []netip.AddrPort
+	s.conn.Serve(func(batch []Datagram) {
+		n := s.network.Load()
+		addresses := linkAddresses(n.Outposts[s.home])
+		copies, local = copies[:0], local[:0]
+		for _, name := range addresses {
+			address, _ := s.resolver.Lookup(name)
+			local = append(local, address)
+		}
+		for _, d := range batch {
+			if bytes.Equal(d.Bytes, heartbeat) {
+				s.receiverHeard.Store(new(time.Now()))
+			} else if deliver(d.Bytes) && !slices.Contains(local, d.From) {
+				copies = append(copies, d.Bytes)
+			}
+		}
+		if len(copies) == 0 || n.Emulator != nil { // the emulator always delivers through a receiver
+			return
+		}
+		for slot := range n.Outposts[s.home].Replicas {
+			if slot != s.slot {
+				_, _ = w.Write(copies, addresses[slot]) // it is logged, and must not cost the others their copies
+			}
+		}
+	})
+}
+
+// Close ends Serve and frees the port.
+func (s *Socket) Close() error { return s.conn.Close() }
