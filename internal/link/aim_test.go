@@ -27,23 +27,19 @@ func (o *outpost) arrive(to network.Destination, datagram []byte) {
 	}
 }
 
-// withEntrance replaces the first two bytes of a status with the outpost's leader and the state of its receiver.
+const entranceFormat = "leader %d, receiver down %t"
+
+// withEntrance replaces a status by the outpost's entrance, once that differs from the usual one.
 func (o *outpost) withEntrance(status []byte) []byte {
-	if len(status) < 2 || o.leader == nil {
+	if o.leader == nil || !o.receiverDown && (o.leader.slot == 0 || o.net.Outposts[o.id].Receiver != "") {
 		return status
 	}
-	entrance := []byte{byte(o.leader.slot), 0}
-	if o.receiverDown {
-		entrance[1] = 1
-	}
-	return append(entrance, status[2:]...)
+	return fmt.Appendf(nil, entranceFormat, o.leader.slot, o.receiverDown)
 }
 
-func readEntrance(status []byte) Entrance {
-	if len(status) < 2 {
-		return Entrance{Leader: -1}
-	}
-	return Entrance{Leader: int(status[0]), ReceiverDown: status[1] == 1}
+func readEntrance(status []byte) (e Entrance) {
+	_, _ = fmt.Sscanf(string(status), entranceFormat, &e.Leader, &e.ReceiverDown) // any other status means the usual entrance
+	return e
 }
 
 // loseReplica kills the replica at an index for good. The first is the leader.

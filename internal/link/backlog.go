@@ -36,6 +36,7 @@ type backlogLane struct {
 	repeats  int // how many of the next stripes carry retransmissions
 	cycle    cycle
 	restTill time.Duration
+	nextPlan time.Duration // on a short link
 }
 
 // cycle is one pass over a backlog that is too small to keep a dark link busy.
@@ -48,6 +49,9 @@ type cycle struct {
 // that the link never idles.
 func (s *sender) feedBacklog(now time.Duration, round bool) {
 	s.planDue = s.planDue || round
+	if s.belief.lit && !s.long() && now >= s.nextPlan { // a repair takes seconds here, so it shouldn't wait for a round
+		s.planDue, s.restTill, s.nextPlan = true, 0, now+s.timing.replan-s.timing.tick/2
+	}
 	limit := s.stripeShards()
 	// Even when stripes are small, the queue must last until the next tick, which may come late.
 	low := s.airtime(int(s.paced.waiting.Load())) <= max(s.airtime(limit/2), 3*s.timing.tick)

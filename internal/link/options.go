@@ -40,19 +40,45 @@ type timing struct {
 	report        time.Duration // between reports, and between live stripes on a long link
 	round         time.Duration // between looks at the backlog and the routes
 	flood         time.Duration // between sending every report and watermark on every link
-	silence       time.Duration // after which a link is dark; longer than a failover
+	failover      time.Duration // the longest that an outpost should be without a leader
+	silence       time.Duration // after which a long link is dark
 	slack         time.Duration // from an arrival to a report that must show it
 	edge          time.Duration // how far apart the two directions of a channel may change
+	replan        time.Duration // between looks at a short link's backlog
 	commitTimeout time.Duration // after which a piece that is not committed is offered again, or forwarded to the leader
 }
 
 func newTiming(n *network.Network) timing {
 	tick := max(time.Second, n.Mission(5*time.Millisecond))
-	silence := max(30*tick, n.Mission(1500*time.Millisecond))
+	failover := n.Mission(1500 * time.Millisecond)
+	silence := max(30*tick, failover)
 	return timing{
 		tick: tick, report: 2 * tick, round: 10 * tick, flood: 60 * tick,
-		silence: silence, slack: silence + 30*tick,
+		failover: failover, silence: silence, slack: silence + 30*tick,
 		edge:          4*tick + n.Mission(100*time.Millisecond),
+		replan:        max(tick, n.Mission(150*time.Millisecond)),
 		commitTimeout: n.Mission(3 * time.Second),
 	}
+}
+
+// On a long link a wrong verdict wastes hours, so its timeouts are generous. On a short link it
+// costs a second copy, while waiting holds up finality. So a short link waits only for what the
+// processes need, which is the same wall time at any speed (journal/one-copy.md).
+
+// silenceOn is how long a link may be silent before it counts as dark. On a short link that is
+// a few live stripes, and more if the link is slow or loses datagrams in runs.
+func (t timing) silenceOn(link network.Link) time.Duration {
+	if isLong(link) {
+		return t.silence
+	}
+	datagram := time.Duration(fullDatagram * 8 * int64(time.Second) / link.Rate)
+	return min(t.silence, max(t.failover, time.Duration(5+2*link.Burst)*max(t.tick, datagram)+link.Jitter))
+}
+
+// slackOn is the time from an arrival over a link to a report that must show it.
+func (t timing) slackOn(link network.Link) time.Duration {
+	if isLong(link) {
+		return t.slack
+	}
+	return max(t.tick, t.failover*4/3)
 }

@@ -62,10 +62,13 @@ func (s *sender) promiseAtRisk() bool {
 }
 
 // due is the part of a stream that this link is responsible for delivering. It leaves out entries
-// that have only just been committed. It also leaves out those that a quicker path should deliver,
+// that have only just been committed, except on a short link. It also leaves out those that a quicker path should deliver,
 // until a report shows that they did not arrive.
 func (s *sender) due(stream entry.Outpost) spans.Set {
 	held, far := s.aged[stream].Within(s.held[stream]), s.far()
+	if far != nil && s.belief.lit && !s.long() && s.routes.role(s.index, stream) == quickest {
+		return held.With(s.missedByLive(stream)...)
+	}
 	if far == nil || !s.belief.lit || stream == s.link.To || s.routes.role(s.index, stream) == quickest {
 		return held
 	}
@@ -79,6 +82,19 @@ func (s *sender) due(stream entry.Outpost) spans.Set {
 		return held
 	}
 	return held.UpTo(length)
+}
+
+// missedByLive is the part of a stream that the live lane is not carrying and will not carry: what
+// it lost, and what reached this outpost by a backlog lane.
+func (s *sender) missedByLive(stream entry.Outpost) spans.Set {
+	if len(s.queue) > 0 {
+		return nil
+	}
+	held := s.held[stream]
+	if stream == s.Home {
+		held = held.UpTo(s.live.floodedUpTo)
+	}
+	return held.Minus(s.inFlight(stream, frame.Live))
 }
 
 // takesNewEnd reports whether a better link may be working through the same backlog, in which case

@@ -52,9 +52,19 @@ type shards struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	return &receiver{
-		link: link, silence: l.timing.silence, litSince: now, lastHeard: now,
-		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge),
+		link: link, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
+}
+
+// outageRun is the longest run of losses that counts towards a link's loss, and so gets parity. A
+// short link repairs a rare long run far more cheaply by sending it again.
+func outageRun(link network.Link) int {
+	const long, short = 512, 32
+	if isLong(link) {
+		return long
+	}
+	return min(max(short, int(8*link.Burst)), long)
 }
 
 func priorLoss(link network.Link) erasure.Loss {

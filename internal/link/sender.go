@@ -128,7 +128,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	edge := s.timing.edge + s.link.Jitter
 	shown := time.Duration(math.MinInt64)
 	if far := s.far(); far != nil {
-		shown = far.made - far.lag - s.link.Delay - 2*s.link.Jitter - s.timing.slack
+		shown = far.made - far.lag - s.link.Delay - 2*s.link.Jitter - s.timing.slackOn(s.link)
 	}
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
 		if f.end < shown {

@@ -160,9 +160,10 @@ type session struct {
 }
 
 // NewOpener makes an Opener whose loss estimate starts from prior. A datagram that arrives more
-// than disorder after a later one may be counted as lost, but is still accepted.
-func NewOpener(key Key, prior erasure.Loss, disorder time.Duration) *Opener {
-	return &Opener{key: key, disorder: disorder, meter: newMeter(prior)}
+// than disorder after a later one may be counted as lost, but is still accepted. A run of more than
+// outageRun losses is taken for an outage, and not counted.
+func NewOpener(key Key, prior erasure.Loss, disorder time.Duration, outageRun int) *Opener {
+	return &Opener{key: key, disorder: disorder, meter: newMeter(prior, outageRun)}
 }
 
 // Open authenticates and decrypts a datagram that Sender has accepted. The shard's bytes are valid
@@ -214,7 +215,7 @@ func (o *Opener) Loss() erasure.Loss { return o.meter.estimate() }
 // Outage tells the opener that the link has been dark. What it missed is not
 // counted as loss, and the estimate starts again from the prior.
 func (o *Opener) Outage() {
-	o.meter = newMeter(o.meter.prior)
+	o.meter = newMeter(o.meter.prior, o.meter.outageRun)
 	for _, s := range o.sessions {
 		s.interrupted = true
 	}

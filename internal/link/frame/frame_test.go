@@ -24,7 +24,7 @@ var (
 )
 
 func newPair() (*Sealer, *Opener) {
-	return NewSealer(key, rand.NewPCG(1, 1)), NewOpener(key, prior, 3*time.Second)
+	return NewSealer(key, rand.NewPCG(1, 1)), NewOpener(key, prior, 3*time.Second, 512)
 }
 
 func open(o *Opener, datagram []byte, now time.Duration) (Shard, error) {

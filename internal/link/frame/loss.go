@@ -7,7 +7,6 @@ import (
 )
 
 const (
-	outageRun   = 512     // a run of more losses than this is an outage, not loss
 	sampleSize  = 256     // datagrams between updates of the estimate
 	priorWeight = 2000    // how many datagrams the prior counts for
 	memory      = 100_000 // about how many the estimate looks back over
@@ -24,12 +23,13 @@ type meter struct {
 	prior        erasure.Loss
 	past, sample tally
 	run          float64
+	outageRun    int // a run of more losses than this is an outage, not loss
 }
 
-func newMeter(prior erasure.Loss) meter {
+func newMeter(prior erasure.Loss, outageRun int) meter {
 	l := prior.Clamp()
 	lost := l.Rate * priorWeight
-	return meter{prior: prior, past: tally{priorWeight, lost, lost * (2*l.Burst - 1)}}
+	return meter{prior: prior, outageRun: outageRun, past: tally{priorWeight, lost, lost * (2*l.Burst - 1)}}
 }
 
 func (m *meter) count(heard bool) {
@@ -37,7 +37,7 @@ func (m *meter) count(heard bool) {
 		m.run++
 		return
 	}
-	if m.run > outageRun {
+	if int(m.run) > m.outageRun {
 		m.run = 0
 	}
 	m.sample = tally{m.sample.total + m.run + 1, m.sample.lost + m.run, m.sample.squares + m.run*m.run}
