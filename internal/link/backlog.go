@@ -45,11 +45,16 @@ type cycle struct {
 	sent []spans.Set
 }
 
+// prompt reports whether the link repairs gaps at once, and not at the next round. That pays where
+// a repair takes only seconds. A recovering outpost doesn't hurry, so that the report with its
+// ballot goes ahead of the entries from its backup.
+func (s *sender) prompt() bool { return s.belief.lit && !s.long() && !s.names.Recovering }
+
 // feedBacklog starts building the next stripe while half of the previous one is still queued, so
 // that the link never idles.
 func (s *sender) feedBacklog(now time.Duration, round bool) {
 	s.planDue = s.planDue || round
-	if s.belief.lit && !s.long() && now >= s.nextPlan { // a repair takes seconds here, so it shouldn't wait for a round
+	if s.prompt() && now >= s.nextPlan {
 		s.planDue, s.restTill, s.nextPlan = true, 0, now+s.timing.replan-s.timing.tick/2
 	}
 	limit := s.stripeShards()

@@ -66,7 +66,7 @@ func (s *sender) promiseAtRisk() bool {
 // until a report shows that they did not arrive.
 func (s *sender) due(stream entry.Outpost) spans.Set {
 	held, far := s.aged[stream].Within(s.held[stream]), s.far()
-	if far != nil && s.belief.lit && !s.long() && s.routes.role(s.index, stream) == quickest {
+	if far != nil && s.prompt() && s.routes.role(s.index, stream) == quickest {
 		return held.With(s.missedByLive(stream)...)
 	}
 	if far == nil || !s.belief.lit || stream == s.link.To || s.routes.role(s.index, stream) == quickest {
