@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} holds money in an account whose opening was lost in a restore"
 
+      - alert: MeridianReceiverDown
+        expr: max by (outpost) (meridian_alarm{kind="receiver"}) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The receiver of {{ $labels.outpost }} is down, so its links depend on its leader's machine"
+
       - alert: MeridianOutpostClock
         expr: max by (outpost) (meridian_alarm{kind="clock"}) == 1
         for: 1m

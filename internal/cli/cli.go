@@ -52,6 +52,7 @@ type commands struct {
 	Init initCommand `cmd:"" group:"machines" help:"Write a folder for each replica of a new network."`
 
 	Node     nodeCommand     `cmd:"" group:"machines" help:"Run one replica from its folder."`
+	Receiver receiverCommand `cmd:"" group:"machines" help:"Copy an outpost's incoming datagrams to its replicas."`
 	Emulator emulatorCommand `cmd:"" group:"machines" help:"Run the link emulator from its folder."`
 
 	Token       tokenCommand       `cmd:"" group:"upkeep" help:"Issue, list and revoke tokens."`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
@@ -18,7 +19,7 @@ type initCommand struct {
 }
 
 func (*initCommand) Help() string {
-	return `Makes all the secrets, and writes under --dir one folder for each replica, one for the emulator if the network file has an [emulator], and one named admin. Move each replica's folder to its machine, and never start two copies of one. Keep the admin folder for yourself: other commands take it as --dir.
+	return `Makes all the secrets, and writes under --dir one folder for each replica and receiver, one for the emulator if the network file has an [emulator], and one named admin. Move each replica's folder to its machine, and never start two copies of one. Keep the admin folder for yourself: other commands take it as --dir.
 
 Example:
 
@@ -28,10 +29,17 @@ Example:
 }
 
 type initResult struct {
-	Network  string       `json:"network"`
-	Admin    string       `json:"admin"`
-	Emulator string       `json:"emulator,omitempty"`
-	Replicas []initFolder `json:"replicas"`
+	Network   string         `json:"network"`
+	Admin     string         `json:"admin"`
+	Emulator  string         `json:"emulator,omitempty"`
+	Replicas  []initFolder   `json:"replicas"`
+	Receivers []initReceiver `json:"receivers,omitempty"`
+}
+
+type initReceiver struct {
+	Outpost string `json:"outpost"`
+	Address string `json:"address"`
+	Dir     string `json:"dir"`
 }
 
 type initFolder struct {
@@ -83,6 +91,14 @@ func (c *initCommand) Run(env *Env) error {
 	for home, slot := range n.Slots() {
 		result.Replicas = append(result.Replicas, initFolder{n.ReplicaName(home, slot), n.Outposts[home].Replicas[slot].API, folder.ReplicaDir(admin.Root(), n, home, slot)})
 	}
+	var without []string
+	for _, o := range n.Outposts {
+		if o.Receiver != "" {
+			result.Receivers = append(result.Receivers, initReceiver{o.Name, o.Receiver, folder.ReceiverDir(admin.Root(), o)})
+		} else if n.Emulator == nil && len(n.Links) > 0 && len(o.Replicas) > 1 {
+			without = append(without, o.Name)
+		}
+	}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Made the network %s. Move each folder to its machine, and run there:\n\n", result.Network)
 		rows := newTable(w)
@@ -92,7 +108,13 @@ func (c *initCommand) Run(env *Env) error {
 		for _, r := range result.Replicas {
 			fmt.Fprintf(rows, "  %s\tmeridian node --dir %s\n", r.API, shellQuote(r.Dir))
 		}
+		for _, r := range result.Receivers {
+			fmt.Fprintf(rows, "  %s\tmeridian receiver %s --dir %s\n", r.Address, r.Outpost, shellQuote(r.Dir))
+		}
 		rows.Flush()
+		if len(without) > 0 {
+			fmt.Fprintf(w, "\nThese outposts have no receiver, so the death of a leader costs their links a round trip: %s. See `meridian receiver --help`.\n", strings.Join(without, ", "))
+		}
 		fmt.Fprintf(w, "\nThe admin folder can make every secret of the network, so keep it safe and off those machines:\n\n  meridian status --dir %s\n", shellQuote(admin.Dir))
 	})
 }

@@ -126,6 +126,9 @@ func shareNetwork(l *lab.Lab, n *network.Network) (err error) {
 	for _, r := range l.Replicas() {
 		dirs = append(dirs, r.Dir)
 	}
+	for _, o := range n.Outposts {
+		dirs = append(dirs, folder.ReceiverDir(l.Dir(), o))
+	}
 	for _, dir := range dirs {
 		if _, missing := os.Stat(dir); missing == nil {
 			err = errors.Join(err, folder.WriteNetwork(dir, n))
@@ -140,7 +143,7 @@ func (r replaceResult) write(w io.Writer) {
 	} else {
 		fmt.Fprintf(w, "Wrote an empty %s in %s. Move that to the machine of %s, and run `meridian node` from it.\n", r.Replica, r.Dir, r.API)
 		if r.Moved {
-			fmt.Fprintf(w, "Copy %s into the folder of every other replica, those of its own outpost first, and into the emulator's if there is one. None needs a restart.\n", r.NetworkFile)
+			fmt.Fprintf(w, "Copy %s into the folder of every other replica, those of its own outpost first, and into its receiver's and the emulator's if there are any. None needs a restart.\n", r.NetworkFile)
 		}
 	}
 	printOldData(w, r.OldData)

@@ -21,6 +21,7 @@ const ALARMS = {
   diverged: "Its replicas disagree, so it takes no payments.",
   upgrade_needed: "It has been sent data that only a newer release can read.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
+  receiver: "Its receiver is down, so other outposts send straight to its leader.",
 };
 
 // Why an outpost with one of these alarms holds its own finality back.

@@ -38,6 +38,9 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	for home, slot := range n.Slots() {
 		dirs = append(dirs, ReplicaDir(root, n, home, slot))
 	}
+	for _, o := range n.Outposts {
+		dirs = append(dirs, ReceiverDir(root, o))
+	}
 	for _, dir := range dirs {
 		if _, err := os.Lstat(dir); err == nil {
 			return nil, fmt.Errorf("%s exists already, and a network is never overwritten; choose another folder", dir)
@@ -94,6 +97,11 @@ func (a *Admin) WriteAll() error {
 	}
 	for home, slot := range a.Network.Slots() {
 		writes.Go(func() error { return a.WriteReplica(ReplicaDir(a.Root(), a.Network, home, slot), home, slot) })
+	}
+	for _, o := range a.Network.Outposts {
+		if dir := ReceiverDir(a.Root(), o); o.Receiver != "" {
+			writes.Go(func() error { return errors.Join(makeDir(dir), WriteNetwork(dir, a.Network)) })
+		}
 	}
 	return writes.Wait()
 }

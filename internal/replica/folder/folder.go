@@ -1,7 +1,7 @@
 // Package folder reads and writes the folders that a network runs from.
 //
 // Create writes one folder for each replica, holding only that replica's
-// secrets, one for the emulator if there is one, and an admin folder from which
+// secrets, one for each receiver and emulator, and an admin folder from which
 // all the others can be made again. Each can be moved to a machine of its own.
 //
 // A process that runs from a folder must call Lock first, and hold the lock until it exits. Other
@@ -45,6 +45,11 @@ func EmulatorDir(root string) string { return filepath.Join(root, "emulator") }
 // ReplicaDir is where Create puts a replica's folder. Its name counts from 1.
 func ReplicaDir(root string, n *network.Network, home entry.Outpost, slot int) string {
 	return filepath.Join(root, fmt.Sprintf("%s-%d", n.Name(home), slot+1))
+}
+
+// ReceiverDir is where Create puts the folder of an outpost's receiver, which holds only the network file.
+func ReceiverDir(root string, o network.Outpost) string {
+	return filepath.Join(root, o.Name+"-receiver")
 }
 
 // key is a secret, kept in hex.

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/udp"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+type receiverCommand struct {
+	Outpost string `arg:"" help:"The outpost whose datagrams it receives."`
+}
+
+func (*receiverCommand) Help() string {
+	return `Listens at the outpost's receiver address, and copies each datagram to all its replicas, so that a link has to carry it only once. Run it at the ground station. It needs only the network.toml in --dir, has no keys, and writes nothing.
+
+Example:
+
+	meridian receiver mars --dir folders/mars-receiver`
+}
+
+func (c *receiverCommand) Run(ctx context.Context, env *Env) error {
+	outpost, err := c.load(env.Dir)
+	if err != nil {
+		return err
+	}
+	log := env.Logger().With("receiver", outpost.Name)
+	r, err := udp.NewReceiver(outpost.Receiver, outpost.Replicas, log)
+	if err != nil {
+		return err
+	}
+	go r.Copy()
+	go r.SendHeartbeats(ctx)
+	log.Info("started", "address", outpost.Receiver, "version", version())
+	for complaint := ""; rpc.Pause(ctx, rereadEvery); {
+		next, err := c.load(env.Dir)
+		if err != nil && err.Error() != complaint {
+			complaint = err.Error()
+			log.Warn("keeping the addresses from before", "err", err)
+		} else if err == nil && !slices.Equal(next.Replicas, outpost.Replicas) {
+			outpost, complaint = next, ""
+			r.SetReplicas(outpost.Replicas)
+			log.Info("took up the replicas' addresses in a changed network file")
+		}
+	}
+	return r.Close()
+}
+
+func (c *receiverCommand) load(dir string) (network.Outpost, error) {
+	path := filepath.Join(dir, folder.NetworkFile)
+	n, err := network.Load(path)
+	if err != nil {
+		return network.Outpost{}, err
+	}
+	home, err := n.Outpost(c.Outpost)
+	if err = errors.Join(err, n.CheckAddresses()); err != nil {
+		return network.Outpost{}, fmt.Errorf("network file %s: %w", path, err)
+	}
+	if n.Outposts[home].Receiver == "" {
+		return network.Outpost{}, fmt.Errorf(`%s gives %s no receiver; add receiver = "host:port" under its name, in every folder's copy`, path, c.Outpost)
+	}
+	return n.Outposts[home], nil
+}
