@@ -92,7 +92,7 @@ func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
 	if c.version != plan.Version() {
 		c.version, c.next, c.due = plan.Version(), 0, 0
 	}
-	count, airtime := chunksIn(len(plan.Encoded())), s.airtime(shardsFor(chunkBytes))
+	count, airtime := chunksIn(len(plan.Encoded())), s.airtime(s.shardsFor(chunkBytes))
 	// The allowance builds up between stripes, but only for as long as they can be apart.
 	c.due = max(c.due, now-busyTicks*s.timing.tick)
 	for sent := 0; c.due <= now && sent < maxStripeChunks; sent++ {
