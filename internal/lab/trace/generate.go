@@ -32,6 +32,8 @@ type Recipe struct {
 	Length   time.Duration
 	// FaultEvery is the mean calm between two faults of one outpost; 0 for no faults.
 	FaultEvery time.Duration
+	// Habits, if set, replace the reference payments. Every account then starts with what it will spend.
+	Habits []workload.Habit
 }
 
 // Write makes the trace's files in dir. The same recipe gives the same files.
@@ -41,11 +43,15 @@ func (r Recipe) Write(dir string) error {
 	}
 	population := workload.NewPopulation(workload.Config{
 		Seed: r.Seed, Accounts: r.Accounts, Outposts: len(r.Network.Outposts), Payments: int64(r.Rate*r.Length.Seconds()) + 1,
+		Habits: r.Habits,
 	})
 	rng := rand.New(rand.NewPCG(r.Seed, 1))
+	spending := r.spending(population)
 	err := accountsTable.write(dir, func(yield func([]string) bool) {
 		for _, o := range population.Openings() {
-			if rng.Float64() < poorShare {
+			if spending != nil {
+				o.Balance = spending[o.Account]
+			} else if rng.Float64() < poorShare {
 				o.Balance = entry.Amount(rng.IntN(100_00))
 			}
 			if !yield([]string{r.Network.FormatAccount(o.Account), fmt.Sprint(o.Balance)}) {
@@ -54,7 +60,11 @@ func (r Recipe) Write(dir string) error {
 		}
 	})
 	if err == nil {
-		err = paymentsTable.write(dir, func(yield func([]string) bool) { r.payments(population, rng, yield) })
+		err = paymentsTable.write(dir, func(yield func([]string) bool) {
+			r.payments(population, rng, func(p Payment) bool {
+				return yield([]string{formatTime(p.At), p.Key, r.Network.FormatAccount(p.From), p.To, fmt.Sprint(p.Amount), p.Memo})
+			})
+		})
 	}
 	if err == nil && r.FaultEvery > 0 {
 		err = faultsTable.write(dir, func(yield func([]string) bool) {
@@ -68,10 +78,24 @@ func (r Recipe) Write(dir string) error {
 	return err
 }
 
+// spending is enough for all that each account will pay, or nil if there are no habits.
+func (r Recipe) spending(population *workload.Population) map[entry.Account]entry.Amount {
+	if len(r.Habits) == 0 {
+		return nil
+	}
+	spending := map[entry.Account]entry.Amount{}
+	// These random numbers decide only when a retry comes, and whether its amount is one higher.
+	r.payments(population, rand.New(rand.NewPCG(r.Seed, 2)), func(p Payment) bool {
+		spending[p.From] += p.Amount
+		return true
+	})
+	return spending
+}
+
 func formatTime(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
 
 // payments merges the outposts' arrivals and the retries by time.
-func (r Recipe) payments(population *workload.Population, rng *rand.Rand, yield func([]string) bool) {
+func (r Recipe) payments(population *workload.Population, rng *rand.Rand, yield func(Payment) bool) {
 	type upcoming struct {
 		Payment
 		generator *workload.Generator // nil for a retry
@@ -105,7 +129,7 @@ func (r Recipe) payments(population *workload.Population, rng *rand.Rand, yield 
 	for len(queue) > 0 {
 		u := queue[0]
 		queue = queue[1:]
-		if !yield([]string{formatTime(u.At), u.Key, r.Network.FormatAccount(u.From), u.To, fmt.Sprint(u.Amount), u.Memo}) {
+		if !yield(u.Payment) {
 			return
 		}
 		if u.generator != nil {

@@ -23,22 +23,37 @@ type Generator struct {
 	population *Population
 	home       *community
 	rng        *rand.Rand
+	habits     *habits // nil for the reference workload
 }
 
 // Generator starts a sequence of payments at home. It depends only on the
 // population's seed, home and worker, and is independent of every other.
 func (p *Population) Generator(home entry.Outpost, worker uint64) *Generator {
-	// PCG's nearby seeds give related sequences, so they are scrambled first.
-	scrambler := rand.NewPCG(p.config.Seed, (worker+1)*entry.MaxOutposts+uint64(home))
-	return &Generator{
+	g := &Generator{
 		population: p,
 		home:       &p.outposts[home],
-		rng:        rand.New(rand.NewPCG(scrambler.Uint64(), scrambler.Uint64())),
+		rng:        scrambled(p.config.Seed, (worker+1)*entry.MaxOutposts+uint64(home)),
 	}
+	if len(p.config.Habits) > 0 {
+		g.habits = newHabits(g)
+	}
+	return g
+}
+
+// scrambled seeds a source of random numbers. PCG's nearby seeds give related sequences, so they
+// are scrambled first.
+func scrambled(seed1, seed2 uint64) *rand.Rand {
+	scrambler := rand.NewPCG(seed1, seed2)
+	return rand.New(rand.NewPCG(scrambler.Uint64(), scrambler.Uint64()))
 }
 
 // Next draws a payment.
 func (g *Generator) Next() Payment {
+	if g.habits != nil {
+		p := g.habits.next()
+		p.Twice = g.rng.Float64() < twiceShare
+		return p
+	}
 	rank := g.home.zipf.draw(g.rng)
 	p := Payment{From: g.home.accounts[rank], Amount: g.amount()}
 	if g.rng.Float64() < regularShare {

@@ -49,6 +49,8 @@ type Config struct {
 	// Payments is how many payments, over all outposts, the opening balances
 	// must last for. The default is a full conjunction.
 	Payments int64
+	// Habits, if set, replace the reference payments, in equal shares. Openings doesn't fund them.
+	Habits []Habit
 }
 
 // Population is the accounts of a network, how busy each is, and whom each pays.
@@ -137,11 +139,17 @@ func zipfWeights(n int) []float64 {
 	return normalize(weights)
 }
 
-func (p *Population) drawPayee(payer entry.Account, rng *rand.Rand) entry.Account {
+// drawCommunity draws the outpost of a payee.
+func (p *Population) drawCommunity(payer entry.Account, rng *rand.Rand) *community {
 	at := &p.outposts[payer.Home()]
 	if at.abroad != nil && rng.Float64() >= localShare {
 		at = &p.outposts[at.abroad.draw(rng)]
 	}
+	return at
+}
+
+func (p *Population) drawPayee(payer entry.Account, rng *rand.Rand) entry.Account {
+	at := p.drawCommunity(payer, rng)
 	for {
 		if payee := at.accounts[at.zipf.draw(rng)]; payee != payer {
 			return payee

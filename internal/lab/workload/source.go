@@ -45,7 +45,7 @@ type Source struct {
 	variant   Variant
 	rate      float64
 	now       entry.Time
-	stamp     entry.Stamp
+	stamper   Stamper
 	count     int
 }
 
@@ -59,14 +59,22 @@ func (p *Population) Source(v Variant, home entry.Outpost, start entry.Time, rat
 func (s *Source) Append(dst []entry.Entry, n int) []entry.Entry {
 	for range n {
 		s.now = s.now.Add(s.generator.Gap(s.rate))
-		s.stamp = max(entry.Stamp(s.now.Reading()), s.stamp+1)
-		p := s.next()
-		dst = append(dst, entry.Entry{
-			Stamp: s.stamp, AcceptedAt: s.now.Reading(),
-			From: p.From, To: p.To, Amount: p.Amount, Memo: p.Memo,
-		})
+		dst = append(dst, s.stamper.Entry(s.next(), s.now))
 	}
 	return dst
+}
+
+// Stamper turns one stream's payments into entries, as a ledger with no lead does.
+type Stamper struct {
+	accepted entry.Time
+	stamp    entry.Stamp
+}
+
+// Entry stamps a payment that arrives at the time now.
+func (s *Stamper) Entry(p Payment, now entry.Time) entry.Entry {
+	s.accepted = max(s.accepted, now.Reading())
+	s.stamp = max(entry.Stamp(s.accepted), s.stamp+1)
+	return entry.Entry{Stamp: s.stamp, AcceptedAt: s.accepted, From: p.From, To: p.To, Amount: p.Amount, Memo: p.Memo}
 }
 
 func (s *Source) next() Payment {
