@@ -27,6 +27,7 @@ type benchCommand struct {
 	Conjunction catchUpCommand  `cmd:"" help:"Mars is dark for two weeks of payments, then one channel returns."`
 	Replay      replayCommand   `cmd:"" help:"Run a trace of payments and faults, and check every promise."`
 	Trace       traceCommand    `cmd:"" help:"Write a random trace for replay."`
+	Codec       codecCommand    `cmd:"" help:"Bytes that a payment takes on a link, for a trace or generated traffic."`
 }
 
 func (*benchCommand) Help() string {
@@ -237,10 +238,11 @@ type traceCommand struct {
 	Seed       uint64        `placeholder:"N" help:"The same seed gives the same trace (default: a fresh one)."`
 	Outposts   int           `default:"5" help:"As for replay."`
 	Replicas   int           `default:"3" help:"As for replay."`
-	Accounts   int           `default:"2000" help:"Accounts over all outposts. Many start almost empty."`
+	Accounts   int           `default:"2000" help:"Accounts over all outposts. Without --habits, many start almost empty."`
 	Rate       float64       `default:"100" help:"Payments a mission second."`
 	Length     time.Duration `default:"1h" help:"Its length in mission time."`
 	FaultEvery time.Duration `default:"4m" help:"The mean mission time between an outpost's faults; 0 for none."`
+	habitFlags
 }
 
 func (c *traceCommand) Run(_ context.Context, env *Env) error {
@@ -249,7 +251,7 @@ func (c *traceCommand) Run(_ context.Context, env *Env) error {
 	}
 	recipe := trace.Recipe{
 		Network: network.Scaled(c.Outposts, c.Replicas), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())+1),
-		Accounts: c.Accounts, Rate: c.Rate, Length: c.Length, FaultEvery: c.FaultEvery,
+		Accounts: c.Accounts, Rate: c.Rate, Length: c.Length, FaultEvery: c.FaultEvery, Habits: c.Habits,
 	}
 	if err := recipe.Write(c.Folder); err != nil {
 		return err
