@@ -810,8 +810,12 @@ type LinkStatus struct {
 	Use  float64 `protobuf:"fixed64,6,opt,name=use,proto3" json:"use,omitempty"`
 	Loss float64 `protobuf:"fixed64,7,opt,name=loss,proto3" json:"loss,omitempty"`
 	// How long the backlog needs once the link is up.
-	CatchUp   *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	SentBytes uint64               `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	CatchUp *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// With IP and UDP headers, and without the datagrams that could not be sent.
+	SentBytes uint64 `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// How many datagrams the leader's machine could not send, and why, if that has happened lately.
+	SendErrors uint64 `protobuf:"varint,40,opt,name=send_errors,json=sendErrors,proto3" json:"send_errors,omitempty"`
+	SendError  string `protobuf:"bytes,41,opt,name=send_error,json=sendError,proto3" json:"send_error,omitempty"`
 	// The backlog, and what is on its way or not yet confirmed.
 	UnconfirmedEntries uint64 `protobuf:"varint,10,opt,name=unconfirmed_entries,json=unconfirmedEntries,proto3" json:"unconfirmed_entries,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -909,6 +913,20 @@ func (x *LinkStatus) GetSentBytes() uint64 {
 		return x.SentBytes
 	}
 	return 0
+}
+
+func (x *LinkStatus) GetSendErrors() uint64 {
+	if x != nil {
+		return x.SendErrors
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetSendError() string {
+	if x != nil {
+		return x.SendError
+	}
+	return ""
 }
 
 func (x *LinkStatus) GetUnconfirmedEntries() uint64 {
@@ -1044,7 +1062,7 @@ func (x *OutpostStatus_Stream) GetBehind() bool {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed" or "unclaimed".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed" or "receiver".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1186,7 +1204,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\trecovered\x18\x03 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
-	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\xbe\x02\n" +
+	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\xfe\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1198,7 +1216,11 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04loss\x18\a \x01(\x01R\x04loss\x124\n" +
 	"\bcatch_up\x18\b \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\t \x01(\x04R\tsentBytes\x12/\n" +
+	"sent_bytes\x18\t \x01(\x04R\tsentBytes\x12\x1f\n" +
+	"\vsend_errors\x18( \x01(\x04R\n" +
+	"sendErrors\x12\x1d\n" +
+	"\n" +
+	"send_error\x18) \x01(\tR\tsendError\x12/\n" +
 	"\x13unconfirmed_entries\x18\n" +
 	" \x01(\x04R\x12unconfirmedEntriesB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 

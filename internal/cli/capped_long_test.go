@@ -254,3 +254,11 @@ func TestCappedPartition(t *testing.T) {
 	c.awaitFinal(position)
 	t.Logf("all that was paid in a partition of %v was final at both ends %.1f s after it healed", *cappedPartition, time.Since(healed).Seconds())
 }
+
+func TestStatusSaysWhyALinkCannotSend(t *testing.T) {
+	c := newCapped(newOperator(t), true, labtest.Binary(t))
+	n := c.lab.Network.Clone()
+	n.Outposts[mars].Receiver = "not..a.name:7402" // malformed, so no name server is asked
+	c.check(folder.WriteNetwork(c.lab.Replica(earth, 0).Dir, n))
+	c.awaitStatus("earth>mars: cannot send to not..a.name:7402: lookup not..a.name: no such host")
+}

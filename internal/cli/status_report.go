@@ -125,6 +125,8 @@ type linkReport struct {
 	Use            float64 `json:"use"`
 	Loss           float64 `json:"loss"`
 	CatchUp        float64 `json:"catch_up_s"`
+	SendErrors     uint64  `json:"send_errors"`
+	SendError      string  `json:"send_error,omitempty"`
 }
 
 type emulatorReport struct {
@@ -254,7 +256,7 @@ func freshestAbout(answers []*api.Status, i int) *api.Status {
 
 func (r *statusReport) takeLinks(s *api.Status) {
 	for _, l := range s.Links {
-		r.Links = append(r.Links, linkReport{l.From, l.To, l.Dark, l.BacklogEntries, l.BacklogBytes, l.Use, l.Loss, l.CatchUp.AsDuration().Seconds()})
+		r.Links = append(r.Links, linkReport{l.From, l.To, l.Dark, l.BacklogEntries, l.BacklogBytes, l.Use, l.Loss, l.CatchUp.AsDuration().Seconds(), l.SendErrors, l.SendError})
 	}
 }
 

@@ -97,6 +97,11 @@ func (r *statusReport) warnings() (warnings []string) {
 			}
 		}
 	}
+	for _, l := range r.Links {
+		if l.SendError != "" {
+			warnings = append(warnings, fmt.Sprintf("%s>%s: %s (%d datagrams so far)", l.From, l.To, l.SendError, l.SendErrors))
+		}
+	}
 	switch e := r.Emulator; {
 	case e == nil:
 	case e.Error != "":

@@ -129,6 +129,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", to)
 		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", to)
 		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", to)
+		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", to)
 	}
 }
 

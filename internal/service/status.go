@@ -96,5 +96,6 @@ func (s *service) linkStatus(l *replica.LinkStatus) *api.LinkStatus {
 		From: s.net.Name(s.home), To: s.net.Name(l.To), Dark: l.Dark,
 		BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes, UnconfirmedEntries: l.UnconfirmedEntries,
 		Use: l.Use, Loss: l.Loss, CatchUp: durationpb.New(l.CatchUp), SentBytes: l.SentBytes,
+		SendErrors: l.SendErrors, SendError: l.SendError,
 	}
 }
