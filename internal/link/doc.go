@@ -17,8 +17,8 @@
 //
 // Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
 // paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
-// flight, and never gives up (backlog.go). Package frame encrypts the datagrams, and package udp
-// carries them.
+// flight, and never gives up (backlog.go). Package frame encrypts the datagrams, aim.go chooses
+// the address at the far outpost that each goes to, and package udp carries and copies them.
 //
 // # What the caller must do
 //
