@@ -102,7 +102,7 @@ func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
 		payload = appendChunk(payload, plan, c.next)
 		c.due += copyShare * airtime
 		if c.next++; c.next == count {
-			c.next, c.due = 0, c.began+max(2*s.link.Delay+s.timing.slack, repeatShare*time.Duration(count)*airtime)
+			c.next, c.due = 0, c.began+max(s.timing.flood, repeatShare*time.Duration(count)*airtime)
 			break
 		}
 	}
