@@ -1,0 +1,42 @@
+# Storing and spreading a contact plan
+
+## The problem
+
+A plan is loaded at one outpost and needed at all of them, through relays and after blackouts. A month of Mars passes is about
+300 contacts and a year about 4,000, which encode to 44 kB. A report is about 500 bytes and is sent every few seconds.
+
+## Where it travels
+
+| Option | Why not, or why |
+|---|---|
+| In every report | 44 kB every 10 s is 1.8% of a 2 Mbit/s link for each outpost's report, for ever. Worked out, not built |
+| As entries of a stream | It would queue behind the backlog that it is meant to pace, be lost in a restore, and put a hint in the history. Not built |
+| A version in every report, and chunks to a neighbour that lacks it | Chosen. An idle link sent 20,319 bytes in five minutes without a plan, and 20,789 with one |
+
+## How often it is repeated
+
+A sender learns a round trip later whether the plan arrived. Both designs ran in the link simulation, with a year's plan, a 22-minute link
+of 2 Mbit/s at 2% loss, and blackouts of 10, 50, 100 and 150 minutes that began as the plan was loaded.
+
+| Design | Arrives after the link's return, beyond light time | Bytes until it is confirmed, with no blackout |
+|---|---|---|
+| Once a round trip (commit LOSER, "Try repeating a contact plan once a round trip", which has the experiment) | 34 to 42 min | 59 kB |
+| Each minute, within 1% of the link | 9 to 35 s | 2.6 MB, which is 0.4% of that round trip |
+
+A pass lasts an hour or two, so a plan that is 40 minutes late has missed much of one. The second design stays. The largest plan,
+550 kB, arrives 23 s after light time.
+
+## Smaller choices
+
+- **Only the far end's format counts.** Other new records wait until every outpost reads format 2. A plan can't, since one outpost
+  that is dark and unheard would then keep it from all the others.
+- **The version is chosen when the command is applied.** If the API chose it, a plan that arrived from a neighbour in between could
+  beat an operator's load that had just been confirmed.
+- **Overlapping contacts take the highest rate, not the sum.** A link has one address and one pacer. A sum would overdrive it, and would
+  double the rate of a row that is in a file twice.
+
+## Wrong guesses
+
+- A contact that ends as it starts was first an error. The CCSDS reference scenario for Mars has one among its actual contacts, so it is now left out with a note.
+- `contacts load` straight after a network's start was refused, because the format rises only once the replicas have heard from each other.
+  Operators' commands that need format 2 now wait up to 2 s for it.
