@@ -20,7 +20,7 @@ of 2 Mbit/s at 2% loss, and blackouts of 10, 50, 100 and 150 minutes that began 
 
 | Design | Arrives after the link's return, beyond light time | Bytes until it is confirmed, with no blackout |
 |---|---|---|
-| Once a round trip (commit LOSER, "Try repeating a contact plan once a round trip", which has the experiment) | 34 to 42 min | 59 kB |
+| Once a round trip (commit 297c264, "Try repeating a contact plan once a round trip", which has the experiment) | 34 to 42 min | 59 kB |
 | Each minute, within 1% of the link | 9 to 35 s | 2.6 MB, which is 0.4% of that round trip |
 
 A pass lasts an hour or two, so a plan that is 40 minutes late has missed much of one. The second design stays. The largest plan,
