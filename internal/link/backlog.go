@@ -57,7 +57,7 @@ func (s *sender) feedBacklog(now time.Duration, round bool) {
 	if s.prompt() && now >= s.nextPlan {
 		s.planDue, s.restTill, s.nextPlan = true, 0, now+s.timing.replan-s.timing.tick/2
 	}
-	limit := s.stripeShards()
+	limit := s.stripeShards(now)
 	// Even when stripes are small, the queue must last until the next tick, which may come late.
 	low := s.airtime(int(s.paced.waiting.Load())) <= max(s.airtime(limit/2), 3*s.timing.tick)
 	if s.job != nil || !low || now < s.restTill || !s.busy && !s.planDue {
@@ -119,19 +119,19 @@ func (s *sender) spare() float64 {
 	case s.repeats > 0:
 		s.repeats--
 		return 0.25
-	case !s.belief.lit:
-		return 0.08
-	default:
+	case !s.belief.lit && !s.flapping(s.now()):
 		return 0.033
+	default:
+		return 0
 	}
 }
 
 // stripeShards is the size of a full stripe, a power of two.
-func (s *sender) stripeShards() int {
+func (s *sender) stripeShards(now time.Duration) int {
 	n := min(s.Options.StripeShards, int(max(stripeTime, s.link.Delay/stripesPerDelay)/max(s.airtime(1), 1)))
 	if !s.long() {
 		n = min(n, shortStripe)
 	}
-	n >>= s.failures / failuresToHalve
+	n = min(s.fitBetweenOutages(now, n), n>>(s.failures/failuresToHalve))
 	return 1 << (bits.Len(uint(max(n, 4))) - 1)
 }

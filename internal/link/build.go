@@ -16,7 +16,7 @@ type buildJob struct {
 	streams  Streams
 	labels   []byte // the records that name their incarnations
 	outposts int
-	passes   [3][]selection // by priority: each is used up before the next
+	passes   [][]selection // by priority: each is used up before the next
 	shards   int
 	loss     erasure.Loss
 	spare    float64 // more parity than the loss calls for, as a share of the data
@@ -109,7 +109,7 @@ const pieceHeader = 36
 // likelyBytes estimates the payload's size, so that a small stripe doesn't allocate a full one's
 // buffer.
 func (job *buildJob) likelyBytes() (bytes int) {
-	for _, sel := range slices.Concat(job.passes[:]...) {
+	for _, sel := range slices.Concat(job.passes...) {
 		bytes += 8 * int(min(sel.entries.Size(), 1<<22))
 	}
 	return bytes

@@ -18,12 +18,13 @@ func (s *sender) plan(now time.Duration) *buildJob {
 	if far := s.far(); far != nil && far.recovering && !s.labelled {
 		return nil // the far end would refuse unlabelled payloads, which would cost a round trip
 	}
-	unheard := !s.belief.lit || now < s.flappingTill || now-s.announcer.arrived[s.link.To] > 4*s.timing.slack || s.promiseAtRisk()
+	unheard := !s.belief.lit || s.flapping(now) || now-s.announcer.arrived[s.link.To] > 4*s.timing.slack || s.promiseAtRisk()
 	if !unheard {
 		s.cycle = cycle{}
 	}
 	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in)}
-	var again, cycling []selection
+	var first, again, cycling []selection
+	awaited := make([]spans.Set, len(s.in)) // in flight on the backlog lane, and not yet reported
 	for i := range s.aged {
 		stream := entry.Outpost(i)
 		if !s.wanted(stream) || s.withheld != nil && s.withheld[stream] {
@@ -36,18 +37,28 @@ func (s *sender) plan(now time.Duration) *buildJob {
 		sel := selection{stream: stream, newestFirst: s.takesNewEnd(stream)}
 		unsent := lacking.Minus(s.inFlight(stream, frame.Backlog))
 		fresh := unsent.Minus(s.inFlight(stream, frame.Live))
-		job.passes[0], again = sel.appendTo(job.passes[0], fresh), sel.appendTo(again, unsent.Minus(fresh))
+		first, again = sel.appendTo(first, fresh), sel.appendTo(again, unsent.Minus(fresh))
+		awaited[stream] = lacking.Minus(unsent)
 		if s.cycle.sent != nil {
-			cycling = sel.appendTo(cycling, lacking.Minus(unsent).Minus(s.cycle.sent[stream]))
+			cycling = sel.appendTo(cycling, awaited[stream].Minus(s.cycle.sent[stream]))
 		}
 	}
-	job.passes[1], job.passes[2] = again, cycling
+	var repeats [][]selection
+	if s.flapping(now) {
+		repeats = s.repeatDoubtful(now, awaited)
+	} else if !unheard && s.long() && len(first) == 0 {
+		repeats = s.repeatOnce(now, awaited)
+	}
+	if len(repeats) == 0 && len(cycling) > 0 {
+		repeats = [][]selection{cycling}
+	}
+	job.passes = append([][]selection{first, again}, repeats...)
 	if unheard && len(cycling) == 0 && now >= s.cycle.next {
 		least := max(s.link.Delay/cyclesPerDelay, s.timing.flood)
 		dither := time.Duration(s.Runtime.Uint64() % uint64(least/2))
 		s.cycle = cycle{next: now + least + dither, sent: make([]spans.Set, len(s.in))}
 	}
-	if len(job.passes[0])+len(again)+len(cycling) == 0 {
+	if len(first)+len(again)+len(repeats) == 0 {
 		return nil
 	}
 	return job

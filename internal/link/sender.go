@@ -22,9 +22,7 @@ type sender struct {
 	paced  *pacedLink
 	belief belief
 	use    usage
-	// A link that goes dark repeatedly can fall into step with retransmissions and lose every one.
-	// If it goes dark again before steadyFrom, the backlog is repeated until flappingTill.
-	steadyFrom, flappingTill time.Duration
+	outages
 	leaderState
 }
 
@@ -42,6 +40,7 @@ type flight struct {
 	start, end time.Duration // both are pending until the last shard has left
 	entries    []spans.Set   // by stream
 	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
+	covered    int           // how many of outageLengths its entries have been guarded against
 }
 
 const (
@@ -107,13 +106,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	was := s.belief
 	s.belief = s.believe(s.link.ID(), now)
 	if changed = was.lit != s.belief.lit; changed {
-		if !s.belief.lit && s.far() != nil { // a new network's first silence is no outage
-			settled := now + 4*s.link.Delay + 4*s.timing.slack
-			if now < s.steadyFrom {
-				s.flappingTill = settled
-			}
-			s.steadyFrom = settled
-		}
+		s.noteChange(now)
 		if s.leading {
 			s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", !s.belief.lit)
 		}
@@ -125,7 +118,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	if s.belief.lit {
 		dark = was
 	}
-	edge := s.timing.edge + s.link.Jitter
+	edge := s.outageEdge(now)
 	shown := time.Duration(math.MinInt64)
 	if far := s.far(); far != nil {
 		shown = far.made - far.lag - s.link.Delay - 2*s.link.Jitter - s.timing.slackOn(s.link)

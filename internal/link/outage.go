@@ -1,0 +1,156 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/spans"
+)
+
+const (
+	// An outage wastes about one stripe, and smaller stripes need more parity. stripesPerSpell
+	// stripes in each lit spell balance the two, down to maxShrinkForSpell times smaller than usual
+	// (journal/outages.md).
+	stripesPerSpell   = 16
+	maxShrinkForSpell = 8
+	// Flights near the edge of an outage are taken as lost, but at most 1/edgesPerSpell of a lit
+	// spell at each end.
+	edgesPerSpell = 100
+	// maxCopies is the most copies of an entry that repeatDoubtful keeps in flight.
+	maxCopies = 4
+)
+
+// outages is what a sender has seen of its link going dark. It is used to guess at the next light
+// time, of which nothing can be known yet.
+type outages struct {
+	changedAt time.Duration // when the belief last changed
+	// The last complete spell of each kind, or zero if there has been none.
+	litFor, darkFor time.Duration
+	oneWay          bool // the opposite link stayed lit through the last outage
+	// If the link goes dark again before steadyFrom, it counts as flapping until flappingTill.
+	steadyFrom, flappingTill time.Duration
+}
+
+// noteChange records that the link has just been found dark, or lit again.
+func (s *sender) noteChange(now time.Duration) {
+	lasted := now - s.changedAt
+	s.changedAt = now
+	// Darkness is noticed only after a silence, and light at once.
+	if s.belief.lit {
+		s.darkFor = lasted + s.timing.silence
+		return
+	}
+	if s.far() == nil { // a new network's first silence is no outage
+		return
+	}
+	if s.darkFor > 0 {
+		s.litFor = max(lasted-s.timing.silence, s.timing.tick)
+	}
+	s.oneWay = s.hears(s.link.To, now)
+	settled := now + 4*s.link.Delay + 4*s.timing.slack
+	if now < s.steadyFrom {
+		s.flappingTill = settled
+	}
+	s.steadyFrom = settled
+}
+
+// hears reports whether the link from an outpost is lit.
+func (l *Links) hears(from entry.Outpost, now time.Duration) bool {
+	return l.in[from] != nil && l.in[from].inboundState(now).lit
+}
+
+func (s *sender) flapping(now time.Duration) bool { return now < s.flappingTill }
+
+// litSpell is how long the link can be expected to stay lit at a time.
+func (s *sender) litSpell(now time.Duration) time.Duration {
+	switch {
+	case s.litFor == 0:
+		return pending
+	case s.belief.lit:
+		return max(s.litFor, now-s.changedAt-s.timing.silence)
+	default:
+		return s.litFor
+	}
+}
+
+// fitBetweenOutages shrinks a stripe of this many shards to suit the link's lit spells.
+func (s *sender) fitBetweenOutages(now time.Duration, shards int) int {
+	fitting := s.litSpell(now) / stripesPerSpell / max(s.airtime(1), 1)
+	return max(int(min(fitting, time.Duration(shards))), shards/maxShrinkForSpell)
+}
+
+// outageEdge is how close to an outage a flight may come and not be taken as lost.
+func (s *sender) outageEdge(now time.Duration) time.Duration {
+	return min(s.timing.edge+s.link.Jitter, s.litSpell(now)/edgesPerSpell)
+}
+
+// repeatDoubtful lists the awaited entries that may have fallen into an outage of which we can't
+// know yet. Those with the fewest copies in flight come first. Among them the last sent come first,
+// because we will be the longest in learning their fate.
+func (s *sender) repeatDoubtful(now time.Duration, awaited []spans.Set) (passes [][]selection) {
+	// A flight that has outlasted this time was sent while the opposite link was lit.
+	seenLit := s.belief.asOf - s.timing.silence
+	// A copy that follows too closely would fall into the same outage.
+	ripe := now - min(s.darkFor, s.link.Delay/4)
+	flights := slices.DeleteFunc(slices.Clone(s.flights), func(f *flight) bool { return f.lane != frame.Backlog })
+	var byCopies [maxCopies - 1][][]selection
+	for i, doubtful := range awaited {
+		var atLeast [maxCopies]spans.Set // atLeast[n] has n+1 or more copies
+		for _, f := range flights {
+			sent := f.entries[i]
+			if len(sent) == 0 {
+				continue
+			}
+			if f.end > ripe || f.end < seenLit && !s.oneWay {
+				doubtful = doubtful.Minus(sent)
+				continue
+			}
+			for n := maxCopies - 1; n > 0; n-- {
+				atLeast[n] = atLeast[n].With(sent.Within(atLeast[n-1])...)
+			}
+			atLeast[0] = atLeast[0].With(sent...)
+		}
+		for n := range byCopies {
+			left := doubtful.Minus(atLeast[n+1])
+			doubtful = doubtful.Minus(left)
+			if byCopies[n] == nil {
+				byCopies[n] = make([][]selection, len(flights))
+			}
+			for age := 0; age < len(flights) && len(left) > 0; age++ {
+				sent := flights[len(flights)-1-age].entries[i].Within(left)
+				left = left.Minus(sent)
+				byCopies[n][age] = selection{stream: entry.Outpost(i)}.appendTo(byCopies[n][age], sent)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(byCopies[:]...), func(pass []selection) bool { return len(pass) == 0 })
+}
+
+// repeatOnce lists the awaited entries that have only one copy in flight, the last sent first.
+func (s *sender) repeatOnce(now time.Duration, awaited []spans.Set) (passes [][]selection) {
+	if s.link.Delay <= 2*time.Minute {
+		return nil
+	}
+	for i := range awaited {
+		var once spans.Set
+		for _, f := range s.flights {
+			if sent := f.entries[i]; len(sent) > 0 {
+				awaited[i], once = awaited[i].Minus(sent.Within(once)), once.With(sent...)
+			}
+		}
+	}
+	for _, f := range slices.Backward(s.flights) {
+		var pass []selection
+		for i, sent := range f.entries {
+			if f.lane == frame.Backlog && f.end < now-40*time.Second {
+				pass = selection{stream: entry.Outpost(i)}.appendTo(pass, sent.Within(awaited[i]))
+			}
+		}
+		if len(pass) > 0 {
+			passes = append(passes, pass)
+		}
+	}
+	return passes
+}
