@@ -35,6 +35,7 @@ type backlogLane struct {
 	failures int
 	repeats  int // how many of the next stripes carry retransmissions
 	cycle    cycle
+	covers   [len(outageLengths)]*cover
 	restTill time.Duration
 	nextPlan time.Duration // on a short link
 }
@@ -69,7 +70,7 @@ func (s *sender) feedBacklog(now time.Duration, round bool) {
 		s.busy = false
 		return
 	}
-	job.shards, job.loss, job.spare = limit, s.loss(), s.spare()
+	job.shards, job.loss, job.spare = limit, s.loss(), s.spare(now)
 	s.job = job
 	s.building.Post(func() {
 		b := job.build()
@@ -88,10 +89,15 @@ func (s *sender) sendBuilt(job *buildJob, b buildResult) {
 		s.damaged(b.err)
 	}
 	s.busy = b.full
+	if job.cover != nil {
+		*job.cover = *b.cover
+	}
 	if b.stripe == nil {
 		return
 	}
-	s.use.observe(b.entries, len(b.stripe.data))
+	if job.cover == nil {
+		s.use.observe(b.entries, len(b.stripe.data))
+	}
 	for stream, sent := range s.cycle.sent {
 		s.cycle.sent[stream] = sent.With(b.entries[stream]...)
 	}
@@ -101,7 +107,7 @@ func (s *sender) sendBuilt(job *buildJob, b buildResult) {
 		s.restTill = now + s.timing.flood
 	}
 	f := &flight{lane: frame.Backlog, entries: b.entries}
-	if b.full {
+	if b.full && job.cover == nil {
 		f.sizedFor = job.loss.Rate
 	}
 	s.launch(b.stripe, f, s.publishCursor)
@@ -109,17 +115,18 @@ func (s *sender) sendBuilt(job *buildJob, b buildResult) {
 }
 
 // spare is the extra parity for the next stripe, as a share of its data. It covers what no loss
-// estimate predicts, such as a full socket or a stalled host. Retransmissions and dark links get
-// more, because they carry the oldest entries, which finality waits for. journal/repair.md
-// measures what spare parity costs a catch-up.
-func (s *sender) spare() float64 {
+// estimate predicts, such as a full socket or a stalled host. A link goes without it as long as a
+// lost stripe is rare and a cover can make up for it. journal/outages.md measures what it costs.
+func (s *sender) spare(now time.Duration) float64 {
 	switch {
 	case !s.long():
 		return 0
-	case s.repeats > 0:
+	case s.repeats > 0: // retransmissions carry the oldest entries, which finality waits for
 		s.repeats--
 		return 0.25
-	case !s.belief.lit && !s.flapping(s.now()):
+	case s.flapping(now):
+		return 0
+	case !s.belief.lit || now < s.stallingTill || s.format < coverFormat: // a dark link's loss is a guess
 		return 0.033
 	default:
 		return 0

@@ -17,6 +17,7 @@ type buildJob struct {
 	labels   []byte // the records that name their incarnations
 	outposts int
 	passes   [][]selection // by priority: each is used up before the next
+	cover    *cover        // takes the room that the passes leave; may be nil
 	shards   int
 	loss     erasure.Loss
 	spare    float64 // more parity than the loss calls for, as a share of the data
@@ -47,43 +48,65 @@ func (sel *selection) next() entry.Range {
 }
 
 type buildResult struct {
-	stripe  *stripe // nil if there was nothing to send
-	entries []spans.Set
+	stripe  *stripe     // nil if there was nothing to send
+	entries []spans.Set // without those of a cover, which are in flight already
+	cover   *cover      // what is left of the job's
 	full    bool
 	err     error
 }
 
+// stripeBuilder gathers the payload of one job.
+type stripeBuilder struct {
+	buildResult
+	job     *buildJob
+	payload []byte
+	room    int
+	record  []byte
+}
+
 // build reads pieces until the stripe is full or nothing is left, and computes its parity.
 func (job *buildJob) build() buildResult {
-	b := buildResult{entries: make([]spans.Set, job.outposts)}
-	room := job.dataShards()*int(job.shardSize) - len(job.labels)
-	payload := make([]byte, 0, min(room, job.likelyBytes()))
+	b := stripeBuilder{job: job, room: job.dataShards()*int(job.shardSize) - len(job.labels)}
+	b.entries, b.payload = make([]spans.Set, job.outposts), make([]byte, 0, min(b.room, job.likelyBytes()))
 	for _, selections := range job.passes {
-		for len(selections) > 0 && !b.full {
-			i := job.pickStream(selections)
-			sel := &selections[i]
-			r := sel.next()
-			p, err := job.streams.Piece(sel.stream, r.First, r.Last, false)
-			switch {
-			case err != nil:
-				b.err, sel.entries = err, nil
-			case len(payload) > 0 && len(payload)+pieceHeader+len(p.Data) > room:
-				b.full = true
-			default:
-				payload = appendPiece(payload, p)
-				b.entries[sel.stream] = b.entries[sel.stream].With(p.Range())
-				sel.entries = sel.entries.Minus(spans.Set{p.Range()})
-			}
-			if len(sel.entries) == 0 {
-				selections = slices.Delete(selections, i, i+1)
-			}
+		b.addPieces(selections, b.entries)
+	}
+	if job.cover != nil {
+		b.cover = b.addCover(*job.cover)
+	}
+	if len(b.payload) > 0 {
+		b.payload = append(b.payload, job.labels...)
+		b.stripe = job.newStripe(frame.Backlog, b.payload, job.parity(job.shardsFor(len(b.payload))))
+	}
+	return b.buildResult
+}
+
+// addPieces adds the selected entries while they fit, and records them in sent.
+func (b *stripeBuilder) addPieces(selections []selection, sent []spans.Set) {
+	for len(selections) > 0 && !b.full {
+		i := b.job.pickStream(selections)
+		sel := &selections[i]
+		r := sel.next()
+		p, err := b.job.streams.Piece(sel.stream, r.First, r.Last, false)
+		if err != nil {
+			b.err, sel.entries = err, nil
+		} else if b.addRecord(func(dst []byte) []byte { return appendPiece(dst, p) }) {
+			sent[sel.stream] = sent[sel.stream].With(p.Range())
+			sel.entries = sel.entries.Minus(spans.Set{p.Range()})
+		}
+		if len(sel.entries) == 0 {
+			selections = slices.Delete(selections, i, i+1)
 		}
 	}
-	if len(payload) > 0 {
-		payload = append(payload, job.labels...)
-		b.stripe = job.newStripe(frame.Backlog, payload, job.parity(job.shardsFor(len(payload))))
+}
+
+// addRecord adds a record if it fits. The first always does.
+func (b *stripeBuilder) addRecord(appendTo func([]byte) []byte) bool {
+	b.record = appendTo(b.record[:0])
+	if b.full = len(b.payload) > 0 && len(b.payload)+len(b.record) > b.room; !b.full {
+		b.payload = append(b.payload, b.record...)
 	}
-	return b
+	return !b.full
 }
 
 // parity is how many parity shards k data shards get. The spare parity is for bursts of loss that
@@ -103,14 +126,14 @@ func (job *buildJob) dataShards() int {
 	return max(min(k, erasure.Room(job.shards, job.parity(k))), job.shards/8, 1)
 }
 
-// pieceHeader is an upper bound on the bytes that a record adds to a piece's data.
-const pieceHeader = 36
-
 // likelyBytes estimates the payload's size, so that a small stripe doesn't allocate a full one's
 // buffer.
 func (job *buildJob) likelyBytes() (bytes int) {
 	for _, sel := range slices.Concat(job.passes...) {
 		bytes += 8 * int(min(sel.entries.Size(), 1<<22))
+	}
+	if c := job.cover; c != nil {
+		bytes += 8 * block.Size * (c.width - c.next)
 	}
 	return bytes
 }

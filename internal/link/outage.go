@@ -31,6 +31,9 @@ type outages struct {
 	oneWay          bool // the opposite link stayed lit through the last outage
 	// If the link goes dark again before steadyFrom, it counts as flapping until flappingTill.
 	steadyFrom, flappingTill time.Duration
+	// lostAt is when the last stripe that a report showed missing was sent, or zero. If they go
+	// missing again and again, the link counts as stalling until stallingTill.
+	lostAt, stallingTill time.Duration
 }
 
 // noteChange records that the link has just been found dark, or lit again.
@@ -49,12 +52,23 @@ func (s *sender) noteChange(now time.Duration) {
 		s.litFor = max(lasted-s.timing.silence, s.timing.tick)
 	}
 	s.oneWay = s.hears(s.link.To, now)
-	settled := now + 4*s.link.Delay + 4*s.timing.slack
+	settled := now + s.settling()
 	if now < s.steadyFrom {
 		s.flappingTill = settled
 	}
 	s.steadyFrom = settled
 }
+
+// noteLoss records that a stripe was lost, though the link was not seen to be dark.
+func (s *sender) noteLoss(f *flight) {
+	if gap := f.start - s.lostAt; s.lostAt != 0 && gap > s.timing.silence && gap < s.settling() {
+		s.stallingTill = s.now() + s.settling()
+	}
+	s.lostAt = f.end
+}
+
+// settling is how long a link must go without trouble before it is trusted again.
+func (s *sender) settling() time.Duration { return 4*s.delay() + 4*s.timing.slack }
 
 // hears reports whether the link from an outpost is lit.
 func (l *Links) hears(from entry.Outpost, now time.Duration) bool {
@@ -93,7 +107,7 @@ func (s *sender) repeatDoubtful(now time.Duration, awaited []spans.Set) (passes 
 	// A flight that has outlasted this time was sent while the opposite link was lit.
 	seenLit := s.belief.asOf - s.timing.silence
 	// A copy that follows too closely would fall into the same outage.
-	ripe := now - min(s.darkFor, s.link.Delay/4)
+	ripe := now - min(s.darkFor, s.delay()/4)
 	flights := slices.DeleteFunc(slices.Clone(s.flights), func(f *flight) bool { return f.lane != frame.Backlog })
 	var byCopies [maxCopies - 1][][]selection
 	for i, doubtful := range awaited {
@@ -126,31 +140,4 @@ func (s *sender) repeatDoubtful(now time.Duration, awaited []spans.Set) (passes 
 		}
 	}
 	return slices.DeleteFunc(slices.Concat(byCopies[:]...), func(pass []selection) bool { return len(pass) == 0 })
-}
-
-// repeatOnce lists the awaited entries that have only one copy in flight, the last sent first.
-func (s *sender) repeatOnce(now time.Duration, awaited []spans.Set) (passes [][]selection) {
-	if s.link.Delay <= 2*time.Minute {
-		return nil
-	}
-	for i := range awaited {
-		var once spans.Set
-		for _, f := range s.flights {
-			if sent := f.entries[i]; len(sent) > 0 {
-				awaited[i], once = awaited[i].Minus(sent.Within(once)), once.With(sent...)
-			}
-		}
-	}
-	for _, f := range slices.Backward(s.flights) {
-		var pass []selection
-		for i, sent := range f.entries {
-			if f.lane == frame.Backlog && f.end < now-40*time.Second {
-				pass = selection{stream: entry.Outpost(i)}.appendTo(pass, sent.Within(awaited[i]))
-			}
-		}
-		if len(pass) > 0 {
-			passes = append(passes, pass)
-		}
-	}
-	return passes
 }

@@ -20,6 +20,7 @@ const (
 	tagReport
 	tagStage
 	tagIncarnation
+	tagRow
 )
 
 // These records carry the contact plan, from format 2.
@@ -33,6 +34,7 @@ type payload struct {
 	watermarks []StreamWatermark
 	reports    []*report
 	chunks     []chunk
+	rows       []row // these point into the stripe
 	labels
 }
 
@@ -95,7 +97,7 @@ func readSets(r *wire.Reader, outposts int) []spans.Set {
 	return sets
 }
 
-// readPayload decodes a payload. It copies what it returns, so that one piece can't keep a whole
+// readPayload decodes a payload. It copies the pieces, so that one piece can't keep a whole
 // stripe in memory.
 func readPayload(data []byte, outposts int, written time.Duration) (payload, error) {
 	var p payload
@@ -123,6 +125,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			readLabel(r, &p.stages, outposts)
 		case tagIncarnation:
 			readLabel(r, &p.incarnations, outposts)
+		case tagRow:
+			p.rows = append(p.rows, readRow(r, outposts))
 		default:
 			r.Fail()
 		}

@@ -12,8 +12,8 @@ import (
 //
 // The first pass is entries that are not on their way at all. The second is entries that only the
 // live lane has carried: sending them again when there is room means that a lost live stripe costs
-// seconds instead of a round trip. The third, used only while the link can't be trusted, repeats
-// entries that are already in flight.
+// seconds instead of a round trip. What room is left guards the entries in flight against
+// outages: by repeating them while the link can't be trusted, and otherwise by a cover.
 func (s *sender) plan(now time.Duration) *buildJob {
 	if far := s.far(); far != nil && far.recovering && !s.labelled {
 		return nil // the far end would refuse unlabelled payloads, which would cost a round trip
@@ -27,7 +27,7 @@ func (s *sender) plan(now time.Duration) *buildJob {
 	awaited := make([]spans.Set, len(s.in)) // in flight on the backlog lane, and not yet reported
 	for i := range s.aged {
 		stream := entry.Outpost(i)
-		if !s.wanted(stream) || s.withheld != nil && s.withheld[stream] {
+		if !s.maySend(stream) {
 			continue
 		}
 		lacking := s.due(stream).Minus(s.farHolds(stream))
@@ -46,8 +46,8 @@ func (s *sender) plan(now time.Duration) *buildJob {
 	var repeats [][]selection
 	if s.flapping(now) {
 		repeats = s.repeatDoubtful(now, awaited)
-	} else if !unheard && s.long() && len(first) == 0 {
-		repeats = s.repeatOnce(now, awaited)
+	} else if !unheard && len(first) == 0 {
+		job.cover = s.nextCover(awaited, now)
 	}
 	if len(repeats) == 0 && len(cycling) > 0 {
 		repeats = [][]selection{cycling}
@@ -58,10 +58,14 @@ func (s *sender) plan(now time.Duration) *buildJob {
 		dither := time.Duration(s.Runtime.Uint64() % uint64(least/2))
 		s.cycle = cycle{next: now + least + dither, sent: make([]spans.Set, len(s.in))}
 	}
-	if len(first)+len(again)+len(repeats) == 0 {
+	if len(first)+len(again)+len(repeats) == 0 && job.cover == nil {
 		return nil
 	}
 	return job
+}
+
+func (s *sender) maySend(stream entry.Outpost) bool {
+	return s.wanted(stream) && (s.withheld == nil || !s.withheld[stream])
 }
 
 // promiseAtRisk reports whether the far end may lack entries that this outpost's promise counts.

@@ -227,6 +227,7 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 			erasure.Repair(a.data, a.have, a.parity)
 		}
 		p, err := readPayload(a.data, len(l.in), a.began-r.link.Delay)
+		p.pieces, p.rows = append(p.pieces, l.solveRows(p.rows)...), nil
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)
 			if err != nil {

@@ -149,6 +149,7 @@ func (s *sender) checkDelivery(f *flight) {
 	change := -1
 	if missing > 0 {
 		change, s.repeats = 1, min(s.repeats+1, maxRepeats)
+		s.noteLoss(f)
 		s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To),
 			"missing", missing, "of", sent, "mission_age", (s.now() - f.end).Round(time.Second))
 	}

@@ -12,13 +12,19 @@ import (
 // thousands of pieces behind a gap.
 func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
 	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
-	l.streams, l.held = h.Streams, make([]spans.Set, len(l.in))
-	for s := range l.held {
-		stream := entry.Outpost(s)
-		l.held[s] = spans.Set(h.Streams.Ahead(stream)).With(entry.Range{First: 1, Last: h.Streams.Count(stream)})
-	}
+	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
 	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
 	l.announcer.hearReport(l.report(h, now), now)
+}
+
+// heldIn is the entries of each stream that are held, behind a gap too.
+func heldIn(streams Streams, outposts int) []spans.Set {
+	held := make([]spans.Set, outposts)
+	for s := range held {
+		stream := entry.Outpost(s)
+		held[s] = spans.Set(streams.Ahead(stream)).With(entry.Range{First: 1, Last: streams.Count(stream)})
+	}
+	return held
 }
 
 // findOpenings records each stream's opening balances. Every outpost has them from genesis, so
