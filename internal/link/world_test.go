@@ -199,13 +199,15 @@ func (o *outpost) step() {
 	if !o.stalled {
 		in = leader.Take(4 << 20)
 	}
-	cursor := o.holdings.Cursor
+	var cursor []byte
 	if o.holdings.Seq%10 == 0 {
 		cursor = leader.Cursor()
 	}
 	o.after(commitLatency, func() {
 		if o.leader == leader {
-			o.holdings.Cursor = cursor
+			if cursor != nil {
+				o.holdings.Cursor = cursor
+			}
 			o.commit(in)
 		}
 	})
