@@ -104,7 +104,7 @@ func (s *sender) airtime(shards int) time.Duration {
 // over. It reports whether the link has gone dark or come back.
 func (s *sender) observe(now time.Duration) (changed bool) {
 	was := s.belief
-	s.belief = s.believe(s.link.ID(), now)
+	s.belief = s.weighOpposite(s.believe(s.link.ID(), now), now)
 	if changed = was.lit != s.belief.lit; changed {
 		s.noteChange(now)
 		if s.leading {
