@@ -18,6 +18,7 @@ func FuzzPayload(f *testing.F) {
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
 	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
+	f.Add(row{members: []rowMember{memberOf(blockID{earth2, 0}, noise[:40])}, sum: noise[:40]}.append(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if len(payload) == 0 || len(payload) > frame.MaxShard {
 			return

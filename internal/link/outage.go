@@ -52,14 +52,14 @@ func (s *sender) noteChange(now time.Duration) {
 	s.changedAt = now
 	// Darkness is noticed only after a silence, and light at once.
 	if s.belief.lit {
-		s.darkFor = lasted + s.timing.silence
+		s.darkFor = lasted + s.timing.silenceOn(s.link)
 		return
 	}
 	if s.far() == nil { // a new network's first silence is no outage
 		return
 	}
 	if s.darkFor > 0 {
-		s.litFor = max(lasted-s.timing.silence, s.timing.tick)
+		s.litFor = max(lasted-s.timing.silenceOn(s.link), s.timing.tick)
 	}
 	s.oneWay = s.hears(s.link.To, now)
 	period := s.belief.since - s.darkAt
@@ -107,7 +107,7 @@ func (s *sender) foreseenDark(f *flight) bool {
 
 // noteLoss records that a stripe was lost, though the link was not seen to be dark.
 func (s *sender) noteLoss(f *flight) {
-	if gap := f.start - s.lostAt; s.lostAt != 0 && gap > s.timing.silence && gap < s.settling() {
+	if gap := f.start - s.lostAt; s.lostAt != 0 && gap > s.timing.silenceOn(s.link) && gap < s.settling() {
 		s.stallingTill = s.now() + s.settling()
 	}
 	s.lostAt = f.end
@@ -129,7 +129,7 @@ func (s *sender) litSpell(now time.Duration) time.Duration {
 	case s.litFor == 0:
 		return pending
 	case s.belief.lit:
-		return max(s.litFor, now-s.changedAt-s.timing.silence)
+		return max(s.litFor, now-s.changedAt-s.timing.silenceOn(s.link))
 	default:
 		return s.litFor
 	}
@@ -152,7 +152,7 @@ func (s *sender) outageEdge(now time.Duration) time.Duration {
 // we will be the longest in learning their fate.
 func (s *sender) repeatDoubtful(now time.Duration, awaited []spans.Set) (passes [][]selection) {
 	// A flight that has outlasted this time was sent while the opposite link was lit.
-	seenLit := s.belief.asOf - s.timing.silence
+	seenLit := s.belief.asOf - s.timing.silenceOn(s.link)
 	// A copy that follows too closely would fall into the same outage.
 	ripe := now - min(s.darkFor, s.delay()/4)
 	flights := slices.DeleteFunc(slices.Clone(s.flights), func(f *flight) bool { return f.lane != frame.Backlog })

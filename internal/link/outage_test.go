@@ -17,7 +17,7 @@ const (
 	backwardOnly direction = "backward"
 )
 
-// channel is the Mars channel, or its stand-in in a pair.
+// setChannelDark darkens the Mars channel, or its stand-in in a pair.
 func (w *world) setChannelDark(way direction, dark bool) {
 	far := min(mars, entry.Outpost(len(w.outposts)-1))
 	w.model(earth1, far).Weather.Dark = dark && way != backwardOnly
@@ -82,4 +82,76 @@ func narrowCatchUp(t testing.TB, sending time.Duration, during func(*world)) tim
 		during(w)
 	}
 	return w.until(12*time.Hour, w.caughtUp())
+}
+
+// The sender learns of these outages 22 or 44 minutes after it has sent the last of its backlog.
+func TestAnOutageAtTheEndOfABacklogCostsNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	const sending = 25 * time.Minute
+	plain := narrowCatchUp(t, sending, nil)
+	lastSent := plain - marsLight
+	hiccup := outageAt(lastSent-4*time.Minute, 30*time.Second, forwardOnly)
+	for name, test := range map[string]struct {
+		during func(*world)
+		cost   time.Duration
+	}{
+		"30 s in the last minute": {outageAt(lastSent-20*time.Second, 30*time.Second, bothWays), 5 * time.Minute},
+		"2 minutes one way":       {outageAt(lastSent-4*time.Minute, 2*time.Minute, forwardOnly), 10 * time.Minute},
+		"30 s, and then both leaders die": {func(w *world) {
+			hiccup(w)
+			for _, o := range w.outposts {
+				o.replicas = append(o.replicas, o.start())
+				w.after(lastSent-time.Minute, func() { o.killLeader(failoverGap) })
+			}
+		}, 10 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			atMost(t, "the cost", narrowCatchUp(t, sending, test.during)-plain, test.cost)
+		})
+	}
+}
+
+func TestAShortOutageOfASteadyLinkCostsNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(5*time.Minute, 2e6), 1, 1, Options{})
+	outageAt(7*time.Minute, 30*time.Second, bothWays)(w)
+	w.run(16 * time.Minute)
+	far := w.outposts[earth2]
+	atMost(t, "the worst delay", far.lateness(far.usable, 1), 90*time.Second)
+}
+
+func TestNoRowsAreSentUntilEveryOutpostReadsThem(t *testing.T) {
+	t.Parallel()
+	for format, want := range map[byte]bool{1: false, 2: true} {
+		w := newWorld(t, pair(5*time.Minute, 500_000), 1, 1, Options{})
+		w.format = format
+		w.run(6 * time.Minute)
+		w.grow(earth1, 1e6)
+		rows := false
+		for range 300 {
+			w.run(time.Second)
+			c := w.outposts[earth1].leader.out[0].covers[0]
+			rows = rows || c != nil && c.next > 0
+		}
+		if rows != want {
+			t.Errorf("at format %d, rows were sent: %v", format, rows)
+		}
+	}
+}
+
+func TestACoverEndsWhenARestoreTakesItsEntriesAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(5*time.Minute, 500_000), 1, 1, Options{StripeShards: 256})
+	w.rate = 0
+	w.run(6 * time.Minute)
+	w.grow(earth1, 2e6)
+	o := w.outposts[earth1]
+	s := o.leader.out[0]
+	w.until(5*time.Minute, func() bool { return s.covers[0] != nil && s.covers[0].next > 0 })
+	o.holdings.Streams = make(fakeStreams, 2)
+	w.run(time.Minute) // the world fails the test if what is no longer held is asked for
+	if s.covers[0] != nil {
+		t.Error("the cover goes on")
+	}
 }
