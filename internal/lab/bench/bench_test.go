@@ -150,7 +150,7 @@ func TestConjunction(t *testing.T) {
 	o := small(t, 4, 1)
 	o.Payments = 50_000
 	report, err := Conjunction(t.Context(), o, ConjunctionOptions{})
-	fields(t, report, err, "catchup_s", "catchup_over_floor", "wire_bytes_per_payment", "live_excess_p99_s", "max_rss_bytes", "history_bytes_per_payment",
+	fields(t, report, err, "catchup_s", "catchup_over_floor", "wire_over_coded", "wire_bytes_per_payment", "live_excess_p99_s", "max_rss_bytes", "history_bytes_per_payment",
 		"key_bytes_per_payment", "read_p99_ms", "statement_p99_ms", "restart_s", "ack_p99_ms", "catchup_real_stamps_s")
 }
 

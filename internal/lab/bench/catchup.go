@@ -2,11 +2,13 @@ package bench
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/check"
 )
 
@@ -14,11 +16,13 @@ const missionDay = 24 * time.Hour
 
 // inflow is what has gone to Mars so far.
 type inflow struct {
+	at      time.Time
 	bytes   uint64 // sent on the links that return, headers included
 	entries uint64 // of other outposts, held at Mars
 }
 
 func (c *conjunction) inflow() (in inflow, err error) {
+	in.at = time.Now()
 	links, err := c.lab.Links(c.ctx)
 	if err != nil {
 		return in, err
@@ -43,6 +47,33 @@ func (c *conjunction) inflow() (in inflow, err error) {
 		}
 	}
 	return in, nil
+}
+
+// inflowEvery is the wall time between samples of the inflow: 6 mission seconds at 60x.
+const inflowEvery = 100 * time.Millisecond
+
+// watchInflow samples the inflow until the catch-up is over.
+func (c *conjunction) watchInflow(over <-chan struct{}) (samples []inflow) {
+	for sleepUntil(over, time.Now().Add(inflowEvery)) {
+		in, err := c.inflow()
+		c.abortOn(err)
+		samples = append(samples, in)
+	}
+	return samples
+}
+
+// neededWire is the bytes a payment that were sent in time to help Mars, which had caught up at done.
+// It leaves out the last light time, in which a sender fills its idle link with spare repair.
+// The samples run from the channel's return until done or later.
+func (c *conjunction) neededWire(samples []inflow, done time.Time) float64 {
+	delay := network.MaxDelay
+	for _, l := range c.inward() {
+		delay = min(delay, c.truth.conditions(l, c.missionTime(done)).Delay)
+	}
+	from := func(t time.Time) inflow {
+		return samples[sort.Search(len(samples)-1, func(i int) bool { return !samples[i].at.Before(t) })]
+	}
+	return float64(from(done.Add(-c.network.Wall(delay))).bytes-samples[0].bytes) / float64(from(done).entries-samples[0].entries)
 }
 
 // catchUp brings the links back under live traffic, which it shows to accepted.
@@ -73,7 +104,9 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	over := make(chan struct{})
 	var weather sync.WaitGroup
 	weather.Go(func() { c.makeTrouble(over, returned, sending, expected) })
-	_, caughtUp, err := c.awaitFinal(earlier)
+	var inflows []inflow
+	weather.Go(func() { inflows = c.watchInflow(over) })
+	end, caughtUp, err := c.awaitFinal(earlier)
 	c.abortOn(err)
 	after, err := c.inflow()
 	c.abortOn(err)
@@ -108,7 +141,10 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	floor := c.floor(packed*float64(backlog), packed*float64(outflow), c.missionTime(returned), 2*took)
 	f.add("catchup_floor_s", floor.Seconds())
 	f.add("catchup_over_floor", float64(took)/float64(floor))
-	c.reportRealStamps(took, backlog, wire, spaced, packed)
+	marsDone, _ := c.growth[c.mars].reached(end) // awaitFinal saw it
+	needed := c.neededWire(slices.Concat([]inflow{before}, inflows, []inflow{after}), marsDone)
+	f.add("wire_over_coded", needed/packed)
+	c.reportRealStamps(took, backlog, needed, spaced, packed)
 	return nil
 }
 

@@ -30,6 +30,20 @@ func TestConjunctionWithEveryTrouble(t *testing.T) {
 	fields(t, report, err, "catchup_s", "rebuild_s")
 }
 
+func TestConjunctionOnATroubledLink(t *testing.T) {
+	o := small(t, 4, 1)
+	o.Payments = 50_000
+	report, err := Conjunction(t.Context(), o, ConjunctionOptions{
+		Trouble: []Trouble{Drift, Slow, Flap, Hiccup}, TrueDelay: 2 * time.Minute, FlapLit: time.Minute, FlapDark: 20 * time.Second,
+	})
+	fields(t, report, err, "catchup_s", "catchup_over_floor", "live_excess_p99_s")
+	// The network file says 20 s. Nothing can beat light, however the machine is loaded.
+	floor, took := report.Figures.Get("catchup_floor_s").(float64), report.Figures.Get("catchup_s").(float64)
+	if floor < 120 || took < 120 {
+		t.Errorf("with a true delay of 120 s, the floor is %v s and the catch-up took %v s", floor, took)
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	dir := t.TempDir()
 	recipe := trace.Recipe{Network: network.Reference(), Seed: 1, Accounts: 2000, Rate: 20, Length: time.Hour, FaultEvery: 4 * time.Minute}

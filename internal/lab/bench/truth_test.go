@@ -75,6 +75,20 @@ func TestTheFloorIsLightTimePlusSendingAtTheTrueRate(t *testing.T) {
 	check("an actual contact", c, bytes, 0, time.Hour+sending/2+5*time.Minute)
 }
 
+func TestWireBytesSentTooLateToHelpAreNotCounted(t *testing.T) {
+	c := returned(t)
+	// For 100 wall seconds the link carries 5,000 bytes in each. What it carried in the first 50 is 1,000
+	// payments in each, and arrives 22 seconds later.
+	start := time.Now()
+	var samples []inflow
+	for i := range uint64(100) {
+		samples = append(samples, inflow{start.Add(time.Duration(i) * time.Second), 5000 * i, 1000 * (min(max(i, 22), 72) - 22)})
+	}
+	if got := c.neededWire(samples, start.Add(72*time.Second)); got != 5 {
+		t.Errorf("got %v bytes a payment, want 5", got)
+	}
+}
+
 func TestFinalityFloorsUseTheTrueDelaysAndContacts(t *testing.T) {
 	c := returned(t)
 	c.network.LeadByLightTime(network.Earth2)
