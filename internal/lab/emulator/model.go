@@ -153,7 +153,7 @@ func (m *Model) Send(dst []Arrival, now time.Duration, size int) []Arrival {
 	conditions := m.At(now)
 	m.setRate(now, conditions.Rate)
 	switch {
-	case size > network.MaxDatagram:
+	case size > network.MaxDatagram, m.link.MTU != 0 && size+network.HeaderBytes > m.link.MTU:
 		m.Counters.Oversize.add(size)
 		return dst
 	case !conditions.Lit, m.plan.Gap(m.link.ID(), m.origin.Add(max(m.idleAt, now))): // the contact ends while it waits

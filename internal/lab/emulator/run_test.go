@@ -130,6 +130,27 @@ func TestBlackoutLosesOnlyWhatIsSentDuringIt(t *testing.T) {
 	}
 }
 
+func TestANamedReceiverGetsTheOnlyCopy(t *testing.T) {
+	n := lossless(time.Second)
+	n.Outposts[1].Receiver, n.Links[0].MTU = "to be placed", 600
+	r := newRig(t, n)
+	receiver := must(net.ListenPacket("udp", n.Outposts[1].Receiver)).(*net.UDPConn)
+	defer receiver.Close()
+	r.start()
+	replicas := r.replicas[1]
+	r.replicas[1] = []*net.UDPConn{receiver}
+	for _, text := range []string{"first", strings.Repeat("x", 600-28)} {
+		r.send(strings.Repeat("y", 600-27)) // over the MTU
+		r.send(text)
+		r.expect(text)
+	}
+	for _, replica := range replicas {
+		must(receiver.WriteTo([]byte("by the receiver"), replica.LocalAddr()))
+	}
+	r.replicas[1] = replicas
+	r.expect("by the receiver")
+}
+
 func TestDatagramsSentTogetherArriveApart(t *testing.T) {
 	r := newRig(t, lossless(time.Second))
 	r.start()
