@@ -818,8 +818,15 @@ type LinkStatus struct {
 	SendError  string `protobuf:"bytes,41,opt,name=send_error,json=sendError,proto3" json:"send_error,omitempty"`
 	// The backlog, and what is on its way or not yet confirmed.
 	UnconfirmedEntries uint64 `protobuf:"varint,10,opt,name=unconfirmed_entries,json=unconfirmedEntries,proto3" json:"unconfirmed_entries,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The light time and the bits a second that the sender works with. They follow
+	// its measurements where those differ from the network file and the contact plan.
+	Delay *durationpb.Duration `protobuf:"bytes,20,opt,name=delay,proto3" json:"delay,omitempty"`
+	Rate  int64                `protobuf:"varint,21,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The same two as the network file gives them.
+	FileDelay     *durationpb.Duration `protobuf:"bytes,22,opt,name=file_delay,json=fileDelay,proto3" json:"file_delay,omitempty"`
+	FileRate      int64                `protobuf:"varint,23,opt,name=file_rate,json=fileRate,proto3" json:"file_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
@@ -932,6 +939,34 @@ func (x *LinkStatus) GetSendError() string {
 func (x *LinkStatus) GetUnconfirmedEntries() uint64 {
 	if x != nil {
 		return x.UnconfirmedEntries
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetDelay() *durationpb.Duration {
+	if x != nil {
+		return x.Delay
+	}
+	return nil
+}
+
+func (x *LinkStatus) GetRate() int64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetFileDelay() *durationpb.Duration {
+	if x != nil {
+		return x.FileDelay
+	}
+	return nil
+}
+
+func (x *LinkStatus) GetFileRate() int64 {
+	if x != nil {
+		return x.FileRate
 	}
 	return 0
 }
@@ -1204,7 +1239,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\trecovered\x18\x03 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
-	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\xfe\x02\n" +
+	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\x9a\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
@@ -1222,7 +1257,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"send_error\x18) \x01(\tR\tsendError\x12/\n" +
 	"\x13unconfirmed_entries\x18\n" +
-	" \x01(\x04R\x12unconfirmedEntriesB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	" \x01(\x04R\x12unconfirmedEntries\x12/\n" +
+	"\x05delay\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x12\n" +
+	"\x04rate\x18\x15 \x01(\x03R\x04rate\x128\n" +
+	"\n" +
+	"file_delay\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\tfileDelay\x12\x1b\n" +
+	"\tfile_rate\x18\x17 \x01(\x03R\bfileRateB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_status_proto_rawDescOnce sync.Once
@@ -1275,12 +1315,14 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	6,  // 18: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
 	11, // 19: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
 	12, // 20: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	11, // 21: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 21: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	12, // 22: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	11, // 23: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

@@ -127,6 +127,10 @@ type linkReport struct {
 	CatchUp        float64 `json:"catch_up_s"`
 	SendErrors     uint64  `json:"send_errors"`
 	SendError      string  `json:"send_error,omitempty"`
+	Delay          float64 `json:"delay_s"`
+	FileDelay      float64 `json:"file_delay_s"`
+	Rate           int64   `json:"rate"`
+	FileRate       int64   `json:"file_rate"`
 }
 
 type emulatorReport struct {
@@ -256,7 +260,11 @@ func freshestAbout(answers []*api.Status, i int) *api.Status {
 
 func (r *statusReport) takeLinks(s *api.Status) {
 	for _, l := range s.Links {
-		r.Links = append(r.Links, linkReport{l.From, l.To, l.Dark, l.BacklogEntries, l.BacklogBytes, l.Use, l.Loss, l.CatchUp.AsDuration().Seconds(), l.SendErrors, l.SendError})
+		r.Links = append(r.Links, linkReport{
+			From: l.From, To: l.To, Dark: l.Dark, BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
+			Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp.AsDuration().Seconds(), SendErrors: l.SendErrors, SendError: l.SendError,
+			Delay: l.Delay.AsDuration().Seconds(), FileDelay: l.FileDelay.AsDuration().Seconds(), Rate: l.Rate, FileRate: l.FileRate,
+		})
 	}
 }
 

@@ -69,14 +69,35 @@ func (r *statusReport) writeLinks(w io.Writer) {
 	}
 	rows := newTable(w)
 	defer rows.Flush()
-	fmt.Fprintln(rows, "\nLINK\tSENDER SEES\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP")
+	fmt.Fprintln(rows, "\nLINK\tSENDER SEES\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE")
 	for _, l := range r.Links {
 		state := "up"
 		if l.Dark {
 			state = "dark"
 		}
-		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\n", l.From, l.To, state, l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, roughSeconds(l.CatchUp))
+		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, state, l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, roughSeconds(l.CatchUp),
+			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(roughRate(l.Rate), roughRate(l.FileRate)))
 	}
+}
+
+// besideFile shows a learned figure, with the network file's if that differs.
+func besideFile(learned, file string) string {
+	if learned == file {
+		return learned
+	}
+	return fmt.Sprintf("%s (file: %s)", learned, file)
+}
+
+// roughRate keeps three digits of a rate. A replica of an earlier release reports none.
+func roughRate(rate int64) string {
+	if rate == 0 {
+		return "-"
+	}
+	unit := int64(1)
+	for rate/unit >= 1000 {
+		unit *= 10
+	}
+	return network.FormatRate(rate / unit * unit)
 }
 
 // warnings lists what needs an operator's attention.

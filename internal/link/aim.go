@@ -19,7 +19,7 @@ type aim struct {
 	everyReplica []network.Destination
 	entrance     Entrance
 	entranceOf   *report // the report that entrance was read from
-	nextProbe    time.Duration
+	nextDirect   time.Duration
 }
 
 func (s *sender) startAiming() {
@@ -41,7 +41,7 @@ func (s *sender) takeAim(now time.Duration) {
 	to := s.destinations(inTouch)
 	s.paced.to.Store(&to)
 	if !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {
-		s.probe(now)
+		s.reportDirectly(now)
 	}
 }
 
@@ -62,14 +62,14 @@ func (s *sender) destinations(inTouch bool) []network.Destination {
 	}
 }
 
-// probe tells the far end that our own receiver is down, by a report that goes straight to its
+// reportDirectly tells the far end that our own receiver is down, by a report that goes straight to its
 // replicas. Two outposts whose receivers had both died could otherwise never tell each other so.
-func (s *sender) probe(now time.Duration) {
+func (s *sender) reportDirectly(now time.Duration) {
 	own := s.announcer.reports[s.Home]
-	if own == nil || s.Entrance == nil || now < s.nextProbe {
+	if own == nil || s.Entrance == nil || now < s.nextDirect {
 		return
 	}
-	s.nextProbe = now + s.timing.report + 10*s.airtime(len(s.everyReplica)) // at most a tenth of a slow link
+	s.nextDirect = now + s.timing.report + 10*s.airtime(len(s.everyReplica)) // at most a tenth of a slow link
 	if !s.Entrance(own.status).ReceiverDown {
 		return
 	}

@@ -121,12 +121,18 @@ func (l *Links) report(h *Holdings, now time.Duration) *report {
 
 // commonFormat is the newest format that every outpost, this one included, is known to read.
 func (l *Links) commonFormat() byte {
-	format := byte(Format)
-	for _, r := range l.announcer.reports {
-		if r == nil || l.ReadsFormat == nil {
-			return 1 // an outpost that was never heard may run any release
-		}
-		format = min(format, max(l.ReadsFormat(r.status), 1))
+	// An outpost that this process has no status of may run any release, unless the cursor's version
+	// shows that an earlier leader knew better.
+	format, unheard := byte(Format), byte(1)
+	if len(l.committed.data) > 0 {
+		unheard = l.committed.data[0]
 	}
-	return format
+	for _, r := range l.announcer.reports {
+		if r == nil || len(r.status) == 0 || l.ReadsFormat == nil {
+			format = min(format, unheard)
+		} else {
+			format = min(format, l.ReadsFormat(r.status))
+		}
+	}
+	return max(format, 1)
 }

@@ -135,7 +135,7 @@ func (s *sender) spare(now time.Duration) float64 {
 
 // stripeShards is the size of a full stripe, a power of two.
 func (s *sender) stripeShards(now time.Duration) int {
-	n := min(s.Options.StripeShards, int(max(stripeTime, s.link.Delay/stripesPerDelay)/max(s.airtime(1), 1)))
+	n := min(s.Options.StripeShards, int(max(stripeTime, s.delay()/stripesPerDelay)/max(s.airtime(1), 1)))
 	if !s.long() {
 		n = min(n, shortStripe)
 	}

@@ -23,6 +23,10 @@ type conjunction struct {
 	seed        uint64
 	options     Options
 	during      func(w *world) // called as the links come back
+	// file changes the network file, atStart the truth from the start, and inBlackout the truth
+	// while Mars is dark.
+	file                func(*network.Network)
+	atStart, inBlackout func(*world)
 }
 
 const fullConjunction = 483_840_000
@@ -58,12 +62,21 @@ func (c conjunction) run(t testing.TB) outcome {
 			l.Rate = cmp.Or(c.rate, l.Rate)
 		}
 	}
+	if c.file != nil {
+		c.file(net)
+	}
 	w := newWorld(t, net, 1, c.seed, c.options)
+	if c.atStart != nil {
+		c.atStart(w)
+	}
 	w.rate = peakRate / c.shrink
 	light := net.LightTime(earth1, mars)
 	w.run(3 * light)
 	w.setDark(true, mars, earth1, ceres)
 	w.run(3 * light)
+	if c.inBlackout != nil {
+		c.inBlackout(w)
+	}
 
 	payments := cmp.Or(c.payments, fullConjunction) / c.shrink / c.shrink
 	busy, inner := network.LinkID{From: earth1, To: mars}, []entry.Outpost{earth1, earth2, luna, ceres}
@@ -115,7 +128,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
 	o.livePercent = 100 * float64(max(liveSent(), liveBefore)-liveBefore) / sent
 	for id, m := range w.models {
-		if m.Counters.Overflow.Datagrams > 0 {
+		if m.Counters.Overflow.Datagrams > 0 && m.Weather.Rate == 0 {
 			t.Errorf("%v overflowed its queue %d times", id, m.Counters.Overflow.Datagrams)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	cursorVersion = 1
 	// To stay small, a cursor merges a link's flights into cursorSteps for each light time.
 	cursorSteps = 12
 	// maxCursorRanges bounds each set in a cursor. A coarsened set claims entries that were not
@@ -24,14 +23,16 @@ const (
 // round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
 // time and nothing else.
 type cursor struct {
-	live  entry.Number // own entries up to here have left by the live lane
-	links []linkCursor
+	version byte         // 2 adds what has been learned of each link
+	live    entry.Number // own entries up to here have left by the live lane
+	links   []linkCursor
 }
 
 type linkCursor struct {
 	far     *report // kept for a restart during a blackout, when no report comes
 	to      entry.Outpost
 	flights []flight
+	memory  linkMemory
 }
 
 // Cursor returns the hint that the leader should commit, and then show as Holdings.Cursor.
@@ -50,7 +51,7 @@ func (l *Links) publishCursor() {
 	if !l.live.started {
 		return
 	}
-	c := &cursor{live: l.aged[l.Home].Prefix()}
+	c := &cursor{version: min(max(l.format, 1), measuringFormat), live: l.aged[l.Home].Prefix()}
 	for _, s := range l.out {
 		c.links = append(c.links, s.cursor())
 	}
@@ -58,7 +59,7 @@ func (l *Links) publishCursor() {
 }
 
 func (s *sender) cursor() linkCursor {
-	c := linkCursor{to: s.link.To}
+	c := linkCursor{to: s.link.To, memory: s.remember()}
 	if far := s.far(); far != nil {
 		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering}
 		for _, held := range far.held {
@@ -88,7 +89,7 @@ func (s *sender) cursor() linkCursor {
 }
 
 func (c *cursor) append(dst []byte, now time.Duration) []byte {
-	dst = wire.Uint(wire.Uint(append(dst, cursorVersion), c.live), len(c.links))
+	dst = wire.Uint(wire.Uint(append(dst, c.version), c.live), len(c.links))
 	for _, link := range c.links {
 		if dst = wire.Bool(wire.Uint(dst, link.to), link.far != nil); link.far != nil {
 			dst = link.far.append(dst, now)
@@ -97,19 +98,22 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 		for _, f := range link.flights {
 			dst = appendSets(appendAge(appendAge(dst, now-f.end), f.end-f.start), f.entries)
 		}
+		if c.version >= measuringFormat {
+			dst = link.memory.append(dst, now)
+		}
 	}
 	return dst
 }
 
 func readCursor(data []byte, outposts int, written time.Duration) (*cursor, error) {
 	if len(data) == 0 {
-		return &cursor{}, nil
+		return &cursor{version: 1}, nil
 	}
-	if err := disk.CheckVersion("link cursor", data[0], cursorVersion); err != nil {
+	if err := disk.CheckVersion("link cursor", data[0], measuringFormat); err != nil && data[0] != 1 {
 		return nil, err
 	}
 	r := &wire.Reader{Rest: data[1:]}
-	c := &cursor{live: entry.Number(r.Uint())}
+	c := &cursor{version: data[0], live: entry.Number(r.Uint())}
 	for range r.Below(uint64(outposts)) {
 		link := linkCursor{to: readOutpost(r, outposts)}
 		if r.Bool() {
@@ -119,6 +123,9 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 			f := flight{lane: frame.Backlog, end: written - readAge(r)}
 			f.start, f.entries = f.end-readAge(r), readSets(r, outposts)
 			link.flights = append(link.flights, f)
+		}
+		if c.version >= measuringFormat {
+			link.memory = readLinkMemory(r, written)
 		}
 		c.links = append(c.links, link)
 	}
@@ -155,6 +162,9 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 			}
 			if link.far != nil && link.far.from != l.Home && l.announcer.hearReport(link.far, now) {
 				l.inbox.addStatus(link.far.asPeerStatus())
+			}
+			if c.version >= measuringFormat {
+				s.recall(link.memory, now)
 			}
 			for i := range link.flights {
 				s.flights = append(s.flights, &link.flights[i])

@@ -20,6 +20,12 @@
 // flight, and never gives up (backlog.go). Package frame encrypts the datagrams, aim.go chooses
 // the address at the far outpost that each goes to, and package udp carries and copies them.
 //
+// # How links are measured
+//
+// The stated delay and rate are first guesses. Senders add beacons (beacon.go) and probes
+// (probe.go), receivers measure from them (gauge.go), and reports spread the results (learn.go).
+// conditions.go gives the best that is known. A wrong measurement costs only time.
+//
 // # What the caller must do
 //
 // Every replica runs a Links and hears every datagram, but only the leader sends. The caller must:

@@ -71,6 +71,7 @@ type Links struct {
 	out         []*sender
 	announcer   *announcer
 	routes      *routes
+	learned     map[network.LinkID]*learned
 	live        liveSource
 	streams     Streams // as of the last call of refreshHeld
 	labels      []byte  // the records that name its incarnations
@@ -101,7 +102,7 @@ func Start(c Config) *Links {
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
-		announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
+		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
 	l.pacer = &pacer{links: l, loop: c.Runtime.NewLoop("link-pace")}
 	for _, link := range c.Network.Links {
@@ -120,7 +121,7 @@ func Start(c Config) *Links {
 			l.out = append(l.out, l.newSender(link, key))
 		}
 	}
-	l.status.Store(&Status{})
+	l.status.Store(&Status{Network: c.Network})
 	if len(c.Network.Links) > 0 {
 		l.control.Post(l.tick)
 	}

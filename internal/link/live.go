@@ -217,6 +217,9 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 		// have just received.
 		if r != nil && origin != s.link.To && (all || relay || own && !s.long() && r.made == now) {
 			payload = s.appendContactsVersion(r.append(append(payload, tagReport), now), r)
+			if s.format >= measuringFormat {
+				payload = r.appendMeasurements(payload)
+			}
 		}
 	}
 	return payload

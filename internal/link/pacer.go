@@ -37,14 +37,16 @@ type pacer struct {
 // pacedLink is one link's token bucket, and its queue for each lane.
 type pacedLink struct {
 	id      network.LinkID
-	rate    float64          // bytes a second
+	pace    atomic.Int64     // the bits a second that the link is thought to carry
 	sent    [2]atomic.Uint64 // bytes on the wire, by lane
 	parity  atomic.Uint64    // how many of those were parity
+	probed  atomic.Uint64    // bytes on the wire in the probe lane
 	waiting atomic.Int64     // backlog shards queued
 	to      atomic.Pointer[[]network.Destination]
 
 	sealer        *frame.Sealer
 	lanes         [2][]*stripe
+	train         *train
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
 	liveAllowance int           // bytes that live may send before the backlog's turn
@@ -54,10 +56,24 @@ func (p *pacer) newPacedLink(link network.Link, key frame.Key) *pacedLink {
 	l := p.links
 	o := &pacedLink{
 		id: link.ID(), sealer: frame.NewSealer(key, l.Runtime),
-		rate: min(headroom*float64(link.Rate)/8, float64(l.Options.WallRate)/l.Network.Speed),
 	}
 	p.outbound = append(p.outbound, o)
 	return o
+}
+
+// rate is how many bytes a second are sent.
+func (o *pacedLink) rate() float64 { return headroom * float64(o.pace.Load()) / 8 }
+
+// transmission is how long bytes take at a rate of bytes a second.
+func transmission(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+// wakeUp keeps an idle link from making up for the time in which it had nothing to send.
+func (p *pacer) wakeUp(o *pacedLink) {
+	if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog]) == 0 {
+		o.clock = max(o.clock, p.links.now()-p.links.Network.Mission(paceStep))
+	}
 }
 
 func (p *pacer) enqueue(o *pacedLink, st *stripe) {
@@ -65,9 +81,7 @@ func (p *pacer) enqueue(o *pacedLink, st *stripe) {
 		o.waiting.Add(int64(st.shards()))
 	}
 	p.loop.Post(func() {
-		if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog]) == 0 {
-			o.clock = max(o.clock, p.links.now()-p.links.Network.Mission(paceStep))
-		}
+		p.wakeUp(o)
 		st.id, o.stripes = o.stripes, o.stripes+1
 		o.lanes[st.lane] = append(o.lanes[st.lane], st)
 		p.run()
@@ -79,7 +93,7 @@ func (p *pacer) clear(o *pacedLink) {
 		for _, st := range o.lanes[frame.Backlog] {
 			o.waiting.Add(int64(st.next - st.shards()))
 		}
-		o.lanes = [2][]*stripe{}
+		o.lanes, o.train = [2][]*stripe{}, nil
 	})
 }
 
@@ -92,14 +106,20 @@ func (p *pacer) run() {
 	for _, o := range p.outbound {
 		o.clock = max(o.clock, now-l.Network.Mission(maxCatch))
 		for o.clock <= now {
+			if p.sendFromTrain(o, now) {
+				continue
+			}
 			st := o.choose(now)
 			if st == nil {
 				break
 			}
 			p.send(o, st, now)
 		}
+		if o.train != nil {
+			next = min(next, max(o.clock, o.train.due))
+		}
 		for _, lane := range o.lanes {
-			if len(lane) > 0 {
+			if len(lane) > 0 && !o.train.holdsBack(lane[0].lane) {
 				next = min(next, max(o.clock, lane[0].due))
 			}
 		}
@@ -123,7 +143,7 @@ func (p *pacer) run() {
 func (o *pacedLink) choose(now time.Duration) *stripe {
 	var ready [2]*stripe
 	for lane, queue := range o.lanes {
-		if len(queue) > 0 && queue[0].due <= now {
+		if len(queue) > 0 && queue[0].due <= now && !o.train.holdsBack(queue[0].lane) {
 			ready[lane] = queue[0]
 		}
 	}
@@ -160,7 +180,7 @@ func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
 	datagram := o.sealer.Seal(shard)
 	bytes := p.transmit(o, st.to, datagram)
 
-	o.clock += time.Duration(float64(bytes) / o.rate * float64(time.Second))
+	o.clock += transmission(bytes, o.rate())
 	o.sent[st.lane].Add(uint64(bytes))
 	if shard.Index >= shard.Data {
 		o.parity.Add(uint64(bytes))

@@ -23,6 +23,9 @@ const (
 	tagRow
 )
 
+// tagMeasurements follows a report, from format 2.
+const tagMeasurements byte = 7
+
 // These records carry the contact plan, from format 2.
 const (
 	tagContactsVersion byte = 12
@@ -121,6 +124,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			readContactsVersion(r, p.reports)
 		case tagContactsChunk:
 			p.chunks = append(p.chunks, readChunk(r))
+		case tagMeasurements:
+			readMeasurements(r, p.reports)
 		case tagStage:
 			readLabel(r, &p.stages, outposts)
 		case tagIncarnation:

@@ -54,7 +54,7 @@ func (s *sender) plan(now time.Duration) *buildJob {
 	}
 	job.passes = append([][]selection{first, again}, repeats...)
 	if unheard && len(cycling) == 0 && now >= s.cycle.next {
-		least := max(s.link.Delay/cyclesPerDelay, s.timing.flood)
+		least := max(s.delay()/cyclesPerDelay, s.timing.flood)
 		dither := time.Duration(s.Runtime.Uint64() % uint64(least/2))
 		s.cycle = cycle{next: now + least + dither, sent: make([]spans.Set, len(s.in))}
 	}

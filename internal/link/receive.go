@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
@@ -20,9 +21,12 @@ const (
 
 // receiver is this replica's end of one inbound link. It collects shards into stripes.
 type receiver struct {
-	link    network.Link
-	silence time.Duration
-	waiting atomic.Int64 // bytes of complete stripes that are not yet unpacked
+	link      network.Link
+	silence   time.Duration
+	waiting   atomic.Int64  // bytes of complete stripes that are not yet unpacked
+	lightTime atomic.Int64  // the link's, as well as the control loop knows it
+	longerBy  time.Duration // than the opposite link's delay, in the network file
+	clock     func() entry.Time
 
 	mu         sync.Mutex
 	opener     *frame.Opener
@@ -30,6 +34,11 @@ type receiver struct {
 	lastHeard  time.Duration // starts at the present, so that a new process takes the link as lit
 	assemblies []*assembly   // roughly by last use
 	abandoned  []shortfall   // not yet logged
+	delayGauge
+	rateGauge
+	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
+	reverse   *inboundState
+	reverseAt time.Duration
 }
 
 // assembly collects the shards of one stripe. Once the stripe is complete the assembly stays,
@@ -51,10 +60,15 @@ type shards struct {
 
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
-	return &receiver{
-		link: link, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+	r := &receiver{
+		link: link, clock: l.Clock, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
+	r.lightTime.Store(int64(link.Delay))
+	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
+		r.longerBy = link.Delay - opposite.Delay
+	}
+	return r
 }
 
 // outageRun is the longest run of losses that counts towards a link's loss, and so gets parity. A
@@ -76,9 +90,25 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 	defer r.mu.Unlock()
 	if now-r.lastHeard > r.silence {
 		r.abandon(len(r.assemblies))
-		return inboundState{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp()}
+		return inboundState{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp(), measurement: r.measurement(now)}
 	}
-	return inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss()}
+	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
+	if r.overloaded {
+		h.loss = erasure.Loss{Rate: max(r.gentleLoss, r.link.Loss), Burst: r.link.Burst}.Clamp()
+	}
+	return h
+}
+
+// reverseState is the opposite link's state as its receiver last gave it in a beacon, or nil.
+func (r *receiver) reverseState() (h *inboundState, made time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reverse, r.sentAt(r.reverseAt)
+}
+
+// sentAt is when a datagram that arrived at the given time was sent.
+func (r *receiver) sentAt(arrived time.Duration) time.Duration {
+	return arrived - time.Duration(r.lightTime.Load())
 }
 
 // Deliver takes a datagram from the network. It keeps no reference to it. It reports whether the
@@ -114,10 +144,14 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error
 		return nil, err
 	}
 	if now-r.lastHeard > r.silence {
-		r.litSince = now
+		r.litSince, r.ahead = now, nil
 		r.opener.Outage()
 	}
 	r.lastHeard = now
+	r.count(datagram, now)
+	if shard.Lane == frame.Probe {
+		return nil, r.hearProbeLane(shard, now)
+	}
 
 	a := r.assemblyOf(shard, now)
 	a.touched = now
@@ -226,7 +260,7 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 		if slices.Contains(a.have, false) {
 			erasure.Repair(a.data, a.have, a.parity)
 		}
-		p, err := readPayload(a.data, len(l.in), a.began-r.link.Delay)
+		p, err := readPayload(a.data, len(l.in), r.sentAt(a.began))
 		p.pieces, p.rows = append(p.pieces, l.solveRows(p.rows)...), nil
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)

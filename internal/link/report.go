@@ -35,6 +35,19 @@ type inboundState struct {
 	lit    bool
 	lasted time.Duration // for how long that had been so
 	loss   erasure.Loss
+	measurement
+}
+
+// append encodes all but the measurement, which format 1 lacks.
+func (h *inboundState) append(dst []byte) []byte {
+	dst = appendAge(wire.Bool(wire.Uint(dst, h.from), h.lit), h.lasted)
+	return wire.Uint(wire.Uint(dst, int(h.loss.Rate*million)), int(h.loss.Burst*100))
+}
+
+func readInboundState(r *wire.Reader, outposts int) inboundState {
+	h := inboundState{from: readOutpost(r, outposts), lit: r.Bool(), lasted: readAge(r), measurement: unmeasured}
+	h.loss = erasure.Loss{Rate: float64(r.Below(million)) / million, Burst: float64(r.Below(million)) / 100}
+	return h
 }
 
 func (r *report) newerThan(old *report) bool {
@@ -71,8 +84,7 @@ func (r *report) append(dst []byte, now time.Duration) []byte {
 	dst = wire.Bool(appendAge(appendAge(dst, now-r.made), r.lag), r.recovering)
 	dst = wire.Uint(appendSets(dst, r.held), len(r.inbound))
 	for _, h := range r.inbound {
-		dst = appendAge(wire.Bool(wire.Uint(dst, h.from), h.lit), h.lasted)
-		dst = wire.Uint(wire.Uint(dst, int(h.loss.Rate*million)), int(h.loss.Burst*100))
+		dst = h.append(dst)
 	}
 	return wire.Bytes(dst, r.status)
 }
@@ -83,9 +95,7 @@ func readReport(r *wire.Reader, outposts int, written time.Duration) *report {
 	p.made, p.lag, p.recovering = written-readAge(r), readAge(r), r.Bool()
 	p.held = readSets(r, outposts)
 	for range r.Below(uint64(outposts)) {
-		h := inboundState{from: readOutpost(r, outposts), lit: r.Bool(), lasted: readAge(r)}
-		h.loss = erasure.Loss{Rate: float64(r.Below(million)) / million, Burst: float64(r.Below(million)) / 100}
-		p.inbound = append(p.inbound, h)
+		p.inbound = append(p.inbound, readInboundState(r, outposts))
 	}
 	p.status = slices.Clone(r.Bytes())
 	return p

@@ -28,7 +28,8 @@ func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok
 	} else if h, ok = l.announcer.reports[id.To].inboundState(id.From); ok {
 		at = l.announcer.reports[id.To].made
 	}
-	return belief{lit: h.lit, since: at - h.lasted - link.Delay, asOf: at - link.Delay}, ok
+	at -= l.conditions(link, now).delay
+	return belief{lit: h.lit, since: at - h.lasted, asOf: at}, ok
 }
 
 // believe decides whether a link is lit. A sender learns the state of the opposite link a whole
@@ -58,7 +59,8 @@ const darkCost = 1000 * time.Hour
 // routes is the quickest paths, given which links are believed lit.
 type routes struct {
 	links   []network.Link
-	beliefs []belief // by index in links
+	beliefs []belief        // by index in links
+	delays  []time.Duration // likewise, as well as they are known
 	cost    distances
 	light   distances // if all links were lit
 }
@@ -69,6 +71,7 @@ func (l *Links) newRoutes(now time.Duration) *routes {
 	r := &routes{links: l.Network.Links}
 	for _, link := range r.links {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
+		r.delays = append(r.delays, l.conditions(link, now).delay)
 	}
 	r.cost = r.shortest(len(l.in), r.linkCost)
 	if l.routes != nil {
@@ -81,9 +84,9 @@ func (l *Links) newRoutes(now time.Duration) *routes {
 
 func (r *routes) linkCost(i int) time.Duration {
 	if r.beliefs[i].lit {
-		return r.links[i].Delay + 1 // a link of zero cost would let a path loop
+		return r.delays[i] + 1 // a link of zero cost would let a path loop
 	}
-	return r.links[i].Delay + darkCost
+	return r.delays[i] + darkCost
 }
 
 func (r *routes) shortest(n int, cost func(link int) time.Duration) distances {

@@ -17,11 +17,13 @@ type sender struct {
 	*Links
 	shardSize
 	aim
-	link   network.Link
-	index  int // in Network.Links
-	paced  *pacedLink
-	belief belief
-	use    usage
+	link    network.Link
+	index   int // in Network.Links
+	paced   *pacedLink
+	belief  belief
+	use     usage
+	current conditions // as of the last tick
+	pace    int64      // bits a second: the current rate, within Options.WallRate
 	outages
 	leaderState
 }
@@ -31,6 +33,7 @@ type leaderState struct {
 	flights []*flight
 	liveLane
 	backlogLane
+	probing
 }
 
 // flight is entries that have been queued or sent, too recently for any report to show whether
@@ -41,6 +44,7 @@ type flight struct {
 	entries    []spans.Set   // by stream
 	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
 	covered    int           // how many of outageLengths its entries have been guarded against
+	pace       int64         // the sender's when it was launched
 }
 
 const (
@@ -54,6 +58,7 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 	s := &sender{Links: l, shardSize: shardSizeOf(link), link: link, index: slices.Index(l.Network.Links, link), belief: belief{lit: true}}
 	s.paced = l.pacer.newPacedLink(link, key)
 	s.startAiming()
+	s.followConditions(l.now())
 	return s
 }
 
@@ -62,7 +67,7 @@ func (s *sender) reset() {
 	s.pacer.clear(s.paced)
 }
 
-func (s *sender) long() bool { return isLong(s.link) }
+func (s *sender) long() bool { return s.delay() >= longDelay }
 
 // far is the far end's newest report, or nil.
 func (s *sender) far() *report { return s.announcer.reports[s.link.To] }
@@ -85,7 +90,7 @@ func (s *sender) wanted(stream entry.Outpost) bool {
 // trip to arrive. Until then the network file's figure is used, unless the opposite link is
 // clearly losing more.
 func (s *sender) loss() erasure.Loss {
-	if h, _ := s.far().inboundState(s.Home); h.lit && s.belief.lit {
+	if h, _, _ := s.reportedState(s.link); h.lit && s.belief.lit {
 		return h.loss
 	}
 	prior := priorLoss(s.link).Clamp()
@@ -97,14 +102,16 @@ func (s *sender) loss() erasure.Loss {
 
 // airtime is how long the link takes to send this many full datagrams.
 func (s *sender) airtime(shards int) time.Duration {
-	return time.Duration(float64(shards*s.wireBytes()) / s.paced.rate * float64(time.Second))
+	return transmission(shards*s.wireBytes(), s.paced.rate())
 }
 
 // observe updates what is believed of the link, and ends the flights that are
 // over. It reports whether the link has gone dark or come back.
 func (s *sender) observe(now time.Duration) (changed bool) {
 	was := s.belief
-	s.belief = s.weighOpposite(s.believe(s.link.ID(), now), now)
+	if b := s.weighOpposite(s.believe(s.link.ID(), now), now); !s.awaitsBeacon(b, now) {
+		s.belief = b
+	}
 	if changed = was.lit != s.belief.lit; changed {
 		s.noteChange(now)
 		if s.leading {
@@ -116,12 +123,13 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	// oldest backlog, and whenever the link returns, that backlog is already on its way.
 	dark := s.belief
 	if s.belief.lit {
-		dark = was
+		dark = belief{lit: was.lit, since: was.since, asOf: s.belief.since}
 	}
+	dark.asOf -= s.doubt()
 	edge := s.outageEdge(now)
 	shown := time.Duration(math.MinInt64)
 	if far := s.far(); far != nil {
-		shown = far.made - far.lag - s.link.Delay - 2*s.link.Jitter - s.timing.slackOn(s.link)
+		shown = s.arrivedBy(far, now) - far.lag - 2*s.link.Jitter - s.timing.slackOn(s.link)
 	}
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
 		if f.end < shown {
@@ -139,7 +147,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 // for parity to cover, but small stripes get through between such outages.
 func (s *sender) checkDelivery(f *flight) {
 	const maxShrink, maxRepeats = 7, 4
-	if f.lane != frame.Backlog {
+	if f.lane != frame.Backlog || nearlyAll*float64(f.pace) > float64(s.pace) {
 		return
 	}
 	var sent, missing entry.Number
@@ -164,7 +172,7 @@ func (s *sender) checkDelivery(f *flight) {
 // leadership discards the stripe first.
 func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
-		f.start, f.end = pending, pending
+		f.start, f.end, f.pace = pending, pending, s.pace
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
 	st.sent = func(start, end time.Duration) {

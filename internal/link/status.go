@@ -17,6 +17,9 @@ type Status struct {
 	Links    []OutboundStatus
 	Outposts []OutpostStatus // those that have been heard of
 	Refused  Refused
+	// Network is the network file with each link's delay and rate as they are now known. It must not
+	// be changed.
+	Network *network.Network
 }
 
 // OutboundStatus describes one link out of this outpost.
@@ -31,8 +34,11 @@ type OutboundStatus struct {
 	CatchUp        time.Duration // for the backlog to arrive, while the link is lit
 	Use            float64       // the fraction of the rate in use lately
 	Loss           float64       // as the far end measures it
-	// Bytes sent by this process, headers included. Parity is a part of both lanes.
-	SentLive, SentBacklog, SentParity uint64
+	// Delay and Rate are as they are now known, and the other two are the network file's.
+	Delay, FileDelay time.Duration
+	Rate, FileRate   int64 // bits a second
+	// Bytes sent by this process, headers included. Parity is a part of the first two.
+	SentLive, SentBacklog, SentProbe, SentParity uint64
 }
 
 // OutpostStatus summarizes the newest report from another outpost.
@@ -83,7 +89,7 @@ func (u *usage) bytesPerEntry() float64 {
 }
 
 func (l *Links) publishStatus(now time.Duration) {
-	status := &Status{}
+	status := &Status{Network: l.knownNetwork(now)}
 	for _, s := range l.out {
 		status.Links = append(status.Links, s.describe(now))
 	}
@@ -104,10 +110,11 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	o, u := s.paced, &s.use
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
-		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.sent[frame.Backlog].Load(), SentParity: o.parity.Load(),
+		Delay: s.delay(), Rate: s.current.rate, FileDelay: s.link.Delay, FileRate: s.link.Rate,
+		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.sent[frame.Backlog].Load(), SentParity: o.parity.Load(), SentProbe: o.probed.Load(),
 	}
-	if sent := d.SentLive + d.SentBacklog; now-u.at >= s.timing.round {
-		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.link.Rate))
+	if sent := d.SentLive + d.SentBacklog + d.SentProbe; now-u.at >= s.timing.round {
+		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.current.rate))
 		u.sent, u.at = sent, now
 	}
 	d.Use = u.fraction
@@ -124,7 +131,7 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	if d.BacklogEntries > 0 {
 		k := s.shardsFor(int(d.BacklogBytes))
-		d.CatchUp = s.link.Delay + s.airtime(k+s.loss().Parity(k, backlogRisk, 2*k))
+		d.CatchUp = s.delay() + s.airtime(k+s.loss().Parity(k, backlogRisk, 2*k))
 	}
 	return d
 }

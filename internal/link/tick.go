@@ -67,6 +67,7 @@ func (l *Links) tick() {
 		l.refreshHeld(h, now)
 		l.forward(now)
 	}
+	l.learn(now)
 	changed := false
 	for _, s := range l.out {
 		changed = s.observe(now) || changed
@@ -93,6 +94,7 @@ func (l *Links) tick() {
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
 		s.takeAim(now)
+		s.feedProbeLane(now)
 		s.flushLive(now)
 		s.feedBacklog(now, round || changed)
 	}

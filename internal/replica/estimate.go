@@ -25,7 +25,7 @@ const backlogBits = 5.5 * 8
 
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
-	return estimate(r.net, r.home, r.outposts(), row, at)
+	return estimate(r.links.Status().Network, r.home, r.outposts(), row, at)
 }
 
 // outlook is what one outpost knows of the network, from statuses of different ages.

@@ -41,7 +41,8 @@ func stopsFinality(a Alarm) bool {
 func describeLink(net *network.Network, statuses []OutpostStatus, l link.OutboundStatus) LinkStatus {
 	out := LinkStatus{
 		To: l.ID.To, Dark: l.Dark, BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
-		UnconfirmedEntries: l.BacklogEntries, Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp, SentBytes: l.SentLive + l.SentBacklog,
+		UnconfirmedEntries: l.BacklogEntries, Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp, SentBytes: l.SentLive + l.SentBacklog + l.SentProbe,
+		Delay: l.Delay, Rate: l.Rate, FileDelay: l.FileDelay, FileRate: l.FileRate,
 	}
 	here, far := &statuses[l.ID.From], &statuses[l.ID.To]
 	if l.Dark || len(far.Held) == 0 {

@@ -23,7 +23,7 @@ const unclaimedListed = 20
 func (r *Replica) Status() Status {
 	links := r.links.Status()
 	s := Status{
-		Home: r.home, Self: r.gossip.self(), Replicas: r.gossip.all(),
+		Network: links.Network, Home: r.home, Self: r.gossip.self(), Replicas: r.gossip.all(),
 		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
 	}
 	s.Replicas[r.slot] = s.Self
@@ -31,10 +31,10 @@ func (r *Replica) Status() Status {
 	if l := r.ledger.Load(); l != nil && s.Self.Role == string(raftgroup.RoleWaiting) {
 		s.Outposts[r.home] = r.ownStatus(l.Summary())
 	}
-	explainProgress(r.net, s.Outposts)
+	explainProgress(s.Network, s.Outposts)
 	if r.leading.Load() {
 		for _, l := range links.Links {
-			s.Links = append(s.Links, describeLink(r.net, s.Outposts, l))
+			s.Links = append(s.Links, describeLink(s.Network, s.Outposts, l))
 		}
 	}
 	return s

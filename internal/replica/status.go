@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
 
 // Status is what one replica knows of itself, its outpost and the network. It
 // needs no majority, so it may be stale.
 type Status struct {
-	Home entry.Outpost
-	Self MemberStatus
+	// Network is the network file with the delays and rates that the links have learned.
+	Network *network.Network
+	Home    entry.Outpost
+	Self    MemberStatus
 	// Replicas holds the outpost's replicas by slot, Self among them.
 	Replicas    []MemberStatus
 	HasMajority bool
@@ -133,6 +136,9 @@ type LinkStatus struct {
 	// SendErrors counts the datagrams that could not be sent. SendError is the cause, while that goes on.
 	SendErrors uint64
 	SendError  string
+	// Delay and Rate are what the sender has learned, and the other two are the network file's.
+	Delay, FileDelay time.Duration
+	Rate, FileRate   int64 // bits a second
 }
 
 // Estimate says when an entry should be final at some outpost.

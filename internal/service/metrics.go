@@ -128,6 +128,10 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("link_catch_up_seconds", "Mission time that the backlog needs once the link is up.", l.CatchUp.Seconds(), "to", to)
 		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", to)
 		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", to)
+		g.set("link_delay_seconds", "The link's light time, as measured.", l.Delay.Seconds(), "to", to)
+		g.set("link_file_delay_seconds", "Its light time in the network file.", l.FileDelay.Seconds(), "to", to)
+		g.set("link_rate_bits_per_second", "The rate that the link is found to carry.", float64(l.Rate), "to", to)
+		g.set("link_file_rate_bits_per_second", "Its rate in the network file.", float64(l.FileRate), "to", to)
 		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", to)
 		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", to)
 	}
@@ -140,7 +144,7 @@ func (c statusCollector) finality(g gauges, status *replica.Status, now entry.Ti
 	for i, watermark := range here.Watermarks {
 		stream := entry.Outpost(i)
 		name := s.net.Name(stream)
-		overdue := now.Sub(entry.Time(watermark)).Seconds() - s.net.LightTime(stream, s.home).Seconds()
+		overdue := now.Sub(entry.Time(watermark)).Seconds() - status.Network.LightTime(stream, s.home).Seconds()
 		g.set("watermark_overdue_seconds", "Mission time by which a stream's watermark is later than light time explains.", max(overdue, 0), "stream", name)
 		if outpost := &status.Outposts[i]; outpost.Heard {
 			g.set("news_age_seconds", "Mission time since the newest news of an outpost left it.", outpost.Age.Seconds(), "stream", name)

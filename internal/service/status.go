@@ -97,5 +97,6 @@ func (s *service) linkStatus(l *replica.LinkStatus) *api.LinkStatus {
 		BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes, UnconfirmedEntries: l.UnconfirmedEntries,
 		Use: l.Use, Loss: l.Loss, CatchUp: durationpb.New(l.CatchUp), SentBytes: l.SentBytes,
 		SendErrors: l.SendErrors, SendError: l.SendError,
+		Delay: durationpb.New(l.Delay), Rate: l.Rate, FileDelay: durationpb.New(l.FileDelay), FileRate: l.FileRate,
 	}
 }

@@ -49,13 +49,15 @@ var (
 	ErrRepeated = errors.New("datagram was heard before")
 )
 
-// Lane is one of the two flows that share a link.
+// Lane is one of the flows that share a link.
 type Lane uint8
 
 // The lanes. The values are part of the format.
 const (
 	Live Lane = iota
 	Backlog
+	// Probe has the datagrams that measure the link, from format 2. They make no stripes.
+	Probe
 )
 
 // Shard is what one datagram carries.
@@ -203,7 +205,7 @@ func readShard(session uint64, plain []byte) (Shard, error) {
 		Lane: Lane(plain[0]), Session: session, Stripe: uint16(field(0)),
 		Index: field(1), Data: field(2), Parity: field(3), Bytes: plain[headerBytes:],
 	}
-	if n := s.Data + s.Parity; s.Lane > Backlog || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
+	if n := s.Data + s.Parity; s.Lane > Probe || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
 		return Shard{}, wire.ErrMalformed
 	}
 	return s, nil
@@ -216,6 +218,11 @@ func (o *Opener) Loss() erasure.Loss { return o.meter.estimate() }
 // counted as loss, and the estimate starts again from the prior.
 func (o *Opener) Outage() {
 	o.meter = newMeter(o.meter.prior, o.meter.outageRun)
+	o.Skip()
+}
+
+// Skip leaves the last few seconds' datagrams out of the loss estimate.
+func (o *Opener) Skip() {
 	for _, s := range o.sessions {
 		s.interrupted = true
 	}

@@ -1,0 +1,111 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/frame"
+)
+
+// measuringFormat is the first format with beacons, probes and measurements.
+const measuringFormat = 2
+
+// beacon is a small datagram from which the far end measures a link's delay. It needs no other
+// datagram to be read, so some get through a link that loses every stripe.
+type beacon struct {
+	clock entry.Time // the sending outpost's
+	pace  int64      // the bits a second that the sender allows itself
+	// reverse is the state of the opposite link, or nil if there is no such link.
+	reverse *inboundState
+}
+
+func (b beacon) shard() frame.Shard {
+	data := wire.Bool(wire.Uint(wire.Int(nil, b.clock), uint64(b.pace)), b.reverse != nil)
+	if b.reverse != nil {
+		data = b.reverse.measurement.append(b.reverse.append(data))
+	}
+	return frame.Shard{Lane: frame.Probe, Data: 1, Bytes: append(data, make([]byte, len(data)%2)...)}
+}
+
+func readBeacon(data []byte) (beacon, error) {
+	r := &wire.Reader{Rest: data}
+	b := beacon{clock: entry.Time(r.Int()), pace: max(int64(r.Below(math.MaxInt64)), 1)}
+	if r.Bool() {
+		reverse := readInboundState(r, entry.MaxOutposts)
+		reverse.measurement, b.reverse = readMeasurement(r), &reverse
+	}
+	return b, r.Err()
+}
+
+// measurement is what a link's receiver has learned from its beacons and probes.
+type measurement struct {
+	// seen is what the sender's clock read when it sent the datagrams that are arriving now. It is
+	// zero until a beacon comes.
+	seen  entry.Time
+	delay time.Duration // zero if unknown
+	// rate is the most bits a second that the link carried, or zero if no limit was found.
+	rate int64
+	// Each is how long ago the figure was measured, or maxAge if it never was.
+	delayAge, rateAge time.Duration
+}
+
+var unmeasured = measurement{delayAge: maxAge, rateAge: maxAge}
+
+func (m measurement) append(dst []byte) []byte {
+	dst = appendAge(appendAge(wire.Int(dst, m.seen), m.delay), m.delayAge)
+	return appendAge(wire.Uint(dst, uint64(m.rate)), m.rateAge)
+}
+
+func readMeasurement(r *wire.Reader) measurement {
+	m := measurement{seen: entry.Time(r.Int()), delay: readAge(r), delayAge: readAge(r)}
+	m.rate, m.rateAge = int64(r.Below(math.MaxInt64)), readAge(r)
+	return m
+}
+
+// appendMeasurements adds the record that follows a report from format 2.
+func (r *report) appendMeasurements(dst []byte) []byte {
+	dst = append(dst, tagMeasurements)
+	for _, h := range r.inbound {
+		dst = h.measurement.append(dst)
+	}
+	return dst
+}
+
+// readMeasurements completes the last of a payload's reports.
+func readMeasurements(r *wire.Reader, reports []*report) {
+	if len(reports) == 0 {
+		r.Fail()
+		return
+	}
+	inbound := reports[len(reports)-1].inbound
+	for i := range inbound {
+		inbound[i].measurement = readMeasurement(r)
+	}
+}
+
+// sendBeacon hands the pacer a beacon, once a round.
+func (s *sender) sendBeacon(now time.Duration) {
+	b := beacon{clock: s.Clock(), pace: s.pace}
+	if now < s.nextBeacon || b.clock == 0 {
+		return
+	}
+	s.nextBeacon = now + s.timing.round - s.timing.tick/2
+	if in := s.in[s.link.To]; in != nil {
+		reverse := in.inboundState(now)
+		b.reverse = &reverse
+	}
+	s.startTrain(&train{shard: b.shard()})
+}
+
+// arrivedBy is the time before which all that we sent had reached the far end, or been lost, when
+// it made a report. The report says so by our own clock, so this depends neither on the link's delay
+// nor on the far end's clock. Only a report with no measurement leaves it to the delay.
+func (s *sender) arrivedBy(far *report, now time.Duration) time.Duration {
+	h, _ := far.inboundState(s.Home)
+	if clock := s.Clock(); h.seen > 0 && h.seen <= clock {
+		return now - clock.Sub(h.seen)
+	}
+	return far.made - s.delay()
+}

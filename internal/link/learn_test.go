@@ -1,0 +1,178 @@
+package link
+
+import (
+	"cmp"
+	"math"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/frame"
+)
+
+// marsLinksState changes what the file says of the channel between earth-1 and Mars. Zero keeps a
+// figure as it is.
+func marsLinksState(delay time.Duration, rate int64) func(*network.Network) {
+	return func(net *network.Network) {
+		for i := range net.Links {
+			if l := &net.Links[i]; l.From == earth1 && l.To == mars || l.From == mars && l.To == earth1 {
+				l.Delay, l.Rate = cmp.Or(delay, l.Delay), cmp.Or(rate, l.Rate)
+			}
+		}
+	}
+}
+
+// marsLinksBecome changes what that channel really does.
+func marsLinksBecome(delay time.Duration, rate int64) func(*world) {
+	return func(w *world) {
+		w.setDelay(delay, earth1, mars)
+		w.setRate(rate, earth1, mars)
+	}
+}
+
+// knows checks an outpost's figures for a link, to within 5 seconds and 6%.
+func (o *outpost) knows(id network.LinkID, delay time.Duration, rate int64) {
+	o.t.Helper()
+	got, _ := o.leader.Status().Network.Link(id)
+	if (got.Delay-delay).Abs() > 5*time.Second || math.Abs(float64(got.Rate)/float64(rate)-1) > 0.06 {
+		o.t.Errorf("at %v, %d takes %v for %v and %d bit/s, want %v and %d", o.now(), o.id, id, got.Delay, got.Rate, delay, rate)
+	}
+}
+
+var outward = network.LinkID{From: earth1, To: earth2}
+
+func TestCatchUpIsAsQuickWithAWrongDelay(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{70 * time.Second, 6 * time.Minute} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			right, wrong := small, small
+			right.file, wrong.atStart = marsLinksState(delay, 0), marsLinksBecome(delay, 0)
+			atMost(t, "catch-up", wrong.run(t).took, scale(right.run(t).took, 1.1))
+		})
+	}
+}
+
+func TestDelayIsLearnedWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(2*time.Minute, 500_000), 2, 1, Options{})
+	near, far := w.outposts[earth1], w.outposts[earth2]
+	far.skew = -3 * time.Hour
+	w.setDelay(5*time.Minute, earth1, earth2)
+	w.run(16 * time.Minute) // a light time to hear of the format, and a round trip
+	near.knows(outward, 5*time.Minute, 500_000)
+
+	near.skew += 24 * time.Hour
+	w.run(2 * time.Minute)
+	near.knows(outward, 5*time.Minute, 500_000)
+	w.run(10 * time.Minute)
+	if age := near.leader.Status().Outposts[0].Age; age < 5*time.Minute-5*time.Second || age > 6*time.Minute {
+		t.Errorf("the far end's report is %v old", age)
+	}
+
+	// Every process restarts in the dark, and the delay changes again.
+	w.setDark(true, earth1, earth2)
+	w.run(7 * time.Minute)
+	for range near.replicas {
+		near.killLeader(failoverGap)
+		w.run(time.Minute)
+	}
+	near.knows(outward, 5*time.Minute, 500_000)
+	w.setDelay(3*time.Minute, earth1, earth2)
+	w.setDark(false, earth1, earth2)
+	w.run(3*time.Minute + 30*time.Second)
+	near.knows(outward, 3*time.Minute, 500_000)
+}
+
+func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
+	t.Parallel()
+	const truth = 4 * time.Minute
+	deliver := func(file time.Duration) time.Duration {
+		w := newWorld(t, pair(file, 250_000), 2, 1, Options{})
+		w.rate = 0
+		w.setDelay(truth, earth1, earth2)
+		w.run(2*truth + time.Minute) // a light time to hear of the format, and one for the first beacon
+		w.grow(earth1, 6e6)
+		w.after(10*time.Minute, func() { w.outposts[earth1].killLeader(failoverGap) })
+		return w.until(2*time.Hour, w.caughtUp())
+	}
+	atMost(t, "delivery", deliver(time.Minute), scale(deliver(truth), 1.05))
+}
+
+func TestRoutesFollowTheLearnedDelay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, nearby(), 1, 1, Options{})
+	w.setDelay(9*time.Minute, earth1, mars) // the way through Ceres takes five and a half
+	w.run(20 * time.Minute)
+	for _, o := range w.outposts {
+		o.knows(network.LinkID{From: mars, To: earth1}, 9*time.Minute, 2e6)
+		if cost := o.leader.routes.cost[mars][earth1]; cost > 6*time.Minute {
+			t.Errorf("%d expects Mars's entries to take %v", o.id, cost)
+		}
+	}
+}
+
+func TestASlowLinkIsFollowedDownAndUp(t *testing.T) {
+	t.Parallel()
+	const rate = 1e6
+	for name, speed := range map[string]float64{"60x": 60, "speed 1": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := pair(time.Minute, rate)
+			net.Speed = speed
+			w := newWorld(t, net, 2, 1, Options{StripeShards: 1024})
+			near, model := w.outposts[earth1], w.model(earth1, earth2)
+			w.run(3 * time.Minute)
+			model.Weather.Rate = rate / 2
+			w.grow(earth1, 1e8)
+			w.run(6 * time.Minute)
+			near.knows(outward, time.Minute, rate/2)
+
+			near.killLeader(failoverGap)
+			w.run(time.Minute)
+			before := model.Counters
+			w.run(15 * time.Minute)
+			near.knows(outward, time.Minute, rate/2)
+			if dropped, sent := model.Counters.Overflow.Bytes-before.Overflow.Bytes, model.Counters.Sent.Bytes-before.Sent.Bytes; dropped > sent/50 {
+				t.Errorf("%d of %d bytes overflowed the link", dropped, sent)
+			}
+
+			model.Weather.Rate = 4 * rate // more than the file allows
+			w.run(20 * time.Minute)
+			near.knows(outward, time.Minute, rate)
+			before = model.Counters
+			w.run(time.Minute)
+			if share := float64(model.Counters.Sent.Bytes-before.Sent.Bytes) * 8 / 60 / rate; share < 0.97 || share > 1.001 {
+				t.Errorf("the link is sent %.3f of the file's rate", share)
+			}
+		})
+	}
+}
+
+func TestALossyLinkIsNotTakenForASlowOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(time.Minute, 1e6), 1, 1, Options{StripeShards: 1024})
+	w.model(earth1, earth2).Weather.Loss = 0.5
+	w.grow(earth1, 1e8)
+	for range 30 {
+		w.run(time.Minute)
+		w.outposts[earth1].knows(outward, time.Minute, 1e6)
+	}
+	if l := w.outbound(earth1, earth2); l.SentProbe < gentleShards*frame.MaxShard || l.Loss < 0.45 {
+		t.Errorf("the link was not probed, or its loss is not known: %+v", l)
+	}
+}
+
+func TestNothingIsMeasuredUntilEveryOutpostReadsFormat2(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(time.Minute, 250_000), 1, 1, Options{})
+	w.format = 1
+	w.setRate(125_000, earth1, earth2)
+	w.grow(earth1, 1e6)
+	w.until(time.Hour, w.caughtUp())
+	near := w.outposts[earth1]
+	h, _ := near.leader.announcer.reports[earth2].inboundState(earth1)
+	if sent, version := w.outbound(earth1, earth2).SentProbe, near.leader.Cursor()[0]; sent > 0 || version != 1 || h.measurement != unmeasured {
+		t.Errorf("sent %d bytes of probes, wrote cursor version %d and heard %+v", sent, version, h.measurement)
+	}
+}
