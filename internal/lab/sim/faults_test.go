@@ -170,4 +170,5 @@ func (w *world) heal() {
 	for _, l := range w.net.Links {
 		w.links[l.ID()].Weather = emulator.Usual(l)
 	}
+	w.keepTo(nil)
 }

@@ -49,7 +49,7 @@ func TestLopsidedNetworks(t *testing.T) {
 		if outposts > 4 {
 			replicas = 1
 		}
-		runStormOn(t, sim, lopsidedNetwork(sim, outposts, replicas), func(s *storm, m *machine) []fault {
+		runStormOn(t, sim, atSpeedOf(seed, lopsidedNetwork(sim, outposts, replicas)), func(s *storm, m *machine) []fault {
 			faults := s.linkFaults(m)
 			if spare := s.net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
 				id := pick(sim, spare...).ID()

@@ -79,9 +79,14 @@ type backup struct {
 
 func runLosses(t *testing.T, seed uint64) check.Outcome {
 	sim := loop.NewSim(seed)
-	w := newWorld(t, sim, smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
+	net := atSpeedOf(seed, smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
 	}))
+	// A recovery takes several round trips, and its limit is in wall time.
+	for i, l := range net.Links {
+		net.Links[i].Delay, net.Links[i].Jitter = paced(net, l.Delay), paced(net, l.Jitter)
+	}
+	w := newWorld(t, sim, net)
 	w.options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
 	s := newLossStorm(w)
 	w.heal()
@@ -109,6 +114,7 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 			}
 			continue
 		}
+		s.sometimes(m, s.contactFaults)
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
 		s.misdating = s.misdating || s.someClockIsWrong()

@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
@@ -82,7 +81,7 @@ func runStorm(t *testing.T, seed uint64, extra func(*storm, *machine) []fault) (
 	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 5), pick(sim, 3, 3, 3, 3, 3, 5), func() time.Duration {
 		return pick(sim, 1300*ms, 20*time.Second, 70*time.Second)
 	})
-	return runStormOn(t, sim, net, extra)
+	return runStormOn(t, sim, atSpeedOf(seed, net), extra)
 }
 
 func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*storm, *machine) []fault) (entry.Hash, time.Duration) {
@@ -96,8 +95,15 @@ func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*s
 		m := pick(sim, w.machines()...)
 		s.strike(m, s.clockFaults(m))
 	}
-	stop := w.load(pick(sim, 10, 10, 100, 100, 500, 3000))
+	rows := pick(sim, 10, 10, 100, 100, 500, 3000)
+	stop := w.load(rows)
 	for range 40 {
+		// Production's timers need longer to notice a fault. The load rests meanwhile, to keep the run cheap.
+		if net.Speed == 1 && w.rand.IntN(10) == 0 {
+			stop()
+			w.sim.Run(w.upTo(15 * time.Second))
+			stop = w.load(rows)
+		}
 		w.sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms)))
 		s.forgive()
 		home := w.anyOutpost()
@@ -108,6 +114,7 @@ func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*s
 		if extra != nil {
 			s.strike(m, extra(s, m))
 		}
+		s.sometimes(m, s.contactFaults)
 		s.strike(m, pick(sim, s.processFaults, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions, s.repairs, s.repairs)(m))
 	}
 	stop()
@@ -120,6 +127,13 @@ func (s *storm) strike(m *machine, faults []fault) {
 		fmt.Printf("at=%v FAULT %v: %s\n", s.sim.Now(), m, f.name)
 	}
 	f.do()
+}
+
+// sometimes adds one of these faults to a round in ten, so that they crowd out no others.
+func (s *storm) sometimes(m *machine, faults func(*machine) []fault) {
+	if s.rand.IntN(10) == 0 {
+		s.strike(m, faults(m))
+	}
 }
 
 // mayHarm reports whether the outpost can do without m's disk.
@@ -270,7 +284,7 @@ func (s *storm) diskErrors(m *machine) []fault {
 }
 
 func (s *storm) clockFaults(m *machine) []fault {
-	offset := pick(s.sim, time.Second, time.Minute, 50*time.Minute, 2*time.Hour, decade) * pick[time.Duration](s.sim, 1, -1)
+	offset := pick(s.sim, time.Second, paced(s.net, time.Minute), paced(s.net, 50*time.Minute), 2*time.Hour, decade) * pick[time.Duration](s.sim, 1, -1)
 	return []fault{
 		{fmt.Sprint("clock off by ", offset), func() { m.clockOffset = offset }},
 		{fmt.Sprint("all clocks off by ", offset), m.everywhere(func(m *machine) { m.clockOffset = offset })},
@@ -278,33 +292,14 @@ func (s *storm) clockFaults(m *machine) []fault {
 	}
 }
 
-func (s *storm) linkFaults(m *machine) []fault {
-	one := s.links[pick(s.sim, s.net.Links...).ID()]
-	flap := func() {
-		for i := range 10 {
-			s.sim.After(time.Duration(i)*70*ms, func() { one.Weather.Dark = i%2 == 0 })
-		}
-	}
-	return []fault{
-		{"blackout", func() { s.blackout(m.home, true) }},
-		{"one link dark", func() { one.Weather.Dark = true }},
-		{"one link flaps", flap},
-		{"bad weather", func() {
-			s.weather(m.home, func(w *emulator.Weather) {
-				w.Loss, w.Burst = pick(s.sim, 0.05, 0.1, 0.3), pick[float64](s.sim, 0, 20)
-				w.Reorder, w.Repeat, w.Corrupt = pick(s.sim, 0, 0.2), pick(s.sim, 0, 0.2), pick(s.sim, 0, 0.05)
-			})
-		}},
-	}
-}
-
 func (s *storm) operatorActions(m *machine) []fault {
 	control := func(c func(now entry.Time) ledger.Control) func() {
 		return func() { m.receive(0, func(r *replica.Replica) { r.ControlAsync(c(r.Now()), func(error) {}) }) }
 	}
-	lead, start, length := s.upTo(3*time.Minute), s.upTo(time.Minute), time.Second+s.upTo(4*time.Minute)
+	minute := paced(s.net, time.Minute)
+	lead, start, length := s.upTo(3*minute), s.upTo(minute), time.Second+s.upTo(4*minute)
 	plan := control(func(now entry.Time) ledger.Control {
-		p := ledger.NewPlan(now.Add(start), length, 20*time.Second, 30*time.Second)
+		p := ledger.NewPlan(now.Add(start), length, minute/3, minute/2)
 		return ledger.Control{Plan: &p}
 	})
 	return []fault{
