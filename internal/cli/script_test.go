@@ -65,6 +65,12 @@ func TestScripts(t *testing.T) {
 				}
 				ts.Setenv(args[0], match[1])
 			},
+			// until PATTERN ARGS... runs meridian again and again, until it prints a match.
+			"until": func(ts *testscript.TestScript, _ bool, args []string) {
+				labtest.Await(scriptT{t, ts}, args[0], func() bool {
+					return ts.Exec(binary, args[1:]...) == nil && regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout"))
+				})
+			},
 			// await PATTERN FILE waits for a command in the background to write a match.
 			"await": func(ts *testscript.TestScript, _ bool, args []string) {
 				labtest.Await(scriptT{t, ts}, args[0], func() bool {
