@@ -5,7 +5,7 @@ figures are mission time from the link simulation (`go test -tags long -timeout 
 one run each: the real link code and the emulator's link model, with stand-in streams at 4.8 bytes
 an entry and outposts that commit in a second. Mars lacks 411 million entries. The floor, light time
 plus those bytes at 2 Mbit/s, is 153.6 minutes. Figures before the last section, and those in
-[lanes](lanes.md), were taken before spare parity was added.
+[lanes](lanes.md), were taken before spare parity was added. [Outages](outages.md) says why most of that spare parity has gone again.
 
 ## Parity against retransmission
 

@@ -34,13 +34,14 @@ const fullConjunction = 483_840_000
 type outcome struct {
 	took, floor time.Duration
 	wireBytes   float64 // for each entry delivered on the busy link
+	overCoded   float64 // wire bytes over coded bytes, until the last entry that was needed had left
 	live        time.Duration
 	livePercent float64
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%.1f min (floor %.1f), %.2f B an entry, live p99 %v on %.1f%% of the bytes",
-		o.took.Minutes(), o.floor.Minutes(), o.wireBytes, o.live, o.livePercent)
+	return fmt.Sprintf("%.1f min (floor %.1f), %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
+		o.took.Minutes(), o.floor.Minutes(), o.wireBytes, o.overCoded, o.live, o.livePercent)
 }
 
 // shrunk is the reference network with its long links scaled down.
@@ -123,7 +124,14 @@ func (c conjunction) run(t testing.TB) outcome {
 		return 0
 	}
 	heldBefore, sentBefore, liveBefore := held(), w.models[busy].Counters.Sent.Bytes, liveSent()
-	o.took = w.until(20*o.floor, w.caughtUp())
+	var sentBy []uint64 // each second
+	caughtUp := w.caughtUp()
+	o.took = w.until(20*o.floor, func() bool {
+		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
+		return caughtUp()
+	})
+	lastLeft := max(len(sentBy)-1-int(light.Seconds()), 0)
+	o.overCoded = float64(sentBy[lastLeft]) / float64(held()-heldBefore) / blockBytes
 	sent := float64(w.models[busy].Counters.Sent.Bytes - sentBefore)
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
 	o.livePercent = 100 * float64(max(liveSent(), liveBefore)-liveBefore) / sent

@@ -12,8 +12,12 @@
 //
 // A payload of records is cut into a stripe of data and parity shards, one to a datagram, with the
 // parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
-// (unpack in receive.go, using package erasure). If a stripe loses too many, the receiver's next
-// report shows the gap, and the sender sends those entries again (plan.go).
+// (unpack in receive.go, using package erasure).
+//
+// An outage takes whole stripes. A link with room sends parity across the stripes in flight
+// (cover.go), from which the far end rebuilds them (row.go). When the opposite link shows an outage,
+// what was sent into it goes again at once, and later stripes are fitted between outages
+// (outage.go). Whatever is still lost shows as a gap in a report, and is sent again (plan.go).
 //
 // Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
 // paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in

@@ -115,6 +115,9 @@ func (l *Links) solveRows(rows []row) (pieces []block.Piece) {
 			pieces = append(pieces, p)
 		}
 	}
+	if len(pieces) > 0 {
+		l.warn("rebuilt blocks that an outage had taken", "blocks", len(pieces))
+	}
 	return pieces
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -50,7 +51,7 @@ func TestARowGivesBackTheOneBlockThatAStoreLacks(t *testing.T) {
 	}
 	rows := must(readPayload(must(newRow(near.View(), ids)).append(nil), 2, 0)).rows
 
-	l := &Links{in: make([]*receiver, 2), inbox: newInbox(2, 1<<20)}
+	l := newWorld(t, network.Scaled(2, 1), 1, 1, Options{}).outposts[1].leader
 	solve := func() []block.Piece {
 		l.Ledger = &fixedLedger{Streams: far.View()}
 		return l.solveRows(rows)
