@@ -61,7 +61,7 @@ func (s *sender) feedBacklog(now time.Duration, round bool) {
 	limit := s.stripeShards(now)
 	// Even when stripes are small, the queue must last until the next tick, which may come late.
 	low := s.airtime(int(s.paced.waiting.Load())) <= max(s.airtime(limit/2), 3*s.timing.tick)
-	if s.job != nil || !low || now < s.restTill || !s.busy && !s.planDue {
+	if s.belief.gap || s.job != nil || !low || now < s.restTill || !s.busy && !s.planDue {
 		return
 	}
 	s.planDue = false
@@ -140,5 +140,6 @@ func (s *sender) stripeShards(now time.Duration) int {
 		n = min(n, shortStripe)
 	}
 	n = min(s.fitBetweenOutages(now, n), n>>(s.failures/failuresToHalve))
+	n = min(n, s.shardsLeft(now))
 	return 1 << (bits.Len(uint(max(n, 4))) - 1)
 }

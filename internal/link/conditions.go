@@ -12,8 +12,11 @@ type conditions struct {
 	rate  int64 // bits a second
 }
 
-// stated is what the network file says of a link.
-func (l *Links) stated(link network.Link, _ time.Duration) conditions {
+// stated is what the contact plan says of a link, or else the network file.
+func (l *Links) stated(link network.Link, now time.Duration) conditions {
+	if c, ok := l.schedule.contact(link, now); ok {
+		return conditions{delay: c.Delay, rate: c.Rate}
+	}
 	return conditions{delay: link.Delay, rate: link.Rate}
 }
 
@@ -24,10 +27,13 @@ func (l *Links) conditions(link network.Link, now time.Duration) conditions {
 	if k == nil {
 		return c
 	}
-	if k.delay > 0 && (k.delay-c.delay).Abs() > link.Jitter+l.timing.edge {
+	// A measurement made during a different kind of contact says nothing about this one.
+	ofDelay, ofRate := l.stated(link, k.delayAt-k.delay), l.stated(link, k.rateAt-c.delay)
+	tolerance := link.Jitter + l.timing.edge
+	if k.delay > 0 && (k.delay-c.delay).Abs() > tolerance && (ofDelay.delay-c.delay).Abs() <= tolerance {
 		c.delay = k.delay
 	}
-	if k.rate > 0 && float64(k.rate) < nearlyAll*float64(l.ceiling(link, now)) {
+	if k.rate > 0 && ofRate.rate == c.rate && float64(k.rate) < nearlyAll*float64(l.ceiling(link, now)) {
 		c.rate = max(k.rate, c.rate/slowest, 1)
 	}
 	return c

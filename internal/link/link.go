@@ -71,6 +71,7 @@ type Links struct {
 	out         []*sender
 	announcer   *announcer
 	routes      *routes
+	schedule    schedule // as of the last tick
 	learned     map[network.LinkID]*learned
 	live        liveSource
 	streams     Streams // as of the last call of refreshHeld

@@ -94,6 +94,9 @@ type liveLane struct {
 }
 
 func (s *sender) offerLive(p block.Piece) {
+	if s.belief.gap {
+		return
+	}
 	switch s.routes.role(s.index, p.Stream) {
 	case unneeded:
 		return
@@ -126,6 +129,11 @@ func (s *sender) flushLive(now time.Duration) {
 	case s.long() || !s.belief.lit:
 		period = s.timing.report
 	}
+	if s.belief.gap {
+		s.sendGapProbe(now)
+		return
+	}
+	period = min(period, max(s.passLeft(now)/2, s.timing.tick)) // the last entries must leave before the pass ends
 	s.nextFlush = now + period - s.timing.tick/2
 
 	payload, f := s.takeLive()

@@ -97,6 +97,20 @@ func (p *pacer) clear(o *pacedLink) {
 	})
 }
 
+// cancel drops a link's queued stripes, and tells their senders that they are gone.
+func (p *pacer) cancel(o *pacedLink) {
+	p.loop.Post(func() {
+		now := p.links.now()
+		for _, st := range slices.Concat(o.lanes[:]...) {
+			if st.lane == frame.Backlog {
+				o.waiting.Add(int64(st.next - st.shards()))
+			}
+			p.links.control.Post(func() { st.sent(now, now) })
+		}
+		o.lanes = [2][]*stripe{}
+	})
+}
+
 func (p *pacer) run() {
 	l := p.links
 	if l.stopped.Load() {

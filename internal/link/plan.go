@@ -121,7 +121,7 @@ func (s *sender) takesNewEnd(stream entry.Outpost) bool {
 	for i, other := range s.Network.Links {
 		b := s.routes.beliefs[i]
 		mayBeLit := b.lit || !s.belief.lit || b.asOf < s.belief.since+s.timing.slack
-		if i == s.index || !mayBeLit {
+		if i == s.index || !mayBeLit || b.gap {
 			continue
 		}
 		// A rival is another outpost that has the backlog and sends to the same far end.

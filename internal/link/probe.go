@@ -69,7 +69,7 @@ func (s *sender) feedProbeLane(now time.Duration) {
 	}
 	switch {
 	case s.format < measuringFormat || s.training:
-	case s.probeDue(now):
+	case !s.belief.gap && s.probeDue(now):
 		s.sendProbe(now)
 	default:
 		s.sendBeacon(now)

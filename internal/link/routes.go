@@ -14,7 +14,11 @@ import (
 type belief struct {
 	lit         bool
 	since, asOf time.Duration
+	gap         bool // it is not lit, and the contact plan says so too
 }
+
+// outage reports whether the link is dark for no planned reason.
+func (b belief) outage() bool { return !b.lit && !b.gap }
 
 // lastObserved is a link's state as its receiver last saw it.
 func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok bool) {
@@ -32,15 +36,27 @@ func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok
 	return belief{lit: h.lit, since: at - h.lasted, asOf: at}, ok
 }
 
-// believe decides whether a link is lit. A sender learns the state of the opposite link a whole
-// light time sooner than that of its own, and the two nearly always change together. So the
-// opposite link decides, until the far end's report shows that this link differs.
+// believe decides whether a link is lit. It is taken to follow the contact plan unless there is
+// evidence against that.
 func (l *Links) believe(id network.LinkID, now time.Duration) belief {
-	own, haveOwn := l.lastObserved(id, now)
-	opposite, haveOpposite := l.lastObserved(network.LinkID{From: id.To, To: id.From}, now)
+	gap := l.schedule.gap(id, now)
+	b := l.weighEvidence(id, gap, now)
+	if gap && !b.lit {
+		return belief{gap: true, since: now, asOf: now}
+	}
+	return b
+}
+
+// weighEvidence chooses between what is known of a link and of its opposite. A sender learns the
+// state of the opposite link a whole light time sooner than that of its own, and the two nearly
+// always change together. So the opposite link decides, until the far end's report shows that this
+// link differs.
+func (l *Links) weighEvidence(id network.LinkID, gap bool, now time.Duration) belief {
+	own, haveOwn := l.evidence(id, gap, now)
+	opposite, haveOpposite := l.evidence(network.LinkID{From: id.To, To: id.From}, gap, now)
 	switch {
 	case !haveOpposite && !haveOwn:
-		return belief{lit: true}
+		return belief{lit: !gap}
 	case !haveOwn:
 		return opposite
 	case !haveOpposite || own.asOf >= opposite.asOf:

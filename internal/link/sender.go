@@ -25,6 +25,7 @@ type sender struct {
 	current conditions // as of the last tick
 	pace    int64      // bits a second: the current rate, within Options.WallRate
 	outages
+	resting bool // in a planned gap
 	leaderState
 }
 
@@ -42,6 +43,7 @@ type flight struct {
 	lane       frame.Lane
 	start, end time.Duration // both are pending until the last shard has left
 	entries    []spans.Set   // by stream
+	unplanned  bool          // it was launched in a planned gap
 	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
 	covered    int           // how many of outageLengths its entries have been guarded against
 	pace       int64         // the sender's when it was launched
@@ -109,13 +111,17 @@ func (s *sender) airtime(shards int) time.Duration {
 // over. It reports whether the link has gone dark or come back.
 func (s *sender) observe(now time.Duration) (changed bool) {
 	was := s.belief
-	if b := s.weighOpposite(s.believe(s.link.ID(), now), now); !s.awaitsBeacon(b, now) {
+	if b := s.believe(s.link.ID(), now); b.gap {
+		s.belief = b
+	} else if b = s.weighOpposite(b, now); !s.awaitsBeacon(b, now) {
 		s.belief = b
 	}
-	if changed = was.lit != s.belief.lit; changed {
-		s.noteChange(now)
+	if changed = was.outage() != s.belief.outage(); changed {
+		if !was.gap && !s.belief.gap {
+			s.noteChange(now)
+		}
 		if s.leading {
-			s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", !s.belief.lit)
+			s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", s.belief.outage())
 		}
 	}
 	// Whatever was sent while the link was dark is lost, which we learn a light time later and
@@ -123,7 +129,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	// oldest backlog, and whenever the link returns, that backlog is already on its way.
 	dark := s.belief
 	if s.belief.lit {
-		dark = belief{lit: was.lit, since: was.since, asOf: s.belief.since}
+		dark = belief{lit: was.lit, gap: was.gap, since: was.since, asOf: s.belief.since}
 	}
 	dark.asOf -= s.doubt()
 	edge := s.outageEdge(now)
@@ -136,7 +142,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 			s.checkDelivery(f)
 			return true
 		}
-		return !dark.lit && f.end > dark.since-edge && f.start < dark.asOf+edge
+		return dark.outage() && f.end > dark.since-edge && f.start < dark.asOf+edge
 	})
 	return changed
 }
@@ -173,6 +179,7 @@ func (s *sender) checkDelivery(f *flight) {
 func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
 		f.start, f.end, f.pace = pending, pending, s.pace
+		f.unplanned = s.schedule.gap(s.link.ID(), s.now())
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
 	st.sent = func(start, end time.Duration) {
@@ -188,8 +195,16 @@ func (s *sender) launch(st *stripe, f *flight, done func()) {
 func (s *sender) inFlight(stream entry.Outpost, lane frame.Lane) spans.Set {
 	var ranges []entry.Range
 	for _, f := range s.flights {
-		if f.lane == lane {
-			ranges = append(ranges, f.entries[stream]...)
+		if f.lane != lane {
+			continue
+		}
+		for _, r := range f.entries[stream] {
+			// Most flights carry on from the last, and joining them here saves sorting thousands.
+			if n := len(ranges); n > 0 && ranges[n-1].Last+1 == r.First {
+				ranges[n-1].Last = r.Last
+			} else {
+				ranges = append(ranges, r)
+			}
 		}
 	}
 	return spans.Of(ranges...)

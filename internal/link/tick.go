@@ -58,6 +58,7 @@ func (l *Links) tick() {
 	l.committed.observe(h.Cursor, now)
 	l.followNames(h)
 	l.followContacts(h, now)
+	l.schedule = newSchedule(h.Contacts, l.Clock(), now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {
 		l.resume(h, now)
@@ -71,6 +72,7 @@ func (l *Links) tick() {
 	changed := false
 	for _, s := range l.out {
 		changed = s.observe(now) || changed
+		changed = s.keepToPlan(now) || changed
 	}
 	round := now >= l.nextRound
 	if round {

@@ -22,6 +22,8 @@ const (
 	blockBytes    = 4.8 // an entry in a whole block
 	plainBytes    = 8.0 // and in a shorter piece
 	commitLatency = time.Second
+	// clockOrigin is what the outposts' clocks read at the start.
+	clockOrigin entry.Time = 1e18
 )
 
 var shares = []float64{0.35, 0.30, 0.15, 0.15, 0.05}
@@ -143,7 +145,7 @@ func (o *outpost) start() *replica {
 	p := o.sim.NewProcess()
 	return &replica{process: p, slot: len(o.replicas), Links: Start(Config{
 		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Entrance: readEntrance, Options: o.options,
-		Clock:   func() entry.Time { return entry.Time(1e18).Add(o.now() + o.skew) },
+		Clock:   func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
 		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return o.format },
