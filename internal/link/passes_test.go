@@ -136,6 +136,17 @@ func TestPasses(t *testing.T) {
 	}
 }
 
+// Mars's entries wait at Luna for a pass to Earth, and Earth's for one to Mars, although the direct
+// link is shorter and has a pass later on. No report can come back in time to ask for them.
+func TestRelayBetweenPassesThatNeverMeet(t *testing.T) {
+	t.Parallel()
+	plan := slices.Concat(
+		every(60, pass(mars, luna, 5, 10), pass(luna, earth1, 20, 25), pass(earth1, luna, 30, 35), pass(luna, mars, 45, 50)),
+		twoWay(earth1, mars, 230, 240), twoWay(earth2, luna, 230, 240))
+	w, ideal := passWorld(t, plan, plan, earth1, luna)
+	checkExcess(t, w.recordFinality(100*time.Minute, 2*time.Hour).beyond(ideal), 0.95, soon)
+}
+
 func TestWhatLeftBeforeAGapIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	plan := every(60, twoWay(earth1, mars, 0, 15))

@@ -92,7 +92,11 @@ func (s *sender) due(stream entry.Outpost) spans.Set {
 	if home := s.announcer.reports[stream]; home != nil && home.recovering {
 		return held // it flows towards its home now, so the quickest paths from there say nothing
 	}
-	length, known := s.announcer.lengthAt(stream, far.made-far.lag-s.routes.cost[stream][s.link.To]%darkCost-s.timing.slack)
+	shown := far.made - far.lag - s.routes.cost[stream][s.link.To]%darkCost - s.timing.slack
+	if s.routes.timed != nil {
+		shown = s.routes.timed[s.index].reported[stream]
+	}
+	length, known := s.announcer.lengthAt(stream, shown)
 	if !known {
 		return held
 	}

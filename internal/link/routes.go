@@ -78,7 +78,8 @@ type routes struct {
 	beliefs []belief        // by index in links
 	delays  []time.Duration // likewise, as well as they are known
 	cost    distances
-	light   distances // if all links were lit
+	light   distances    // if all links were lit
+	timed   []timedRoute // by index in links, or nil with no contact plan
 }
 
 type distances [][]time.Duration
@@ -89,7 +90,7 @@ func (l *Links) newRoutes(now time.Duration) *routes {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
 		r.delays = append(r.delays, l.conditions(link, now).delay)
 	}
-	r.cost = r.shortest(len(l.in), r.linkCost)
+	r.cost, r.timed = r.shortest(len(l.in), r.linkCost), l.timedRoutes(r, now)
 	if l.routes != nil {
 		r.light = l.routes.light
 	} else {
@@ -139,6 +140,18 @@ const (
 )
 
 func (r *routes) role(link int, origin entry.Outpost) role {
+	switch {
+	case r.timed == nil:
+		return r.steadyRole(link, origin)
+	case r.timed[link].freshest[origin]:
+		return quickest
+	default:
+		return min(r.steadyRole(link, origin), standby)
+	}
+}
+
+// steadyRole is a link's role if every link stays as it is now.
+func (r *routes) steadyRole(link int, origin entry.Outpost) role {
 	to, cost := r.links[link].To, r.cost[origin]
 	// A neighbour whose own quickest path goes through the far end has nothing new to bring it.
 	useful := func(from entry.Outpost) bool { return cost[to]+r.cost[to][from] > cost[from] }
