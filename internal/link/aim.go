@@ -62,7 +62,16 @@ func (s *sender) destinations(inTouch bool) []network.Destination {
 	}
 }
 
-// reportDirectly tells the far end that our own receiver is down, by a report that goes straight to its
+// widenAim sends a live stripe to every replica if only the leader would get it, and a long link has
+// room. Otherwise the death of that one machine would stop finality for a round trip.
+func (s *sender) widenAim(st *stripe) {
+	toReceiver := (*s.paced.to.Load())[0] == network.ToReceiver
+	if !toReceiver && st.lane == frame.Live && s.long() && !s.busy && s.airtime(st.shards()*len(s.everyReplica)) <= s.timing.tick {
+		st.to = s.everyReplica
+	}
+}
+
+// reportDirectly tells the far end that our own receiver is down, by a report sent straight to its
 // replicas. Two outposts whose receivers had both died could otherwise never tell each other so.
 func (s *sender) reportDirectly(now time.Duration) {
 	own := s.announcer.reports[s.Home]

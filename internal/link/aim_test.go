@@ -126,6 +126,19 @@ func TestAReceiverLosesNothingInFlightWhenAReplicaDies(t *testing.T) {
 	}
 }
 
+func TestWithoutAReceiverLiveEntriesOutlastTheFarLeader(t *testing.T) {
+	t.Parallel()
+	const delay = 3 * time.Minute
+	w := production(t, 2, delay, false, nil)
+	w.run(3 * delay)
+	w.watch()
+	w.outposts[earth2].loseReplica(0)
+	w.run(4 * delay)
+	if late := w.finalityLateness(); late > 15*time.Second {
+		t.Errorf("entries were up to %v late", late)
+	}
+}
+
 func TestDatagramsFitTheMTU(t *testing.T) {
 	t.Parallel()
 	for _, mtu := range []int{576, 1281, 9000} {

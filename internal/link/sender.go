@@ -188,6 +188,7 @@ func (s *sender) launch(st *stripe, f *flight, done func()) {
 		}
 		done()
 	}
+	s.widenAim(st)
 	s.pacer.enqueue(s.paced, st)
 }
 
