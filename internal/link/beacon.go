@@ -101,11 +101,12 @@ func (s *sender) sendBeacon(now time.Duration) {
 
 // arrivedBy is the time before which all that we sent had reached the far end, or been lost, when
 // it made a report. The report says so by our own clock, so this depends neither on the link's delay
-// nor on the far end's clock. Only a report with no measurement leaves it to the delay.
+// nor on the far end's clock. A far end that hears nothing can't know whether the delay has
+// changed, so then it is left to what we know of the delay.
 func (s *sender) arrivedBy(far *report, now time.Duration) time.Duration {
 	h, _ := far.inboundState(s.Home)
-	if clock := s.Clock(); h.seen > 0 && h.seen <= clock {
+	if clock := s.Clock(); h.lit && h.seen > 0 && h.seen <= clock {
 		return now - clock.Sub(h.seen)
 	}
-	return far.made - s.delay()
+	return far.made - s.delay() - s.doubt()
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/base/wire"
 )
 
 const (
@@ -135,47 +134,4 @@ func (s *sender) awaitsBeacon(b belief, now time.Duration) bool {
 	}
 	h := in.inboundState(now)
 	return s.belief.asOf-s.belief.since > darkBeforeProbing && h.lit && h.seen == 0 && h.lasted < s.timing.slack
-}
-
-// linkMemory is what a cursor keeps of a link's measurements. Followers measure too, so it is needed
-// only by a process that has started since the far end was last heard.
-type linkMemory struct {
-	learned
-	skew     time.Duration
-	skewSeen bool
-}
-
-func (s *sender) remember() linkMemory {
-	m := linkMemory{learned: *s.learnedOf(s.link.ID())}
-	if in := s.in[s.link.To]; in != nil {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		m.skew, m.skewSeen = in.skew, in.skewSeen
-	}
-	return m
-}
-
-func (s *sender) recall(m linkMemory, now time.Duration) {
-	s.learnFrom(s.link, m.asMeasurement(now), now)
-	if in := s.in[s.link.To]; in != nil {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		if !in.skewSeen {
-			in.skew, in.skewSeen = m.skew, m.skewSeen
-		}
-	}
-}
-
-func (k learned) asMeasurement(now time.Duration) measurement {
-	return measurement{delay: k.delay, delayAge: now - k.delayAt, rate: k.rate, rateAge: now - k.rateAt}
-}
-
-func (m linkMemory) append(dst []byte, now time.Duration) []byte {
-	return wire.Bool(wire.Int(m.asMeasurement(now).append(dst), m.skew), m.skewSeen)
-}
-
-func readLinkMemory(r *wire.Reader, written time.Duration) linkMemory {
-	m := readMeasurement(r)
-	k := learned{delay: m.delay, delayAt: written - m.delayAge, rate: m.rate, rateAt: written - m.rateAge}
-	return linkMemory{learned: k, skew: time.Duration(r.Int()), skewSeen: r.Bool()}
 }

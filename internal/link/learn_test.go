@@ -43,12 +43,12 @@ var outward = network.LinkID{From: earth1, To: earth2}
 
 func TestCatchUpIsAsQuickWithAWrongDelay(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{70 * time.Second, 6 * time.Minute} {
+	for _, delay := range []time.Duration{70 * time.Second, 7 * time.Minute} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
 			right, wrong := small, small
-			right.file, wrong.atStart = marsLinksState(delay, 0), marsLinksBecome(delay, 0)
-			atMost(t, "catch-up", wrong.run(t).took, scale(right.run(t).took, 1.1))
+			right.file, wrong.inBlackout = marsLinksState(delay, 0), marsLinksBecome(delay, 0)
+			atMost(t, "catch-up", wrong.run(t).took, scale(right.run(t).took, 1.05))
 		})
 	}
 }
