@@ -30,6 +30,12 @@
 // (probe.go), receivers measure from them (gauge.go), and reports spread the results (learn.go).
 // conditions.go gives the best that is known. A wrong measurement costs only time.
 //
+// # How a contact plan is followed
+//
+// The plan gives each link's passes and gaps (schedule.go). A link rests in a gap, unless it is found
+// to be lit (passes.go), and routes count the waits at relays (relays.go). A wrong plan costs only
+// time.
+//
 // # What the caller must do
 //
 // Every replica runs a Links and hears every datagram, but only the leader sends. The caller must:

@@ -119,10 +119,11 @@ func TestPasses(t *testing.T) {
 		plan     []contacts.Contact
 		stations []entry.Outpost
 	}{
-		"a rate that changes":       {plan: append(faster, regular...)},
-		"one way at a time":         {plan: every(40, pass(earth1, mars, 0, 10), pass(mars, earth1, 20, 30))},
-		"shorter than a light time": {plan: every(10, twoWay(earth1, mars, 0, 1))},
-		"two stations in turn":      {plan: every(50, twoWay(earth1, mars, 0, 15), twoWay(earth2, mars, 15, 30)), stations: []entry.Outpost{earth2}},
+		"a rate that changes":        {plan: append(faster, regular...)},
+		"a detour that is always up": {plan: regular, stations: []entry.Outpost{luna}},
+		"one way at a time":          {plan: every(40, pass(earth1, mars, 0, 10), pass(mars, earth1, 20, 30))},
+		"shorter than a light time":  {plan: every(10, twoWay(earth1, mars, 0, 1))},
+		"two stations in turn":       {plan: every(50, twoWay(earth1, mars, 0, 15), twoWay(earth2, mars, 15, 30)), stations: []entry.Outpost{earth2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -178,4 +179,17 @@ func TestBacklogFitsIntoShortPasses(t *testing.T) {
 	w.run(20 * time.Second)
 	least := hop + scale(2*time.Minute, entries/carried)
 	atMost(t, "catch-up", w.until(time.Hour, w.caughtUp()), scale(least, 1.5))
+}
+
+func TestLeadersChangeInGapsAndPasses(t *testing.T) {
+	t.Parallel()
+	plan := every(30, twoWay(earth1, mars, 0, 10))
+	w, ideal := passWorld(t, plan, plan, earth1)
+	for _, at := range []time.Duration{20 * time.Minute, 35 * time.Minute} {
+		w.after(at, func() {
+			w.outposts[earth1].killLeader(failoverGap)
+			w.outposts[mars].killLeader(failoverGap)
+		})
+	}
+	checkExcess(t, w.recordFinality(50*time.Minute, time.Hour).beyond(ideal), 0.95, soon)
 }
