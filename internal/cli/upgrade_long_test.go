@@ -149,13 +149,15 @@ func (u *upgrade) requireHash(position uint64, hash string) {
 	}
 }
 
-func (u *upgrade) restoreMars(run func(line string)) {
+func (u *upgrade) restoreMars(run func(line string), flags ...string) {
 	u.loseDisks("mars/1", "mars/2", "mars/3")
-	run("backup restore monday --replica mars/1 --yes")
+	run("backup restore monday --replica mars/1 --yes " + strings.Join(flags, " "))
 	run("fault restart mars")
 }
 
-func (u *upgrade) restoreMarsAsInstalled() { u.restoreMars(func(line string) { u.runInstalled(line) }) }
+func (u *upgrade) restoreMarsAsInstalled(flags ...string) {
+	u.restoreMars(func(line string) { u.runInstalled(line) }, flags...)
+}
 
 // payOnceRecovered waits until Mars takes a new payment.
 func (u *upgrade) payOnceRecovered(key string) {
@@ -232,7 +234,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 		}
 	}
 
-	u.restoreMarsAsInstalled()
+	u.restoreMarsAsInstalled("--keep-tokens")
 	u.payOnceRecovered("restored")
 	u.awaitHealth(u.entries)
 	intact()
