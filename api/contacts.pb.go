@@ -30,7 +30,9 @@ type LoadContactsRequest struct {
 	// The outpost of each node in the file. A node that has an outpost's name needs no entry.
 	Map map[string]string `protobuf:"bytes,2,rep,name=map,proto3" json:"map,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The time that the file's relative times count from. The outpost's clock by default.
-	Start         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Start *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// If set, the plan also drives leads and promises.
+	Favor         *Favor `protobuf:"bytes,4,opt,name=favor,proto3" json:"favor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,77 @@ func (x *LoadContactsRequest) GetStart() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *LoadContactsRequest) GetFavor() *Favor {
+	if x != nil {
+		return x.Favor
+	}
+	return nil
+}
+
+// Favor keeps one outpost finalizing through the others' planned gaps. Each of them leads by its delay to
+// that outpost, and promises to stamp nothing until its next contact. Their own payments wait for that.
+type Favor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outpost string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	// How long before a gap its promise is made: from 10 s to 24 h, and 10 min by default.
+	Notice *durationpb.Duration `protobuf:"bytes,2,opt,name=notice,proto3" json:"notice,omitempty"`
+	// How far the promise reaches into the next contact, besides the time for a backlog: at most 24 h, and 15 min by default.
+	Drain         *durationpb.Duration `protobuf:"bytes,3,opt,name=drain,proto3" json:"drain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Favor) Reset() {
+	*x = Favor{}
+	mi := &file_meridian_v1_contacts_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Favor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Favor) ProtoMessage() {}
+
+func (x *Favor) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_contacts_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Favor.ProtoReflect.Descriptor instead.
+func (*Favor) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Favor) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *Favor) GetNotice() *durationpb.Duration {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *Favor) GetDrain() *durationpb.Duration {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
 type LoadContactsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The plan that the outpost now has, without its list of contacts.
@@ -98,7 +171,7 @@ type LoadContactsResponse struct {
 
 func (x *LoadContactsResponse) Reset() {
 	*x = LoadContactsResponse{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[1]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +183,7 @@ func (x *LoadContactsResponse) String() string {
 func (*LoadContactsResponse) ProtoMessage() {}
 
 func (x *LoadContactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[1]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +196,7 @@ func (x *LoadContactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadContactsResponse.ProtoReflect.Descriptor instead.
 func (*LoadContactsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{1}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LoadContactsResponse) GetPlan() *ContactPlan {
@@ -148,7 +221,7 @@ type ClearContactsRequest struct {
 
 func (x *ClearContactsRequest) Reset() {
 	*x = ClearContactsRequest{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[2]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +233,7 @@ func (x *ClearContactsRequest) String() string {
 func (*ClearContactsRequest) ProtoMessage() {}
 
 func (x *ClearContactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[2]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +246,7 @@ func (x *ClearContactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearContactsRequest.ProtoReflect.Descriptor instead.
 func (*ClearContactsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{3}
 }
 
 type GetContactsRequest struct {
@@ -186,7 +259,7 @@ type GetContactsRequest struct {
 
 func (x *GetContactsRequest) Reset() {
 	*x = GetContactsRequest{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +271,7 @@ func (x *GetContactsRequest) String() string {
 func (*GetContactsRequest) ProtoMessage() {}
 
 func (x *GetContactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +284,7 @@ func (x *GetContactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContactsRequest.ProtoReflect.Descriptor instead.
 func (*GetContactsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetContactsRequest) GetUpcoming() uint32 {
@@ -237,14 +310,16 @@ type ContactPlan struct {
 	// The outposts whose last reports show another plan, or that have not been heard.
 	Unconfirmed []string `protobuf:"bytes,7,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The outpost's clock now.
-	Clock         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Unset if it was loaded without one.
+	Favor         *Favor `protobuf:"bytes,20,opt,name=favor,proto3" json:"favor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContactPlan) Reset() {
 	*x = ContactPlan{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +331,7 @@ func (x *ContactPlan) String() string {
 func (*ContactPlan) ProtoMessage() {}
 
 func (x *ContactPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +344,7 @@ func (x *ContactPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactPlan.ProtoReflect.Descriptor instead.
 func (*ContactPlan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ContactPlan) GetLoadedAt() *timestamppb.Timestamp {
@@ -328,6 +403,13 @@ func (x *ContactPlan) GetClock() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ContactPlan) GetFavor() *Favor {
+	if x != nil {
+		return x.Favor
+	}
+	return nil
+}
+
 type PlannedLink struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -343,7 +425,7 @@ type PlannedLink struct {
 
 func (x *PlannedLink) Reset() {
 	*x = PlannedLink{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +437,7 @@ func (x *PlannedLink) String() string {
 func (*PlannedLink) ProtoMessage() {}
 
 func (x *PlannedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +450,7 @@ func (x *PlannedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedLink.ProtoReflect.Descriptor instead.
 func (*PlannedLink) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlannedLink) GetFrom() string {
@@ -423,7 +505,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +517,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +530,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Contact) GetFrom() string {
@@ -497,20 +579,25 @@ var File_meridian_v1_contacts_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x01\n" +
+	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfa\x01\n" +
 	"\x13LoadContactsRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12;\n" +
 	"\x03map\x18\x02 \x03(\v2).meridian.v1.LoadContactsRequest.MapEntryR\x03map\x120\n" +
-	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x1a6\n" +
+	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12(\n" +
+	"\x05favor\x18\x04 \x01(\v2\x12.meridian.v1.FavorR\x05favor\x1a6\n" +
 	"\bMapEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Z\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05Favor\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x121\n" +
+	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12/\n" +
+	"\x05drain\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"Z\n" +
 	"\x14LoadContactsResponse\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.meridian.v1.ContactPlanR\x04plan\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\tR\x05notes\"\x16\n" +
 	"\x14ClearContactsRequest\"0\n" +
 	"\x12GetContactsRequest\x12\x1a\n" +
-	"\bupcoming\x18\x01 \x01(\rR\bupcoming\"\xf9\x02\n" +
+	"\bupcoming\x18\x01 \x01(\rR\bupcoming\"\xa3\x03\n" +
 	"\vContactPlan\x127\n" +
 	"\tloaded_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bloadedAt\x12\x1b\n" +
 	"\tloaded_by\x18\x02 \x01(\tR\bloadedBy\x120\n" +
@@ -519,7 +606,8 @@ const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\x05links\x18\x05 \x03(\v2\x18.meridian.v1.PlannedLinkR\x05links\x120\n" +
 	"\bcontacts\x18\x06 \x03(\v2\x14.meridian.v1.ContactR\bcontacts\x12 \n" +
 	"\vunconfirmed\x18\a \x03(\tR\vunconfirmed\x120\n" +
-	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\"\x8f\x01\n" +
+	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12(\n" +
+	"\x05favor\x18\x14 \x01(\v2\x12.meridian.v1.FavorR\x05favor\"\x8f\x01\n" +
 	"\vPlannedLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
@@ -546,38 +634,43 @@ func file_meridian_v1_contacts_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_contacts_proto_rawDescData
 }
 
-var file_meridian_v1_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_meridian_v1_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_meridian_v1_contacts_proto_goTypes = []any{
 	(*LoadContactsRequest)(nil),   // 0: meridian.v1.LoadContactsRequest
-	(*LoadContactsResponse)(nil),  // 1: meridian.v1.LoadContactsResponse
-	(*ClearContactsRequest)(nil),  // 2: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),    // 3: meridian.v1.GetContactsRequest
-	(*ContactPlan)(nil),           // 4: meridian.v1.ContactPlan
-	(*PlannedLink)(nil),           // 5: meridian.v1.PlannedLink
-	(*Contact)(nil),               // 6: meridian.v1.Contact
-	nil,                           // 7: meridian.v1.LoadContactsRequest.MapEntry
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*Favor)(nil),                 // 1: meridian.v1.Favor
+	(*LoadContactsResponse)(nil),  // 2: meridian.v1.LoadContactsResponse
+	(*ClearContactsRequest)(nil),  // 3: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),    // 4: meridian.v1.GetContactsRequest
+	(*ContactPlan)(nil),           // 5: meridian.v1.ContactPlan
+	(*PlannedLink)(nil),           // 6: meridian.v1.PlannedLink
+	(*Contact)(nil),               // 7: meridian.v1.Contact
+	nil,                           // 8: meridian.v1.LoadContactsRequest.MapEntry
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
 }
 var file_meridian_v1_contacts_proto_depIdxs = []int32{
-	7,  // 0: meridian.v1.LoadContactsRequest.map:type_name -> meridian.v1.LoadContactsRequest.MapEntry
-	8,  // 1: meridian.v1.LoadContactsRequest.start:type_name -> google.protobuf.Timestamp
-	4,  // 2: meridian.v1.LoadContactsResponse.plan:type_name -> meridian.v1.ContactPlan
-	8,  // 3: meridian.v1.ContactPlan.loaded_at:type_name -> google.protobuf.Timestamp
-	8,  // 4: meridian.v1.ContactPlan.start:type_name -> google.protobuf.Timestamp
-	8,  // 5: meridian.v1.ContactPlan.end:type_name -> google.protobuf.Timestamp
-	5,  // 6: meridian.v1.ContactPlan.links:type_name -> meridian.v1.PlannedLink
-	6,  // 7: meridian.v1.ContactPlan.contacts:type_name -> meridian.v1.Contact
-	8,  // 8: meridian.v1.ContactPlan.clock:type_name -> google.protobuf.Timestamp
-	6,  // 9: meridian.v1.PlannedLink.next:type_name -> meridian.v1.Contact
-	8,  // 10: meridian.v1.Contact.start:type_name -> google.protobuf.Timestamp
-	8,  // 11: meridian.v1.Contact.end:type_name -> google.protobuf.Timestamp
-	9,  // 12: meridian.v1.Contact.delay:type_name -> google.protobuf.Duration
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: meridian.v1.LoadContactsRequest.map:type_name -> meridian.v1.LoadContactsRequest.MapEntry
+	9,  // 1: meridian.v1.LoadContactsRequest.start:type_name -> google.protobuf.Timestamp
+	1,  // 2: meridian.v1.LoadContactsRequest.favor:type_name -> meridian.v1.Favor
+	10, // 3: meridian.v1.Favor.notice:type_name -> google.protobuf.Duration
+	10, // 4: meridian.v1.Favor.drain:type_name -> google.protobuf.Duration
+	5,  // 5: meridian.v1.LoadContactsResponse.plan:type_name -> meridian.v1.ContactPlan
+	9,  // 6: meridian.v1.ContactPlan.loaded_at:type_name -> google.protobuf.Timestamp
+	9,  // 7: meridian.v1.ContactPlan.start:type_name -> google.protobuf.Timestamp
+	9,  // 8: meridian.v1.ContactPlan.end:type_name -> google.protobuf.Timestamp
+	6,  // 9: meridian.v1.ContactPlan.links:type_name -> meridian.v1.PlannedLink
+	7,  // 10: meridian.v1.ContactPlan.contacts:type_name -> meridian.v1.Contact
+	9,  // 11: meridian.v1.ContactPlan.clock:type_name -> google.protobuf.Timestamp
+	1,  // 12: meridian.v1.ContactPlan.favor:type_name -> meridian.v1.Favor
+	7,  // 13: meridian.v1.PlannedLink.next:type_name -> meridian.v1.Contact
+	9,  // 14: meridian.v1.Contact.start:type_name -> google.protobuf.Timestamp
+	9,  // 15: meridian.v1.Contact.end:type_name -> google.protobuf.Timestamp
+	10, // 16: meridian.v1.Contact.delay:type_name -> google.protobuf.Duration
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_contacts_proto_init() }
@@ -591,7 +684,7 @@ func file_meridian_v1_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_contacts_proto_rawDesc), len(file_meridian_v1_contacts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -220,6 +220,8 @@ type Status struct {
 	Clock         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
 	FinalPosition uint64                 `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	FinalHash     string                 `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
+	// Every link of the network that the contact plan speaks for now.
+	PlannedLinks  []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,83 @@ func (x *Status) GetFinalHash() string {
 	return ""
 }
 
+func (x *Status) GetPlannedLinks() []*PlannedLinkStatus {
+	if x != nil {
+		return x.PlannedLinks
+	}
+	return nil
+}
+
+type PlannedLinkStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// When its next contact starts. Unset during a contact.
+	GapUntil *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
+	// Booked time since this replica last heard the link. It is 0 unless the link leads to this outpost.
+	Missed        *durationpb.Duration `protobuf:"bytes,4,opt,name=missed,proto3" json:"missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedLinkStatus) Reset() {
+	*x = PlannedLinkStatus{}
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedLinkStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedLinkStatus) ProtoMessage() {}
+
+func (x *PlannedLinkStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedLinkStatus.ProtoReflect.Descriptor instead.
+func (*PlannedLinkStatus) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlannedLinkStatus) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *PlannedLinkStatus) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *PlannedLinkStatus) GetGapUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.GapUntil
+	}
+	return nil
+}
+
+func (x *PlannedLinkStatus) GetMissed() *durationpb.Duration {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1.
@@ -349,7 +428,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +440,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +453,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetNumber() uint32 {
@@ -499,7 +578,7 @@ func (x *ReplicaStatus) GetAppliedAt() *timestamppb.Timestamp {
 type OutpostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// False if no announcement of it has arrived yet. Nothing below is then set.
+	// False if no announcement of it has arrived yet. Only overdue and gap_until are then set.
 	Heard bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Its clock when it sent the announcement, and the time since.
 	Clock *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -528,14 +607,20 @@ type OutpostStatus struct {
 	// The newest link format that all its replicas are known to read.
 	ReadsFormat uint32 `protobuf:"varint,30,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	// Its restores from backup, oldest first. Known only at the outpost itself.
-	Restorations  []*Restoration `protobuf:"bytes,31,rep,name=restorations,proto3" json:"restorations,omitempty"`
+	Restorations []*Restoration `protobuf:"bytes,31,rep,name=restorations,proto3" json:"restorations,omitempty"`
+	// How much later its next announcement is than delays and the contact plan's gaps explain.
+	Overdue *durationpb.Duration `protobuf:"bytes,40,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Set while a planned gap keeps its announcements from arriving here: when the next is due.
+	GapUntil *timestamppb.Timestamp `protobuf:"bytes,41,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
+	// Set while a promise of it is out: it stamps nothing before then.
+	PromisedUntil *timestamppb.Timestamp `protobuf:"bytes,42,opt,name=promised_until,json=promisedUntil,proto3" json:"promised_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutpostStatus) Reset() {
 	*x = OutpostStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +632,7 @@ func (x *OutpostStatus) String() string {
 func (*OutpostStatus) ProtoMessage() {}
 
 func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +645,7 @@ func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus.ProtoReflect.Descriptor instead.
 func (*OutpostStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutpostStatus) GetName() string {
@@ -703,6 +788,27 @@ func (x *OutpostStatus) GetRestorations() []*Restoration {
 	return nil
 }
 
+func (x *OutpostStatus) GetOverdue() *durationpb.Duration {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetGapUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.GapUntil
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetPromisedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PromisedUntil
+	}
+	return nil
+}
+
 // Restoration is what one restore from backup cost an outpost. The counts are of entries in its stream.
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -726,7 +832,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +844,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +857,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restoration) GetEndedAt() *timestamppb.Timestamp {
@@ -831,7 +937,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +949,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +962,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -982,7 +1088,7 @@ type Location_Site struct {
 
 func (x *Location_Site) Reset() {
 	*x = Location_Site{}
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1100,7 @@ func (x *Location_Site) String() string {
 func (*Location_Site) ProtoMessage() {}
 
 func (x *Location_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1145,7 @@ type OutpostStatus_Stream struct {
 
 func (x *OutpostStatus_Stream) Reset() {
 	*x = OutpostStatus_Stream{}
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1157,7 @@ func (x *OutpostStatus_Stream) String() string {
 func (*OutpostStatus_Stream) ProtoMessage() {}
 
 func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1170,7 @@ func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Stream.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Stream) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5, 0}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *OutpostStatus_Stream) GetName() string {
@@ -1107,7 +1213,7 @@ type OutpostStatus_Alarm struct {
 
 func (x *OutpostStatus_Alarm) Reset() {
 	*x = OutpostStatus_Alarm{}
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1225,7 @@ func (x *OutpostStatus_Alarm) String() string {
 func (*OutpostStatus_Alarm) ProtoMessage() {}
 
 func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1238,7 @@ func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Alarm.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Alarm) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5, 1}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *OutpostStatus_Alarm) GetKind() string {
@@ -1167,7 +1273,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xab\x03\n" +
+	"\x10GetStatusRequest\"\xf0\x03\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1178,7 +1284,13 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05clock\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12\x1d\n" +
 	"\n" +
-	"final_hash\x18\t \x01(\tR\tfinalHash\"\xbe\x04\n" +
+	"final_hash\x18\t \x01(\tR\tfinalHash\x12C\n" +
+	"\rplanned_links\x18\x14 \x03(\v2\x1e.meridian.v1.PlannedLinkStatusR\fplannedLinks\"\xa3\x01\n" +
+	"\x11PlannedLinkStatus\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
+	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xbe\x04\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1198,7 +1310,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05clock\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\x10 \x01(\x04R\rfinalPosition\x129\n" +
 	"\n" +
-	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\x86\b\n" +
+	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\xb7\t\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1222,7 +1334,10 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\tdisk_days\x18\x11 \x01(\x01H\x00R\bdiskDays\x88\x01\x01\x12P\n" +
 	"\x16certificates_expire_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\x14certificatesExpireAt\x12!\n" +
 	"\freads_format\x18\x1e \x01(\rR\vreadsFormat\x12<\n" +
-	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x1a\x82\x01\n" +
+	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x123\n" +
+	"\aoverdue\x18( \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x127\n" +
+	"\tgap_until\x18) \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x12A\n" +
+	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x1a\x82\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x128\n" +
@@ -1276,53 +1391,60 @@ func file_meridian_v1_status_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_status_proto_rawDescData
 }
 
-var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meridian_v1_status_proto_goTypes = []any{
 	(*LocateRequest)(nil),         // 0: meridian.v1.LocateRequest
 	(*Location)(nil),              // 1: meridian.v1.Location
 	(*GetStatusRequest)(nil),      // 2: meridian.v1.GetStatusRequest
 	(*Status)(nil),                // 3: meridian.v1.Status
-	(*ReplicaStatus)(nil),         // 4: meridian.v1.ReplicaStatus
-	(*OutpostStatus)(nil),         // 5: meridian.v1.OutpostStatus
-	(*Restoration)(nil),           // 6: meridian.v1.Restoration
-	(*LinkStatus)(nil),            // 7: meridian.v1.LinkStatus
-	(*Location_Site)(nil),         // 8: meridian.v1.Location.Site
-	(*OutpostStatus_Stream)(nil),  // 9: meridian.v1.OutpostStatus.Stream
-	(*OutpostStatus_Alarm)(nil),   // 10: meridian.v1.OutpostStatus.Alarm
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*Plan)(nil),                  // 13: meridian.v1.Plan
+	(*PlannedLinkStatus)(nil),     // 4: meridian.v1.PlannedLinkStatus
+	(*ReplicaStatus)(nil),         // 5: meridian.v1.ReplicaStatus
+	(*OutpostStatus)(nil),         // 6: meridian.v1.OutpostStatus
+	(*Restoration)(nil),           // 7: meridian.v1.Restoration
+	(*LinkStatus)(nil),            // 8: meridian.v1.LinkStatus
+	(*Location_Site)(nil),         // 9: meridian.v1.Location.Site
+	(*OutpostStatus_Stream)(nil),  // 10: meridian.v1.OutpostStatus.Stream
+	(*OutpostStatus_Alarm)(nil),   // 11: meridian.v1.OutpostStatus.Alarm
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*Plan)(nil),                  // 14: meridian.v1.Plan
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
-	8,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
+	9,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
 	1,  // 1: meridian.v1.Status.location:type_name -> meridian.v1.Location
-	4,  // 2: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
-	4,  // 3: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
-	5,  // 4: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
-	7,  // 5: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	11, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
-	11, // 7: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	11, // 8: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	11, // 9: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	11, // 10: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	12, // 11: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	11, // 12: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	9,  // 13: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	12, // 14: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	13, // 15: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	10, // 16: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	11, // 17: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	6,  // 18: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	11, // 19: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	12, // 20: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	12, // 21: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	12, // 22: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	11, // 23: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 2: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
+	5,  // 3: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
+	6,  // 4: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
+	8,  // 5: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
+	12, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	4,  // 7: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
+	12, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	13, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	12, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	12, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	12, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	12, // 13: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	13, // 14: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	12, // 15: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	10, // 16: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	13, // 17: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	14, // 18: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	11, // 19: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	12, // 20: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 21: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	13, // 22: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	12, // 23: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	12, // 24: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	12, // 25: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	13, // 26: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	13, // 27: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	13, // 28: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	12, // 29: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1331,14 +1453,14 @@ func file_meridian_v1_status_proto_init() {
 		return
 	}
 	file_meridian_v1_operations_proto_init()
-	file_meridian_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
+	file_meridian_v1_status_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_status_proto_rawDesc), len(file_meridian_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,15 +32,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting, so one more failure may stop its outpost"
 
-      # The metric has the shortest light time taken off already, and a planned
-      # conjunction's promise keeps it at zero. An hour leaves room for a detour
-      # round a dark link.
+      # The metric has the shortest light time and the contact plan's gaps taken off
+      # already, and a planned conjunction's promise keeps it at zero. An hour leaves
+      # room for a detour round a dark link.
       - alert: MeridianFinalityStalled
         expr: min by (outpost, stream) (meridian_watermark_overdue_seconds) > 3600
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.stream }} holds finality back at {{ $labels.outpost }}, by {{ $value | humanizeDuration }} more than the links explain"
+
+      # Only booked time counts, so a planned gap adds nothing. After a pass that never
+      # came, this keeps firing until the link is heard again.
+      - alert: MeridianContactMissed
+        expr: min by (outpost, from) (meridian_contact_missed_seconds) > 900
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} has heard nothing from {{ $labels.from }} in {{ $value | humanizeDuration }} of booked contact"
 
       - alert: MeridianFork
         expr: max by (outpost) (meridian_alarm{kind="fork"}) == 1

@@ -55,3 +55,37 @@ tests:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "mars holds money in an account whose opening was lost in a restore"}
       - {eval_time: 4m, alertname: MeridianUnclaimedMoney, exp_alerts: []}
+
+  - name: a pass ends four minutes early, and a planned gap of 16 hours follows
+    interval: 1m
+    input_series:
+      - {series: 'meridian_finality_lag_seconds{instance="e1", outpost="earth"}', values: 1320+60x965}
+      - {series: 'meridian_link_dark{instance="e1", outpost="earth", to="mars"}', values: 0 1x964}
+      - {series: 'meridian_watermark_overdue_seconds{instance="e1", outpost="earth", stream="mars"}', values: 0+60x4 240x960}
+      - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="mars"}', values: 0+60x4 0x960}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MeridianContactMissed, exp_alerts: []}
+      - {eval_time: 16h, alertname: MeridianContactMissed, exp_alerts: []}
+      - {eval_time: 16h, alertname: MeridianFinalityStalled, exp_alerts: []}
+
+  - name: a pass of two hours never comes, and the next one does
+    interval: 1m
+    input_series:
+      - {series: 'meridian_watermark_overdue_seconds{instance="e1", outpost="earth", stream="mars"}', values: 0+60x120 7200x60 0x10}
+      - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="mars"}', values: 0+60x120 7200x60 0x10}
+      # Only one replica gets the datagrams of this link.
+      - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="ceres"}', values: 0+60x190}
+      - {series: 'meridian_contact_missed_seconds{instance="e2", outpost="earth", from="ceres"}', values: 0x190}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: MeridianContactMissed, exp_alerts: []}
+      - eval_time: 18m
+        alertname: MeridianContactMissed
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: earth, from: mars}
+            exp_annotations: {summary: "earth has heard nothing from mars in 18m 0s of booked contact"}
+      - eval_time: 3h
+        alertname: MeridianFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: page, outpost: earth, stream: mars}
+            exp_annotations: {summary: "mars holds finality back at earth, by 2h 0m 0s more than the links explain"}
+      - {eval_time: 185m, alertname: MeridianContactMissed, exp_alerts: []}

@@ -67,6 +67,7 @@ type loadContactsCommand struct {
 	File string `arg:"" help:"CSV with source,destination,contact_start(s),contact_end(s),data_rate(bps),delay(s), or ION's 'a contact' and 'a range' lines."`
 	contactMapFlag
 	Start string `default:"now" placeholder:"TIME|+2h" help:"The time that the file's relative times count from (default: now)."`
+	favorFlags
 	contactsAtFlag
 }
 
@@ -76,12 +77,17 @@ func (*loadContactsCommand) Help() string {
 Examples:
 
 	meridian contacts load examples/contacts.csv
+	meridian contacts load examples/contacts.csv --favor earth-1
 	meridian contacts load passes.csv --map dish-1=earth-1,dish-2=earth-1,orbiter=mars --start 2028-03-01
 	meridian contacts load plan.ionrc --map 1=earth-1,4=mars --at mars`
 }
 
 func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 	nodes, err := c.nodes()
+	if err != nil {
+		return err
+	}
+	favor, err := c.message()
 	if err != nil {
 		return err
 	}
@@ -101,7 +107,7 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return usagef("--start: %w", err)
 	}
-	loaded, err := outpost.LoadContacts(ctx, &api.LoadContactsRequest{File: file, Map: nodes, Start: timestamppb.New(start)})
+	loaded, err := outpost.LoadContacts(ctx, &api.LoadContactsRequest{File: file, Map: nodes, Start: timestamppb.New(start), Favor: favor})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}

@@ -56,6 +56,7 @@ type contactsReport struct {
 	Count       uint32              `json:"contact_count"`
 	Links       []plannedLinkReport `json:"links"`
 	Contacts    []contactReport     `json:"contacts,omitempty"`
+	Favor       favorReport         `json:"favor,omitzero"`
 	Unconfirmed []string            `json:"unconfirmed"`
 	Notes       []string            `json:"notes,omitempty"`
 }
@@ -80,7 +81,7 @@ type contactReport struct {
 func newContactsReport(outpost string, p *api.ContactPlan) *contactsReport {
 	r := &contactsReport{
 		Outpost: outpost, Clock: timeIfSet(p.Clock), LoadedAt: timeIfSet(p.LoadedAt), LoadedBy: p.LoadedBy, Start: timeIfSet(p.Start), End: timeIfSet(p.End),
-		Links: []plannedLinkReport{}, Unconfirmed: append([]string{}, p.Unconfirmed...),
+		Links: []plannedLinkReport{}, Unconfirmed: append([]string{}, p.Unconfirmed...), Favor: newFavorReport(p.Favor),
 	}
 	for _, l := range p.Links {
 		r.Count += l.Contacts
@@ -128,6 +129,7 @@ func (r *contactsReport) write(w io.Writer) {
 func (r *contactsReport) writeLinks(w io.Writer) {
 	fmt.Fprintf(w, "The plan was loaded at %s, at %s. It runs from %s to %s.\nThe time at %s is %s.\n\n",
 		r.LoadedBy, words.Time(r.LoadedAt), words.Time(r.Start), words.Time(r.End), r.Outpost, words.Time(r.Clock))
+	r.Favor.write(w)
 	rows := newTable(w)
 	defer rows.Flush()
 	fmt.Fprintln(rows, "LINK\tCONTACTS\tBOOKED\tNOW")

@@ -136,7 +136,7 @@ type setLeadCommand struct {
 }
 
 func (*setLeadCommand) Help() string {
-	return `Raising or lowering a lead is safe while payments flow. It holds until it is set again, or the lead in the network file is changed.
+	return `Raising or lowering a lead is safe while payments flow. It holds until it is set again, or the lead in the network file is changed. A contact plan that was loaded with --favor can raise it.
 
 Examples:
 

@@ -24,11 +24,12 @@ const (
 
 // statusReport is the JSON of `status`. Fields that end in _s are mission seconds.
 type statusReport struct {
-	Network  string          `json:"network"`
-	Speed    float64         `json:"speed"`
-	Outposts []outpostReport `json:"outposts"`
-	Links    []linkReport    `json:"links"`
-	Emulator *emulatorReport `json:"emulator,omitempty"`
+	Network      string             `json:"network"`
+	Speed        float64            `json:"speed"`
+	Outposts     []outpostReport    `json:"outposts"`
+	Links        []linkReport       `json:"links"`
+	PlannedLinks []plannedLinkState `json:"planned_links,omitempty"`
+	Emulator     *emulatorReport    `json:"emulator,omitempty"`
 }
 
 type outpostReport struct {
@@ -53,6 +54,9 @@ type outpostReport struct {
 	Replicas        []replicaReport     `json:"replicas"`
 	ReadsFormat     uint32              `json:"reads_format"`
 	Restorations    []restorationReport `json:"restorations,omitempty"`
+	// GapUntil is when ReportedBy is next due to hear of it, during a planned gap.
+	GapUntil      time.Time `json:"gap_until,omitzero"`
+	PromisedUntil time.Time `json:"promised_until,omitzero"`
 }
 
 // restorationReport is what a restore from backup cost, in entries of the outpost's own stream.
@@ -164,6 +168,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			out.takeStatus(best.Outposts[i])
 			out.takeReplicas(best, said[o.Name])
 			report.takeLinks(best)
+			report.takePlannedLinks(best, said[o.Name])
 		} else {
 			out.takeAnnouncement(all, i)
 		}
@@ -200,6 +205,7 @@ func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {
 		o.CertificateDays = new(time.Until(reported.CertificatesExpireAt.AsTime()).Hours() / 24)
 	}
 	o.ReadsFormat = reported.ReadsFormat
+	o.GapUntil, o.PromisedUntil = timeIfSet(reported.GapUntil), timeIfSet(reported.PromisedUntil)
 	for _, r := range reported.Restorations {
 		o.Restorations = append(o.Restorations, newRestorationReport(r))
 	}

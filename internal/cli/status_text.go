@@ -17,7 +17,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if warnings := r.warnings(); len(warnings) > 0 {
+	if warnings := append(r.warnings(), r.gapNotes()...); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
@@ -71,11 +71,7 @@ func (r *statusReport) writeLinks(w io.Writer) {
 	defer rows.Flush()
 	fmt.Fprintln(rows, "\nLINK\tSENDER SEES\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE")
 	for _, l := range r.Links {
-		state := "up"
-		if l.Dark {
-			state = "dark"
-		}
-		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, state, l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, roughSeconds(l.CatchUp),
+		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, r.linkState(l), l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, roughSeconds(l.CatchUp),
 			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(roughRate(l.Rate), roughRate(l.FileRate)))
 	}
 }

@@ -20,3 +20,12 @@ func (l *Ledger) adoptContacts(encoded []byte) error {
 	}
 	return err
 }
+
+// followFavor applies a step's lead and promise, unless the favor was withdrawn while the step was on its way.
+func (l *Ledger) followFavor(s *Step) {
+	if _, ok := l.contacts.Favor(); !ok {
+		l.order.PlannedLead = 0
+		return
+	}
+	l.order.FollowContacts(s.PlannedLead, s.Promise, l.streams.ownCount())
+}

@@ -73,6 +73,7 @@ func (l *Ledger) tick(next *Step) {
 		l.streams.linkCursor = slices.Clone(next.LinkCursor)
 	}
 	if !l.recovery.recovering() {
+		l.followFavor(next)
 		l.order.Advance(l.streams.ownCount())
 	}
 }

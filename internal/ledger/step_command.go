@@ -30,6 +30,9 @@ type Step struct {
 
 	// Lineage names the closings that the leader knew of when it gathered the step (R14).
 	Lineage uint64
+	// PlannedLead and Promise are what the leader has drawn from the contact plan's favor, or 0.
+	PlannedLead time.Duration
+	Promise     entry.Time
 }
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
@@ -44,7 +47,7 @@ func (s *Step) Command(format Format, reading entry.Time) []byte {
 func (s *Step) append(buf []byte, format Format) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
 	if format >= Format2 {
-		buf = wire.Uint(buf, s.Lineage)
+		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
 	}
 	buf = wire.Uint(buf, len(s.Watermarks))
 	for _, m := range s.Watermarks {
@@ -60,7 +63,7 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 	r := wire.Reader{Rest: body}
 	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
 	if format >= Format2 {
-		s.Lineage = r.Uint()
+		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	for range r.Count() {
 		stream := entry.Outpost(r.Below(uint64(outposts)))

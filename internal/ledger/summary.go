@@ -66,7 +66,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Index: index, Format: l.format.get(), Reading: l.order.Reading, View: l.streams.view, Final: l.streams.tip.Point,
 		Watermark: entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark},
 		Usable:    l.order.Usable(l.home),
-		Lead:      l.order.Lead, Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
+		Lead:      l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
 		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.Shown != 0, Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
@@ -88,6 +88,6 @@ func (l *Ledger) publish(index uint64) *Summary {
 // stays as it was, because it describes the step whose work may still be running.
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
-	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.Lead, l.order.Plans, l.contacts
+	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.CurrentLead(), l.order.Plans, l.contacts
 	l.summary.Store(&s)
 }

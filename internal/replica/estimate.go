@@ -3,8 +3,10 @@ package replica
 import (
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -25,42 +27,50 @@ const backlogBits = 5.5 * 8
 
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
-	return estimate(r.links.Status().Network, r.home, r.outposts(), row, at)
+	return r.outlook(r.outposts()).estimate(row, at)
+}
+
+func (r *Replica) outlook(statuses []OutpostStatus) *outlook {
+	return &outlook{r.forecast(statuses[r.home].Clock), r.net, r.home, statuses}
 }
 
 // outlook is what one outpost knows of the network, from statuses of different ages.
 type outlook struct {
+	contacts.Forecast
 	net      *network.Network
 	home     entry.Outpost
-	now      entry.Time
 	statuses []OutpostStatus
 }
 
 // estimate finds when the last thing that the entry needs will reach at: the
 // entry itself, a watermark past its stamp from every other outpost, and all
 // the entries that sort before it.
-func estimate(net *network.Network, home entry.Outpost, statuses []OutpostStatus, row ledger.Row, at entry.Outpost) Estimate {
+func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 	var e Estimate
-	o := outlook{net, home, statuses[home].Clock, statuses}
 	// All streams queue for the way in. Each also queues for the way out of its home.
 	var queued float64
 	queueMoves := entry.Time(0)
-	for s := range entry.Outpost(len(statuses)) {
+	for s := range entry.Outpost(len(o.statuses)) {
 		if o.watermark(s, at) >= row.Stamp {
 			continue
 		}
 		sent := o.passes(s, row)
+		way := o.delivery(s, at, sent, row.Stamp)
 		if s != at {
 			lacking, moves := o.lacking(s, at, row.Stamp), o.queueMoves(s, at, sent)
-			sent = o.nextLit(o.nextLit(sent, s), at) // a third outpost can keep it meanwhile
+			if way.Wait > 0 { // the queue stands still in a gap, and then has only that contact's rate
+				moves = max(moves, way.Arrival)
+				e.At = max(e.At, moves.Add(airtime(lacking, way.Rate)))
+			}
 			e.At = max(e.At, moves.Add(o.airtime(lacking, func(l network.Link) bool { return l.From == s })))
 			if queued += lacking; queueMoves == 0 || moves < queueMoves {
 				queueMoves = moves
 			}
 		}
-		e.At = max(e.At, sent.Add(net.LightTime(s, at)+handling))
-		if o.overdue(s) {
-			e.Silent = append(e.Silent, s)
+		if o.overdue(s) { // a lower bound allows nothing for handling
+			e.At, e.Silent = max(e.At, way.Arrival), append(e.Silent, s)
+		} else {
+			e.At = max(e.At, way.Arrival.Add(handling))
 		}
 	}
 	if queued > 0 {
@@ -70,10 +80,50 @@ func estimate(net *network.Network, home entry.Outpost, statuses []OutpostStatus
 		e.Silent = append(e.Silent, at)
 	}
 	// What is overdue, or only waits for the next step, can't be final here before now.
-	if e.At == 0 || len(e.Silent) > 0 || at == home {
-		e.At = max(e.At, o.now)
+	if e.At == 0 || len(e.Silent) > 0 || at == o.home {
+		e.At = max(e.At, o.Now)
 	}
 	return e
+}
+
+// delivery is how a watermark past stamp, which s has from the time sent, comes to an outpost.
+func (o *outlook) delivery(s, at entry.Outpost, sent entry.Time, stamp entry.Stamp) contacts.Route {
+	way := o.route(s, at, sent)
+	if s == at || o.Plan == nil {
+		return way
+	}
+	// What is long overdue has missed its contact, and comes with the next.
+	if heard := o.statuses[at].Clock; o.statuses[at].Heard && heard > way.Arrival.Add(overdueAfter) {
+		if next := o.route(s, at, heard.Add(-way.Delay)); next.Wait > 0 {
+			return next
+		}
+	}
+	if s != o.home && o.watermark(s, o.home) >= stamp { // it has come this far, whatever the plan said
+		if relayed := o.route(o.home, at, o.Now); relayed.Arrival < way.Arrival {
+			return relayed
+		}
+	}
+	return way
+}
+
+// route is the way for something that is ready at t, through contacts and round planned conjunctions.
+func (o *outlook) route(from, to entry.Outpost, t entry.Time) contacts.Route {
+	if from == to {
+		return contacts.Route{Arrival: t}
+	}
+	for {
+		t = o.nextLit(o.nextLit(t, from), to) // a third outpost can keep it meanwhile
+		way := o.Route(from, to, t)
+		if way.Wait == 0 {
+			return way
+		}
+		if from == o.home && o.heardInGap(to) || to == o.home && o.heardInGap(from) {
+			return o.unplanned(from, to, t)
+		}
+		if t = t.Add(way.Wait); o.nextLit(t, from, to) == t {
+			return way
+		}
+	}
 }
 
 // watermark is stream s's usable watermark at an outpost, or 0 if that is not known.
@@ -98,13 +148,42 @@ func (o *outlook) passes(s entry.Outpost, row ledger.Row) entry.Time {
 		if entry.Time(row.Stamp) > p.Until {
 			continue
 		}
-		made, due := p.PromiseAt, o.nextLit(p.PromiseAt, o.home).Add(o.net.LightTime(s, o.home)+promiseLateAfter)
-		if o.now > due && o.watermark(s, o.home) < entry.Stamp(p.Until) {
+		made := p.PromiseAt
+		if o.lost(s, made, entry.Stamp(p.Until)) {
 			made = max(made, p.Start) // it didn't get out before the dark
 		}
 		when = min(when, made)
 	}
-	return when
+	return o.favorPasses(s, row.Stamp, when)
+}
+
+// favorPasses is when the contact plan's favor has s promise past a stamp, or latest if that is no sooner.
+func (o *outlook) favorPasses(s entry.Outpost, stamp entry.Stamp, latest entry.Time) entry.Time {
+	favor, ok := o.Plan.Favor()
+	since := o.lastHeard(s)
+	switch {
+	case !ok || latest <= since:
+		return latest
+	case o.watermark(s, s) >= stamp:
+		return since
+	}
+	// The promise is for the first gap whose drain ends after the stamp.
+	second := func(i int) entry.Time { return since.Add(time.Duration(i) * time.Second) }
+	for _, drain := range []time.Duration{favor.Drain, 0} {
+		made := second(sort.Search(int(latest.Sub(since)/time.Second), func(i int) bool {
+			return o.Route(s, favor.Outpost, second(i).Add(favor.Notice)).Arrival >= entry.Time(stamp).Add(-drain)
+		}))
+		if entry.Stamp(o.Duty(s, made).Until) >= stamp && !o.lost(s, made, stamp) {
+			return min(made, latest)
+		}
+	}
+	return latest
+}
+
+// lost reports whether a promise of s should have come here by now, and has not.
+func (o *outlook) lost(s entry.Outpost, made entry.Time, until entry.Stamp) bool {
+	due := o.Route(s, o.home, o.nextLit(made, o.home)).Arrival
+	return o.Now.Add(-promiseLateAfter) > due && o.watermark(s, o.home) < until
 }
 
 // lacking is how many entries of s up to stamp an outpost lacked when it was
@@ -126,7 +205,7 @@ func (o *outlook) queueMoves(s, at entry.Outpost, by entry.Time) entry.Time {
 	when := o.statuses[at].Clock
 	for p := range o.blackouts(s, at) {
 		if p.Start <= by {
-			when = max(when, p.End.Add(o.net.LightTime(s, at)))
+			when = max(when, o.Route(s, at, p.End).Arrival)
 		}
 	}
 	return when
@@ -135,21 +214,27 @@ func (o *outlook) queueMoves(s, at entry.Outpost, by entry.Time) entry.Time {
 // airtime is how long entries take on the fastest of some links.
 func (o *outlook) airtime(entries float64, among func(network.Link) bool) time.Duration {
 	rate := int64(1)
-	for _, l := range o.net.Links {
+	for _, l := range o.Links {
 		if among(l) {
 			rate = max(rate, l.Rate)
 		}
 	}
-	return time.Duration(entries * backlogBits / float64(rate) * float64(time.Second))
+	return airtime(entries, rate)
+}
+
+// airtime is how long a backlog takes at a rate, up to a year.
+func airtime(entries float64, rate int64) time.Duration {
+	const year = 365 * 24 * time.Hour
+	return time.Duration(min(entries*backlogBits/float64(max(rate, 1)), year.Seconds()) * float64(time.Second))
 }
 
 // overdue reports whether an outpost's silence is longer than its distance and the plans explain.
 func (o *outlook) overdue(s entry.Outpost) bool {
-	expected := o.lastHeard(s).Add(overdueAfter)
-	if lit := o.nextLit(expected, s, o.home); lit > expected {
-		expected = lit.Add(overdueAfter)
+	sent := o.lastHeard(s)
+	if lit := o.nextLit(sent.Add(overdueAfter), s, o.home); lit > sent.Add(overdueAfter) {
+		sent = lit
 	}
-	return s != o.home && o.now.Sub(expected) > o.net.LightTime(s, o.home)
+	return s != o.home && o.silence(s, sent).Missed > overdueAfter
 }
 
 func (o *outlook) lastHeard(s entry.Outpost) entry.Time {
@@ -183,7 +268,7 @@ func (o *outlook) blackouts(outposts ...entry.Outpost) iter.Seq[ledger.Plan] {
 func (o *outlook) litDespite(s entry.Outpost, p ledger.Plan) bool {
 	for peer := range entry.Outpost(len(o.statuses)) {
 		crossed := peer != o.home && (peer == s || o.home == s)
-		if heard := o.lastHeard(peer); crossed && heard > p.Start.Add(overdueAfter) && o.now.Sub(heard) < o.net.LightTime(peer, o.home)+overdueAfter {
+		if crossed && o.lastHeard(peer) > p.Start.Add(overdueAfter) && o.fresh(peer) {
 			return true
 		}
 	}

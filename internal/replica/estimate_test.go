@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
@@ -43,7 +44,8 @@ func TestEstimate(t *testing.T) {
 			statuses[o] = OutpostStatus{Heard: true, Clock: noon.Add(-net.LightTime(entry.Outpost(o), network.Earth1))}
 		}
 		c.change(statuses)
-		got := estimate(net, network.Earth1, statuses, ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon), AcceptedAt: noon}}, c.at)
+		o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Earth1, statuses}
+		got := o.estimate(ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon), AcceptedAt: noon}}, c.at)
 		if wait := got.At.Sub(noon) - handling; wait != c.want || !reflect.DeepEqual(got.Silent, c.silent) {
 			t.Errorf("%s: a wait of %v with %v silent, want %v and %v", name, wait, got.Silent, c.want, c.silent)
 		}

@@ -62,7 +62,7 @@ func Start(c Config) (*Replica, error) {
 	})
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
-		clock: r.time, outposts: r.outposts, space: r.space.ofOutpost, readFormat: r.gossip.readFormat,
+		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat,
 		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
@@ -42,6 +43,7 @@ type stepper struct {
 	links    inbox
 	clock    stepClock
 	outposts func() []OutpostStatus
+	forecast func(now entry.Time) contacts.Forecast
 	space    func() raftgroup.Space
 	// readFormat is the newest format that every replica reads.
 	readFormat func() ledger.Format
@@ -177,6 +179,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		step.Watermarks = append(step.Watermarks, ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark})
 	}
 	s.clock.confirm(s.outposts)
+	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.home, summary)
 	s.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now

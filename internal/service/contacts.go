@@ -32,10 +32,13 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 		if err != nil {
 			return nil, malformed("%v", err)
 		}
+		if plan, err = s.withFavor(plan, in.Favor); err != nil {
+			return nil, malformed("favor: %v", err)
+		}
 		if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
 			notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
 		}
-		logged := &api.LoadContactsRequest{Start: stamp(options.Start)} // the file is too large for the log
+		logged := &api.LoadContactsRequest{Start: stamp(options.Start), Favor: in.Favor} // the file is too large for the log
 		if err := s.control(ctx, procedure, logged, ledger.Control{LoadContacts: plan.Encoded()}); err != nil {
 			return nil, err
 		}
@@ -85,6 +88,7 @@ func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 	if plan == nil {
 		return out
 	}
+	out.Favor = s.favorMessage(plan)
 	version := plan.Version()
 	from, until := plan.Period()
 	out.LoadedAt, out.LoadedBy, out.Start, out.End = stamp(version.Loaded), s.net.Name(version.By), stamp(from), stamp(until)

@@ -120,6 +120,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))
 	}
 	c.finality(g, &status, now)
+	c.gaps(g, &status, now)
 	for _, l := range status.Links {
 		to := s.net.Name(l.To)
 		g.flag("link_dark", "Whether nothing has lately been heard to get through.", l.Dark, "to", to)
@@ -137,15 +138,12 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 }
 
-// finality reports how late each stream's watermark is, and how much of that light time doesn't explain.
+// finality reports how far finality is behind, and how old each outpost's announcement is.
 func (c statusCollector) finality(g gauges, status *replica.Status, now entry.Time) {
 	s, here := c.s, &status.Outposts[c.s.home]
 	g.set("finality_lag_seconds", "Mission time from the frontier to now.", now.Sub(entry.Time(here.Frontier)).Seconds())
-	for i, watermark := range here.Watermarks {
-		stream := entry.Outpost(i)
-		name := s.net.Name(stream)
-		overdue := now.Sub(entry.Time(watermark)).Seconds() - status.Network.LightTime(stream, s.home).Seconds()
-		g.set("watermark_overdue_seconds", "Mission time by which a stream's watermark is later than light time explains.", max(overdue, 0), "stream", name)
+	for i := range here.Watermarks {
+		name := s.net.Name(entry.Outpost(i))
 		if outpost := &status.Outposts[i]; outpost.Heard {
 			g.set("news_age_seconds", "Mission time since the newest news of an outpost left it.", outpost.Age.Seconds(), "stream", name)
 		}

@@ -61,6 +61,7 @@ type Node interface {
 	ClockReports() []ledger.ClockReport
 	LackingContacts(contacts.Version) []entry.Outpost
 	Status() replica.Status
+	Gaps(*replica.Status) replica.Gaps
 }
 
 var _ Node = (*replica.Node)(nil)

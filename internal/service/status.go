@@ -46,6 +46,7 @@ func (s *service) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status
 	for i := range status.Outposts {
 		out.Outposts = append(out.Outposts, s.outpostStatus(entry.Outpost(i), &status.Outposts[i]))
 	}
+	s.addGaps(out, &status)
 	return out, nil
 }
 

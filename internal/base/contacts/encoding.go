@@ -77,6 +77,7 @@ func (p *Plan) encode() {
 			last = c
 		}
 	}
+	b = p.favor.append(b)
 	p.encoded, p.version.Sum = b, xxh3.Hash(b)
 }
 
@@ -98,6 +99,7 @@ func Decode(data []byte) (*Plan, error) {
 		}
 		p.links[id], room = list, room-len(list)
 	}
+	p.favor = readFavor(r)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("contact plan: %w", err)
 	}

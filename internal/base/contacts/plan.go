@@ -40,6 +40,7 @@ type Plan struct {
 	from, until entry.Time
 	// Each link's contacts are in order and don't overlap. One may start where the last ends.
 	links   map[network.LinkID][]Contact
+	favor   Favor
 	encoded []byte
 }
 
@@ -174,32 +175,13 @@ func (p *Plan) Window(link network.Link, t entry.Time) Contact {
 	return unplanned
 }
 
-// Arrival is the earliest time at which a datagram that is ready at t can reach a link's far end.
-func (p *Plan) Arrival(link network.Link, t entry.Time) entry.Time {
-	best := Forever
-	// A later contact with a shorter delay can overtake an earlier one.
-	for t < best {
-		c := p.Window(link, t)
-		best, t = min(best, max(t, c.Start).Add(c.Delay)), c.End
-	}
-	return best
-}
-
 // Arrivals gives, for each outpost, the earliest time at which a datagram that is ready at one
 // outpost at t can be there. It may wait at relays for their next contacts.
 func (p *Plan) Arrivals(n *network.Network, from entry.Outpost, t entry.Time) []entry.Time {
-	best := slices.Repeat([]entry.Time{Forever}, len(n.Outposts))
-	best[from] = t
-	for improved := true; improved; {
-		improved = false
-		for _, l := range n.Links {
-			if best[l.From] >= best[l.To] {
-				continue
-			}
-			if at := p.Arrival(l, best[l.From]); at < best[l.To] {
-				best[l.To], improved = at, true
-			}
-		}
+	asPlanned := Forecast{Plan: p, Links: n.Links, Now: Forever} // no contact is under way then
+	arrivals := make([]entry.Time, len(n.Outposts))
+	for to := range arrivals {
+		arrivals[to] = asPlanned.Route(from, entry.Outpost(to), t).Arrival
 	}
-	return best
+	return arrivals
 }

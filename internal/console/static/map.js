@@ -8,7 +8,7 @@ import { span } from "./words.js";
 const ROOMY = 8;
 // Up to this width in pixels, light times and full captions would crowd the map.
 const NARROW = 480;
-const LINK_WORDS = { up: "no trouble known", behind: "catching up", dark: "dark", unknown: "not known" };
+const LINK_WORDS = { up: "no trouble known", behind: "catching up", dark: "dark", gap: "planned gap", unknown: "not known" };
 
 function layOut(count, width) {
   const roomy = count <= ROOMY;
@@ -71,7 +71,7 @@ function drawSpoke(outpost, place, radius) {
 
 function drawOutpost(outpost, place, layout, holds) {
   const { radius, roomy } = layout;
-  const glyph = outpost.alarms.length ? "!" : outpost.silent ? "×" : { "": "?", warn: "!", good: "✓" }[outpost.tone];
+  const glyph = outpost.alarms.length ? "!" : outpost.silent && outpost.plan?.gap ? "–" : outpost.silent ? "×" : { "": "?", warn: "!", good: "✓" }[outpost.tone];
   return svg("g", { class: `outpost ${outpost.tone}`, transform: `translate(${place.x} ${place.y})`, "data-name": outpost.name },
     svg("title", {}, `${outpost.name}: ${outpost.state}; replicas: ${outpost.roles.join(", ")}`),
     svg("circle", { class: "gap", r: radius * 1.4 }),

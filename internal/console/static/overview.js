@@ -4,7 +4,7 @@ import { byId, html, note, refresh, table, tag } from "./dom.js";
 import { drawMap } from "./map.js";
 import { roleTone } from "./picture.js";
 import { Plot, roundCount, roundSeconds } from "./plot.js";
-import { bytes, compact, count, instant, percent, span } from "./words.js";
+import { bytes, compact, count, instant, moment, percent, span } from "./words.js";
 
 const backlog = new Plot("Backlog of each link over time. The table of links has the present values.", compact, roundCount);
 const finality = new Plot("Finality's delay over time. The legend has the present value.", span, roundSeconds);
@@ -45,7 +45,7 @@ const days = (n) => (n > 999 ? "999+ d" : `${Math.floor(n)} d`);
 
 function condition(o) {
   if (o.alarms.length) return o.alarms.map((a) => tag("bad", `alarm: ${a.kind.replace("_", " ")}`));
-  if (!o.heard) return tag(o.tone, o.state);
+  if (!o.heard || (o.silent && o.plan?.gap)) return tag(o.tone, o.state);
   return tag(o.tone, o.silent ? (o.plan ? "conjunction" : "dark") : o.tone === "good" ? "well" : "weakened");
 }
 
@@ -61,11 +61,11 @@ const OUTPOST_COLUMNS = [
   { title: "Certificates", kind: "number", cell: (o) => (o.certificates_expire_at ? days((instant(o.certificates_expire_at) - Date.now() / 1000) / 86400) : "–") },
 ];
 
-const LINK_TAGS = { up: ["good", "up"], behind: ["warn", "catching up"], dark: ["bad", "dark"], unknown: ["", "no reply yet"] };
+const LINK_TAGS = { up: ["good", "up"], behind: ["warn", "catching up"], dark: ["bad", "dark"], gap: ["", "planned gap"], unknown: ["", "no reply yet"] };
 
 const LINK_COLUMNS = [
   { title: "To", cell: (l) => html("b", {}, l.to) },
-  { title: "State", cell: (l) => tag(...LINK_TAGS[l.state]) },
+  { title: "State", cell: (l) => [tag(...LINK_TAGS[l.state]), l.gapUntil && html("small", {}, ` next contact ${moment(l.gapUntil)} UTC`)] },
   { title: "Backlog", kind: "number", cell: (l) => count(l.backlog) },
   { title: "Size", kind: "number", cell: (l) => (l.backlog > l.sender.backlog_entries ? "–" : bytes(l.sender.backlog_bytes)) },
   { title: "Use", kind: "number", cell: (l) => percent(l.sender.use) },

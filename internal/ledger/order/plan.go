@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Limits on what operators may ask for.
@@ -88,9 +89,23 @@ func (s *State) keepPlans(count entry.Number) {
 	for i, p := range s.Plans {
 		if due(p) {
 			s.Plans[i].Promised = true
-			s.Cover(entry.Stamp(p.Until))
-			s.Promise = entry.Watermark{Count: count, Time: s.Watermark}
+			s.promise(p.Until, count)
 		}
+	}
+}
+
+// promise raises the watermark to until, and keeps it with the stream's length for the links to repeat.
+func (s *Stamps) promise(until entry.Time, count entry.Number) {
+	s.Cover(entry.Stamp(until))
+	s.Promise = entry.Watermark{Count: count, Time: s.Watermark}
+}
+
+// FollowContacts takes the lead, and makes the promise, that the leader has drawn from the contact plan.
+// until is 0 if there is no promise to make. Neither can lower the watermark.
+func (s *Stamps) FollowContacts(lead time.Duration, until entry.Time, count entry.Number) {
+	s.PlannedLead = min(max(lead, 0), network.MaxLead)
+	if until = min(until, s.Reading.Add(MaxPromise)); entry.Stamp(until) > s.Watermark {
+		s.promise(until, count)
 	}
 }
 

@@ -33,11 +33,13 @@ type Stamps struct {
 	Reading entry.Time
 	// Watermark is at or above every stamp given out and every time promised.
 	Watermark entry.Stamp
-	// Promise is the watermark of the latest planned conjunction.
+	// Promise is the watermark of the latest planned conjunction or gap.
 	Promise entry.Watermark
 	// Lead is how far stamps run ahead of the clock. FileLead is the network
 	// file's value when last seen, so that a change to either takes effect.
 	Lead, FileLead time.Duration
+	// PlannedLead is the lead that the contact plan asks for, from format 2 on.
+	PlannedLead time.Duration `json:",omitzero"`
 }
 
 // Observe takes in the clock reading of a command.
@@ -46,8 +48,11 @@ func (s *Stamps) Observe(reading entry.Time) { s.Reading = max(s.Reading, readin
 // NextStamp is the stamp of the next entry (R1). It depends on no clock but the
 // committed one, so no leader can stamp at or below a watermark that was ever advertised.
 func (s *Stamps) NextStamp() entry.Stamp {
-	return max(entry.Stamp(s.Reading.Add(s.Lead)), s.Watermark+1)
+	return max(entry.Stamp(s.Reading.Add(s.CurrentLead())), s.Watermark+1)
 }
+
+// CurrentLead is the lead in force: the operator's or the contact plan's, whichever is higher.
+func (s *Stamps) CurrentLead() time.Duration { return max(s.Lead, s.PlannedLead) }
 
 // Cover raises the watermark to a stamp, so that every later stamp is above it.
 func (s *Stamps) Cover(stamp entry.Stamp) { s.Watermark = max(s.Watermark, stamp) }

@@ -1,0 +1,110 @@
+package contacts
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+func clock(hours float64) entry.Time { return entry.Time((1000 + hours) * float64(time.Hour)) }
+
+// relayed has outpost 0 reach 1 from 0 to 2 o'clock, and 1 reach 2 from 6 to 10, for three days.
+// Each link takes a quarter of an hour.
+func relayed(t *testing.T) Forecast {
+	t.Helper()
+	links := []network.Link{{From: 0, To: 1, Delay: 15 * time.Minute, Rate: 10_000}, {From: 1, To: 2, Delay: 15 * time.Minute, Rate: 5000}}
+	var list []Contact
+	for day := 0.0; day < 72; day += 24 {
+		list = append(list,
+			Contact{links[0].ID(), clock(day), clock(day + 2), 10_000, 15 * time.Minute},
+			Contact{links[1].ID(), clock(day + 6), clock(day + 10), 5000, 15 * time.Minute})
+	}
+	p, err := New(clock(0), list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Forecast{Plan: p, Links: links}
+}
+
+func TestARouteWaitsAtRelaysAndUsesWhatIsMeasuredNow(t *testing.T) {
+	f := relayed(t)
+	if r := f.Route(0, 2, clock(3)); r.Arrival != clock(30.25) || r.Delay != 30*time.Minute || r.Wait != 26*time.Hour+45*time.Minute || r.Rate != 5000 {
+		t.Errorf("the route is %+v", r)
+	}
+	if r := f.Route(2, 0, clock(3)); r.Arrival != Forever {
+		t.Errorf("a route against the links is %+v", r)
+	}
+	f.Now, f.Links[0].Delay = clock(1), 30*time.Minute
+	if today, tomorrow := f.Route(0, 1, clock(1)), f.Route(0, 1, clock(25)); today.Arrival != clock(1.5) || tomorrow.Arrival != clock(25.25) {
+		t.Errorf("with a longer delay measured, the routes are %+v and %+v", today, tomorrow)
+	}
+}
+
+func TestSilence(t *testing.T) {
+	const hour = time.Hour
+	for name, c := range map[string]struct {
+		to        entry.Outpost
+		sent, now float64
+		want      Silence
+	}{
+		"heard on time":              {1, 1, 1.25, Silence{}},
+		"silent in a pass":           {1, 1, 1.75, Silence{hour / 2, hour / 2, 0}},
+		"in a gap":                   {1, 2, 20, Silence{0, 0, clock(24.25)}},
+		"after a pass was cut short": {1, 1, 20, Silence{hour, 0, clock(24.25)}},
+		"the next pass is late":      {1, 1, 24.75, Silence{3 * hour / 2, hour / 2, 0}},
+		"after a missed pass":        {1, 2, 40, Silence{2 * hour, 2 * hour, clock(48.25)}},
+		"waiting at the relay":       {2, 2, 29, Silence{0, 0, clock(30.25)}},
+		"the relay's pass is late":   {2, 2, 31.25, Silence{hour, hour, 0}},
+		"after the plan's end":       {1, 50, 60.25, Silence{2 * hour, 2 * hour, 0}},
+	} {
+		f := relayed(t)
+		f.Now = clock(c.now)
+		if got := f.Silence(0, c.to, clock(c.sent)); got != c.want {
+			t.Errorf("%s: %+v, want %+v", name, got, c.want)
+		}
+	}
+	f := Forecast{Links: relayed(t).Links, Now: clock(3)}
+	if got := f.Silence(0, 2, clock(1)); got != (Silence{3 * hour / 2, 3 * hour / 2, 0}) {
+		t.Errorf("with no plan: %+v", got)
+	}
+}
+
+func TestDuty(t *testing.T) {
+	f := relayed(t)
+	if d := f.Duty(0, clock(1.9)); d != (Duty{}) {
+		t.Errorf("with no favor the duty is %+v", d)
+	}
+	favor := Favor{Outpost: 2, Notice: 15 * time.Minute, Drain: time.Hour}
+	p, err := f.Plan.Favoring(favor)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f.Plan, err = Decode(p.Replacing(nil, 1, clock(0)).Encoded()); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		of    entry.Outpost
+		at    float64
+		lead  time.Duration
+		until entry.Time
+	}{
+		"the favored outpost":     {2, 9.9, 0, 0},
+		"in a pass":               {1, 9.5, 15 * time.Minute, 0},
+		"within the notice":       {1, 9.875, 15 * time.Minute, clock(31.25)},
+		"too late, in the gap":    {1, 12, 15 * time.Minute, 0},
+		"as the gap ends":         {1, 29.875, 15 * time.Minute, 0},
+		"through a relay":         {0, 1.875, 30 * time.Minute, clock(31.25)},
+		"when the plan has ended": {1, 59, 0, 0},
+	} {
+		if d := f.Duty(c.of, clock(c.at)); d.Lead != c.lead || d.Until != c.until {
+			t.Errorf("%s: %+v, want a lead of %v and a promise of %d", name, d, c.lead, c.until)
+		}
+	}
+	for _, bad := range []Favor{{}, {Notice: 25 * time.Hour}, {Notice: time.Minute, Drain: -1}} {
+		if _, err := p.Favoring(bad); err == nil {
+			t.Errorf("%+v was accepted", bad)
+		}
+	}
+}

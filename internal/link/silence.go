@@ -1,0 +1,16 @@
+package link
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Unheard is the mission time since this replica last got a datagram straight from an outpost, or since
+// it started. That outpost must have a link to this one. Any goroutine may call it.
+func (l *Links) Unheard(from entry.Outpost) time.Duration {
+	r := l.in[from]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return l.now() - r.lastHeard
+}

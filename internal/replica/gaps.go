@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// Gaps tells planned gaps from outages, as one replica sees them.
+type Gaps struct {
+	// Outposts has the silence of every other outpost, by index.
+	Outposts []contacts.Silence
+	// Watermarks says how late each stream's watermark is here, beyond what delays and planned gaps explain.
+	Watermarks []time.Duration
+	// Links has every link of the network that the contact plan speaks for now.
+	Links []PlannedLink
+}
+
+// PlannedLink is what the contact plan says of a link now.
+type PlannedLink struct {
+	ID network.LinkID
+	// GapUntil is when the link's next contact starts, or 0 during a contact.
+	GapUntil entry.Time
+	// Missed is the booked time since the link was last heard. Only its receiver knows that.
+	Missed time.Duration
+}
+
+// Gaps compares a Status of this replica with the contact plan.
+func (r *Replica) Gaps(status *Status) Gaps {
+	o := r.outlook(status.Outposts)
+	var g Gaps
+	for s := range entry.Outpost(len(status.Outposts)) {
+		var silence contacts.Silence
+		if s != r.home {
+			silence = o.silence(s, o.lastHeard(s))
+		}
+		g.Outposts = append(g.Outposts, silence)
+	}
+	for s, watermark := range status.Outposts[r.home].Watermarks {
+		g.Watermarks = append(g.Watermarks, o.Silence(entry.Outpost(s), r.home, entry.Time(watermark)).Late)
+	}
+	for _, l := range o.Links {
+		if !o.Plan.Covers(l.ID(), o.Now) {
+			continue
+		}
+		planned := PlannedLink{ID: l.ID()}
+		if next := o.Plan.Window(l, o.Now).Start; next > o.Now {
+			planned.GapUntil = next
+		}
+		if l.To == r.home {
+			planned.Missed = o.missed(l, r.links.Unheard(l.From))
+		}
+		g.Links = append(g.Links, planned)
+	}
+	return g
+}
+
+// forecast is what to expect of the links at now.
+func (r *Replica) forecast(now entry.Time) contacts.Forecast {
+	f := contacts.Forecast{Links: r.links.Status().Network.Links, Now: now}
+	if s := r.announcer.summary(); s != nil {
+		f.Plan = s.Contacts
+	}
+	return f
+}
+
+// missed is the booked time in which a link to this outpost has gone unheard. A planned conjunction
+// at either end excuses it.
+func (o *outlook) missed(l network.Link, unheard time.Duration) time.Duration {
+	begins, _ := o.Plan.Period()
+	sent := max(o.Now.Add(-unheard-l.Delay), begins)
+	for p := range o.blackouts(l.From, l.To) {
+		if p.Start <= o.Now {
+			sent = max(sent, p.End)
+		}
+	}
+	alone := contacts.Forecast{Plan: o.Plan, Links: []network.Link{l}, Now: o.Now}
+	return alone.Silence(l.From, l.To, sent).Missed
+}
+
+// silence judges the time since s sent something. There is no gap while s is heard against the plan.
+func (o *outlook) silence(s entry.Outpost, sent entry.Time) contacts.Silence {
+	if o.heardInGap(s) {
+		return contacts.Silence{}
+	}
+	return o.Silence(s, o.home, sent)
+}
+
+// heardInGap reports whether a fresh status of s has come that the contact plan had no way for.
+func (o *outlook) heardInGap(s entry.Outpost) bool {
+	return s != o.home && o.Plan != nil && o.fresh(s) && o.Route(s, o.home, o.lastHeard(s).Add(-overdueAfter)).Arrival > o.Now.Add(overdueAfter)
+}
+
+// fresh reports whether the last status of s is about as new as light allows.
+func (o *outlook) fresh(s entry.Outpost) bool {
+	return o.statuses[s].Heard && o.Now.Sub(o.lastHeard(s)) < o.unplanned(s, o.home, o.Now).Delay+overdueAfter
+}
+
+// unplanned is the route that there would be if every link were up.
+func (o *outlook) unplanned(from, to entry.Outpost, t entry.Time) contacts.Route {
+	return contacts.Forecast{Links: o.Links}.Route(from, to, t)
+}
