@@ -11,4 +11,6 @@
 //	ledger    the replicated state machine: stamps, money, finality and recovery
 //	storage   streams and keys on disk, and the codec
 //	base      basic types and plumbing
+//
+// docs/architecture.md defines the design's words, and lists the rules that comments cite as R1, R2 and so on.
 package internal

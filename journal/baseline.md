@@ -125,3 +125,19 @@ These were recorded in 18ab3d0, on the slower host with nothing else running. Th
 
 Most of the cost in batches is [comparing replicas' digests](digests.md). Single payments now go by ordinary HTTP,
 where the first release's benchmark used a path of its own.
+
+## After the packages were regrouped and the ledger was split
+
+Commit 8ad1259 and the first release took turns on the slower host. In the first pair of runs the hypervisor withheld the CPUs
+for 206 s and 116 s in all, and in the others for under 40 s.
+
+| `bench` | Field | Limit | 8ad1259 | First release |
+|---|---|---|---|---|
+| `steady --duration 25s` | `ack_p99_ms` | 10 | **16.5**, 5.7, 6.6 | 10.0, 7.6, 4.7 |
+| | `finality_excess_p99_s` | 15 | 8.3, 7.9, 7.8 | 8.0, 7.9, 7.9 |
+| `failover --duration 34s` | `kill_gap_ms` | 150 | 58, 78, 41 | 65, 31, 31 |
+| | `pause_gap_ms` | 750 | 443, 412, 414 | 442, 438, 436 |
+| `capacity --outposts 1 --payments 30000000` | Million a second | 0.8 times | **1.18**, 1.45, 1.48 | 1.49, 1.69, 1.65 |
+| with `--batch 1 --payments 600000`, 16 cores | Thousand a second | 50 | 66, 87, 85 | 98, 132, 125 |
+
+In batches that is 0.79, 0.85 and 0.90 times the first release, against 0.92, 0.81 and 0.86 before the split.
