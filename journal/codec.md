@@ -103,5 +103,5 @@ and 2 ms to load. To repeat these figures:
 
 ## Not tried
 
-A table of frequent amounts, which would help with price lists; a zstd dictionary in the model for
-long memos; and separate payee tables for busy and quiet payers.
+A zstd dictionary in the model for long memos, and separate payee tables for busy and quiet payers.
+[codec-habits.md](codec-habits.md) compares codecs that learn prices, batches and memos.

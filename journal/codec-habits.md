@@ -1,0 +1,165 @@
+# A codec that learns habits
+
+Version 1 is within 2% of the entropy of the reference workload, which repeats little but its accounts.
+On a council's real invoices it takes 6.40 bytes a payment, where zpaq takes 4.37, and catch-up time
+grows with those bytes. The aims for a new codec are:
+
+- 4.1 bytes on those invoices, and 4.25 on the reference workload;
+- on traffic that it wasn't tuned on, 1.4 times smaller than version 1 in the geometric mean, and 1.15 at worst;
+- at most 2% more on random data;
+- a 2 Mbit/s link kept full at 60x by a replica with 6 cores, in bounded memory.
+
+We built three designs and recommend the third, matched rows. **None is in the product.** They are in
+`internal/storage/block/rivals*_test.go` at 60ee9e0, "Prototype three codecs that learn what payments
+repeat". Each writes real bytes, and every block measured was decoded and compared. They code only
+payments, and trust their input.
+
+## The designs
+
+| Design | What it learns | A block needs |
+|---|---|---|
+| Trained tables | For each payer, its payees and who came next. For each payee, its prices and last memo. For each pair, three amounts, its last memo and the pair that followed. Ranked accounts, amounts, templates and words. A memo's numbers are coded against the pair's, payee's or payer's last. The tables are frozen for an epoch, and what a block adds is forgotten when it ends. tANS, with a column for each context | Its epoch's tables |
+| Adaptive | The same predictions, carried from block to block, under a binary arithmetic coder that also learns | Every block before it, in order |
+| Matched rows | A filter in front of version 1. It finds the pair's last row, in the block or in a dictionary of 64 earlier blocks. Each field is then that row's, the previous entry's, one of the payee's 12 prices, or a memo with changed numbers. A batch follows the rows that came next last time, and free text uses ranked words. Version 1 codes whatever is left | Its epoch's model and dictionary |
+
+"Short" means eight epochs each time that the stream doubles, with training up to one epoch before.
+Otherwise the epochs are [today's](../docs/formats/blocks.md#models-and-epochs).
+
+## The traffic
+
+Generated sets are 256 blocks of earth-1's stream, with 60,000 accounts unless stated. Each seed draws
+its own [parameters](../docs/benchmarks.md#traffic-with-habits).
+
+| Use | Sets |
+|---|---|
+| Tuning | Seed 1 of each habit and of the reference. 479,869 of Calderdale Council's payments, with invoice numbers |
+| **Held out** | Seeds 101 to 105 for shops, invoices, wages, machines and friends. All five mixed: seed 106 with 6,000 accounts, 107 with 600,000, and 108 for 2,048 blocks. 1,523,536 of North Tyneside Council's payments, with 48 categories as memos |
+
+Both real sets are published spending, as cleaned by ODI Leeds (odileeds/council-spending-data), with
+made-up accounts and times. Keep seeds 101 to 199 out of any further tuning. No design was changed after
+its held-out figures were read. But we wrote both the generators and the codecs, so a held-out seed
+tests new parameters and not new kinds of habit. Only the categories are independent of us.
+
+## Bytes
+
+Bytes a payment over the second half of each stream. For `xz -9` and `zpaq -m5`, each field is a file
+of varints or lines, and the figure is the whole less the first half. The last two rows say how many
+times smaller than version 1 with millisecond stamps, over the eight held-out sets from categories on.
+
+With millisecond stamps:
+
+| Set | Version 1 | xz | zpaq | Trained | Trained, short | Adaptive | Rows | Rows, short |
+|---|---|---|---|---|---|---|---|---|
+| Real invoices (tuning) | 6.40 | 4.91 | 4.37 | 4.49 | 4.33 | 3.79 | 4.76 | 4.52 |
+| Reference (tuning) | 4.88 | 6.16 | 5.09 | 5.08 | 5.06 | 4.92 | 4.94 | 4.91 |
+| Uniform accounts and amounts | 11.83 | 13.29 | 11.94 | 12.05 | 12.07 | 11.96 | 11.85 | 11.84 |
+| Real categories | 2.33 | 1.63 | 1.34 | 1.78 | 1.71 | 1.48 | 1.92 | 1.82 |
+| Shops | 6.51 | 7.69 | 6.04 | 5.22 | 5.16 | 4.94 | 5.53 | 5.44 |
+| Invoices | 6.89 | 5.27 | 4.41 | 2.71 | 2.62 | 2.34 | 2.90 | 2.84 |
+| Wages | 6.47 | 3.40 | 3.34 | 4.05 | 3.41 | 2.46 | 4.07 | 3.61 |
+| Machines | 6.62 | 2.28 | 2.36 | 1.86 | 1.59 | 1.26 | 2.19 | 1.98 |
+| Friends | 10.37 | 9.92 | 7.98 | 7.66 | 7.61 | 7.47 | 7.60 | 7.43 |
+| Mix, 6,000 accounts | 8.05 | 6.02 | 5.07 | 4.91 | 4.68 | 4.03 | 5.17 | 4.98 |
+| Mix, 600,000 accounts | 9.51 | 8.67 | 7.39 | 7.53 | 7.49 | 6.98 | 7.48 | 7.37 |
+| **Geometric mean** | 1 | 1.38 | 1.60 | 1.69 | 1.79 | 2.06 | 1.61 | 1.69 |
+| **Worst** | 1 | 0.85 | 1.08 | 1.25 | 1.26 | 1.32 | 1.18 | 1.20 |
+
+With a tick of 250 ms:
+
+| Set | Version 1 | xz | zpaq | Trained, short | Adaptive | Rows | Rows, short |
+|---|---|---|---|---|---|---|---|
+| Real invoices (tuning) | 5.89 | 4.36 | 3.82 | 3.78 | 3.24 | 4.24 | 4.01 |
+| Reference (tuning) | 4.38 | 5.63 | 4.56 | 4.54 | 4.40 | 4.44 | 4.41 |
+| Uniform accounts and amounts | 11.33 | 12.75 | 11.41 | 11.54 | 11.44 | 11.35 | 11.34 |
+| Real categories | 1.96 | 1.21 | 0.95 | 1.32 | 1.09 | 1.54 | 1.44 |
+| Shops | 6.01 | 7.15 | 5.51 | 4.64 | 4.41 | 5.03 | 4.94 |
+| Invoices | 6.39 | 4.74 | 3.88 | 2.10 | 1.82 | 2.40 | 2.34 |
+| Wages | 5.98 | 2.86 | 2.81 | 2.89 | 1.93 | 3.58 | 3.11 |
+| Machines | 6.12 | 1.75 | 1.84 | 1.07 | 0.74 | 1.69 | 1.48 |
+| Friends | 9.87 | 9.39 | 7.45 | 7.09 | 6.95 | 7.10 | 6.93 |
+| Mix, 6,000 accounts | 7.55 | 5.49 | 4.54 | 4.16 | 3.50 | 4.67 | 4.48 |
+| Mix, 600,000 accounts | 9.02 | 8.14 | 6.86 | 6.97 | 6.46 | 6.98 | 6.87 |
+| **Geometric mean** | 1.09 | 1.59 | 1.86 | 2.14 | 2.56 | 1.85 | 1.96 |
+| **Worst** | 1.05 | 0.91 | 1.18 | 1.36 | 1.47 | 1.29 | 1.32 |
+
+The tick saves about half a byte whatever the codec, and needs no new format. A tick of 100 ms costs
+0.05 to 0.07 bytes more than one of 250.
+
+Over 2,048 blocks, where a model is up to 1,280 blocks old, with millisecond stamps:
+
+| Set | Version 1 | Trained | Adaptive | Rows |
+|---|---|---|---|---|
+| Mix | 8.70 | 6.22 | 5.30 | 6.13 |
+| Reference | 4.79 | 5.05 | 4.92 | 4.85 |
+
+There version 1 takes 4.29 on the reference with a tick of 250 ms, so **nothing measured reaches 4.25**.
+It still counts gaps in milliseconds, which we estimate wastes 0.02 bytes, and training on 1,024 blocks
+[saves another 0.02](codec.md#how-much-to-learn).
+
+## Speed and memory
+
+One thread's processor time, on an AMD EPYC with four to six times more work than cores. Speeds moved
+by up to a half between runs, so trust the ratios. Ranges cover the sets above, without the uniform one.
+A full link at 60x is 15 MB a wall second, so a codec that makes fewer bytes must decode more entries.
+
+| | Version 1 | xz | zpaq | Trained, short | Adaptive | Rows |
+|---|---|---|---|---|---|---|
+| Encoded, million a second | 1.6 to 9.0 | 0.03 to 0.3 | 0.01 to 0.02 | 0.3 to 1.4 | 0.3 to 1.3 | 0.8 to 5.1 |
+| Decoded, million a second | 7.1 to 27 | | | 0.4 to 1.9 | 0.3 to 1.5 | 1.6 to 9.7 |
+| Both on the reference | 9.0, 27 | | | 0.5, 0.6 | 0.5, 0.5 | 1.6, 2.9 |
+| Cores to decode a full link, at 250 ms | 0.1 to 0.5 | | | 4.6 to 16 | 7.7 to 28 | 0.8 to 2.3 |
+| Tables for one stream, MB | | | | 28 to 32 | 25 to 28 | 8 to 17 |
+| To store for an epoch, MB | Up to 0.2 | | | 2 to 22, unpacked | Nothing | 0.6 to 2.6 |
+
+The first two designs' tables leave out the text of memos. The figures for rows are on top of version 1's model.
+
+## Why matched rows
+
+It is the only design that both meets the aim for unseen traffic and fits in 6 cores. It costs 0.1% on
+uniform data and 1.3% on the reference, because what it can't predict goes to version 1 unchanged. Its
+blocks stay independent, so a lost or damaged one costs what it does today. It meets 4.1 bytes on the
+real invoices only with both the tick and short epochs.
+
+The adaptive model makes the fewest bytes, 22% fewer than rows, and doesn't fit the links:
+
+- One stream is one chain of state, so it can't use a second core. It decodes about 0.5 million entries
+  a second, and earth-1's stream alone needs 1.4 million.
+- Any replica or relay may have to send any block again. It would need the state at that block, or a
+  second copy of the history in the link's coding, and the disk allows 6 bytes a payment in all.
+- Repair reads stored blocks cheaply, and relies on their having the same bytes at both ends.
+- Starting afresh every 32 blocks would allow parallel work and resending. But the mean then falls from
+  2.06 to 1.75, which independent blocks with short epochs match.
+
+Trained tables are 5% smaller than rows and about four times slower. They cost 4 to 5% on the
+reference, and 2% on uniform data unless the encoder also tries a plain block. Their training is as slow
+as coding, where building the dictionary of rows runs at 5 million entries a second or more.
+
+## What we guessed wrong
+
+- We expected training to bring most of the gain. On real payments most of it lies within the block.
+  With no model at all, the first design takes 4.57 bytes on the invoices and 1.84 on the categories.
+  Wages and machines are the opposite, at 5.07 and 6.14, since a batch seldom recurs within 4,096 entries.
+- We expected the arithmetic coder to be what made the adaptive model slow. Under tANS it is only about
+  a third faster, and its mean falls to 1.95. The time goes on the look-ups for each entry, one after another.
+- Larger tables barely help. Four times as many slots changed the tuning sets by under 2%, and took 89 MB.
+- Rows at first gained nothing on free text: 9.88 bytes against 9.86. Ranked words brought it to 7.34.
+
+## What matched rows still needs
+
+1. Other kinds of entry, and a decoder that checks every index and is fuzzed.
+2. Speed on traffic without habits. It encodes the reference several times more slowly than version 1,
+   and every replica encodes every stream, so `bench capacity` would fall. The encoder should sample a
+   block, and write version 1 when few rows match.
+3. A stored dictionary. Deriving it from earlier blocks on each read would need their dictionaries in turn.
+   At 2.6 MB for 2,048 blocks it adds 0.3 bytes a payment on disk, so short epochs suit only a young stream.
+4. A bound in bytes on the dictionary's memos, and room in the cache: a statement that reads an old
+   block would load up to 17 MB for its epoch.
+5. A rule for when a stream starts to use it. Stored blocks cross links as they are, so every outpost must read format 2 first.
+
+## To repeat
+
+At 60ee9e0, with the real traces in `$TRACES/invoices` and `$TRACES/categories`:
+
+    SETS=held DESIGNS='v1|rows' TICKS='^(1|250)ms' go test -v -run Rivals ./internal/storage/block
+
+`TestWriteColumns` writes the files for xz and zpaq. `meridian bench codec` measures the product's codec.
