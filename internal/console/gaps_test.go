@@ -3,6 +3,8 @@
 package console_test
 
 import (
+	"net/http"
+	"regexp"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -31,4 +33,8 @@ func TestAPlannedGapIsNotShownAsAnOutage(t *testing.T) {
 	load("0,9000000")
 	p.await("#attention", "A planned contact has not come: earth-2 → earth-1.")
 	p.await("#attention", "earth-2 is dark.")
+	metrics := request(t, http.MethodGet, "http://"+l.Replica(network.Earth1, 0).API+"/metrics", "").body
+	if !regexp.MustCompile(`meridian_contact_missed_seconds\{from="earth-2",outpost="earth-1"\} \d{4}`).MatchString(metrics) {
+		t.Errorf("the metrics don't show the missed contact:\n%s", metrics)
+	}
 }

@@ -35,6 +35,7 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 		if plan, err = s.withFavor(plan, in.Favor); err != nil {
 			return nil, malformed("favor: %v", err)
 		}
+		notes = append(notes, s.favorNotes(plan)...)
 		if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
 			notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
 		}

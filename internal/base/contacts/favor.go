@@ -108,3 +108,19 @@ func (p *Plan) lasts(t entry.Time) bool {
 	}
 	return false
 }
+
+// LongestWait is the longest gap after any contact in its sender's route to an outpost, and whose it is.
+func (p *Plan) LongestWait(links []network.Link, to entry.Outpost) (longest time.Duration, of entry.Outpost) {
+	asPlanned := Forecast{Plan: p, Links: links, Now: Forever}
+	for _, id := range p.Links() {
+		for c := range p.Contacts(id, 0) {
+			if !p.Gap(id, c.End) {
+				continue
+			}
+			if wait := asPlanned.Route(id.From, to, c.End).Wait; wait > longest {
+				longest, of = wait, id.From
+			}
+		}
+	}
+	return longest, of
+}

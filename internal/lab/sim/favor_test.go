@@ -207,3 +207,18 @@ func TestAWrongPlanWithAFavorCostsOnlyTime(t *testing.T) {
 	w.follow(near).isFinal(p.until(2).Add(2*time.Minute), noticing, near)
 	w.finish()
 }
+
+func TestAPromiseAllowsForTheBacklogOfItsGap(t *testing.T) {
+	const gap, slowLink = 12 * time.Hour, 4400
+	w := distantWorld(t, fastLink)
+	w.wait(w.submit(w.bulk(far, 3000)))
+	end := w.missionTime().Add(3 * time.Minute)
+	list := channel(near, far, w.missionTime(), end)
+	list = append(list, channel(third, far, w.missionTime(), end)...)
+	list = append(list, contacts.Contact{Link: network.LinkID{From: far, To: near}, Start: end.Add(gap), End: end.Add(2 * gap), Rate: slowLink, Delay: farAway})
+	w.loadContacts(list, favorNear)
+	w.passUntil(end)
+	// Half a day brings half as many entries. Twice that takes 30 s, at 44 bits each.
+	allowed := entry.Time(w.leader(far).own().Watermarks[far]).Sub(end.Add(gap + farAway + favorNear.Drain))
+	w.require((allowed-30*time.Second).Abs() < time.Second, "the promise allows %v for the backlog", allowed)
+}
