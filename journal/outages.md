@@ -73,6 +73,8 @@ once a report shows that the two differ, which is too late for the first outage.
 | 30 s of darkness, 11 minutes or 20 seconds before the last of the backlog leaves, both ways or one | 172.4 | Costs 2.7 minutes, of 5 allowed |
 | Lit for 4 minutes and dark for 2 | 269.7 | 1.19 times the floor, of 1.3 allowed |
 | The same, one way | 287.4 | 1.27 |
+| Lit for 15 and dark for 7 | 251.8 | 1.13 |
+| Lit for 30 and dark for 14 | 252.3 | 1.17 |
 | Lit for 75 and dark for 37 | 209.0 | 1.07 |
 | The same, one way | 208.2 | 1.06 |
 
@@ -92,7 +94,8 @@ free, but would also have delayed the repair of every lost live stripe.
 
 The catch-up is quicker because the 3.3% of spare parity has gone. It guarded against hosts that stall, and a lost stripe
 is now cheap. It returns for a while if stripes are lost twice. It stays while the link is dark, when the loss is only
-the network file's guess, and a guess that is too low would lose 22 minutes of stripes.
+the network file's guess, and a guess that is too low would lose 22 minutes of stripes. That spare was 8%, and is now 3.3%.
+With 10% loss where the file says 2%, the catch-up takes 217.9 minutes. Both links take 95.5 in place of 98.0, and out of Mars 195.3 in place of 199.8.
 
 Until the last of the backlog has left, the wire carries 1.105 times the coded bytes, which misses the target of 1.10. Headers are 5.0%,
 parity 3.2% and the dark link's spare parity 0.5%. Most of the rest is the live lane, with its small pieces and stripes.

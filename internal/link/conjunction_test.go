@@ -130,7 +130,7 @@ func (c conjunction) run(t testing.TB) outcome {
 		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
 		return caughtUp()
 	})
-	lastLeft := max(len(sentBy)-1-int(light.Seconds()), 0)
+	lastLeft := max(len(sentBy)-1-int((o.floor-sending).Seconds()), 0)
 	o.overCoded = float64(sentBy[lastLeft]) / float64(held()-heldBefore) / blockBytes
 	sent := float64(w.models[busy].Counters.Sent.Bytes - sentBefore)
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
