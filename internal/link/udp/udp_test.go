@@ -109,6 +109,22 @@ func TestEveryReplicaGetsOneCopyOfOneDatagram(t *testing.T) {
 	}
 }
 
+func TestALinkWithAViaAddressSendsOnlyThere(t *testing.T) {
+	p := newPair(t, "127.0.0.1", "127.0.0.1", quiet)
+	p.net.Emulator, p.net.Links[0].Via = &network.Emulator{}, p.net.Outposts[1].Replicas[2].Link // this socket stands in for the emulator's
+	p.share()
+	for _, to := range []network.Destination{network.ToReceiver, 0, 1} {
+		p.send(to, "emulated")
+		p.expect("emulated", 2)
+	}
+	p.net.Links[0].Via = ""
+	p.share()
+	for slot := range 3 {
+		p.send(network.Destination(slot), "direct")
+		p.expect("direct", slot)
+	}
+}
+
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
