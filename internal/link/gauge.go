@@ -169,11 +169,11 @@ func (r *receiver) judgeProbe(p *heardProbe, now time.Duration) {
 	delivered := margin / (1 - min(max(g.gentleLoss, r.link.Loss), 0.5))
 
 	// If the link were merely lossy, the gentle train would lose as much as the rest, give or take
-	// two standard errors.
-	usual := r.opener.Loss().Rate
-	chance := 2 * math.Sqrt(usual*(1-usual)*max(2*r.link.Burst-1, 1)/float64(spanned))
-	excess := usual - max(g.gentleLoss, lost)
-	g.overloaded = excess > suspectLoss+chance
+	// chance. The square root of a share of losses has about the same standard error at any share.
+	usual, gentle := r.opener.Loss().Rate, max(g.gentleLoss, lost)
+	standardError := math.Sqrt(max(2*r.link.Burst-1, 1)/float64(spanned)) / 2
+	excess := usual - gentle
+	g.overloaded = excess > suspectLoss && math.Sqrt(usual)-math.Sqrt(gentle) > 3*standardError
 	g.probed, g.rate, g.rateAt = true, 0, now
 	switch {
 	case fast:

@@ -149,6 +149,58 @@ func TestASlowLinkIsFollowedDownAndUp(t *testing.T) {
 	}
 }
 
+func TestASlowLinkIsFoundInOtherConditions(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		delay       time.Duration
+		rate        int64
+		loss, burst float64
+	}{
+		"a sixth of its rate": {time.Minute, 167_000, 0.02, 1},
+		"lossy too":           {time.Minute, 500_000, 0.1, 1},
+		"bursts":              {time.Minute, 500_000, 0.02, 20},
+		"short":               {time.Second, 500_000, 0.02, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := pair(test.delay, 1e6)
+			for i := range net.Links {
+				net.Links[i].Loss, net.Links[i].Burst = test.loss, test.burst
+			}
+			w := newWorld(t, net, 1, 1, Options{StripeShards: 1024})
+			w.run(2 * time.Minute)
+			w.setRate(test.rate, earth1, earth2)
+			w.grow(earth1, 1e8)
+			w.run(7 * time.Minute)
+			w.outposts[earth1].knows(outward, test.delay, test.rate)
+		})
+	}
+}
+
+func TestTheOppositeLinkGivesTheFirstWarningOfASlowRate(t *testing.T) {
+	t.Parallel()
+	const delay = 8 * time.Minute
+	for name, ownRate := range map[string]int64{"both are slow": 500_000, "only the opposite one is": 1e6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, pair(delay, 1e6), 1, 1, Options{StripeShards: 1024})
+			near := w.outposts[earth1]
+			w.run(delay + time.Minute)
+			w.setDark(true, earth1, earth2)
+			w.run(delay + darkBeforeProbing - time.Minute)
+			w.grow(earth1, 1e8)
+			w.grow(earth2, 1e8)
+			w.run(2 * time.Minute)
+			w.model(earth1, earth2).Weather.Rate, w.model(earth2, earth1).Weather.Rate = ownRate, 500_000
+			w.setDark(false, earth1, earth2)
+			w.run(2*delay - 30*time.Second)
+			near.knows(outward, delay, 500_000)
+			w.run(delay)
+			near.knows(outward, delay, ownRate)
+		})
+	}
+}
+
 func TestALossyLinkIsNotTakenForASlowOne(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, pair(time.Minute, 1e6), 1, 1, Options{StripeShards: 1024})

@@ -12,9 +12,12 @@ import (
 // to be slow, a train at the full stated rate follows, to show what the link can carry now.
 // journal/learning.md has what probes cost.
 const (
-	// The gentle train has gentleShards datagrams, at 1/gentleShare of the pace.
-	gentleShards = 96
-	gentleShare  = 8
+	// The gentle train has gentleShards datagrams, at 1/gentleShare of the pace. Where losses come in
+	// bursts it is long enough for gentleBursts of them, up to maxGentleShards.
+	gentleBursts    = 32
+	maxGentleShards = 1024
+	gentleShards    = 96
+	gentleShare     = 8
 	// The fast train lasts fastTime, which is long against a second of jitter.
 	fastTime                     = 8 * time.Second
 	minFastShards, maxFastShards = 128, 4096
@@ -93,8 +96,9 @@ func (s *sender) probeDue(now time.Duration) bool {
 
 func (s *sender) sendProbe(now time.Duration) {
 	s.probes++
+	gentle := min(max(gentleShards, int(gentleBursts*s.link.Burst)), maxGentleShards)
 	t := &train{
-		shard: frame.Shard{Lane: frame.Probe, Stripe: s.probes, Data: gentleShards, Bytes: make([]byte, s.shardSize)},
+		shard: frame.Shard{Lane: frame.Probe, Stripe: s.probes, Data: gentle, Bytes: make([]byte, s.shardSize)},
 		gap:   s.airtime(gentleShare),
 		due:   now + s.airtime(gentleShare),
 	}
@@ -105,7 +109,7 @@ func (s *sender) sendProbe(now time.Duration) {
 		t.shard.Parity = min(max(int(fastTime.Seconds()*t.fastRate)/s.wireBytes(), minFastShards), maxFastShards)
 		t.pause = min(fastTime, s.timing.silenceOn(s.link)/4)
 	}
-	s.probedAt, s.probeTook = now, gentleShards*t.gap+s.airtime(t.shard.Parity)
+	s.probedAt, s.probeTook = now, time.Duration(gentle)*t.gap+s.airtime(t.shard.Parity)
 	s.startTrain(t)
 }
 
