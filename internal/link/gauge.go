@@ -71,6 +71,9 @@ type rateGauge struct {
 	bytes int64
 	marks [2]byteMark
 	probe *heardProbe
+	// A full link never pauses. steadySince is when arrivals last resumed after a pause, such as an
+	// outage too short to count as darkness.
+	countedAt, steadySince time.Duration
 
 	gentleLoss float64 // smoothed over probes
 	// overloaded means that the sender's pace is above the link's rate. The measured loss then says
@@ -88,10 +91,11 @@ type byteMark struct {
 
 // heardProbe is what has arrived of one probe.
 type heardProbe struct {
-	first  frame.Shard // without its bytes
-	size   int         // of each datagram on the wire
-	before float64     // bits a second that were arriving before the probe, or zero if unknown
-	lastAt time.Duration
+	first           frame.Shard // without its bytes
+	size            int         // of each datagram on the wire
+	before          float64     // bits a second that were arriving before the probe, or zero if unknown
+	firstAt, lastAt time.Duration
+	paused          bool
 	// gentle datagrams came, with indexes from lowest to highest.
 	gentle, lowest, highest int
 	fast                    []time.Duration // when each came
@@ -99,7 +103,12 @@ type heardProbe struct {
 
 func (g *rateGauge) count(datagram []byte, now time.Duration) {
 	g.bytes += int64(len(datagram) + network.HeaderBytes)
-	if g.pace > 0 && now-g.marks[1].at >= rateWindow(g.pace) {
+	window := rateWindow(max(g.pace, 1))
+	if now-g.countedAt > window/2 {
+		g.steadySince = now
+	}
+	g.countedAt = now
+	if now-g.marks[1].at >= window {
 		g.marks = [2]byteMark{g.marks[1], {now, g.bytes}}
 	}
 }
@@ -133,13 +142,13 @@ func (r *receiver) hearProbe(shard frame.Shard, now time.Duration) {
 	g := &r.rateGauge
 	p := g.probe
 	if p == nil || p.first.Stripe != shard.Stripe || p.first.Session != shard.Session {
-		p = &heardProbe{first: shard, size: len(shard.Bytes) + frame.Overhead + network.HeaderBytes, lowest: shard.Data}
+		p = &heardProbe{first: shard, firstAt: now, size: len(shard.Bytes) + frame.Overhead + network.HeaderBytes, lowest: shard.Data}
 		p.first.Bytes, g.probe = nil, p
-		if m := g.marks[0]; g.pace > 0 && m.at > r.litSince && now > m.at {
+		if m := g.marks[0]; g.pace > 0 && m.at > g.steadySince && now > m.at {
 			p.before = 8 * float64(g.bytes-m.bytes) / (now - m.at).Seconds()
 		}
 	}
-	p.lastAt = now
+	p.lastAt, p.paused = now, g.steadySince > p.firstAt
 	if shard.Index < shard.Data {
 		p.gentle, p.lowest, p.highest = p.gentle+1, min(p.lowest, shard.Index), max(p.highest, shard.Index)
 	} else if len(p.fast) < maxFastShards {
@@ -158,7 +167,7 @@ func (r *receiver) judgeProbe(p *heardProbe, now time.Duration) {
 	)
 	g, spanned := &r.rateGauge, p.highest-p.lowest+1
 	fast := p.first.Parity > 0
-	if spanned < p.first.Data/2 || fast && len(p.fast) < minFastShards/8 || !fast && p.before == 0 {
+	if p.paused || spanned < p.first.Data/2 || fast && len(p.fast) < minFastShards/8 || !fast && p.before == 0 {
 		return // an outage cut the probe short, or came just before it
 	}
 	lost := 1 - float64(p.gentle)/float64(spanned)
@@ -174,6 +183,8 @@ func (r *receiver) judgeProbe(p *heardProbe, now time.Duration) {
 	standardError := math.Sqrt(max(2*r.link.Burst-1, 1)/float64(spanned)) / 2
 	excess := usual - gentle
 	g.overloaded = excess > suspectLoss && math.Sqrt(usual)-math.Sqrt(gentle) > 3*standardError
+	// The loss may be from outages that are over, if nearly all has arrived lately.
+	g.overloaded = g.overloaded && (fast || delivered*p.before < nearlyAll*float64(g.pace))
 	g.probed, g.rate, g.rateAt = true, 0, now
 	switch {
 	case fast:
