@@ -31,8 +31,9 @@ what is left. Datagrams that were already queued keep their arrival times.
 The simulator's limits on waiting are in wall time, and several faults hold up finality by design. A clock that is 50 minutes
 fast costs 50 wall seconds at 60x, and would cost 50 minutes at speed 1. Longer limits would have hidden slow timers, which are what these seeds
 are there to find. So the limits stayed, and leads, planned conjunctions and tolerated clock errors keep their
-length in wall time. So do the light times of the restore seeds, whose limit doesn't grow with distance.
+length in wall time. The restore seeds, whose limit doesn't grow with distance, have only near links at speed 1.
 
 Forty faults take about six simulated seconds, in which few of production's timers fire. One round in ten therefore waits
 up to 15 s more, with the load resting. Over eight seeds of each kind, in each of the five random tests, a seed took
-2.9 s at speed 1 and 3.3 s at 60x on a busy machine, so the suite takes no longer.
+2.9 s at speed 1 and 3.3 s at 60x on a busy machine. Giving half of the seeds to speed 1 would therefore have cost nothing,
+but it halved the runs at 60x, so the runs at speed 1 are added beside them.

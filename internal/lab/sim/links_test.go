@@ -13,15 +13,12 @@ import (
 )
 
 func (s *storm) linkFaults(m *machine) []fault {
-	link := pick(s.sim, s.net.Links...)
-	one, name := s.links[link.ID()], s.net.FormatLink(link.ID())
+	one := s.links[pick(s.sim, s.net.Links...).ID()]
 	flap := func() {
-		period := pick(s.sim, 70*ms, 70*ms, 400*ms)
 		for i := range 10 {
-			s.sim.After(time.Duration(i)*period, func() { one.Weather.Dark = i%2 == 0 })
+			s.sim.After(time.Duration(i)*70*ms, func() { one.Weather.Dark = i%2 == 0 })
 		}
 	}
-	delay, rate := s.otherDelay(link), s.otherRate(link)
 	return []fault{
 		{"blackout", func() { s.blackout(m.home, true) }},
 		{"one link dark", func() { one.Weather.Dark = true }},
@@ -32,6 +29,25 @@ func (s *storm) linkFaults(m *machine) []fault {
 				w.Reorder, w.Repeat, w.Corrupt = pick(s.sim, 0, 0.2), pick(s.sim, 0, 0.2), pick(s.sim, 0, 0.05)
 			})
 		}},
+	}
+}
+
+// changeLinks changes a delay, a rate or the contacts in one round of five. It has random numbers of
+// its own, so that a seed's other faults don't depend on how many kinds of change there are.
+func (s *storm) changeLinks(m *machine) {
+	usual := s.rand
+	s.rand, s.sim.Rand = s.changes, s.changes
+	if s.rand.IntN(5) == 0 {
+		s.strike(m, pick(s.sim, s.driftFaults, s.contactFaults)(m))
+	}
+	s.rand, s.sim.Rand = usual, usual
+}
+
+func (s *storm) driftFaults(m *machine) []fault {
+	link := pick(s.sim, s.net.Links...)
+	one, name := s.links[link.ID()], s.net.FormatLink(link.ID())
+	delay, rate := s.otherDelay(link), s.otherRate(link)
+	return []fault{
 		{fmt.Sprint("the delay of ", name, " is ", delay), func() { one.Weather.Delay = delay }},
 		{fmt.Sprint("the rate of ", name, " is ", rate), func() { one.Weather.Rate = rate }},
 		{fmt.Sprint("its links' delay is ", delay, " and their rate ", rate), func() {

@@ -43,13 +43,13 @@ func lopsidedNetwork(sim *loop.Sim, outposts, replicas int) *network.Network {
 // the ring may be lost for good.
 func TestLopsidedNetworks(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		sim := loop.NewSim(seed)
+	eachSeed(t, func(t *testing.T, v variant) {
+		sim := loop.NewSim(v.seed)
 		outposts, replicas := pick(sim, 3, 4, 4, 6, 16), 3
 		if outposts > 4 {
 			replicas = 1
 		}
-		runStormOn(t, sim, atSpeedOf(seed, lopsidedNetwork(sim, outposts, replicas)), func(s *storm, m *machine) []fault {
+		runStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *storm, m *machine) []fault {
 			faults := s.linkFaults(m)
 			if spare := s.net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
 				id := pick(sim, spare...).ID()

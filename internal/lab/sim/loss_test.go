@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ import (
 // for those restores the network must converge, and lose only what it had to.
 func TestRandomRestores(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, func(t *testing.T, seed uint64) { t.Logf("%+v", runLosses(t, seed)) })
+	eachSeed(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v)) })
 }
 
 // lossStorm is the state of the losses in one run.
@@ -77,18 +78,21 @@ type backup struct {
 	has *ledger.Summary
 }
 
-func runLosses(t *testing.T, seed uint64) check.Outcome {
-	sim := loop.NewSim(seed)
-	net := atSpeedOf(seed, smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
+func runLosses(t *testing.T, v variant) check.Outcome {
+	sim := loop.NewSim(v.seed)
+	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
-	}))
-	// A recovery takes several round trips, and its limit is in wall time.
-	for i, l := range net.Links {
-		net.Links[i].Delay, net.Links[i].Jitter = paced(net, l.Delay), paced(net, l.Jitter)
+	})
+	// A recovery takes several round trips and its limit is in wall time, so at speed 1 all links are near ones.
+	if net.Speed = v.speed; net.Speed == 1 {
+		for i, l := range net.Links {
+			net.Links[i].Delay = min(l.Delay, 1300*ms)
+		}
 	}
 	w := newWorld(t, sim, net)
 	w.options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
 	s := newLossStorm(w)
+	s.changes = rand.New(rand.NewPCG(v.seed, 1))
 	w.heal()
 	s.watch()
 	stopped, rows := false, pick(sim, 3, 3, 10, 10, 10, 30, 30, 300)
@@ -114,7 +118,7 @@ func runLosses(t *testing.T, seed uint64) check.Outcome {
 			}
 			continue
 		}
-		s.sometimes(m, s.contactFaults)
+		s.changeLinks(m)
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
 		s.misdating = s.misdating || s.someClockIsWrong()

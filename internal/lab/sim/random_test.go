@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
@@ -18,8 +19,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the tests of random faults")
-	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds each of them runs")
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of the tests of random faults")
+	seeds       = flag.Uint64("seeds", defaultSeeds, "how many seeds each of them runs at 60x")
+	speed1Seeds = flag.Uint64("speed1-seeds", min(defaultSeeds, 10), "how many seeds each of them runs at speed 1")
 )
 
 // TestRandomFaults runs a random network under load and every kind of fault,
@@ -34,26 +36,31 @@ func TestRoughMachines(t *testing.T) { runSeeds(t, (*storm).roughFaults) }
 func TestFailingDisks(t *testing.T) { runSeeds(t, (*storm).diskErrors) }
 
 func runSeeds(t *testing.T, extra func(*storm, *machine) []fault) {
-	eachSeed(t, func(t *testing.T, seed uint64) { runStorm(t, seed, extra) })
+	eachSeed(t, func(t *testing.T, v variant) { runStorm(t, v, extra) })
 }
 
-func eachSeed(t *testing.T, run func(*testing.T, uint64)) {
-	count := *seeds
+// eachSeed runs the seeds at 60x, and the first of them at speed 1 too.
+func eachSeed(t *testing.T, run func(*testing.T, variant)) {
+	start := func(count uint64, speed float64, name string) {
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			t.Run(fmt.Sprintf(name, seed), func(t *testing.T) {
+				t.Parallel()
+				run(t, variant{seed, speed})
+			})
+		}
+	}
 	if testing.Short() {
-		count = 1
+		start(1, network.DefaultSpeed, "%d")
+		return
 	}
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			run(t, seed)
-		})
-	}
+	start(*seeds, network.DefaultSpeed, "%d")
+	start(*speed1Seeds, 1, "%d-speed1")
 }
 
 func TestSameSeedSameRun(t *testing.T) {
 	t.Parallel()
-	hash, end := runStorm(t, 2, nil)
-	if again, endAgain := runStorm(t, 2, nil); again != hash || endAgain != end {
+	hash, end := runStorm(t, variant{2, network.DefaultSpeed}, nil)
+	if again, endAgain := runStorm(t, variant{2, network.DefaultSpeed}, nil); again != hash || endAgain != end {
 		t.Fatalf("one run ended at %v with %v, and the next at %v with %v", end, hash, endAgain, again)
 	}
 }
@@ -65,7 +72,8 @@ type storm struct {
 	*world
 	copies map[*machine]*vfs.MemFS
 	// harmed has the replicas whose disk was harmed. An outpost survives only a minority of those at once.
-	harmed map[*machine]harm
+	harmed  map[*machine]harm
+	changes *rand.Rand // for changeLinks
 }
 
 type harm struct {
@@ -76,17 +84,18 @@ type harm struct {
 }
 
 // runStorm makes one of the extra faults, if there are any, before each of its own.
-func runStorm(t *testing.T, seed uint64, extra func(*storm, *machine) []fault) (entry.Hash, time.Duration) {
-	sim := loop.NewSim(seed)
+func runStorm(t *testing.T, v variant, extra func(*storm, *machine) []fault) (entry.Hash, time.Duration) {
+	sim := loop.NewSim(v.seed)
 	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 5), pick(sim, 3, 3, 3, 3, 3, 5), func() time.Duration {
 		return pick(sim, 1300*ms, 20*time.Second, 70*time.Second)
 	})
-	return runStormOn(t, sim, atSpeedOf(seed, net), extra)
+	return runStormOn(t, v, sim, net, extra)
 }
 
-func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*storm, *machine) []fault) (entry.Hash, time.Duration) {
+func runStormOn(t *testing.T, v variant, sim *loop.Sim, net *network.Network, extra func(*storm, *machine) []fault) (entry.Hash, time.Duration) {
+	net.Speed = v.speed
 	w := newWorld(t, sim, net)
-	s := &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}}
+	s := &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}, changes: rand.New(rand.NewPCG(v.seed, 1))}
 	w.options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
 	w.heal()
 	w.peerLoss = pick(sim, 0, 0, 0, 0.02)
@@ -114,7 +123,7 @@ func runStormOn(t *testing.T, sim *loop.Sim, net *network.Network, extra func(*s
 		if extra != nil {
 			s.strike(m, extra(s, m))
 		}
-		s.sometimes(m, s.contactFaults)
+		s.changeLinks(m)
 		s.strike(m, pick(sim, s.processFaults, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions, s.repairs, s.repairs)(m))
 	}
 	stop()
@@ -127,13 +136,6 @@ func (s *storm) strike(m *machine, faults []fault) {
 		fmt.Printf("at=%v FAULT %v: %s\n", s.sim.Now(), m, f.name)
 	}
 	f.do()
-}
-
-// sometimes adds one of these faults to a round in ten, so that they crowd out no others.
-func (s *storm) sometimes(m *machine, faults func(*machine) []fault) {
-	if s.rand.IntN(10) == 0 {
-		s.strike(m, faults(m))
-	}
 }
 
 // mayHarm reports whether the outpost can do without m's disk.

@@ -6,12 +6,10 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-// atSpeedOf has the even seeds run at speed 1, where every timer is production's.
-func atSpeedOf(seed uint64, n *network.Network) *network.Network {
-	if seed%2 == 0 {
-		n.Speed = 1
-	}
-	return n
+// variant chooses one run of a random test.
+type variant struct {
+	seed  uint64
+	speed float64 // at 1, every timer is production's
 }
 
 // paced turns a mission time that was chosen for the default speed into one that takes as much wall
