@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/frame"
 )
 
 const (
@@ -107,7 +108,16 @@ func (l *Links) ceiling(link network.Link, now time.Duration) int64 {
 // followConditions adopts the link's delay and rate as they are now known.
 func (s *sender) followConditions(now time.Duration) {
 	s.current = s.conditions(s.link, now)
-	pace := min(s.current.rate, s.ceiling(s.link, now))
+	ceiling := s.ceiling(s.link, now)
+	pace := min(s.current.rate, ceiling)
+	if float64(pace) < nearlyAll*float64(s.pace) && ceiling == s.lastCeiling {
+		// The link has been overloaded, so what is in flight is probably lost. Like live flights, it
+		// is now sent again as soon as there is room, and its loss doesn't count against the link.
+		for _, f := range s.flights {
+			f.lane = frame.Live
+		}
+	}
+	s.lastCeiling = ceiling
 	if s.leading && (float64(pace) < nearlyAll*float64(s.pace) || nearlyAll*float64(pace) > float64(s.pace)) {
 		s.Log.Info("link rate changed", "to", s.Network.Name(s.link.To), "bits_per_second", pace)
 	}

@@ -201,6 +201,23 @@ func TestTheOppositeLinkGivesTheFirstWarningOfASlowRate(t *testing.T) {
 	}
 }
 
+func TestWhatOverloadedALinkIsSentAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	const delay = 8 * time.Minute
+	w := newWorld(t, pair(delay, 250_000), 1, 1, Options{})
+	w.rate = 0
+	w.run(3 * delay)
+	w.setRate(125_000, earth1, earth2)
+	w.grow(earth1, 1e8)
+	w.until(time.Hour, func() bool { return w.outbound(earth1, earth2).Rate < 250_000 })
+	s := w.outposts[earth1].leader.out[0]
+	for _, f := range s.flights {
+		if f.lane == frame.Backlog && f.end < w.now()-time.Minute {
+			t.Fatalf("a stripe that left %v ago is still counted on", w.now()-f.end)
+		}
+	}
+}
+
 func TestALossyLinkIsNotTakenForASlowOne(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, pair(time.Minute, 1e6), 1, 1, Options{StripeShards: 1024})

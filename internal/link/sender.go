@@ -17,13 +17,14 @@ type sender struct {
 	*Links
 	shardSize
 	aim
-	link    network.Link
-	index   int // in Network.Links
-	paced   *pacedLink
-	belief  belief
-	use     usage
-	current conditions // as of the last tick
-	pace    int64      // bits a second: the current rate, within Options.WallRate
+	link        network.Link
+	index       int // in Network.Links
+	paced       *pacedLink
+	belief      belief
+	use         usage
+	current     conditions // as of the last tick
+	pace        int64      // bits a second: the current rate, within Options.WallRate
+	lastCeiling int64      // the stated rate at the last tick, likewise
 	outages
 	resting bool // in a planned gap
 	leaderState
@@ -46,7 +47,6 @@ type flight struct {
 	unplanned  bool          // it was launched in a planned gap
 	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
 	covered    int           // how many of outageLengths its entries have been guarded against
-	pace       int64         // the sender's when it was launched
 }
 
 const (
@@ -153,7 +153,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 // for parity to cover, but small stripes get through between such outages.
 func (s *sender) checkDelivery(f *flight) {
 	const maxShrink, maxRepeats = 7, 4
-	if f.lane != frame.Backlog || nearlyAll*float64(f.pace) > float64(s.pace) {
+	if f.lane != frame.Backlog {
 		return
 	}
 	var sent, missing entry.Number
@@ -178,7 +178,7 @@ func (s *sender) checkDelivery(f *flight) {
 // leadership discards the stripe first.
 func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
-		f.start, f.end, f.pace = pending, pending, s.pace
+		f.start, f.end = pending, pending
 		f.unplanned = s.schedule.gap(s.link.ID(), s.now())
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
