@@ -83,6 +83,7 @@ func (s *storm) otherRate(l network.Link) int64 {
 }
 
 // passes makes a plan of a few contacts for most of an outpost's links, each with its own rate and delay.
+// About half of such plans favor another outpost.
 func (s *storm) passes(home entry.Outpost) *contacts.Plan {
 	now, longest := s.missionTime(), s.net.Mission(pick(s.sim, 100*ms, time.Second, 3*time.Second))
 	var list []contacts.Contact
@@ -99,7 +100,12 @@ func (s *storm) passes(home entry.Outpost) *contacts.Plan {
 			})
 		}
 	}
-	return s.plan(list)
+	if len(list)%2 == 1 {
+		return s.plan(list)
+	}
+	plan, err := s.plan(list).Favoring(contacts.Favor{Outpost: (home + 1) % entry.Outpost(len(s.outposts)), Notice: 10 * time.Second, Drain: 5 * time.Second})
+	s.must(err)
+	return plan
 }
 
 func (s *storm) darkMonth(home entry.Outpost) *contacts.Plan {
