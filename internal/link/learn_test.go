@@ -25,8 +25,8 @@ func marsLinksState(delay time.Duration, rate int64) func(*network.Network) {
 // marsLinksBecome changes what that channel really does.
 func marsLinksBecome(delay time.Duration, rate int64) func(*world) {
 	return func(w *world) {
-		w.setDelay(delay, earth1, mars)
-		w.setRate(rate, earth1, mars)
+		w.setDelay(delay, mars)
+		w.setRate(rate, mars)
 	}
 }
 
@@ -58,7 +58,7 @@ func TestDelayIsLearnedWhateverTheClocksSay(t *testing.T) {
 	w := newWorld(t, pair(2*time.Minute, 500_000), 2, 1, Options{})
 	near, far := w.outposts[earth1], w.outposts[earth2]
 	far.skew = -3 * time.Hour
-	w.setDelay(5*time.Minute, earth1, earth2)
+	w.setDelay(5*time.Minute, earth2)
 	w.run(16 * time.Minute) // a light time to hear of the format, and a round trip
 	near.knows(outward, 5*time.Minute, 500_000)
 
@@ -78,7 +78,7 @@ func TestDelayIsLearnedWhateverTheClocksSay(t *testing.T) {
 		w.run(time.Minute)
 	}
 	near.knows(outward, 5*time.Minute, 500_000)
-	w.setDelay(3*time.Minute, earth1, earth2)
+	w.setDelay(3*time.Minute, earth2)
 	w.setDark(false, earth1, earth2)
 	w.run(3*time.Minute + 30*time.Second)
 	near.knows(outward, 3*time.Minute, 500_000)
@@ -90,7 +90,7 @@ func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
 	deliver := func(file time.Duration) time.Duration {
 		w := newWorld(t, pair(file, 250_000), 2, 1, Options{})
 		w.rate = 0
-		w.setDelay(truth, earth1, earth2)
+		w.setDelay(truth, earth2)
 		w.run(2*truth + time.Minute) // a light time to hear of the format, and one for the first beacon
 		w.grow(earth1, 6e6)
 		w.after(10*time.Minute, func() { w.outposts[earth1].killLeader(failoverGap) })
@@ -102,7 +102,7 @@ func TestAWrongDelayCostsAFailoverNothing(t *testing.T) {
 func TestRoutesFollowTheLearnedDelay(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, nearby(), 1, 1, Options{})
-	w.setDelay(9*time.Minute, earth1, mars) // the way through Ceres takes five and a half
+	w.setDelay(9*time.Minute, mars) // the way through Ceres takes five and a half
 	w.run(20 * time.Minute)
 	for _, o := range w.outposts {
 		o.knows(network.LinkID{From: mars, To: earth1}, 9*time.Minute, 2e6)
@@ -169,7 +169,7 @@ func TestASlowLinkIsFoundInOtherConditions(t *testing.T) {
 			}
 			w := newWorld(t, net, 1, 1, Options{StripeShards: 1024})
 			w.run(2 * time.Minute)
-			w.setRate(test.rate, earth1, earth2)
+			w.setRate(test.rate, earth2)
 			w.grow(earth1, 1e8)
 			w.run(7 * time.Minute)
 			w.outposts[earth1].knows(outward, test.delay, test.rate)
@@ -207,7 +207,7 @@ func TestWhatOverloadedALinkIsSentAgainAtOnce(t *testing.T) {
 	w := newWorld(t, pair(delay, 250_000), 1, 1, Options{})
 	w.rate = 0
 	w.run(3 * delay)
-	w.setRate(125_000, earth1, earth2)
+	w.setRate(125_000, earth2)
 	w.grow(earth1, 1e8)
 	w.until(time.Hour, func() bool { return w.outbound(earth1, earth2).Rate < 250_000 })
 	s := w.outposts[earth1].leader.out[0]
@@ -236,7 +236,7 @@ func TestNothingIsMeasuredUntilEveryOutpostReadsFormat2(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, pair(time.Minute, 250_000), 1, 1, Options{})
 	w.format = 1
-	w.setRate(125_000, earth1, earth2)
+	w.setRate(125_000, earth2)
 	w.grow(earth1, 1e6)
 	w.until(time.Hour, w.caughtUp())
 	near := w.outposts[earth1]

@@ -9,18 +9,14 @@ import (
 
 // These change what the links really do, and tell no outpost.
 
-// setDelay changes the delay both ways between a and each of the others. Zero undoes it.
-func (w *world) setDelay(delay time.Duration, a entry.Outpost, others ...entry.Outpost) {
-	for _, b := range others {
-		w.model(a, b).Weather.Delay, w.model(b, a).Weather.Delay = delay, delay
-	}
+// setDelay changes the delay both ways between earth-1 and far. Zero undoes it.
+func (w *world) setDelay(delay time.Duration, far entry.Outpost) {
+	w.model(earth1, far).Weather.Delay, w.model(far, earth1).Weather.Delay = delay, delay
 }
 
-// setRate changes the bit/s both ways between a and each of the others. Zero undoes it.
-func (w *world) setRate(rate int64, a entry.Outpost, others ...entry.Outpost) {
-	for _, b := range others {
-		w.model(a, b).Weather.Rate, w.model(b, a).Weather.Rate = rate, rate
-	}
+// setRate changes the bit/s both ways between earth-1 and far. Zero undoes it.
+func (w *world) setRate(rate int64, far entry.Outpost) {
+	w.model(earth1, far).Weather.Rate, w.model(far, earth1).Weather.Rate = rate, rate
 }
 
 // follow makes the links keep to a plan, whose times are those of w.now.
