@@ -38,6 +38,7 @@ type capped struct {
 	*operator
 	lab          *lab.Lab
 	people       *workload.Population
+	openings     uint64
 	toMars, back *limiter
 	kill         map[string]func() // by folder
 }
@@ -83,7 +84,8 @@ func newCapped(o *operator, receiver bool, marsProgram string) *capped {
 	if receiver {
 		c.start(labtest.Binary(o.t), c.receiverDir(), "receiver", "mars")
 	}
-	c.awaitFinal(uint64(len(accounts) - 1))
+	c.openings = uint64(len(accounts) - 1)
+	c.awaitFinal(c.openings)
 	return c
 }
 
@@ -211,7 +213,7 @@ func TestCappedCatchUp(t *testing.T) {
 				program = labtest.FirstRelease(t)
 			}
 			c := newCapped(o, test.receiver, program)
-			openings, payments := c.final(mars), uint64(*cappedPayments)
+			payments := uint64(*cappedPayments)
 			c.setCut(true)
 			if test.before != nil {
 				test.before(c)
@@ -224,7 +226,7 @@ func TestCappedCatchUp(t *testing.T) {
 			if c.toMars.awaitPassed(2 * *cappedPayments); test.midway != nil {
 				test.midway(c)
 			}
-			c.awaitFinal(openings + payments)
+			c.awaitFinal(c.openings + payments)
 			const floorBytes = 5 // a payment, as in the benchmarks' floor
 			took, floor := time.Since(healed).Seconds(), limiterDelay.Seconds()+float64(payments)*floorBytes/c.toMars.rate
 			share, ahead := c.toMars.counted()
@@ -242,7 +244,7 @@ func TestCappedCatchUp(t *testing.T) {
 
 func TestCappedPartition(t *testing.T) {
 	c := newCapped(newOperator(t), true, labtest.Binary(t))
-	position := c.final(mars)
+	position := c.openings
 	c.setCut(true)
 	for start := time.Now(); time.Since(start) < *cappedPartition; time.Sleep(200 * time.Millisecond) {
 		c.pay(earth, 40)

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
 )
 
@@ -22,6 +23,10 @@ func TestAPlannedGapIsNotShownAsAnOutage(t *testing.T) {
 			"earth-1,earth-2," + times + ",1000000,1\nearth-2,earth-1," + times + ",1000000,1\n"
 		rig.Must(c.LoadContacts(t.Context(), &api.LoadContactsRequest{File: []byte(plan)}))(t)
 	}
+	labtest.Await(t, "format 2", func() bool {
+		_, err := c.ClearContacts(t.Context(), &api.ClearContactsRequest{})
+		return err == nil
+	})
 	p.await("#attention", "Nothing.")
 	load("9000000,9003600")
 	p.fault("blackout", "earth-2")
