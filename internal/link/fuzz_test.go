@@ -19,6 +19,10 @@ func FuzzPayload(f *testing.F) {
 	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
 	f.Add(row{members: []rowMember{memberOf(blockID{earth2, 0}, noise[:40])}, sum: noise[:40]}.append(nil))
+	f.Add([]byte{tagRow, 1, 1, 48, 48}) // cut short before its sum
+	report, plan := peer.leader.announcer.reports[earth2], newPlan(f, clockOrigin, shifted(twoWay(earth1, earth2, 0, 0.2), time.Duration(clockOrigin)))
+	f.Add(plan.Version().Append(append(report.appendMeasurements(report.append([]byte{tagReport}, w.now())), tagContactsVersion)))
+	f.Add(appendChunk(nil, plan, 0))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if len(payload) == 0 || len(payload) > frame.MaxShard {
 			return
@@ -30,6 +34,26 @@ func FuzzPayload(f *testing.F) {
 		w.run(3 * time.Second)
 		w.inject(earth2Key(w.net, earth1), slices.Clone(payload))
 		w.run(25 * time.Second)
+	})
+}
+
+// FuzzBeacon checks that no figure in a beacon can crash a sender that acts on it, or stop it for good.
+func FuzzBeacon(f *testing.F) {
+	f.Add(beacon{clock: clockOrigin, pace: 1}.shard().Bytes)
+	for _, m := range []measurement{{seen: clockOrigin, delay: time.Minute, rate: 1}, {seen: 1, delay: maxAge}} {
+		f.Add(beacon{clock: -clockOrigin, pace: 1 << 62, reverse: &inboundState{lit: true, measurement: m}}.shard().Bytes)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) == 0 || len(data) > frame.MaxShard {
+			return
+		}
+		w := newWorld(t, pair(time.Minute, 100_000), 1, 1, Options{})
+		w.rate = 10
+		w.run(3 * time.Minute)
+		shard := frame.Shard{Lane: frame.Probe, Data: 1, Bytes: data}
+		w.outposts[earth1].leader.Deliver(frame.NewSealer(earth2Key(w.net, earth1), w.sim.Rand).Seal(shard))
+		w.grow(earth1, 10_000)
+		w.until(time.Hour, w.caughtUp())
 	})
 }
 

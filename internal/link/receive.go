@@ -261,7 +261,9 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 			erasure.Repair(a.data, a.have, a.parity)
 		}
 		p, err := readPayload(a.data, len(l.in), r.sentAt(a.began))
-		p.pieces, p.rows = append(p.pieces, l.solveRows(p.rows)...), nil
+		if err == nil {
+			p.pieces, p.rows = append(p.pieces, l.solveRows(p.rows)...), nil
+		}
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)
 			if err != nil {
