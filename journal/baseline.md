@@ -141,3 +141,21 @@ for 206 s and 116 s in all, and in the others for under 40 s.
 | with `--batch 1 --payments 600000`, 16 cores | Thousand a second | 50 | 66, 87, 85 | 98, 132, 125 |
 
 In batches that is 0.79, 0.85 and 0.90 times the first release, against 0.92, 0.81 and 0.86 before the split.
+
+## With one copy on the wire, learning, and parity across stripes
+
+`bench conjunction --payments 30000000` on the slower host, with 61aa202 and the first release in turns.
+
+| Field | Limit | 61aa202 | First release |
+|---|---|---|---|
+| `catchup_s` | | 3,190, 3,224, 3,410 | 3,261, 3,376, 3,317 |
+| `wire_bytes_per_payment` | | 18.5, 20.4, 18.4 | 13.4, 13.1, 13.2 |
+| `ack_p99_ms` | 25 | **25.5, 25.1**, 23.5 | 24.7, 15.5, 14.5 |
+| `read_p99_ms` | 5 | **5.4, 5.2, 5.04** | **6.2, 5.01**, 4.6 |
+| `statement_p99_ms` | 50 | 28, 24, 26 | 27, 25, 23 |
+| `restart_s` | 5 | 1.9, 0.5, 1.3 | 0.5, 0.5, 0.7 |
+| `live_excess_p99_s` | 60 | 28, 28, 30 | 36, 24, 26 |
+| Largest replica's memory, MiB | 512 | 439, 440, 440 | 436, 436, 435 |
+
+The run takes 9% more CPU in all, and acknowledgements during the catch-up are slower. We haven't found out how that
+divides between the digests, the receivers and the parity passes.
