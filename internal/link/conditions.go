@@ -33,7 +33,7 @@ func (l *Links) conditions(link network.Link, now time.Duration) conditions {
 	if k.delay > 0 && (k.delay-c.delay).Abs() > tolerance && (ofDelay.delay-c.delay).Abs() <= tolerance {
 		c.delay = k.delay
 	}
-	if k.rate > 0 && ofRate.rate == c.rate && float64(k.rate) < nearlyAll*float64(l.ceiling(link, now)) {
+	if k.rate > 0 && ofRate.rate == c.rate && clearlyBelow(k.rate, l.ceiling(link, now)) {
 		c.rate = max(k.rate, c.rate/slowest, 1)
 	}
 	return c

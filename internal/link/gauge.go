@@ -130,7 +130,7 @@ func (r *receiver) hearProbeLane(shard frame.Shard, now time.Duration) error {
 		g.probe = nil
 		r.judgeProbe(p, now)
 	}
-	if float64(b.pace) < nearlyAll*float64(g.pace) {
+	if clearlyBelow(b.pace, g.pace) {
 		g.overloaded = false
 		r.opener.Outage() // the loss so far came from the old pace
 	}

@@ -18,6 +18,9 @@ const (
 	slowest = 64
 )
 
+// clearlyBelow reports whether one rate can be told apart from a higher one.
+func clearlyBelow(rate, other int64) bool { return float64(rate) < nearlyAll*float64(other) }
+
 // learned is the newest measurements of one link, each with the time when its receiver made it.
 // Either figure is zero if there is none.
 type learned struct {
@@ -110,7 +113,7 @@ func (s *sender) followConditions(now time.Duration) {
 	s.current = s.conditions(s.link, now)
 	ceiling := s.ceiling(s.link, now)
 	pace := min(s.current.rate, ceiling)
-	if float64(pace) < nearlyAll*float64(s.pace) && ceiling == s.lastCeiling {
+	if clearlyBelow(pace, s.pace) && ceiling == s.lastCeiling {
 		// The link has been overloaded, so what is in flight is probably lost. Like live flights, it
 		// is now sent again as soon as there is room, and its loss doesn't count against the link.
 		for _, f := range s.flights {
@@ -118,7 +121,7 @@ func (s *sender) followConditions(now time.Duration) {
 		}
 	}
 	s.lastCeiling = ceiling
-	if s.leading && (float64(pace) < nearlyAll*float64(s.pace) || nearlyAll*float64(pace) > float64(s.pace)) {
+	if s.leading && (clearlyBelow(pace, s.pace) || clearlyBelow(s.pace, pace)) {
 		s.Log.Info("link rate changed", "to", s.Network.Name(s.link.To), "bits_per_second", pace)
 	}
 	s.pace = pace

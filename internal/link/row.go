@@ -3,10 +3,10 @@ package link
 import (
 	"crypto/subtle"
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"slices"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/spans"
@@ -15,8 +15,6 @@ import (
 
 // maxRowBlocks bounds how many blocks one row can make its receiver read.
 const maxRowBlocks = 256
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // blockID names a whole block of a stream.
 type blockID struct {
@@ -49,7 +47,7 @@ type rowMember struct {
 }
 
 func memberOf(id blockID, encoded []byte) rowMember {
-	return rowMember{id, len(encoded), crc32.Checksum(encoded, castagnoli)}
+	return rowMember{id, len(encoded), disk.Sum(encoded)}
 }
 
 func newRow(streams Streams, blocks []blockID) (r row, err error) {
