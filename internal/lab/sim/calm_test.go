@@ -53,7 +53,9 @@ func (w *world) payEverywhere() {
 func (w *world) roles(home entry.Outpost) (leader, second, last *machine) {
 	w.await(10*time.Second, "a leader", func() bool { return w.leader(home) != nil })
 	leader = w.leader(home)
-	return leader, w.outposts[home][(leader.slot+1)%3], w.outposts[home][(leader.slot+2)%3]
+	all := w.outposts[home]
+	n := min(len(all), 3)
+	return leader, all[(leader.slot+1)%n], all[(leader.slot+2)%n]
 }
 
 // tryOnce sends one attempt at a payment to m and gives its error, which must

@@ -18,15 +18,12 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-// The fixture is a whole replica's data in the formats of version 1: a
-// snapshot, a log tail, segments, keys and the history's archive. Every later
-// release must open it. A new format gets a new fixture beside this one.
-const (
-	fixtureDir   = "testdata/v1/data"
-	fixtureFacts = "testdata/v1/facts.json"
-)
+// A fixture is a whole replica's data in the formats of one version: a snapshot, a log tail,
+// segments, keys and the history's archive. Every later release must open it.
+func fixtureDir(f ledger.Format) string   { return fmt.Sprintf("testdata/v%d/data", f) }
+func fixtureFacts(f ledger.Format) string { return fmt.Sprintf("testdata/v%d/facts.json", f) }
 
-var writeFixture = flag.Bool("write-fixture", false, "replace the stored replica; never after its formats have been released")
+var writeFixture = flag.Bool("write-fixture", false, "replace the newest format's stored replica; never after that has been released")
 
 // facts is what the stored replica must show.
 type facts struct {
@@ -37,6 +34,13 @@ type facts struct {
 	Revoked       bool
 	// Replays holds the answers to fixtureBatch.
 	Replays []ledger.Answer
+
+	// The rest is stored from format 2 on.
+	AtomicReplays []ledger.Answer
+	// KeylessRetry is the outcome of retrying a payment whose key a restore lost.
+	KeylessRetry ledger.Outcome
+	Closings     int
+	Contacts     []byte
 }
 
 const fixtureToken ledger.TokenID = 7
@@ -58,16 +62,40 @@ func fixtureBatch(when ...string) *ledger.Batch {
 	return b
 }
 
-func (w *world) facts() facts {
+// fixtureAtomic has two payers.
+func fixtureAtomic(key string) *ledger.Batch {
+	return &ledger.Batch{Atomic: true, Key: key, Requests: []ledger.Request{
+		{From: entry.NewAccount(near, 6), To: entry.NewAccount(far, 2), Amount: 310_00, Memo: "wages"},
+		{From: entry.NewAccount(near, 7), To: entry.NewAccount(near, 8), Amount: 1_50, Memo: "fee"},
+	}}
+}
+
+func fixtureKeyless() *ledger.Batch {
+	return &ledger.Batch{Requests: []ledger.Request{{From: entry.NewAccount(near, 9), To: entry.NewAccount(far, 3), Amount: 77_77, Key: "after the backup"}}}
+}
+
+func (w *world) answersTo(b *ledger.Batch) []ledger.Answer {
+	receipt, err := w.offer(near, b)
+	w.must(err)
+	return receipt.Answers
+}
+
+func (w *world) facts(format ledger.Format) facts {
 	m := w.outposts[near][0]
 	w.ledgerOf(m)
 	w.sim.Run(500 * ms)
 	l, own := w.ledgerOf(m), m.own()
 	hash, _, err := l.HashAt(own.FinalPosition)
 	w.must(err)
-	receipt, err := w.offer(near, fixtureBatch("early", "late"))
-	w.must(err)
-	f := facts{own.Held, own.FinalPosition, hash.String(), map[entry.Account]ledger.Balance{}, l.Revoked(fixtureToken), receipt.Answers}
+	f := facts{
+		Held: own.Held, FinalPosition: own.FinalPosition, FinalHash: hash.String(), Balances: map[entry.Account]ledger.Balance{},
+		Revoked: l.Revoked(fixtureToken), Replays: w.answersTo(fixtureBatch("early", "late")),
+	}
+	if format >= ledger.Format2 {
+		f.AtomicReplays = append(w.answersTo(fixtureAtomic("early wages")), w.answersTo(fixtureAtomic("late wages"))...)
+		f.KeylessRetry = w.answersTo(fixtureKeyless())[0].Outcome
+		f.Closings, f.Contacts = len(l.Summary().Lineage), l.Summary().Contacts.Encoded()
+	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
 		w.must(err)
@@ -75,51 +103,77 @@ func (w *world) facts() facts {
 	return f
 }
 
-func makeFixture(t *testing.T) {
+// makeFixture stores a replica whose snapshot has a restore of its own outpost, and whose log has one of the other.
+func makeFixture(t *testing.T, format ledger.Format) {
 	w := fixtureWorld(t)
 	w.options.Ledger.SnapshotWork = 15_000
 	w.heal()
-	w.wait(w.submit(fixtureBatch("early")))
-	w.leader(near).replica.ControlAsync(ledger.Control{RevokeToken: fixtureToken}, w.must)
+	w.sim.Run(time.Second)
+	w.answersTo(fixtureBatch("early"))
+	w.answersTo(fixtureAtomic("early wages"))
+	w.must(w.command(near, ledger.Control{RevokeToken: fixtureToken}))
+	backup := w.backUp(near)
+	w.answersTo(fixtureKeyless())
+	w.converge()
+	w.destroy(near)
+	w.restore(near, backup, ledger.Restore{Rank: 1})
+	w.recovered(near)
+	w.loadMarkedPlan(near, 1_000_000)
 	w.wait(w.submit(w.bulk(far, 4200)))
 	w.converge()
 	for range 5 {
 		w.wait(w.submit(w.bulk(near, 900)))
 	}
 	w.converge()
+
+	m := w.outposts[near][0]
+	m.kill()
+	w.options.Ledger.SnapshotWork = 1 << 30
+	m.start()
+	backup = w.backUp(far)
+	w.destroy(far)
+	w.restore(far, backup, ledger.Restore{Rank: 2})
+	w.recovered(far)
+	w.converge()
 	w.outposts[far][0].kill()
 	w.sim.Run(time.Second)
-	w.wait(w.submit(fixtureBatch("late")))
-	text, err := json.MarshalIndent(w.facts(), "", "\t")
+	w.answersTo(fixtureBatch("late"))
+	w.answersTo(fixtureAtomic("late wages"))
+	text, err := json.MarshalIndent(w.facts(format), "", "\t")
 	w.must(err)
-	m := w.outposts[near][0]
 	m.cutPower()
-	w.must(os.RemoveAll(fixtureDir))
-	_, err = vfs.Clone(m.disk, vfs.Default, dataDir, fixtureDir, vfs.CloneSkip(func(path string) bool { return strings.HasSuffix(path, ".spare") }))
+	w.must(os.RemoveAll(fixtureDir(format)))
+	_, err = vfs.Clone(m.disk, vfs.Default, dataDir, fixtureDir(format), vfs.CloneSkip(func(path string) bool { return strings.HasSuffix(path, ".spare") }))
 	w.must(err)
-	w.must(os.WriteFile(fixtureFacts, append(text, '\n'), 0o644))
+	w.must(os.WriteFile(fixtureFacts(format), append(text, '\n'), 0o644))
 }
 
-func TestVersion1ReplicaOpens(t *testing.T) {
+func TestStoredReplicasOpen(t *testing.T) {
 	if *writeFixture {
-		makeFixture(t)
+		makeFixture(t, ledger.NewestFormat)
 	}
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2} {
+		t.Run(fmt.Sprint("version ", format), func(t *testing.T) { openFixture(t, format) })
+	}
+}
+
+func openFixture(t *testing.T, format ledger.Format) {
 	w := fixtureWorld(t)
 	m := w.outposts[near][0]
 	m.wipe()
-	_, err := vfs.Clone(vfs.Default, m.disk, fixtureDir, dataDir, vfs.CloneSync)
+	_, err := vfs.Clone(vfs.Default, m.disk, fixtureDir(format), dataDir, vfs.CloneSync)
 	w.must(err)
 	stored := strings.Join(m.files(dataDir), " ")
 	for _, part := range []string{"/snapshot", "/log/", "/streams/stream-", "/keys/", "/history/"} {
 		w.require(strings.Contains(stored, part), "the fixture has no %s among %s", part, stored)
 	}
 	var want facts
-	text, err := os.ReadFile(fixtureFacts)
+	text, err := os.ReadFile(fixtureFacts(format))
 	w.must(err)
 	w.must(json.Unmarshal(text, &want))
 
 	m.start()
-	got := w.facts()
+	got := w.facts(format)
 	w.require(reflect.DeepEqual(got, want), "the stored replica shows\n%+v\nand showed\n%+v", got, want)
 	reader, err := w.ledgerOf(m).History(ledger.Period{})
 	w.must(err)
