@@ -26,12 +26,12 @@ func (o *operator) logged(r lab.Replica, text string) bool {
 	return strings.Contains(string(log), text)
 }
 
-// awaitFormat2 waits for a new network to be healthy, and for Mars to leave the format in which it starts.
-func (o *operator) awaitFormat2() {
+// awaitNewestFormat waits for a new network to be healthy, and for Mars to leave the format in which it starts.
+func (o *operator) awaitNewestFormat() {
 	o.t.Helper()
 	o.awaitHealth(openings)
 	for _, r := range o.lab().ReplicasAt(mars) {
-		labtest.Await(o.t, r.Name+" to move to format 2", func() bool { return o.logged(r, "format has risen") })
+		labtest.Await(o.t, r.Name+" to move to the newest format", func() bool { return o.logged(r, "format has risen") })
 	}
 }
 
@@ -60,7 +60,7 @@ func (o *operator) payAt(r lab.Replica, request *api.Payment, limit time.Duratio
 func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 	const holder, payee = "Ba\u0264a", "BA\uA7CBA"
 	o := newRunbook(t)
-	o.awaitFormat2()
+	o.awaitNewestFormat()
 	o.run("account open mars:2 --name "+holder, 0, "")
 	reason, paid := "payee_name_mismatch", 0
 	if ledger.SameName(holder, payee) {
@@ -116,7 +116,7 @@ func TestEveryReplicaGivesOneAnswerOnAName(t *testing.T) {
 
 func TestAnOutpostThatHaltsOnAForkAcceptsNoPayment(t *testing.T) {
 	o := newRunbook(t)
-	o.awaitFormat2()
+	o.awaitNewestFormat()
 	o.run("fault save mars", 0, "")
 	o.pay(payments("first", 3))
 	o.awaitHealth(openings + 3)

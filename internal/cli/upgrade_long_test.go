@@ -15,9 +15,10 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/ledger"
 )
 
-// upgrade is a network that the first release made and started. Whatever is
+// upgrade is a network that an earlier release made and started. Whatever is
 // restarted runs the program that is installed at that moment.
 type upgrade struct {
 	*operator
@@ -26,8 +27,8 @@ type upgrade struct {
 	entries int
 }
 
-func newUpgrade(t *testing.T) *upgrade {
-	u := &upgrade{operator: newOperator(t), old: labtest.FirstRelease(t), new: labtest.Binary(t), entries: 3}
+func newUpgrade(t *testing.T, old string) *upgrade {
+	u := &upgrade{operator: newOperator(t), old: old, new: labtest.Binary(t), entries: 3}
 	u.write("network.toml", strings.Replace(threeOutposts, "name = \"earth\"\nreplicas = 1", `name = "earth"`, 1))
 	u.write("accounts.csv", runbookAccounts)
 	u.install(u.old)
@@ -74,12 +75,12 @@ func (u *upgrade) restartOn(program, replica string) {
 	u.awaitVoters()
 }
 
-// upgradeAll follows the changelog's steps, and waits for each outpost to move to format 2.
+// upgradeAll follows the changelog's steps, and waits for each outpost to move to the newest format.
 func (u *upgrade) upgradeAll(outposts ...string) {
 	u.install(u.new)
 	for _, name := range outposts {
 		u.run("replica restart "+name, 0, "Restarted")
-		labtest.Await(u.t, name+" to move to format 2", func() bool { return u.inFormat2(name + "/1") })
+		labtest.Await(u.t, name+" to move to the newest format", func() bool { return u.inNewestFormat(name + "/1") })
 	}
 }
 
@@ -93,8 +94,8 @@ func (u *upgrade) folder(replica string) string {
 	return filepath.Join(u.dir, ".meridian", strings.Replace(replica, "/", "-", 1))
 }
 
-func (u *upgrade) inFormat2(replica string) bool {
-	return strings.Contains(u.log(replica), "format has risen")
+func (u *upgrade) inNewestFormat(replica string) bool {
+	return strings.Contains(u.log(replica), fmt.Sprintf(`format has risen" format=%d`, ledger.NewestFormat))
 }
 
 // pay makes a new payment, and gives its id.
@@ -167,8 +168,11 @@ func (u *upgrade) payOnceRecovered(key string) {
 	u.entries++
 }
 
-func TestUpgradeFromTheFirstRelease(t *testing.T) {
-	u := newUpgrade(t)
+func TestUpgradeFromTheFirstRelease(t *testing.T)  { upgradeUnderLoad(t, labtest.FirstRelease(t)) }
+func TestUpgradeFromTheSecondRelease(t *testing.T) { upgradeUnderLoad(t, labtest.SecondRelease(t)) }
+
+func upgradeUnderLoad(t *testing.T, old string) {
+	u := newUpgrade(t, old)
 	const (
 		named   = "mars:1 earth:1 10.00 --key named --payee-name DEPOT"
 		refused = "pay mars:1 earth:1 10.00 --key misnamed --payee-name Depo --json"
@@ -194,8 +198,8 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	u.run("lead set mars 1s", 0, "")
 	u.payUntilSnapshot("mars/1")
 	u.restartOn(u.old, "mars/1")
-	if u.inFormat2("mars/2") {
-		t.Fatal("Mars moved to format 2 beside an old replica")
+	if u.inNewestFormat("mars/2") {
+		t.Fatal("Mars moved to the newest format beside an old replica")
 	}
 
 	// Mars goes first, in the dark. Earth follows, and old Ceres hears Mars only through it.
@@ -223,7 +227,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	// The old program refuses the data now, and harms none of it.
 	u.run("fault stop mars/3", 0, "")
 	out, err := exec.CommandContext(t.Context(), u.old, "node", "--dir", u.folder("mars/3")).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has version 2") {
+	if err == nil || !strings.Contains(string(out), fmt.Sprint("has version ", ledger.NewestFormat)) {
 		t.Errorf("the old program on new data: %v\n%s", err, out)
 	}
 	u.run("fault restart mars/3", 0, "")
@@ -242,7 +246,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 }
 
 func TestUpgradeAfterAVersion1Restore(t *testing.T) {
-	u := newUpgrade(t)
+	u := newUpgrade(t, labtest.FirstRelease(t))
 	u.pay("mars:1 earth:1 10.00 --key before")
 	u.runInstalled("backup create monday --replica mars/leader")
 	u.pay("mars:1 earth:1 20.00 --key after")
@@ -311,7 +315,7 @@ func TestUpgradeDuringAVersion1Restore(t *testing.T) {
 		"sealed": {"step 2 of 2", false}, "sealed and announced": {"step 2 of 2", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			u := newUpgrade(t)
+			u := newUpgrade(t, labtest.FirstRelease(t))
 			u.pay("mars:1 earth:1 10.00 --key before")
 			u.runInstalled("backup create monday --replica mars/leader")
 			u.pay("mars:1 earth:1 20.00 --key after")

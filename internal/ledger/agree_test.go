@@ -65,7 +65,7 @@ func TestAnUnknownCommandChangesNothing(t *testing.T) {
 		return command
 	}
 	for name, command := range map[string][]byte{
-		"version":            changed(0, 3),
+		"version":            changed(0, byte(ledger.NewestFormat)+1),
 		"kind":               changed(1, 9),
 		"control":            control(ledger.Format2, `{"Mint":5}`),
 		"field beside":       control(ledger.Format2, `{"RevokeToken":5,"Unless":1}`),

@@ -189,7 +189,7 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 	body, err := json.Marshal(c)
-	if err == nil && format == Format1 && decodeStrictly(body, new(format1Control)) != nil {
+	if err == nil && format.checkControl(body) != nil {
 		return nil, ErrOldFormat
 	}
 	return append(header(format, controlCommand, reading, len(body)), body...), err

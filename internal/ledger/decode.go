@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -68,10 +67,8 @@ func (t *batchScratch) read(r *wire.Reader, format Format, home entry.Outpost) (
 }
 
 func readControl(body []byte, format Format) (*Control, error) {
-	if format == Format1 {
-		if err := decodeStrictly(body, new(format1Control)); err != nil {
-			return nil, err
-		}
+	if err := format.checkControl(body); err != nil {
+		return nil, err
 	}
 	c := new(Control)
 	return c, decodeStrictly(body, c)
@@ -85,17 +82,4 @@ func decodeStrictly(body []byte, into any) error {
 		return nil
 	}
 	return unknown("a control that this release can't read (%s)", strings.TrimPrefix(err.Error(), "json: "))
-}
-
-// format1Control has all the fields that a version 1 control may have. The
-// release that wrote those passes over any other, so this must never change.
-type format1Control struct {
-	By, RevokeToken, CancelPlan uint64
-	AcceptClock                 bool
-	Lead                        time.Duration
-	IssueToken                  struct{ ID, Role, Account, ReadOnly, Label, Issued, Expires, Revoked any }
-	Plan                        struct{ ID, Start, End, PromiseAt, Until, Promised any }
-	Fork                        struct{ Why, Own, PeerHolds any }
-	Restore                     struct{ Era, Revoke any }
-	Era                         struct{ Stream, ID, Phase, Limit, Heard, Cleared, Earlier any }
 }

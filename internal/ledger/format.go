@@ -20,12 +20,13 @@ type Format uint8
 const (
 	Format1 Format = iota + 1
 	Format2
+	Format3
 	// NewestFormat is the newest that this release reads.
-	NewestFormat = Format2
+	NewestFormat = Format3
 )
 
 // ErrOldFormat is the error of a command that the outpost's format doesn't have yet.
-var ErrOldFormat = fmt.Errorf("%w: this needs format %d, which begins once every replica of the outpost runs a release that reads it", ErrControl, Format2)
+var ErrOldFormat = fmt.Errorf("%w: this needs a newer format, which begins once every replica of the outpost runs this release", ErrControl)
 
 // Format is the outpost's format as of the last command applied. It takes no lock.
 func (l *Ledger) Format() Format { return l.format.get() }

@@ -16,7 +16,7 @@ import (
 // Format is the newest format that this release reads on links. The one number covers every record
 // and datagram that crosses them. docs/formats/README.md says when a sender may move on to a new
 // format.
-const Format = 2
+const Format = 3
 
 // Config is what Start needs.
 type Config struct {

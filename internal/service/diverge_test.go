@@ -31,12 +31,12 @@ func richLeader(t *testing.T) (n *rig.Network, nodes []*replica.Node, leader int
 		if leader = nodes[0].Leader(); leader < 0 {
 			continue
 		}
-		if l, err := nodes[leader].Read(ctx); err == nil && l.Format() == ledger.Format2 {
+		if l, err := nodes[leader].Read(ctx); err == nil && l.Format() == ledger.NewestFormat {
 			ledgertest.AddInMemory(l, entry.NewAccount(0, 1), 1000)
 			return n, nodes, leader
 		}
 	}
-	t.Fatal("no leader reached format 2")
+	t.Fatal("no leader reached the newest format")
 	return nil, nil, 0
 }
 

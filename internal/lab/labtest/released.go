@@ -7,11 +7,14 @@ import (
 	"testing"
 )
 
-// firstRelease is the commit of the release that wrote version 1 of every format.
-const firstRelease = "858b617"
+// FirstRelease builds the program that wrote version 1 of the formats.
+func FirstRelease(t testing.TB) string { return buildRelease(t, "858b617") }
 
-// FirstRelease builds the first released program from this checkout's git history.
-func FirstRelease(t testing.TB) string {
+// SecondRelease builds the program that wrote version 2 of the formats.
+func SecondRelease(t testing.TB) string { return buildRelease(t, "3bbeb9b") }
+
+// buildRelease builds a commit from this checkout's git history.
+func buildRelease(t testing.TB, commit string) string {
 	t.Helper()
 	run := func(dir string, command ...string) string {
 		t.Helper()
@@ -19,12 +22,12 @@ func FirstRelease(t testing.TB) string {
 		cmd.Dir = dir
 		out, err := cmd.CombinedOutput()
 		if err != nil {
-			t.Fatalf("building the release %s, which needs the whole git history: %v: %v\n%s", firstRelease, command, err, out)
+			t.Fatalf("building the release %s, which needs the whole git history: %v: %v\n%s", commit, command, err, out)
 		}
 		return strings.TrimSpace(string(out))
 	}
 	dir := t.TempDir()
-	run(run(".", "git", "rev-parse", "--show-toplevel"), "git", "archive", "-o", filepath.Join(dir, "source.tar"), firstRelease)
+	run(run(".", "git", "rev-parse", "--show-toplevel"), "git", "archive", "-o", filepath.Join(dir, "source.tar"), commit)
 	run(dir, "tar", "-xf", "source.tar")
 	// Without its path in the build, Go's cache serves every later one.
 	run(dir, "go", "build", "-trimpath", "-buildvcs=false", "-o", "meridian", "./cmd/meridian")
