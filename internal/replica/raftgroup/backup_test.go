@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -109,11 +110,7 @@ func TestTheLastDiskKeepsAllThatWasAnswered(t *testing.T) {
 	c.must(err)
 	c.require(whole > committed, "the disk knew of every commit, so this tests nothing")
 
-	var replayed []uint64
-	c.must(raftgroup.Replay(last.disk, dataDir, "/scratch", func(string, *raftgroup.Snapshot) error { return nil }, func(_ uint64, data []byte) error {
-		replayed = append(replayed, binary.LittleEndian.Uint64(data))
-		return nil
-	}))
+	_, replayed := c.replayed(last, dataDir)
 	c.require(len(replayed) > 0 && slices.Equal(replayed, answered[len(answered)-len(replayed):]), "replayed %v of %v", replayed, answered)
 
 	for _, n := range c.nodes {
@@ -145,24 +142,52 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	c.require(errors.Is(err, disk.ErrCorrupt) && len(c.files(n.disk, "/new")) == 0, "got %v", err)
 }
 
-// The replica saves snapshots and drops old files before each of a backup's reads in turn.
+// replayed gives the values in a backup: those of its snapshot are counted, and the rest are listed.
+func (c *cluster) replayed(n *node, dir string) (inSnapshot int, values []uint64) {
+	c.must(raftgroup.Replay(n.disk, dir, "/scratch", func(_ string, s *raftgroup.Snapshot) (err error) {
+		if s != nil {
+			inSnapshot, err = strconv.Atoi(string(s.State))
+		}
+		return err
+	}, func(_ uint64, data []byte) error {
+		values = append(values, binary.LittleEndian.Uint64(data))
+		return nil
+	}))
+	c.must(n.disk.RemoveAll("/scratch"))
+	return inSnapshot, values
+}
+
+// The replica saves snapshots, drops old files and recycles segments before each of a backup's reads in turn.
+// When its entries are of one size, a recycled segment has a sound entry wherever it had one before.
 func TestBackupOutlastsTheReplicaMovingOn(t *testing.T) {
-	c := startedCluster(t, 1, 1)
-	n := c.leader()
-	for before, reached := 1, true; reached; before++ {
-		reads := 0
-		fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsRead && strings.HasPrefix(op.Path, dataDir) {
-				if reads++; reads == before {
-					c.commit(150)
-				}
+	for _, oneSize := range []bool{false, true} {
+		c := newCluster(t, 1, 1)
+		c.oneSize = oneSize
+		c.start(c.nodes...)
+		c.commit(30)
+		n := c.leader()
+		for before, reached := 1, true; reached; before++ {
+			for len(c.history)%c.snapshotEvery != c.snapshotEvery/2 { // so that there is a log to copy
+				c.commit(1)
 			}
-			return nil
-		}))
-		_, err := raftgroup.Export(fs, dataDir, backupDir)
-		c.require(err == nil, "moving on before read %d: %v", before, err)
-		c.must(raftgroup.Restore(n.disk, "/new", raftgroup.Restoration{From: backupDir, Replicas: 1, Lineage: 1}))
-		c.must(errors.Join(n.disk.RemoveAll(backupDir), n.disk.RemoveAll("/new")))
-		reached = reads >= before
+			reads, committed := 0, len(c.history)-1
+			fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsRead && strings.HasPrefix(op.Path, dataDir) {
+					if reads++; reads == before {
+						c.commit(150)
+					}
+				}
+				return nil
+			}))
+			_, err := raftgroup.Export(fs, dataDir, backupDir)
+			c.require(err == nil, "moving on before read %d: %v", before, err)
+			first, values := c.replayed(n, backupDir)
+			end := first + len(values)
+			c.require(end >= committed && slices.Equal(values, c.history[first:end]),
+				"moving on before read %d: after %d values the backup has %v, and must reach %d", before, first, values, committed)
+			c.must(raftgroup.Restore(n.disk, "/new", raftgroup.Restoration{From: backupDir, Replicas: 1, Lineage: 1}))
+			c.must(errors.Join(n.disk.RemoveAll(backupDir), n.disk.RemoveAll("/new")))
+			reached = reads >= before
+		}
 	}
 }

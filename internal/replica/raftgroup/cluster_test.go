@@ -33,6 +33,8 @@ type cluster struct {
 
 	options       raftgroup.Options
 	snapshotEvery int
+	// oneSize makes all proposals the same size.
+	oneSize bool
 	// loss is the share of messages dropped, and as many again are repeated late.
 	loss      float64
 	diskDelay time.Duration
@@ -250,7 +252,10 @@ func (c *cluster) propose(n *node) *proposal {
 	p := &proposal{value: uint64(len(c.proposals)), on: n.process}
 	c.proposals = append(c.proposals, p)
 	data := binary.LittleEndian.AppendUint64(nil, p.value)
-	n.group.Propose(append(data, make([]byte, c.rand.IntN(4)*40)...), p, func(err error) { c.settle(p, err) })
+	if !c.oneSize {
+		data = append(data, make([]byte, c.rand.IntN(4)*40)...)
+	}
+	n.group.Propose(data, p, func(err error) { c.settle(p, err) })
 	return p
 }
 

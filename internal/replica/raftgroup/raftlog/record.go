@@ -42,6 +42,9 @@ type place struct {
 	term         uint64
 	end          int64 // bytes in the log up to and including this entry
 	offset, size uint32
+	// sum is the entry's checksum. It tells the entry from a later one in the same place, which a
+	// reader in another process meets once the segment has been recycled.
+	sum uint32
 }
 
 // encode appends the record as it will stand at offset in s, and fills in its places.
@@ -56,7 +59,7 @@ func (r *Record) encode(buf []byte, s *segment, offset int64) []byte {
 		buf = le.AppendUint64(buf, e.GetTerm())
 		buf = disk.Seal(append(append(buf, byte(e.GetType())), e.Data...), from)
 		sums = foldSum(sums, buf)
-		r.places[i] = place{segment: s, term: e.GetTerm(), offset: uint32(offset) + uint32(from-start), size: uint32(len(buf) - from)}
+		r.places[i] = place{segment: s, term: e.GetTerm(), offset: uint32(offset) + uint32(from-start), size: uint32(len(buf) - from), sum: sumOf(buf)}
 	}
 	header := buf[start:start]
 	for _, v := range [...]uint64{s.salt, r.seq, r.State.Term, r.State.Vote, r.State.Commit, r.Prev.Term, r.Prev.Index} {
@@ -75,8 +78,10 @@ func (r *Record) encode(buf []byte, s *segment, offset int64) []byte {
 // a torn write may leave intact entries of an older record behind a new header.
 func foldSum(sums uint32, sealed []byte) uint32 {
 	const odd = 0x9e3779b1
-	return sums*odd + le.Uint32(sealed[len(sealed)-disk.SumSize:])
+	return sums*odd + sumOf(sealed)
 }
+
+func sumOf(sealed []byte) uint32 { return le.Uint32(sealed[len(sealed)-disk.SumSize:]) }
 
 // decodeHeader reads the header at the start of data, if s wrote one there.
 func decodeHeader(data []byte, s *segment) (r Record, count, sums uint32, ok bool) {
@@ -111,18 +116,19 @@ func decodeRecord(content []byte, s *segment, offset int) (r Record, next int, o
 			return r, 0, false
 		}
 		sums = foldSum(sums, sealed)
-		r.places = append(r.places, place{segment: s, term: le.Uint64(sealed[4:]), offset: uint32(offset), size: uint32(len(sealed))})
+		r.places = append(r.places, place{segment: s, term: le.Uint64(sealed[4:]), offset: uint32(offset), size: uint32(len(sealed)), sum: sumOf(sealed)})
 		offset += len(sealed)
 	}
 	return r, offset, sums == want
 }
 
 func (p place) read(index uint64) (*pb.Entry, error) {
-	b, err := disk.ReadSealed(p.segment.file, p.segment.path, make([]byte, p.size), int64(p.offset))
+	sealed := make([]byte, p.size)
+	b, err := disk.ReadSealed(p.segment.file, p.segment.path, sealed, int64(p.offset))
 	if err != nil {
 		return nil, err
 	}
-	if le.Uint64(b[4:]) != p.term {
+	if sumOf(sealed) != p.sum {
 		return nil, disk.Corruptf("%s no longer holds entry %d", p.segment.path, index)
 	}
 	return &pb.Entry{Term: new(p.term), Index: new(index), Type: pb.EntryType(b[12]).Enum(), Data: b[entryHeaderSize:]}, nil
