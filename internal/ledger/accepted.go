@@ -2,21 +2,16 @@ package ledger
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
 // Acceptance times never fall within a stream, so what was accepted by some
 // time is a prefix of each stream. Unlike the entries up to a stamp, those
 // prefixes are not a prefix of the final history.
-
-// maxStampAhead is the most by which a stamp can follow its entry's acceptance.
-const maxStampAhead = MaxPromise + network.MaxLead
 
 // countAccepted is how many held entries of a stream were accepted at or before t.
 func countAccepted(view *streamstore.View, s entry.Outpost, t entry.Time) (entry.Number, error) {
@@ -80,54 +75,4 @@ func (qs *Queries) balanceAccepted(id entry.Account, t entry.Time) (PastBalance,
 	earlier, err := at.change(id, from.Counts, upTo, func(e *entry.Entry) bool { return e.AcceptedAt <= t })
 	result.Final = stored + earlier
 	return result, err
-}
-
-// ClockReport is an outpost's statement that the first Count entries of its stream are
-// all that it accepted before Clock. A watermark can't say that, since a lead
-// or a promise puts it ahead of the clock.
-type ClockReport struct {
-	Count entry.Number
-	Clock entry.Time
-}
-
-// Coverage says how much of a period by acceptance time an outpost holds.
-type Coverage struct {
-	// CompleteBefore is the time before which every outpost's entries are held.
-	CompleteBefore entry.Time
-	// Awaited lists the outposts from which more entries of the period may come.
-	Awaited []entry.Outpost
-	// Final means that none is awaited, and that all the period's entries are final.
-	Final bool
-}
-
-// Coverage judges the entries accepted up to and including last, given the
-// latest report heard of each stream. It holds for every read made after it.
-func (qs *Queries) Coverage(last entry.Time, heard []ClockReport) (Coverage, error) {
-	summary := qs.Summary()
-	view := summary.View
-	result := Coverage{CompleteBefore: math.MaxInt64, Final: true}
-	for s := range entry.Outpost(qs.outposts) {
-		before := summary.Reading
-		if s != qs.home {
-			newest, _, err := view.Get(s, view.Count(s))
-			if err != nil {
-				return result, err
-			}
-			before = max(newest.AcceptedAt, entry.Time(summary.Usable[s]).Add(-maxStampAhead), qs.genesis.Reading())
-			if int(s) < len(heard) && heard[s].Count <= view.Count(s) {
-				before = max(before, heard[s].Clock)
-			}
-		}
-		if result.CompleteBefore = min(result.CompleteBefore, before); before <= last {
-			result.Awaited, result.Final = append(result.Awaited, s), false
-		}
-		if result.Final {
-			count, err := countAccepted(view, s, last)
-			if err != nil {
-				return result, err
-			}
-			result.Final = count <= summary.Final.Counts[s]
-		}
-	}
-	return result, nil
 }

@@ -22,9 +22,9 @@ func clockReports(all []*outpost) (reports []ledger.ClockReport) {
 }
 
 // readAccepted makes every read of a period by acceptance time. Its result judges them, given the whole history.
-func readAccepted(t *testing.T, o *outpost, heard []ledger.ClockReport, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
+func readAccepted(t *testing.T, o *outpost, since, until entry.Time, id entry.Account) (ledger.Coverage, func(rows []ledger.Row)) {
 	period := ledger.Period{Since: ledger.Bound{Accepted: since}, Until: ledger.Bound{Accepted: until}}
-	coverage, err := o.Coverage(until-1, heard)
+	coverage, err := o.Coverage(until-1, nil)
 	must(t, err)
 	settlement, err := o.Settlement(period)
 	must(t, err)
@@ -109,7 +109,7 @@ func TestReadsByAcceptanceAgreeWithWhatBecomesFinal(t *testing.T) {
 				}
 				until := o.clock.Add(time.Duration(2-rng.IntN(20)) * time.Millisecond)
 				since := until.Add(-time.Duration(1+rng.IntN(8)) * time.Millisecond)
-				coverage, verdict := readAccepted(t, o, clockReports(all), since, until, account(entry.Outpost(rng.IntN(3)), 1))
+				coverage, verdict := readAccepted(t, o, since, until, account(entry.Outpost(rng.IntN(3)), 1))
 				verdicts = append(verdicts, verdict)
 				seen[[2]bool{len(coverage.Awaited) == 0, coverage.Final}]++
 			})
@@ -122,19 +122,57 @@ func TestReadsByAcceptanceAgreeWithWhatBecomesFinal(t *testing.T) {
 	}
 }
 
-func TestAQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
+// quietUnderAPromise has Mars promise a day, and gives a time that all have since heard to be past.
+func quietUnderAPromise(t *testing.T, format ledger.Format) ([]*outpost, entry.Time) {
 	all := newOutposts(t)
+	for _, o := range all {
+		o.format = format
+	}
 	at := all[earth].clock
 	must(t, all[mars].control(ledger.Control{Plan: new(ledger.NewPlan(at, 24*time.Hour, 0, 0))}))
 	converge(all)
-	awaited := func(heard []ledger.ClockReport) string {
-		coverage, err := all[earth].Coverage(at, heard)
-		must(t, err)
-		return fmt.Sprintf("%d", coverage.Awaited)
-	}
-	want(t, "with watermarks alone", awaited(nil), "[1 2]")
-	want(t, "with their clocks", awaited(clockReports(all)), "[]")
+	return all, at
+}
+
+func (o *outpost) coverage(last entry.Time, heard []ledger.ClockReport) string {
+	c, err := o.Coverage(last, heard)
+	must(o.t, err)
+	return fmt.Sprintf("%d %t", c.Awaited, c.Final)
+}
+
+func TestInFormat2AQuietStreamIsCoveredOnlyByWordOfItsClock(t *testing.T) {
+	all, at := quietUnderAPromise(t, ledger.Format2)
+	want(t, "with watermarks alone", all[earth].coverage(at, nil), "[1 2] false")
+	want(t, "with their clocks", all[earth].coverage(at, clockReports(all)), "[] true")
 	all[mars].tick(32 * 24 * time.Hour)
 	converge(all)
-	want(t, "once no promise could reach so far", awaited(nil), "[]")
+	want(t, "once no promise could reach so far", all[earth].coverage(at, nil), "[] true")
+}
+
+func TestAFinalPeriodStaysFinal(t *testing.T) {
+	all, at := quietUnderAPromise(t, ledger.Format3)
+	e, m := all[earth], all[mars]
+	want(t, "at first", e.coverage(at, nil), "[] true")
+	e.crash()
+	want(t, "after replaying the log", e.coverage(at, nil), "[] true")
+
+	m.pay(account(mars, 1), account(earth, 1), 1)
+	m.tick(time.Second)
+	paid := m.clock - 1
+	m.tick(time.Second)
+	all[ceres].tick(2 * time.Second)
+	e.tick(2 * time.Second)
+	e.hear(all[ceres])
+	want(t, "a report that is not committed", e.coverage(at.Add(time.Second+1), []ledger.ClockReport{mars: {Clock: m.clock}}), "[1] false")
+	e.step(m.watermark())
+	want(t, "after a report has overtaken its entry", e.coverage(at, nil), "[] true")
+	want(t, "the period of that entry", e.coverage(paid, nil), "[1] false")
+
+	for index := uint64(len(e.log)); e.snapshot == nil || e.snapshot.Index <= index; {
+		e.tick(0)
+	}
+	e.crash()
+	want(t, "from a snapshot", e.coverage(at, nil), "[] true")
+	e.step(m.entries(accountsEach + 1))
+	want(t, "once that entry is here, with its late stamp", e.coverage(paid, nil), "[] false")
 }

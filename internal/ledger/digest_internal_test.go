@@ -61,7 +61,7 @@ func digests(t *testing.T, plantAfter int, plant func(*Ledger)) (all []uint64) {
 	p, _ := Prepare(&Batch{Requests: []Request{{From: payer, To: payee, Amount: 5, Key: "k"}}}, 0, 2)
 	now = now.Add(time.Second)
 	pay := Proposals{p}.Command(Format2, now)
-	step := (&Step{Limit: 10, Watermarks: []StreamWatermark{{1, entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format2, now)
+	step := (&Step{Limit: 10, Watermarks: []StreamWatermark{{Stream: 1, Watermark: entry.Watermark{Count: 1, Time: entry.Stamp(now.Add(time.Hour))}}}}).Command(Format2, now)
 	for i, command := range [][]byte{step, pay, pay, step, step} {
 		if err := l.Apply(uint64(i+1), command, nil); err != nil {
 			t.Fatal(err)

@@ -177,7 +177,7 @@ func (o *outpost) tick(d time.Duration) {
 
 // watermark is what the outpost advertises.
 func (o *outpost) watermark() ledger.Step {
-	return ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: o.home, Watermark: o.Summary().Watermark}}}
+	return ledger.Step{Watermarks: []ledger.StreamWatermark{{Stream: o.home, Watermark: o.Summary().Watermark, Clock: o.Summary().Reading}}}
 }
 
 // entries is the outpost's stream from first, as a link would carry it.

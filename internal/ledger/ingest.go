@@ -71,15 +71,16 @@ func (ig *ingester) ingest(next *Step, known []order.Heard) (in ingestResult) {
 			}
 		}
 	}
-	for _, m := range next.Watermarks {
-		in.heard[m.Stream] = in.heard[m.Stream].With(m.Watermark)
-	}
 	view := ig.store.View()
+	for _, m := range next.Watermarks {
+		in.heard[m.Stream] = in.heard[m.Stream].With(m.Watermark).WithClock(order.ClockReport{Count: m.Count, Clock: m.Clock}, view.Count(m.Stream))
+	}
 	for s := range entry.Outpost(ig.outposts) {
 		if s == ig.home {
 			in.heard[s] = order.Heard{}
 			continue
 		}
+		in.heard[s] = in.heard[s].WithClock(order.ClockReport{}, view.Count(s))
 		stampOf := func(n entry.Number) (entry.Stamp, error) {
 			if n == view.Count(s) {
 				return view.LastStamp(s), nil

@@ -44,6 +44,13 @@ func anyBound(rng *rand.Rand, o, other *outpost) ledger.Bound {
 func readPeriod(t *testing.T, o *outpost, period ledger.Period, id entry.Account) func(rows []ledger.Row) {
 	settlement, err := o.Settlement(period)
 	must(t, err)
+	var complete bool
+	if until := period.Until.Stamp; until != 0 {
+		coverage, err := o.StampCoverage(until - 1)
+		must(t, err)
+		want(t, "the coverage is final", coverage.Final, settlement.Complete)
+		complete = len(coverage.Awaited) == 0
+	}
 	listed := o.history(period)
 	var statement []ledger.Row
 	page := ledger.Page{Next: []byte{}}
@@ -72,6 +79,7 @@ func readPeriod(t *testing.T, o *outpost, period ledger.Period, id entry.Account
 		want(t, "gross", settlement.Gross[mars][earth], gross)
 		if stated {
 			done, all := postingsOf(final, id), postingsOf(inside, id)
+			want(t, "a complete statement has it all", !complete || len(statement) == len(all), true)
 			want(t, "the statement's final rows", len(statement) >= len(done) && slices.Equal(statement[:len(done)], done), true)
 			for _, row := range statement {
 				row.State = ledger.StateFinal

@@ -12,6 +12,9 @@ import (
 type StreamWatermark struct {
 	Stream entry.Outpost
 	entry.Watermark
+	// Clock is carried from Format3 on. Unless it is 0, the entries that the watermark
+	// counts are all that the stream's home accepted before then.
+	Clock entry.Time
 }
 
 // Step is a tick of the clock, with whatever the links have brought.
@@ -37,7 +40,7 @@ type Step struct {
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format Format, reading entry.Time) []byte {
-	size := len(s.LinkCursor) + 24*len(s.Watermarks)
+	size := len(s.LinkCursor) + 32*len(s.Watermarks)
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
 	}
@@ -52,6 +55,9 @@ func (s *Step) append(buf []byte, format Format) []byte {
 	buf = wire.Uint(buf, len(s.Watermarks))
 	for _, m := range s.Watermarks {
 		buf = wire.Int(wire.Uint(wire.Uint(buf, m.Stream), m.Count), m.Time)
+		if format >= Format3 {
+			buf = wire.Int(buf, m.Clock)
+		}
 	}
 	for _, p := range s.Pieces {
 		buf = p.Append(buf)
@@ -66,8 +72,12 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	for range r.Count() {
-		stream := entry.Outpost(r.Below(uint64(outposts)))
-		s.Watermarks = append(s.Watermarks, StreamWatermark{stream, entry.Watermark{Count: entry.Number(r.Uint()), Time: entry.Stamp(r.Int())}})
+		m := StreamWatermark{Stream: entry.Outpost(r.Below(uint64(outposts)))}
+		m.Count, m.Time = entry.Number(r.Uint()), entry.Stamp(r.Int())
+		if format >= Format3 {
+			m.Clock = entry.Time(r.Int())
+		}
+		s.Watermarks = append(s.Watermarks, m)
 	}
 	for len(r.Rest) > 0 {
 		piece, rest, err := block.ReadPiece(r.Rest)

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -26,9 +27,11 @@ type Summary struct {
 	Usable     []entry.Stamp
 	Frontier   entry.Stamp
 	HeldBackBy entry.Outpost
-	Final      history.Point
-	Lead       time.Duration
-	Plans      []Plan
+	// Heard is by stream: what has been heard of its watermarks and its clock.
+	Heard []order.Heard
+	Final history.Point
+	Lead  time.Duration
+	Plans []Plan
 	// Contacts is the newest contact plan that the outpost has, or nil.
 	Contacts *contacts.Plan
 	Fork     string
@@ -65,8 +68,8 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s := &Summary{
 		Index: index, Format: l.format.get(), Reading: l.order.Reading, View: l.streams.view, Final: l.streams.tip.Point,
 		Watermark: entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark},
-		Usable:    l.order.Usable(l.home),
-		Lead:      l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
+		Usable:    l.order.Usable(l.home), Heard: l.order.Heard,
+		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
 		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.Shown != 0, Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}

@@ -176,7 +176,11 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	for _, m := range in.Watermarks {
 		// A peer's clock pulls ours forward. Its watermark, which may be a promise, never does.
 		s.clock.pull(m.Clock)
-		step.Watermarks = append(step.Watermarks, ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark})
+		heard := ledger.StreamWatermark{Stream: m.Stream, Watermark: m.Watermark}
+		if !m.Promise { // a promise has the count from when it was made, and the clock from when it was sent
+			heard.Clock = m.Clock
+		}
+		step.Watermarks = append(step.Watermarks, heard)
 	}
 	s.clock.confirm(s.outposts)
 	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.home, summary)

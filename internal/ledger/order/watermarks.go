@@ -21,6 +21,33 @@ type Heard struct {
 	Waiting []entry.Watermark
 	// Broken is the first usable watermark that a later entry contradicted, from format 2 on.
 	Broken entry.Watermark `json:",omitzero"`
+	// Clock is the highest reported clock whose entries are all held, and WaitingClock
+	// the newest report that has overtaken its entries. Both are from format 3 on.
+	Clock        entry.Time  `json:",omitzero"`
+	WaitingClock ClockReport `json:",omitzero"`
+}
+
+// ClockReport is an outpost's statement that the first Count entries of its stream are
+// all that it accepted before Clock. A watermark can't say that, since a lead
+// or a promise puts it ahead of the clock.
+type ClockReport struct {
+	Count entry.Number
+	Clock entry.Time
+}
+
+// WithClock takes in a report, which may be zero, and uses whichever reports count only held entries.
+func (h Heard) WithClock(report ClockReport, held entry.Number) Heard {
+	for _, r := range [...]ClockReport{h.WaitingClock, report} {
+		if r.Count <= held {
+			h.Clock = max(h.Clock, r.Clock)
+		} else if r.Clock > h.WaitingClock.Clock {
+			h.WaitingClock = r
+		}
+	}
+	if h.WaitingClock.Clock <= h.Clock {
+		h.WaitingClock = ClockReport{}
+	}
+	return h
 }
 
 // With adds a watermark to the waiting ones, unless it tells nothing new.
