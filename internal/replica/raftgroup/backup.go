@@ -27,8 +27,8 @@ func Export(fs vfs.FS, dir, to string) (index uint64, err error) {
 
 // Salvage is Export for a replica that may be the last of its group. It copies the whole log,
 // because the leader may have acknowledged entries that this disk has not yet marked as committed.
-// The copy can therefore end in entries that the group never committed, and the machine must
-// detect those after the restoration.
+// The copy can therefore end in entries that the group never committed. It remembers where those
+// begin, for Restoration.Mark.
 func Salvage(fs vfs.FS, dir, to string) (index uint64, err error) {
 	return export(fs, dir, to, copying{wholeLog: true})
 }
@@ -59,6 +59,8 @@ type Restoration struct {
 	// Entry, if any, is committed after the backup's entries. Every replica
 	// applies it before anything new, so it can tell the machine of the restoration.
 	Entry []byte
+	// Mark, if any, is put before the first entry that From doesn't know to be committed.
+	Mark []byte
 }
 
 // Restore makes dir the only voter of a new group. The other replicas must be started with empty
@@ -76,7 +78,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range ms {
 		ms[slot].learner = slot != r.Slot
 	}
-	c := copying{wholeLog: true, members: ms, extra: r.Entry}
+	c := copying{wholeLog: true, members: ms, mark: r.Mark, extra: r.Entry}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
@@ -123,11 +125,12 @@ func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) e
 	return nil
 }
 
-// copying says how a copy differs from its source. Every entry in a copy is marked as committed.
+// copying says how a copy differs from its source.
 type copying struct {
 	wholeLog bool
-	members  members // nil keeps those of the source
-	extra    []byte  // an entry to add
+	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
+	members     members
+	mark, extra []byte // entries to add after the source's commit index, and at the end
 }
 
 func (c copying) fromGenesis(to folder) error {
@@ -174,12 +177,13 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		return 0, err
 	}
 	defer in.Close()
-	end := snapshot.Index
+	commit, end := snapshot.Index, snapshot.Index
 	switch {
-	case in.Has(snapshot) && c.wholeLog:
-		end = in.Last().Index
 	case in.Has(snapshot):
-		end = max(end, in.State().Commit)
+		commit = max(commit, in.State().Commit)
+		if end = commit; c.wholeLog {
+			end = in.Last().Index
+		}
 	case snapshot.Index < in.Base().Index:
 		return 0, disk.Corruptf("the log doesn't reach back to the snapshot")
 	}
@@ -188,14 +192,22 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	for out.Last().Index < end {
-		entries, err := in.Entries(out.Last().Index+1, end+1, maxApplyingBytes)
+	for copied := snapshot.Index; copied < end; {
+		last := end
+		if copied < commit {
+			last = commit
+		}
+		entries, err := in.Entries(copied+1, last+1, maxApplyingBytes)
+		if err == nil && copied == commit && c.mark != nil {
+			err = c.append(out, []*pb.Entry{{Term: entries[0].Term, Data: c.mark}}, commit)
+		}
 		if err == nil {
-			err = appendCommitted(out, entries)
+			err = c.append(out, entries, commit)
 		}
 		if err != nil {
 			return 0, err
 		}
+		copied += uint64(len(entries))
 	}
 	return end, c.addExtra(out)
 }
@@ -204,17 +216,20 @@ func (c copying) addExtra(log *raftlog.Log) error {
 	if len(c.extra) == 0 {
 		return nil
 	}
-	return appendCommitted(log, []*pb.Entry{{Term: new(log.Last().Term + 1), Data: c.extra}})
+	return c.append(log, []*pb.Entry{{Term: new(log.Last().Term + 1), Data: c.extra}}, 0)
 }
 
-// appendCommitted blanks changes of members, which mean nothing to a new group.
-func appendCommitted(log *raftlog.Log, entries []*pb.Entry) error {
+// append blanks changes of members, which mean nothing to a new group. commit is the source's.
+func (c copying) append(log *raftlog.Log, entries []*pb.Entry, commit uint64) error {
 	record := &raftlog.Record{Prev: log.Last(), Entries: slices.Clone(entries)}
 	for i, e := range entries {
 		if e.GetType() != pb.EntryNormal {
 			record.Entries[i] = &pb.Entry{Term: e.Term}
 		}
 		record.State = raftlog.State{Term: e.GetTerm(), Commit: record.Prev.Index + uint64(i) + 1}
+	}
+	if c.members == nil {
+		record.State.Commit = min(record.State.Commit, commit)
 	}
 	return log.Append(record)
 }

@@ -121,6 +121,29 @@ func TestTheLastDiskKeepsAllThatWasAnswered(t *testing.T) {
 	c.require(c.history[len(answered)] == marker, "the marker doesn't follow the last answered entry")
 }
 
+func TestARestorationMarksWhatTheLastDiskDoesNotKnowToBeCommitted(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	last := c.followers()[0]
+	c.followers()[1].isolate(true)
+	c.commit(5)
+	c.cutPower(c.nodes...)
+	committed, err := raftgroup.Export(last.disk, dataDir, "/committed")
+	c.must(err)
+	_, err = raftgroup.Salvage(last.disk, dataDir, backupDir)
+	c.must(err)
+	for from, want := range map[string][]uint64{dataDir: {committed + 1}, backupDir: {committed + 1}, "/committed": nil} {
+		c.must(raftgroup.Restore(last.disk, from+"-restored", raftgroup.Restoration{From: from, Replicas: 1, Lineage: 1, Mark: []byte("mark")}))
+		var marks []uint64
+		c.must(raftgroup.Replay(last.disk, from+"-restored", from+"-scratch", func(string, *raftgroup.Snapshot) error { return nil }, func(index uint64, data []byte) error {
+			if string(data) == "mark" {
+				marks = append(marks, index)
+			}
+			return nil
+		}))
+		c.require(slices.Equal(marks, want), "from %s the marks are at %v, want %v", from, marks, want)
+	}
+}
+
 func TestRestoreBesideALiveMajorityHarmsNothing(t *testing.T) {
 	c := startedCluster(t, 1, 3)
 	n := c.followers()[0]
