@@ -29,7 +29,7 @@ on only after a look-up of its own key.
 | Remember the payer locally, and look its key up | A request that timed out can arrive after the look-up |
 | Remember it, and use its next key up with a payment that must be refused | Chosen |
 
-The local record says only where to ask. Without it, a changed payer is left to the duplicate check.
+The local record says only where to ask. Without it, a changed payer is a new payment.
 
 ## Slips that keys can't catch
 
@@ -56,21 +56,25 @@ The search first took 3.9 to 6.3 s. We had guessed that decoding was the cost, b
 million rows aren't sent back for comparing. A holder's search reads only the blocks that have its account.
 It once never ended: 4 MiB of digests cost more than one turn of a holder's share, on every retry.
 
-Five days span a long weekend and let a weekly sheet through. Matching on the payer too would miss a changed
-payer. Ignoring the payer would stop every sheet of rents, and a large one with no memos by chance alone. So
-another payer's payment needs more evidence, and the best is its key: the search names the payer, and a
-look-up says whether that payer paid this reference.
+Five days span a long weekend and let a weekly sheet through.
 
-Comparing memos as text still paid twice when a spreadsheet rewrote the memo along with the reference, or its
-column was dropped. Flagging every equal sum within a run would stop those who pay invoices under one run name.
-So memos that are dates are compared as dates, and an empty memo matches any. At first that held for each row
-alone. Against a busy history it stopped three of four large honest sheets by chance, and a second digest for
-every row doubled the time. A dropped column shows in most rows, so it is now judged on the first 10,000.
+### Guessing at duplicates, and why it went
 
-A whole sheet with a reworded memo still paid twice. A bank would ask about any file with the sums of a recent one, but
-April's sheet may be run a minute after March's, to catch up or to try the product, and must go unasked. So the memos decide: another
-month, weekday or number is another payment, and all else is a rewording. One row is not enough, as two bills often have one sum.
-The price is that the first 10,000 rows are sought whatever their memos, which for a shop's usual price brings back every sale.
+The second release (3bbeb9b) went further than exact repeats. Each rule answered a sheet that had paid twice in a test:
+
+| Rule | What it cost |
+|---|---|
+| Memos that are dates or long numbers match in any spelling | Month names in seven languages, and no list of spellings ends |
+| An empty memo matches any | Row by row, it stopped three of four large honest sheets by chance, so it became a vote among the first 10,000 rows |
+| Most rows have a recent payment's payee and amount, and their memos name no other month, weekday or number | It stopped an honest daily allowance. Seeking rows whatever their memos also fetched every sale at a shop's usual price |
+| Another payer's payment counts if it is the only one, or has the reference's key, or most rows match | A search of every outpost, a wait for those that pay nothing, and a bound of 8 payers that made even the key's evidence a matter of luck |
+
+Our wrong guess was that more catches meant more safety. The only override covered the whole sheet, so a clerk who was stopped wrongly
+turned off the exact check too. Nor could the guide say what was promised without a page of cases. Now a duplicate has the same payer, payee,
+amount and memo, only the payer's home is searched, and the override names rows. It names them by reference, since row numbers
+change when a sheet is sorted. The price is that a reworded sheet under a new name is paid, as is a changed payer on a machine without the run's record.
+
+`FindPayments` still takes digests that leave the memo out. The second release's command sends those, and would silently find no duplicates without them.
 
 ## Two runs at once
 
@@ -168,7 +172,7 @@ network and the command shared 12 cores of a host at a load average of 50 to 60.
 | 1,000,000 rows, all duplicates | Operator | Paid again | 19.8 s, and 1.2 GB |
 | A dry run of 1,000,000 rows in .xlsx | Operator | | 45 s |
 
-With the later rules on memos, just after a restart, the first four rows took 13.0, 14.5, 25.6 and 12.7 s.
+With the guesses at memos, since deleted, and just after a restart, the first four rows took 13.0, 14.5, 25.6 and 12.7 s.
 
 We had guessed that the search was most of that. A profile of the command showed each row's memo being case-folded three times and tried as a date, and two
 maps of a million entries. With those gone, and the search running beside the look-ups, a million new rows took these times in

@@ -54,7 +54,7 @@ type rowProblem struct {
 func newRunReport(run *payrun.Run, rows []*payrun.Row, dryRun bool) *runReport {
 	r := &runReport{
 		Run: run.Name, DryRun: dryRun, Rows: len(rows), Problems: []rowProblem{},
-		Warnings: run.Warnings(), allowDuplicate: run.AllowDuplicate, lastPaid: run.LastPaid(),
+		Warnings: run.Warnings(), allowDuplicate: run.AllowDuplicate || run.AllowedReferences != nil, lastPaid: run.LastPaid(),
 	}
 	var counts [payrun.Refused + 1]int
 	var sums [payrun.Refused + 1]entry.Total
@@ -122,6 +122,7 @@ func (r *runReport) write(w io.Writer) {
 
 // verdict gives the command's error. stuck is why rows are unsettled, if any are.
 func (r *runReport) verdict(stuck error) error {
+	const override = "name it with --allow-duplicate-ref REFERENCE; --allow-duplicate covers every row"
 	outcome := "Nothing was paid"
 	if r.New > 0 && !r.DryRun { // only if an outpost was restored in the middle of the run
 		outcome = "They were not paid"
@@ -132,20 +133,20 @@ func (r *runReport) verdict(stuck error) error {
 			"If these are new payments, such as another month's, give the run a new name. If not, put those rows and their references back as they were, "+
 			"and give anything that is still owed a new reference", shellQuote(r.Run), r.conflicts, r.Rows, outcome)
 	case r.duplicates > 0:
-		advice := "If they are those payments, delete the rows, or go back to the run name, references and payers that they were paid with"
+		advice := "If they are those payments, delete the rows, or go back to the run name and references that they were paid with"
 		if r.keysLost {
 			advice = "A restore has lost the record of which rows were paid. Delete one row for each of those payments, and run the sheet again to pay the rest"
 		}
-		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n%s. Only if they are meant to be paid as well, add --allow-duplicate",
-			api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome, advice)
+		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n%s. If a row is meant to be paid as well, %s",
+			api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome, advice, override)
 	case r.reserved > 0:
 		return fmt.Errorf("%s: another run has started to pay the same %d rows. %s by this one.\n"+
-			"Ask who else has this sheet. If that run was interrupted, repeat it with its own name and references. Only if the rows are meant to be paid twice, add --allow-duplicate",
-			api.ReasonPossibleDuplicate, r.reserved, outcome)
+			"Ask who else has this sheet. If that run was interrupted, repeat it with its own name and references. If a row is meant to be paid twice, %s",
+			api.ReasonPossibleDuplicate, r.reserved, outcome, override)
 	case stuck != nil:
 		promise := "what has been paid is not paid again"
 		if r.allowDuplicate {
-			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate, or rows can be paid twice"
+			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate and --allow-duplicate-ref, or rows can be paid twice"
 		}
 		return fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
 	case r.Refused > 0:

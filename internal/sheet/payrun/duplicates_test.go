@@ -25,7 +25,7 @@ type desk struct {
 	net      *network.Network
 	outposts map[entry.Outpost]Outpost
 	dir      string // of the record of payers, if it is kept
-	allow    bool
+	allow    []string
 	last     *Run
 }
 
@@ -50,7 +50,7 @@ func (d *desk) pay(name string, lines ...string) string {
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{
-		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowDuplicate: d.allow, MayRead: func(entry.Account) bool { return true },
+		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, MayRead: func(entry.Account) bool { return true },
 		MayPay: func(a entry.Account) error {
 			if d.outposts[a.Home()] == nil {
 				return errLost
@@ -76,78 +76,43 @@ func (d *desk) expect(want, name string, lines ...string) {
 	}
 }
 
-func TestWhichLikePaymentsAreDuplicates(t *testing.T) {
+func TestOnlyAnExactRepeatIsADuplicate(t *testing.T) {
 	d := newDesk(t)
-	// With no memo, only the run and the reference tie a row to another payer's payment.
-	d.expect("new", "one", "r,a:1,a:9,1.00,")
-	d.expect("possible_duplicate run_stopped", "two", "r,a:1,a:9,1.00,", "s,a:1,a:9,1.01,")
-	d.expect("possible_duplicate", "one", "r,b:2,a:9,1.00,")
-	d.expect("new", "two", "r,a:2,a:9,1.00,")
-
-	// Many pay a landlord the same rent.
-	d.expect("new new", "rent", "r,a:1,a:9,2.00,Rent", "s,a:2,a:9,2.00,Rent")
-	d.expect("replayed replayed new", "rent", "r,a:1,a:9,2.00,Rent", "s,a:2,a:9,2.00,Rent", "t,a:3,a:9,2.00,Rent")
-	d.expect("new", "late rent", "r,a:4,a:9,2.00,Rent")
-	d.expect("possible_duplicate", "rent", "s,a:5,a:9,2.00,Rent")
-
-	// A salary that is sent again, with another payer, run and reference.
-	d.expect("new", "march", "r,a:1,a:8,3.00,0327")
-	d.expect("possible_duplicate", "march again", "s,b:1,a:8,3.00,327")
-	d.expect("new", "april", "r,a:1,a:8,3.00,0427")
-
-	// A spreadsheet rewrites a memo that is a date, and a memo's column can be left out.
-	d.expect("new", "dated", "2027-03,a:1,a:6,5.00,2027-03")
-	for _, memo := range []string{"Mrz 27", "Mar-27", "March 2027", "01.03.2027", "3/1/2027", "03/2027", ""} {
-		d.expect("possible_duplicate", "dated", "x,a:1,a:6,5.00,"+memo)
+	staff := func(payer, memo string) []string {
+		return []string{"r," + payer + ",a:8,1.00," + memo, "s," + payer + ",a:9,2.00," + memo}
 	}
-	d.expect("new", "order", "x,a:1,a:6,7.00,123456789012")
-	d.expect("possible_duplicate", "order again", "x,a:1,a:6,7.00,1.23457E+11")
-	d.expect("new", "next order", "x,a:1,a:6,7.00,123456789013")
-	d.expect("new", "dated april", "x,a:1,a:6,5.00,Apr 27")
-	d.expect("new", "dated, by another", "x,a:2,a:6,5.00,")
-	d.expect("possible_duplicate", "memo put back", "x,a:2,a:6,5.00,Salary")
-	d.expect("new new", "chance", "x,a:2,a:6,5.00,Salary", "y,a:2,a:7,5.00,Salary")
-	d.expect("new", "extra", "r,a:1,a:6,6.00,Salary")
-	d.expect("replayed new", "extra", "r,a:1,a:6,6.00,Salary", "s,a:1,a:6,6.00,")
+	d.expect("new new", "first", staff("a:1", "Daily allowance")...)
+	d.expect("possible_duplicate possible_duplicate", "again", staff("a:1", "daily  ALLOWANCE")...)
+	d.expect("possible_duplicate run_stopped", "first", "x,a:1,a:8,1.00,Daily allowance", "y,a:1,a:8,1.01,Daily allowance")
+	for _, memo := range []string{"Allowance, Olympus camp", "Allowance", "", "2027-03", "Mrz 27"} {
+		d.expect("new new", "for "+memo, staff("a:1", `"`+memo+`"`)...)
+	}
+	d.expect("new new", "another payer", staff("a:2", "Daily allowance")...)
+	d.expect("new new", "another outpost", staff("b:1", "Daily allowance")...)
 
 	// Twins in one sheet are two payments, also if its first go paid only one.
 	d.expect("new", "twins", "r,a:1,a:7,4.00,Shift")
 	d.expect("replayed new", "twins", "r,a:1,a:7,4.00,Shift", "s,a:1,a:7,4.00,Shift")
 }
 
-func TestASheetWithRewordedMemosIsADuplicate(t *testing.T) {
+func TestAnOverrideCoversOnlyTheRowsThatItNames(t *testing.T) {
 	d := newDesk(t)
-	staff := func(memo string) []string {
-		return []string{"r,a:1,a:7,1.00," + memo, "s,a:1,a:8,2.00," + memo, "t,a:2,a:9,3.00," + memo}
-	}
-	d.expect("new new new", "march", staff("March salary")...)
-	for _, memo := range []string{"Salary for March", "Gehalt März 2027", "Pay 03/27", "Wages"} {
-		d.expect("possible_duplicate possible_duplicate possible_duplicate", "again", staff(memo)...)
-	}
-	d.expect("possible_duplicate possible_duplicate run_stopped", "one more", append(staff("Wages")[:2], "u,a:1,a:6,4.00,Wages")...)
-	d.expect("new new new", "april", staff("April salary")...)
-	d.expect("new", "one row", staff("Expenses")[0])
-	d.expect("new new new new", "half", append(staff("Bonus")[:2], "u,a:1,a:6,4.00,Bonus", "v,a:1,a:5,4.00,Bonus")...)
-}
-
-func TestWhichMemosAreRewordings(t *testing.T) {
-	for pair, want := range map[[2]string]bool{
-		{"march salary", "salary, mar."}: true, {"salary", "march salary"}: true, {"march salary", "wages"}: true, {"salary 2027-03", "mars 27"}: true,
-		{"invoice 0042", "inv. no. 42"}: true, {"marketing", "market stall"}: true,
-		{"march salary", "april salary"}: false, {"salary", "april"}: false, {"week 9", "week 10"}: false, {"3月給与", "4月給与"}: false,
-		{"shift 2027-03-03", "shift 2027-03-04"}: false, {"monday shift", "tuesday shift"}: false, {"march 2027", "march 2028"}: false,
-	} {
-		if got := reworded(pair[0], pair[1]); got != want {
-			t.Errorf("%q: got %v", pair, got)
-		}
-	}
+	rows := []string{"r,a:1,a:8,1.00,Lunch", "007,a:1,a:9,2.00,Lunch"}
+	d.expect("new new", "monday", rows...)
+	d.allow = []string{"R"}
+	d.expect("run_stopped possible_duplicate", "tuesday", rows...)
+	d.expect("new new", "wednesday", rows[0], "s,a:1,a:7,3.00,Lunch")
+	d.allow = []string{"r", "7"}
+	d.expect("new new", "tuesday", rows...)
+	d.expect("replayed replayed", "tuesday", rows...)
+	d.expect("key_reused replayed", "tuesday", "r,a:1,a:8,5.00,Lunch", rows[1])
 }
 
 // Its search starts before its last rows have been looked up.
 func TestTheEndOfALongSheetIsChecked(t *testing.T) {
 	d := newDesk(t)
 	var rows []string
-	for i := range maxSample {
+	for i := range firstRows {
 		rows = append(rows, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
 	}
 	const last = "last,a:2,a:8,1.00,Rent"
@@ -157,16 +122,6 @@ func TestTheEndOfALongSheetIsChecked(t *testing.T) {
 			t.Errorf("run %s ended with %s", c[0], got[len(got)-50:])
 		}
 	}
-}
-
-func TestAPayerWhoseKeysAreOutOfReach(t *testing.T) {
-	d := newDesk(t)
-	d.expect("new new", "one", "r,b:1,a:8,1.00,", "s,b:1,a:9,1.00,")
-	arrived := &api.GetPaymentRequest{Id: fmt.Sprint(d.net.Name(1), "-", rig.Accounts+2), WaitFor: api.StateFinal}
-	rig.Must(d.outposts[0].(*client.Client).GetPayment(rig.Context(t), arrived))(t)
-	delete(d.outposts, 1)
-	d.expect("possible_duplicate possible_duplicate", "one", "r,a:1,a:8,1.00,", "s,a:1,a:9,1.00,")
-	d.expect("new new new", "chance", "r,a:1,a:8,1.00,", "s,a:1,a:9,2.00,", "t,a:1,a:9,3.00,")
 }
 
 // meddler changes some of an outpost's calls.
@@ -216,9 +171,6 @@ func TestNoRowIsSentUnchecked(t *testing.T) {
 	d := newDesk(t)
 	d.outposts[1] = meddler{Outpost: d.outposts[1], beforeSearch: func() error { return errLost }}
 	d.expect("new unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
-	if got := fmt.Sprint(d.last.Warnings()); !strings.Contains(got, d.net.Name(1)+" did not answer") {
-		t.Errorf("the warnings are %s", got)
-	}
 }
 
 func TestARowsOwnLatePaymentIsNoDuplicate(t *testing.T) {
@@ -255,9 +207,9 @@ func TestARowWhoseKeyWasLostStopsTheRun(t *testing.T) {
 		},
 	}
 	d.expect("possible_duplicate"+strings.Repeat(" run_stopped", api.MaxLookUps), "one", rows...)
-	d.allow = true
+	d.allow = []string{"r"}
 	d.expect("new", "one", rows[0])
-	if got := fmt.Sprint(d.last.Warnings()); !allowed || !strings.Contains(got, "with --allow-duplicate it is paid again") {
+	if got := fmt.Sprint(d.last.Warnings()); !allowed || !strings.Contains(got, "as an allowed duplicate it is paid again") {
 		t.Errorf("allow_duplicate was %v, and the warnings are %s", allowed, got)
 	}
 }

@@ -54,7 +54,7 @@ func (r *Run) recall(ctx context.Context, rows []*Row, advance func(rows int)) e
 
 // from gives the row as another payer would have sent it.
 func (r *Row) from(payer entry.Account) *Row {
-	probe := &Row{Payment: r.Payment, chain: r.chain}
+	probe := &Row{Payment: r.Payment, chain: r.chain, allowed: r.allowed}
 	probe.From = payer
 	return probe
 }
@@ -85,7 +85,7 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		}
 		rows = next
 	}
-	if len(unpaid) > 0 && !r.AllowDuplicate && r.lostKeys(unpaid[0].From.Home()) {
+	if len(unpaid) > 0 && r.lostKeys(unpaid[0].From.Home()) {
 		return r.matchLostKeys(ctx, unpaid)
 	}
 	settleAll(unpaid, New, "", "")

@@ -28,7 +28,7 @@ func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
 		return err
 	}
 	for i, row := range rows {
-		if row.settle(New, "", "", ""); results[i].DuplicateOf != "" {
+		if row.settle(New, "", "", ""); results[i].DuplicateOf != "" && !row.allowed {
 			row.repeatsLostKey(results[i].DuplicateOf)
 		}
 	}
@@ -43,14 +43,14 @@ func (r *Row) repeatsLostKey(id string) {
 // warnOfLostKeys tells of rows that this machine may have sent, and of which a restored outpost has no record.
 func (r *Run) warnOfLostKeys(rows []*Row) {
 	var unknown [entry.MaxOutposts]int
+	which := "was paid before the restore, and has been edited since or is over 60 days old, it"
 	for _, row := range rows {
 		if row.Status == New && r.keysLost[row.From.Home()] && !r.Payers.get(row.chain).None() {
 			unknown[row.From.Home()]++
+			if row.allowed {
+				which = "was paid before the restore, then as an allowed duplicate it"
+			}
 		}
-	}
-	which := "was paid before the restore, and has been edited since or is over 60 days old, it"
-	if r.AllowDuplicate {
-		which = "was paid before the restore, then with --allow-duplicate it"
 	}
 	for home, count := range unknown {
 		if count > 0 {

@@ -34,7 +34,7 @@ type reservation struct {
 	held             []string // keys
 }
 
-// reservations has one for each outpost with a New row, in the order of the outposts.
+// reservations has one for each outpost with a row to check, in the order of the outposts.
 // Rows that are paid already count too, so that a run which is resumed asks for the same one.
 func (r *Run) reservations(rows []*Row) (all []*reservation) {
 	var homes [entry.MaxOutposts]reservation
@@ -55,7 +55,7 @@ func (r *Run) reservations(rows []*Row) (all []*reservation) {
 		v.chains += binary.LittleEndian.Uint64(row.chain[:])
 	}
 	for home := range homes {
-		if v := &homes[home]; slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status == New }) {
+		if v := &homes[home]; len(toCheck(v.rows)) > 0 {
 			v.outpost, all = r.Outposts[entry.Outpost(home)], append(all, v)
 		}
 	}
@@ -72,7 +72,7 @@ func (r *Run) reserve(ctx context.Context, all []*reservation, take bool) (stuck
 			settleAll(having(New, v.rows), Unsettled, "", "")
 			stuck = fmt.Errorf("%s: %w", r.Network.Name(v.payer.Home()), err)
 		case !ours:
-			settleAll(having(New, v.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to pay the same rows")
+			settleAll(toCheck(v.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to pay the same rows")
 			return stuck
 		}
 	}

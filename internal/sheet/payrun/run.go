@@ -82,6 +82,7 @@ type Row struct {
 	chain   chainID
 	attempt uint32
 	edited  bool // since its last refusal
+	allowed bool // to repeat a payment
 }
 
 // chainID stands for a run and a reference.
@@ -132,8 +133,10 @@ type Run struct {
 	Atomic bool
 	// RetryRefused tries rows again that were refused and have not been edited since.
 	RetryRefused bool
-	// AllowDuplicate says that unpaid rows are new, whatever payments they resemble.
-	AllowDuplicate bool
+	// AllowDuplicate says that unpaid rows are new, whatever payments they repeat.
+	// AllowedReferences says so of only some rows.
+	AllowDuplicate    bool
+	AllowedReferences []string
 	// Progress, if set, is told how many rows a stage has dealt with, from several goroutines.
 	Progress func(stage Stage, done, total int64)
 
@@ -181,7 +184,7 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 			slab[i].memo = sheet.Identity(p.Memo)
 		}
 	}
-	return rows, problems.Err()
+	return rows, cmp.Or(problems.Err(), r.allowDuplicates(rows))
 }
 
 // Preview settles what needs no sending, and marks the rows that Pay would send as New.
@@ -195,12 +198,10 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
 	s, stuck := r.recallAndSearch(ctx, rows)
 	r.warnOfLostKeys(rows)
-	if !r.AllowDuplicate {
-		stuck = cmp.Or(stuck, r.findDuplicates(ctx, s, rows))
-		if !slices.ContainsFunc(rows, (*Row).Stops) {
-			reserved = r.reservations(rows)
-			stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
-		}
+	stuck = cmp.Or(stuck, r.findDuplicates(ctx, s, rows))
+	if !slices.ContainsFunc(rows, (*Row).Stops) {
+		reserved = r.reservations(rows)
+		stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
 	}
 	switch {
 	case slices.ContainsFunc(rows, (*Row).Stops):
@@ -213,7 +214,10 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []
 	return reserved, stuck
 }
 
-// recallAndSearch looks every row up, and searches for recent payments like the New ones unless duplicates are allowed.
+// firstRows is how many rows of a long sheet are looked up before its search starts.
+const firstRows = api.MaxBatch
+
+// recallAndSearch looks every row up, and searches for recent payments like the New ones.
 func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuck error) {
 	advance, lookUps, rest := r.counter(Checking, len(rows)), ctx, rows
 	oneOutpost := !slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() })
@@ -225,18 +229,18 @@ func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuc
 	}
 	var searching sync.WaitGroup
 	defer searching.Wait()
-	if oneOutpost && len(rows) > maxSample && !r.AllowDuplicate {
+	if oneOutpost && len(rows) > firstRows {
 		// If a long sheet's first rows are all unpaid, the rest most likely are too, and the search need not wait for them.
-		stuck = r.recall(lookUps, rows[:maxSample], advance)
-		if rest = rows[maxSample:]; len(having(New, rows)) == maxSample {
-			s = r.newSearch(rows, nil)
-			searching.Go(func() { s.run(ctx) })
+		stuck = r.recall(lookUps, rows[:firstRows], advance)
+		if rest = rows[firstRows:]; len(having(New, rows)) == firstRows {
+			s = newSearch(rows)
+			searching.Go(func() { s.run(ctx, r) })
 		}
 	}
 	stuck = cmp.Or(stuck, r.recall(lookUps, rest, advance))
-	if s == nil && !r.AllowDuplicate {
-		s = r.newSearch(having(New, rows), having(Unsettled, rows))
-		s.run(ctx)
+	if s == nil {
+		s = newSearch(having(New, rows))
+		s.run(ctx, r)
 	}
 	return s, stuck
 }

@@ -71,7 +71,7 @@ func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 		p := &slab[i]
 		p.Key, p.From, p.To = row.Key(), s.Network.FormatAccount(row.From), s.Network.FormatAccount(row.To)
 		p.AmountMinor, p.Memo, p.PayeeName = int64(row.Amount), row.Memo, row.PayeeName
-		p.AllowDuplicate = s.AllowDuplicate
+		p.AllowDuplicate = row.allowed
 		request.Payments[i] = p
 	}
 	if s.atomic {
