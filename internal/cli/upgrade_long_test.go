@@ -95,7 +95,7 @@ func (u *upgrade) folder(replica string) string {
 }
 
 func (u *upgrade) inNewestFormat(replica string) bool {
-	return strings.Contains(u.log(replica), fmt.Sprintf(`format has risen" format=%d`, ledger.NewestFormat))
+	return strings.Contains(u.log(replica), fmt.Sprintf(`format has risen" replica=%s format=%d`, replica, ledger.NewestFormat))
 }
 
 // pay makes a new payment, and gives its id.
