@@ -23,6 +23,11 @@ and about 2 log₂ n for the n-th. With no majority that read fails, nothing is 
 doubt to begin with. The memo is not in the key, because someone who pays afresh retypes it. The price
 is a question when the same amount really goes to the same payee twice within six days.
 
+**A second tap.** The question scrolls into view, and on a short phone screen its "pay it" button came to lie where Pay had been.
+A second tap 450 to 800 ms after the first paid twice, 6 times in 6: too late to count as a double click, and too soon for anyone to have read.
+Ignoring taps for a while only moves that window, moving the button depends on the screen, and a tick box is one more tap.
+So the payer types the amount again. The test taps every control of the question at three heights.
+
 **Reloads.** The old page erased its record when the answer came, so a reload at that moment showed a
 blank form: 10 times in 10 when reloading straight after pressing Pay. The tab now keeps the outcome too.
 

@@ -122,6 +122,20 @@ func (p *page) click(selector string) {
 	p.do(chromedp.Click(chromedp.CSS(selector)))
 }
 
+// middleOf scrolls as little as it takes to show an element, and gives its middle on the screen.
+func (p *page) middleOf(selector string) (x, y float64) {
+	p.t.Helper()
+	text := p.eval(`(e => (e.scrollIntoView({block: "nearest"}), (r => [r.x + r.width / 2, r.y + r.height / 2].join(" "))(e.getBoundingClientRect())))(document.querySelector(%q))`, selector)
+	rig.Must(fmt.Sscan(text, &x, &y))(p.t)
+	return x, y
+}
+
+// tap is a single press at a point, never the second of a double click.
+func (p *page) tap(x, y float64) {
+	p.t.Helper()
+	p.do(chromedp.MouseClickXY(x, y))
+}
+
 // submit fills in a form's fields, given as names and values in turn, and presses its button.
 func (p *page) submit(form string, fields ...string) {
 	p.t.Helper()

@@ -186,10 +186,46 @@ func TestTheSamePaymentCanBeMadeAgainOnPurpose(t *testing.T) {
 	for n := int64(2); n <= 6; n++ {
 		h.await("#balance", fmt.Sprintf("%d.00", 1010-10*n))
 		h.payTen("")
-		h.click("#pay-anyway")
+		h.submit("#again", "amount", "10,00")
 		h.await("#paid", "Accepted.")
 		h.paid(n)
 	}
+}
+
+// A second tap on Pay lands on whatever the first has scrolled under the finger, which depends on
+// the screen and on the moment. So this taps there, and then on all that the question offers.
+func TestNoTapConfirmsARepeatedPayment(t *testing.T) {
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.payTen("rent")
+	h.await("#paid", "Accepted.")
+	for _, height := range []int64{420, 480, 568} {
+		h.do(chromedp.EmulateViewport(320, height, chromedp.EmulateMobile, chromedp.EmulateTouch))
+		h.eval(`(({ to, amount }) => [to.value, amount.value] = ["earth-1:99", "10"])(document.getElementById("pay").elements)`)
+		x, y := h.middleOf("#pay button")
+		h.tap(x, y)
+		h.await("#paid", asked)
+		h.tap(x, y)
+		if h.eval(`document.getElementById("again")`) == "null" { // that tap said not to pay
+			h.await("#paid", "Not paid again.")
+			h.payTen("rent")
+			h.await("#paid", asked)
+		}
+		for _, control := range []string{"#again input", "#pay-anyway", "#pay-anyway"} {
+			h.tap(h.middleOf(control))
+		}
+		h.submit("#again", "amount", "1")
+		h.until(`document.querySelector("#again input").validationMessage === "This payment is for 10.00."`)
+		h.paid(1)
+		h.click("#drop")
+	}
+	h.payTen("rent")
+	h.await("#paid", asked)
+	h.fitsPhones()
+	h.do(chromedp.SendKeys(chromedp.CSS("#again input"), "1\r"))
+	h.until(`document.querySelector("#again input").validationMessage`)
+	h.do(chromedp.SendKeys(chromedp.CSS("#again input"), "0\r"))
+	h.await("#paid", "Accepted.")
+	h.paid(2)
 }
 
 func TestAReloadNeverHidesAPayment(t *testing.T) {

@@ -68,7 +68,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 	kept.payTen("rent")
 	kept.await("#paid .matches", "rent")
 	kept.paid(1)
-	kept.click("#pay-anyway")
+	kept.submit("#again", "amount", "10")
 	kept.await("#paid", "Accepted.")
 	kept.paid(2)
 	if id := kept.eval(`document.querySelector("#paid .link").textContent`); !regexp.MustCompile(`^earth-1-\d+\.[0-9a-f]+$`).MatchString(id) {

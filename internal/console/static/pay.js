@@ -153,9 +153,12 @@ export class PayForm {
           html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
             html("b", {}, `${date(e.accepted_at)} UTC`), `, ${span(Math.max(60, this.#session.now - instant(e.accepted_at)))} ago. `,
             e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id)))),
-          html("div", { class: "row" },
-            html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
-            html("button", { id: "pay-anyway", click: this.#sendAnyway }, "This is a new payment: pay it")),
+          html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
+          // This appears under the finger that tapped Pay, so no number of taps may be enough to confirm.
+          html("form", { id: "again", class: "row", autocomplete: "off", submit: this.#confirm },
+            html("label", {}, "If this is a new payment, type its amount again",
+              html("input", { name: "amount", inputmode: "decimal", required: "", input: ({ target }) => target.setCustomValidity("") })),
+            html("button", { id: "pay-anyway" }, "Pay it as well")),
         ];
       case "dropped":
         return key
@@ -166,7 +169,19 @@ export class PayForm {
     }
   }
 
-  // These two read the state when they run, since refresh keeps a button from one state to the next.
+  // These read the state when they run, since refresh keeps a button from one state to the next.
+  #confirm = (event) => {
+    event.preventDefault();
+    const typed = event.target.elements.amount, { amount_minor } = this.#state.payment;
+    try {
+      if (parseAmount(typed.value.trim()) !== amount_minor) throw new Error(`This payment is for ${plainAmount(amount_minor)}.`);
+      this.#sendAnyway();
+    } catch (error) {
+      typed.setCustomValidity(error.message);
+      typed.reportValidity();
+    }
+  };
+
   #sendAnyway = () => {
     const { payment, key, others, matches = [] } = this.#state;
     this.#send({ payment, key, others: [...others, ...matches.map((e) => e.id)] });
