@@ -2,6 +2,7 @@ package udp
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -19,6 +20,8 @@ var errResolving = errors.New("its host name is still being looked up")
 type Resolver struct {
 	mu    sync.Mutex
 	names map[string]*resolved
+	// dialer is set only by tests, which have a name server of their own.
+	dialer net.Dialer
 }
 
 type resolved struct {
@@ -60,15 +63,29 @@ func (r *Resolver) Prepare(names ...string) {
 
 // refresh keeps an address that it has known if the name no longer resolves.
 func (r *Resolver) refresh(name string, known *resolved) {
-	address, err := net.ResolveUDPAddr("udp", name)
+	address, err := r.resolve(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	known.next = time.Now().Add(resolveEvery)
 	if err == nil {
-		known.address, known.err = plainAddress(address), nil
+		known.address, known.err = address, nil
 	} else if !known.address.IsValid() {
 		known.err, known.next = err, time.Now().Add(resolveEvery/10)
 	}
+}
+
+// resolve gives an address of a host:port that this machine has a route to. IPv4 comes first, as it does
+// for a listener. Dialing UDP sends nothing.
+func (r *Resolver) resolve(name string) (netip.AddrPort, error) {
+	var failures []any
+	for _, protocol := range []string{"udp4", "udp6"} {
+		conn, err := r.dialer.Dial(protocol, name)
+		if err == nil {
+			return plainAddress(conn.RemoteAddr().(*net.UDPAddr)), conn.Close()
+		}
+		failures = append(failures, err)
+	}
+	return netip.AddrPort{}, fmt.Errorf("%w; %w", failures...)
 }
 
 // plainAddress gives an IPv4 address in its own form, not mapped into IPv6.
