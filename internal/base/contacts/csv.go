@@ -27,7 +27,7 @@ const (
 	columnCount
 )
 
-// columns gives each column's usual heading, and the headings that are accepted once all but letters are left out.
+// columns gives each column's usual heading, and the headings that are accepted once all but letters and digits are left out.
 var columns = [columnCount]struct {
 	name     string
 	headings *regexp.Regexp
@@ -42,11 +42,7 @@ var columns = [columnCount]struct {
 
 // columnOf finds the column that a heading names, or gives -1.
 func columnOf(heading string) int {
-	// Bps means bytes a second, unless the whole heading is in title case.
-	if strings.Contains(heading, "Bps") && !strings.Contains(heading, "Rate") {
-		return -1
-	}
-	letters := strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	letters := strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), "")
 	for i, c := range columns {
 		if c.headings.MatchString(letters) {
 			return i
@@ -58,6 +54,7 @@ func columnOf(heading string) int {
 // csvHeader is shown a file's first lines in turn, until one names every column.
 type csvHeader struct {
 	line    int
+	cells   []string
 	named   []int    // the column under each heading, or -1
 	closest int      // the line that lacked the fewest headings
 	missing []string // those that it lacked
@@ -68,7 +65,7 @@ func (h *csvHeader) try(line int, cells []string) bool {
 	if len(cells) == 0 || strings.HasPrefix(cells[0], "#") {
 		return false
 	}
-	h.line, h.named = line, make([]int, len(cells))
+	h.line, h.cells, h.named = line, slices.Clone(cells), make([]int, len(cells))
 	numbers := 0
 	for i, cell := range cells {
 		if h.named[i] = columnOf(cell); cell != "" && words.Digits(cell[:1]) {
@@ -105,6 +102,9 @@ func (h *csvHeader) check(found bool) error {
 	for i, column := range h.named {
 		if column >= 0 && slices.Index(h.named, column) < i {
 			return atLine(h.line, fmt.Errorf("two columns are headed %s; rename or delete one", columns[column].name))
+		}
+		if column == rateColumn && strings.Contains(h.cells[i], "Bps") {
+			return atLine(h.line, fmt.Errorf("the heading %.40q is ambiguous, since Bps can mean bytes a second; give the rates in bits a second, under %s", h.cells[i], columns[column].name))
 		}
 	}
 	return nil
@@ -226,6 +226,10 @@ func (r *csvRow) time(column int, style numberStyle, origin entry.Time) (entry.T
 		return Forever, nil
 	}
 	s, err := r.quantity(column, style)
+	if column == startColumn && origin != 0 && seconds(s) > maxOffset {
+		return 0, fmt.Errorf("%s: %.40s is over ten years after --start, so it may count from another date; write times such as 2028-03-01T06:00, or give --start 1970-01-01 for Unix times",
+			columns[column].name, r.cells[column])
+	}
 	return origin.Add(seconds(s)), err
 }
 

@@ -19,8 +19,10 @@ const (
 
 const (
 	// latest is 2100-01-01. Any two times before it, and a path's delays, add up without overflow.
-	latest  = entry.Time(4102444800 * time.Second)
-	maxRate = 10_000_000_000_000
+	latest = entry.Time(4102444800 * time.Second)
+	// maxOffset keeps a count of seconds since 1970 or 2000 from being taken for one since a plan's start.
+	maxOffset = 3653 * 24 * time.Hour
+	maxRate   = 10_000_000_000_000
 	// maxBookings bounds a file's contacts and ranges, those that are left out too, and so the memory that reading takes.
 	maxBookings = 3 * MaxContacts
 )

@@ -2,6 +2,7 @@ package contacts
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -80,6 +81,9 @@ func Read(file []byte, n *network.Network, o Options) (p *Plan, notes []string, 
 	text, err := delimited.ReadText(bytes.NewReader(file))
 	if err != nil {
 		return nil, nil, fmt.Errorf(`%w; save the plan as plain text, or as "CSV UTF-8" from a spreadsheet`, err)
+	}
+	if json.Valid([]byte(text)) {
+		return nil, nil, fmt.Errorf(`this file is JSON, which is not read; write the plan as ION's "a contact" lines, or as CSV with the header %s`, wantedHeader)
 	}
 	read := readCSV
 	if ionLine.MatchString(text) {
