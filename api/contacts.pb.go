@@ -32,9 +32,11 @@ type LoadContactsRequest struct {
 	// The time that the file's relative times count from. The outpost's clock by default.
 	Start *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// If set, the plan also drives leads and promises.
-	Favor         *Favor `protobuf:"bytes,4,opt,name=favor,proto3" json:"favor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Favor *Favor `protobuf:"bytes,4,opt,name=favor,proto3" json:"favor,omitempty"`
+	// The furthest ahead that the favor may promise: at most 30 days, and 2 days by default. A plan that needs more is refused.
+	LongestPromise *durationpb.Duration `protobuf:"bytes,5,opt,name=longest_promise,json=longestPromise,proto3" json:"longest_promise,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadContactsRequest) Reset() {
@@ -91,6 +93,13 @@ func (x *LoadContactsRequest) GetStart() *timestamppb.Timestamp {
 func (x *LoadContactsRequest) GetFavor() *Favor {
 	if x != nil {
 		return x.Favor
+	}
+	return nil
+}
+
+func (x *LoadContactsRequest) GetLongestPromise() *durationpb.Duration {
+	if x != nil {
+		return x.LongestPromise
 	}
 	return nil
 }
@@ -161,12 +170,14 @@ func (x *Favor) GetDrain() *durationpb.Duration {
 
 type LoadContactsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The plan that the outpost now has, without its list of contacts.
+	// The plan that the outpost now has, or would have, without its list of contacts.
 	Plan *ContactPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// What was left out or filled in, in sentences for the operator.
-	Notes         []string `protobuf:"bytes,2,rep,name=notes,proto3" json:"notes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Notes []string `protobuf:"bytes,2,rep,name=notes,proto3" json:"notes,omitempty"`
+	// The favor's promise that reaches furthest ahead. Unset if it will make none.
+	LongestPromise *PlannedPromise `protobuf:"bytes,3,opt,name=longest_promise,json=longestPromise,proto3" json:"longest_promise,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadContactsResponse) Reset() {
@@ -213,6 +224,75 @@ func (x *LoadContactsResponse) GetNotes() []string {
 	return nil
 }
 
+func (x *LoadContactsResponse) GetLongestPromise() *PlannedPromise {
+	if x != nil {
+		return x.LongestPromise
+	}
+	return nil
+}
+
+// PlannedPromise is a time in which an outpost's new payments can't become final. Once it is made, it can't be taken back.
+type PlannedPromise struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Outpost   string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	PromiseAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=promise_at,json=promiseAt,proto3" json:"promise_at,omitempty"`
+	// The latest that it can reach, with the most that is allowed for a backlog.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlannedPromise) Reset() {
+	*x = PlannedPromise{}
+	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlannedPromise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlannedPromise) ProtoMessage() {}
+
+func (x *PlannedPromise) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlannedPromise.ProtoReflect.Descriptor instead.
+func (*PlannedPromise) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlannedPromise) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *PlannedPromise) GetPromiseAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PromiseAt
+	}
+	return nil
+}
+
+func (x *PlannedPromise) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type ClearContactsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -221,7 +301,7 @@ type ClearContactsRequest struct {
 
 func (x *ClearContactsRequest) Reset() {
 	*x = ClearContactsRequest{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +313,7 @@ func (x *ClearContactsRequest) String() string {
 func (*ClearContactsRequest) ProtoMessage() {}
 
 func (x *ClearContactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[3]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +326,7 @@ func (x *ClearContactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearContactsRequest.ProtoReflect.Descriptor instead.
 func (*ClearContactsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{4}
 }
 
 type GetContactsRequest struct {
@@ -259,7 +339,7 @@ type GetContactsRequest struct {
 
 func (x *GetContactsRequest) Reset() {
 	*x = GetContactsRequest{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +351,7 @@ func (x *GetContactsRequest) String() string {
 func (*GetContactsRequest) ProtoMessage() {}
 
 func (x *GetContactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[4]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +364,7 @@ func (x *GetContactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContactsRequest.ProtoReflect.Descriptor instead.
 func (*GetContactsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetContactsRequest) GetUpcoming() uint32 {
@@ -319,7 +399,7 @@ type ContactPlan struct {
 
 func (x *ContactPlan) Reset() {
 	*x = ContactPlan{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +411,7 @@ func (x *ContactPlan) String() string {
 func (*ContactPlan) ProtoMessage() {}
 
 func (x *ContactPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[5]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +424,7 @@ func (x *ContactPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactPlan.ProtoReflect.Descriptor instead.
 func (*ContactPlan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContactPlan) GetLoadedAt() *timestamppb.Timestamp {
@@ -425,7 +505,7 @@ type PlannedLink struct {
 
 func (x *PlannedLink) Reset() {
 	*x = PlannedLink{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +517,7 @@ func (x *PlannedLink) String() string {
 func (*PlannedLink) ProtoMessage() {}
 
 func (x *PlannedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[6]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +530,7 @@ func (x *PlannedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedLink.ProtoReflect.Descriptor instead.
 func (*PlannedLink) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlannedLink) GetFrom() string {
@@ -505,7 +585,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +597,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_contacts_proto_msgTypes[7]
+	mi := &file_meridian_v1_contacts_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +610,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contact) GetFrom() string {
@@ -579,22 +659,29 @@ var File_meridian_v1_contacts_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfa\x01\n" +
+	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x02\n" +
 	"\x13LoadContactsRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12;\n" +
 	"\x03map\x18\x02 \x03(\v2).meridian.v1.LoadContactsRequest.MapEntryR\x03map\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12(\n" +
-	"\x05favor\x18\x04 \x01(\v2\x12.meridian.v1.FavorR\x05favor\x1a6\n" +
+	"\x05favor\x18\x04 \x01(\v2\x12.meridian.v1.FavorR\x05favor\x12B\n" +
+	"\x0flongest_promise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0elongestPromise\x1a6\n" +
 	"\bMapEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x05Favor\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x121\n" +
 	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12/\n" +
-	"\x05drain\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"Z\n" +
+	"\x05drain\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"\xa0\x01\n" +
 	"\x14LoadContactsResponse\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.meridian.v1.ContactPlanR\x04plan\x12\x14\n" +
-	"\x05notes\x18\x02 \x03(\tR\x05notes\"\x16\n" +
+	"\x05notes\x18\x02 \x03(\tR\x05notes\x12D\n" +
+	"\x0flongest_promise\x18\x03 \x01(\v2\x1b.meridian.v1.PlannedPromiseR\x0elongestPromise\"\x97\x01\n" +
+	"\x0ePlannedPromise\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x129\n" +
+	"\n" +
+	"promise_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tpromiseAt\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x16\n" +
 	"\x14ClearContactsRequest\"0\n" +
 	"\x12GetContactsRequest\x12\x1a\n" +
 	"\bupcoming\x18\x01 \x01(\rR\bupcoming\"\xa3\x03\n" +
@@ -634,43 +721,48 @@ func file_meridian_v1_contacts_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_contacts_proto_rawDescData
 }
 
-var file_meridian_v1_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_meridian_v1_contacts_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_meridian_v1_contacts_proto_goTypes = []any{
 	(*LoadContactsRequest)(nil),   // 0: meridian.v1.LoadContactsRequest
 	(*Favor)(nil),                 // 1: meridian.v1.Favor
 	(*LoadContactsResponse)(nil),  // 2: meridian.v1.LoadContactsResponse
-	(*ClearContactsRequest)(nil),  // 3: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),    // 4: meridian.v1.GetContactsRequest
-	(*ContactPlan)(nil),           // 5: meridian.v1.ContactPlan
-	(*PlannedLink)(nil),           // 6: meridian.v1.PlannedLink
-	(*Contact)(nil),               // 7: meridian.v1.Contact
-	nil,                           // 8: meridian.v1.LoadContactsRequest.MapEntry
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
+	(*PlannedPromise)(nil),        // 3: meridian.v1.PlannedPromise
+	(*ClearContactsRequest)(nil),  // 4: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),    // 5: meridian.v1.GetContactsRequest
+	(*ContactPlan)(nil),           // 6: meridian.v1.ContactPlan
+	(*PlannedLink)(nil),           // 7: meridian.v1.PlannedLink
+	(*Contact)(nil),               // 8: meridian.v1.Contact
+	nil,                           // 9: meridian.v1.LoadContactsRequest.MapEntry
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
 }
 var file_meridian_v1_contacts_proto_depIdxs = []int32{
-	8,  // 0: meridian.v1.LoadContactsRequest.map:type_name -> meridian.v1.LoadContactsRequest.MapEntry
-	9,  // 1: meridian.v1.LoadContactsRequest.start:type_name -> google.protobuf.Timestamp
+	9,  // 0: meridian.v1.LoadContactsRequest.map:type_name -> meridian.v1.LoadContactsRequest.MapEntry
+	10, // 1: meridian.v1.LoadContactsRequest.start:type_name -> google.protobuf.Timestamp
 	1,  // 2: meridian.v1.LoadContactsRequest.favor:type_name -> meridian.v1.Favor
-	10, // 3: meridian.v1.Favor.notice:type_name -> google.protobuf.Duration
-	10, // 4: meridian.v1.Favor.drain:type_name -> google.protobuf.Duration
-	5,  // 5: meridian.v1.LoadContactsResponse.plan:type_name -> meridian.v1.ContactPlan
-	9,  // 6: meridian.v1.ContactPlan.loaded_at:type_name -> google.protobuf.Timestamp
-	9,  // 7: meridian.v1.ContactPlan.start:type_name -> google.protobuf.Timestamp
-	9,  // 8: meridian.v1.ContactPlan.end:type_name -> google.protobuf.Timestamp
-	6,  // 9: meridian.v1.ContactPlan.links:type_name -> meridian.v1.PlannedLink
-	7,  // 10: meridian.v1.ContactPlan.contacts:type_name -> meridian.v1.Contact
-	9,  // 11: meridian.v1.ContactPlan.clock:type_name -> google.protobuf.Timestamp
-	1,  // 12: meridian.v1.ContactPlan.favor:type_name -> meridian.v1.Favor
-	7,  // 13: meridian.v1.PlannedLink.next:type_name -> meridian.v1.Contact
-	9,  // 14: meridian.v1.Contact.start:type_name -> google.protobuf.Timestamp
-	9,  // 15: meridian.v1.Contact.end:type_name -> google.protobuf.Timestamp
-	10, // 16: meridian.v1.Contact.delay:type_name -> google.protobuf.Duration
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 3: meridian.v1.LoadContactsRequest.longest_promise:type_name -> google.protobuf.Duration
+	11, // 4: meridian.v1.Favor.notice:type_name -> google.protobuf.Duration
+	11, // 5: meridian.v1.Favor.drain:type_name -> google.protobuf.Duration
+	6,  // 6: meridian.v1.LoadContactsResponse.plan:type_name -> meridian.v1.ContactPlan
+	3,  // 7: meridian.v1.LoadContactsResponse.longest_promise:type_name -> meridian.v1.PlannedPromise
+	10, // 8: meridian.v1.PlannedPromise.promise_at:type_name -> google.protobuf.Timestamp
+	10, // 9: meridian.v1.PlannedPromise.until:type_name -> google.protobuf.Timestamp
+	10, // 10: meridian.v1.ContactPlan.loaded_at:type_name -> google.protobuf.Timestamp
+	10, // 11: meridian.v1.ContactPlan.start:type_name -> google.protobuf.Timestamp
+	10, // 12: meridian.v1.ContactPlan.end:type_name -> google.protobuf.Timestamp
+	7,  // 13: meridian.v1.ContactPlan.links:type_name -> meridian.v1.PlannedLink
+	8,  // 14: meridian.v1.ContactPlan.contacts:type_name -> meridian.v1.Contact
+	10, // 15: meridian.v1.ContactPlan.clock:type_name -> google.protobuf.Timestamp
+	1,  // 16: meridian.v1.ContactPlan.favor:type_name -> meridian.v1.Favor
+	8,  // 17: meridian.v1.PlannedLink.next:type_name -> meridian.v1.Contact
+	10, // 18: meridian.v1.Contact.start:type_name -> google.protobuf.Timestamp
+	10, // 19: meridian.v1.Contact.end:type_name -> google.protobuf.Timestamp
+	11, // 20: meridian.v1.Contact.delay:type_name -> google.protobuf.Duration
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_contacts_proto_init() }
@@ -684,7 +776,7 @@ func file_meridian_v1_contacts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_contacts_proto_rawDesc), len(file_meridian_v1_contacts_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

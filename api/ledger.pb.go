@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xbe\x12\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x96\x13\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
@@ -56,7 +56,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\x0fPlanConjunction\x12#.meridian.v1.PlanConjunctionRequest\x1a\x11.meridian.v1.Plan\x12d\n" +
 	"\x10ListConjunctions\x12$.meridian.v1.ListConjunctionsRequest\x1a%.meridian.v1.ListConjunctionsResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\x11CancelConjunction\x12%.meridian.v1.CancelConjunctionRequest\x1a\x11.meridian.v1.Done\x12S\n" +
-	"\fLoadContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12E\n" +
+	"\fLoadContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12V\n" +
+	"\x0fPreviewContacts\x12 .meridian.v1.LoadContactsRequest\x1a!.meridian.v1.LoadContactsResponse\x12E\n" +
 	"\rClearContacts\x12!.meridian.v1.ClearContactsRequest\x1a\x11.meridian.v1.Done\x12M\n" +
 	"\vGetContacts\x12\x1f.meridian.v1.GetContactsRequest\x1a\x18.meridian.v1.ContactPlan\"\x03\x90\x02\x01\x129\n" +
 	"\aSetLead\x12\x1b.meridian.v1.SetLeadRequest\x1a\x11.meridian.v1.Done\x12P\n" +
@@ -142,47 +143,49 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	18, // 22: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
 	19, // 23: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
 	20, // 24: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	21, // 25: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	22, // 26: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	23, // 27: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	24, // 28: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	25, // 29: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	26, // 30: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	27, // 31: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	28, // 32: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	29, // 33: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	30, // 34: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	31, // 35: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	32, // 36: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	33, // 37: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	34, // 38: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	35, // 39: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	35, // 40: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	36, // 41: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	36, // 42: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	37, // 43: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	38, // 44: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	28, // 45: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	28, // 46: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	28, // 47: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	28, // 48: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	28, // 49: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	39, // 50: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	40, // 51: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	41, // 52: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	42, // 53: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	43, // 54: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	41, // 55: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	44, // 56: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	41, // 57: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	45, // 58: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	41, // 59: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	46, // 60: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	41, // 61: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	47, // 62: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	48, // 63: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	20, // 25: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	21, // 26: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	22, // 27: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	23, // 28: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	24, // 29: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	25, // 30: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	26, // 31: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	27, // 32: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	28, // 33: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	29, // 34: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	30, // 35: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	31, // 36: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	32, // 37: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	33, // 38: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	34, // 39: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	35, // 40: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	35, // 41: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	36, // 42: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	36, // 43: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	37, // 44: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	38, // 45: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	28, // 46: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	28, // 47: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	28, // 48: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	28, // 49: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	28, // 50: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	39, // 51: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	40, // 52: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	41, // 53: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	42, // 54: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	43, // 55: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	41, // 56: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	44, // 57: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	44, // 58: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	41, // 59: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	45, // 60: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	41, // 61: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	46, // 62: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	41, // 63: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	47, // 64: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	48, // 65: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

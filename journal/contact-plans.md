@@ -40,3 +40,23 @@ A pass lasts an hour or two, so a plan that is 40 minutes late has missed much o
 - A contact that ends as it starts was first an error. The CCSDS reference scenario for Mars has one among its actual contacts, so it is now left out with a note.
 - `contacts load` straight after a network's start was refused, because the format rises only once the replicas have heard from each other.
   Operators' commands that need format 2 now wait up to 2 s for it.
+
+## Reading ION's files
+
+The reader was written from the manual page ionrc(5). It refused `! 1`, and put a second host's contacts a day late. It was then compared with `ionadmin.c`, `rfx.c`
+and `ionstart.awk` at commit 61b6bb3b2 of nasa-jpl/ION-DTN.
+
+| ION | The reader before | Now |
+|---|---|---|
+| Each section is a process with its own reference time and tables, and hosts' sections can share lines | One run for the file | As ION, and the plan is their union |
+| `q` ends one run, and so does `t` | `q` ended the file, and `t` nothing | As ION, with a note |
+| `ionstart` skips lines outside sections, and `ionadmin` runs them | Ran them | Refused |
+| Only a range from the lower node number is implied for the way back, start by start | Any range, unless the way back had even one | As ION |
+| Only a command's first letter counts | Refused `add` and `quit` | Whole words are read. Others are refused, or a `range` line that lacks its `a` would pass as `r` |
+| `strtol` reads `0100` as 64, and `1e6` as 1 | 100 and a million | Refused |
+| A contact that overlaps or touches an earlier one is dropped, and a range ends | The highest rate counts, and a range holds until the next | Kept. Passes that follow each other are ordinary, and a plan is a hint |
+
+Of the 193 files with contacts in ION's own repository, the reader objects to the commands of three. Their ranges end in 2009, which `ionadmin` rejects too.
+
+In CSV, `Bps` was taken for bits if the heading was in title case. That was a guess, and wrong by 8 times, so it is refused. So is a start of over ten years:
+Unix times had made a gap until 2086, and seconds since 2000 would have done the like.

@@ -37,3 +37,20 @@ gap an outage, and pages someone for 16 hours. Muting alerts during gaps has the
 So silence is counted in booked time, which stands still in a gap and adds up over missed passes. On a route with relays, the shortest contact counts.
 
 A test of a missed pass found that an estimate which was called a lower bound was 0.4 s later than the truth. It included the 5 s for handling, which a silent outpost no longer gets.
+
+## Limiting a promise
+
+One wrong digit in a plan made a gap of a month, and Mars promised all 30 days. The load printed the longest gap, but only afterwards,
+and it missed the gap before a plan's first contact. Only the last of these was built.
+
+| Option | Outcome |
+|---|---|
+| Cut each promise to two days as it is made | The wrong digit still costs Mars two days, and a real conjunction stalls Earth from the third. The limit must also travel in the plan, which an outpost of the second release can't read and wouldn't obey |
+| Refuse the plan as it is loaded | Nothing is lost, the message names the gap, and no format changes |
+
+A refusal is a limit only if no replica later promises more than was worked out. Two things could: a measured delay that makes a route miss a relay's pass, and
+the allowance for a backlog, which could double the gap if a rate was mistyped. So the leader cuts each promise to a figure that depends only on the plan and the network
+file, and the load takes the largest of those figures. The allowance is now at most 4 hours, a conjunction's default drain. With the old bound, a gap of a day would have counted as two.
+An outpost of the second release keeps the old allowance, and a plan that was loaded there was never checked.
+
+The preview is a call of its own. As a field of `LoadContacts`, a replica of the second release would have ignored it, and loaded the plan before the question was asked.

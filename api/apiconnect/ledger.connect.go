@@ -74,6 +74,8 @@ const (
 	LedgerCancelConjunctionProcedure = "/meridian.v1.Ledger/CancelConjunction"
 	// LedgerLoadContactsProcedure is the procedure name of the Ledger's LoadContacts RPC.
 	LedgerLoadContactsProcedure = "/meridian.v1.Ledger/LoadContacts"
+	// LedgerPreviewContactsProcedure is the procedure name of the Ledger's PreviewContacts RPC.
+	LedgerPreviewContactsProcedure = "/meridian.v1.Ledger/PreviewContacts"
 	// LedgerClearContactsProcedure is the procedure name of the Ledger's ClearContacts RPC.
 	LedgerClearContactsProcedure = "/meridian.v1.Ledger/ClearContacts"
 	// LedgerGetContactsProcedure is the procedure name of the Ledger's GetContacts RPC.
@@ -277,6 +279,13 @@ var (
 			Procedure:  LedgerLoadContactsProcedure,
 		}
 	})
+	ledgerPreviewContactsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PreviewContacts"),
+			Procedure:  LedgerPreviewContactsProcedure,
+		}
+	})
 	ledgerClearContactsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -386,6 +395,8 @@ type LedgerClient interface {
 	CancelConjunction(context.Context, *api.CancelConjunctionRequest) (*api.Done, error)
 	// LoadContacts replaces the contact plan, here at once and at the other outposts as they hear of it.
 	LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
+	// PreviewContacts gives the answer that LoadContacts would, and changes nothing.
+	PreviewContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
 	// ClearContacts drops the contact plan in the same way.
 	ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error)
 	// GetContacts gives the contact plan that this outpost has.
@@ -503,6 +514,8 @@ type LedgerHandler interface {
 	CancelConjunction(context.Context, *api.CancelConjunctionRequest) (*api.Done, error)
 	// LoadContacts replaces the contact plan, here at once and at the other outposts as they hear of it.
 	LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
+	// PreviewContacts gives the answer that LoadContacts would, and changes nothing.
+	PreviewContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error)
 	// ClearContacts drops the contact plan in the same way.
 	ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error)
 	// GetContacts gives the contact plan that this outpost has.
@@ -548,6 +561,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerListConjunctionsSpec(), Handler: adapter.listConjunctions},
 		connect.Method{Spec: ledgerCancelConjunctionSpec(), Handler: adapter.cancelConjunction},
 		connect.Method{Spec: ledgerLoadContactsSpec(), Handler: adapter.loadContacts},
+		connect.Method{Spec: ledgerPreviewContactsSpec(), Handler: adapter.previewContacts},
 		connect.Method{Spec: ledgerClearContactsSpec(), Handler: adapter.clearContacts},
 		connect.Method{Spec: ledgerGetContactsSpec(), Handler: adapter.getContacts},
 		connect.Method{Spec: ledgerSetLeadSpec(), Handler: adapter.setLead},
@@ -689,6 +703,10 @@ func (UnimplementedLedgerHandler) CancelConjunction(context.Context, *api.Cancel
 
 func (UnimplementedLedgerHandler) LoadContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.LoadContacts is not implemented")
+}
+
+func (UnimplementedLedgerHandler) PreviewContacts(context.Context, *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.PreviewContacts is not implemented")
 }
 
 func (UnimplementedLedgerHandler) ClearContacts(context.Context, *api.ClearContactsRequest) (*api.Done, error) {
@@ -918,6 +936,14 @@ func (c *ledgerClient) CancelConjunction(ctx context.Context, req *api.CancelCon
 func (c *ledgerClient) LoadContacts(ctx context.Context, req *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	var res api.LoadContactsResponse
 	if err := c.client.CallUnary(ctx, ledgerLoadContactsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) PreviewContacts(ctx context.Context, req *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	var res api.LoadContactsResponse
+	if err := c.client.CallUnary(ctx, ledgerPreviewContactsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1267,6 +1293,18 @@ func (h ledgerHandler) loadContacts(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.LoadContacts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) previewContacts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.LoadContactsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PreviewContacts(ctx, &req)
 	if err != nil {
 		return err
 	}

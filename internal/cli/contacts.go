@@ -68,11 +68,13 @@ type loadContactsCommand struct {
 	contactMapFlag
 	Start string `default:"now" placeholder:"TIME|+2h" help:"The time that the file's relative times count from (default: now)."`
 	favorFlags
+	DryRun bool `help:"Show the plan as it would be loaded, and change nothing."`
+	consent
 	contactsAtFlag
 }
 
 func (*loadContactsCommand) Help() string {
-	return `A plan with a mistake is refused with its line, and changes nothing.
+	return `A plan with a mistake is refused with its line, and changes nothing. With --favor, it shows the longest promise and asks before loading.
 
 Examples:
 
@@ -87,12 +89,11 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	favor, err := c.message()
-	if err != nil {
+	request := &api.LoadContactsRequest{Map: nodes}
+	if err := c.fill(request); err != nil {
 		return err
 	}
-	file, err := contacts.LoadFile(c.File)
-	if err != nil {
+	if request.File, err = contacts.LoadFile(c.File); err != nil {
 		return err
 	}
 	outpost, name, err := c.call(ctx, env)
@@ -107,20 +108,49 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return usagef("--start: %w", err)
 	}
-	loaded, err := outpost.LoadContacts(ctx, &api.LoadContactsRequest{File: file, Map: nodes, Start: timestamppb.New(start), Favor: favor})
+	request.Start = timestamppb.New(start)
+	if c.DryRun || request.Favor != nil && !c.Yes {
+		preview, err := outpost.PreviewContacts(ctx, request)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.File, err)
+		}
+		r := newLoadReport(name, preview)
+		if c.DryRun {
+			return env.Print(r, func(w io.Writer) { r.writeLoad(w); fmt.Fprintln(w, "This was a dry run, so nothing was changed.") })
+		}
+		r.writeLoad(env.Stderr)
+		if err := c.confirm(ctx, env, "Load it?"); err != nil {
+			return err
+		}
+	}
+	loaded, err := outpost.LoadContacts(ctx, request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	r := newContactsReport(name, loaded.Plan)
-	r.Notes = loaded.Notes
+	r := newLoadReport(name, loaded)
 	return env.Print(r, func(w io.Writer) {
-		r.writeLinks(w)
-		fmt.Fprintln(w)
-		for _, note := range r.Notes {
-			fmt.Fprintln(w, note)
+		if request.Favor == nil || c.Yes { // otherwise it was shown with the question
+			r.writeLoad(w)
 		}
 		fmt.Fprintf(w, "The plan spreads from %s by itself. `meridian contacts show%s` says who has it.\n", name, env.dirFlag())
 	})
+}
+
+func newLoadReport(outpost string, loaded *api.LoadContactsResponse) *contactsReport {
+	r := newContactsReport(outpost, loaded.Plan)
+	r.Notes, r.LongestPromise = loaded.Notes, newPromiseReport(loaded.LongestPromise)
+	return r
+}
+
+func (r *contactsReport) writeLoad(w io.Writer) {
+	r.writeLinks(w)
+	fmt.Fprintln(w)
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, note)
+	}
+	if r.Favor.Outpost != "" {
+		r.LongestPromise.write(w)
+	}
 }
 
 type clearContactsCommand struct{ contactsAtFlag }

@@ -47,18 +47,19 @@ func (c *showContactsCommand) Run(ctx context.Context, env *Env) error {
 }
 
 type contactsReport struct {
-	Outpost     string              `json:"outpost"`
-	Clock       time.Time           `json:"clock"`
-	LoadedAt    time.Time           `json:"loaded_at,omitzero"`
-	LoadedBy    string              `json:"loaded_by,omitempty"`
-	Start       time.Time           `json:"start,omitzero"`
-	End         time.Time           `json:"end,omitzero"`
-	Count       uint32              `json:"contact_count"`
-	Links       []plannedLinkReport `json:"links"`
-	Contacts    []contactReport     `json:"contacts,omitempty"`
-	Favor       favorReport         `json:"favor,omitzero"`
-	Unconfirmed []string            `json:"unconfirmed"`
-	Notes       []string            `json:"notes,omitempty"`
+	Outpost        string              `json:"outpost"`
+	Clock          time.Time           `json:"clock"`
+	LoadedAt       time.Time           `json:"loaded_at,omitzero"`
+	LoadedBy       string              `json:"loaded_by,omitempty"`
+	Start          time.Time           `json:"start,omitzero"`
+	End            time.Time           `json:"end,omitzero"`
+	Count          uint32              `json:"contact_count"`
+	Links          []plannedLinkReport `json:"links"`
+	Contacts       []contactReport     `json:"contacts,omitempty"`
+	Favor          favorReport         `json:"favor,omitzero"`
+	LongestPromise promiseReport       `json:"longest_promise,omitzero"`
+	Unconfirmed    []string            `json:"unconfirmed"`
+	Notes          []string            `json:"notes,omitempty"`
 }
 
 type plannedLinkReport struct {

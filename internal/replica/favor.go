@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -13,17 +14,19 @@ const backlogMargin = 2
 
 // followFavor gives the lead and the promise that a contact plan's favor asks for now, for the next step
 // to carry. The promise is 0 if there is none to make. It reaches into the next contact by the drain, and
-// by the time for the outpost's backlog, if the gap is as busy as the last day was.
-func followFavor(f contacts.Forecast, home entry.Outpost, s *ledger.Summary) (lead time.Duration, promise entry.Time) {
+// by the time for the outpost's backlog, if the gap is as busy as the last day was. It never reaches
+// further than the operator was shown, whatever has been measured since.
+func followFavor(f contacts.Forecast, file *network.Network, home entry.Outpost, s *ledger.Summary) (lead time.Duration, promise entry.Time) {
 	const day = 24 * time.Hour
 	duty := f.Duty(home, f.Now)
 	if entry.Stamp(duty.Until) <= s.Watermark.Time {
 		return duty.Lead, 0
 	}
+	limit := f.Plan.PromiseLimit(file.Links, home, f.Now)
 	before, err := s.View.CountAt(home, entry.Stamp(f.Now.Add(-day)))
 	if err != nil { // a shorter promise is safe, and damage is reported by the readers that can't do without the block
-		return duty.Lead, duty.Until
+		return duty.Lead, min(duty.Until, limit)
 	}
 	backlog := float64(s.View.Count(home)-before) * duty.Gap.Seconds() / day.Seconds()
-	return duty.Lead, duty.Until.Add(min(airtime(backlogMargin*backlog, duty.Rate), duty.Gap))
+	return duty.Lead, min(duty.Until.Add(airtime(backlogMargin*backlog, duty.Rate)), limit)
 }

@@ -183,7 +183,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		step.Watermarks = append(step.Watermarks, heard)
 	}
 	s.clock.confirm(s.outposts)
-	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.home, summary)
+	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.net, s.home, summary)
 	s.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now

@@ -83,6 +83,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerListConjunctionsProcedure:  reader,
 	apiconnect.LedgerCancelConjunctionProcedure: operator,
 	apiconnect.LedgerLoadContactsProcedure:      operator,
+	apiconnect.LedgerPreviewContactsProcedure:   operator,
 	apiconnect.LedgerClearContactsProcedure:     operator,
 	apiconnect.LedgerGetContactsProcedure:       auditor,
 	apiconnect.LedgerSetLeadProcedure:           operator,

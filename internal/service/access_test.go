@@ -138,6 +138,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"ListConjunctions":  {everyone, `{}`},
 		"CancelConjunction": {operators, `{"id":1}`},
 		"LoadContacts":      {operators, `{"file":"YSBjb250YWN0ICswICs5IGVhcnRoLTEgZWFydGgtMiA5OTk5OTk5"}`},
+		"PreviewContacts":   {operators, `{"file":"YSBjb250YWN0ICswICs5IGVhcnRoLTEgZWFydGgtMiA5OTk5OTk5"}`},
 		"ClearContacts":     {operators, `{}`},
 		"GetContacts":       {auditors, `{}`},
 		"SetLead":           {operators, `{"lead":"0s"}`},

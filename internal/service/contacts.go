@@ -17,29 +17,28 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
+// PreviewContacts is a call of its own, since an earlier release would ignore a new field and load the plan.
+func (s *service) PreviewContacts(_ context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+	plan, out, err := s.readContacts(in)
+	if err != nil {
+		return nil, err
+	}
+	out.Plan = s.describeContacts(plan)
+	out.Plan.LoadedBy, out.Plan.Unconfirmed = "", nil
+	return out, nil
+}
+
 func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	const procedure = apiconnect.LedgerLoadContactsProcedure
+	if in.Start == nil {
+		in.Start = stamp(s.node.Now())
+	}
+	plan, out, err := s.readContacts(in) // before it goes to the leader, which may be of an earlier release
+	if err != nil {
+		return nil, err
+	}
 	return write(ctx, s, procedure, in, func() (*api.LoadContactsResponse, error) {
-		now := s.node.Now()
-		if now == 0 {
-			return nil, replica.ErrNoMajority
-		}
-		options := contacts.Options{Map: in.Map, Start: now}
-		if in.Start != nil {
-			options.Start = missionTime(in.Start)
-		}
-		plan, notes, err := contacts.Read(in.File, s.net, options)
-		if err != nil {
-			return nil, malformed("%v", err)
-		}
-		if plan, err = s.withFavor(plan, in.Favor); err != nil {
-			return nil, malformed("favor: %v", err)
-		}
-		notes = append(notes, s.favorNotes(plan)...)
-		if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
-			notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
-		}
-		logged := &api.LoadContactsRequest{Start: stamp(options.Start), Favor: in.Favor} // the file is too large for the log
+		logged := &api.LoadContactsRequest{Start: in.Start, Favor: in.Favor, LongestPromise: in.LongestPromise} // the file is too large for the log
 		if err := s.control(ctx, procedure, logged, ledger.Control{LoadContacts: plan.Encoded()}); err != nil {
 			return nil, err
 		}
@@ -47,8 +46,33 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 		if err != nil {
 			return nil, err
 		}
-		return &api.LoadContactsResponse{Plan: s.describeContacts(l.Summary().Contacts), Notes: notes}, nil
+		out.Plan = s.describeContacts(l.Summary().Contacts)
+		return out, nil
 	})
+}
+
+// readContacts gives the plan that a request asks for, and all of its answer but the plan's description.
+func (s *service) readContacts(in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
+	now := s.node.Now()
+	if now == 0 {
+		return nil, nil, replica.ErrNoMajority
+	}
+	options := contacts.Options{Map: in.Map, Start: now}
+	if in.Start != nil {
+		options.Start = missionTime(in.Start)
+	}
+	plan, notes, err := contacts.Read(in.File, s.net, options)
+	if err != nil {
+		return nil, nil, malformed("%v", err)
+	}
+	if plan, err = s.withFavor(plan, in.Favor); err != nil {
+		return nil, nil, malformed("favor: %v", err)
+	}
+	if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
+		notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
+	}
+	promise, err := s.longestPromise(plan, in, now)
+	return plan, &api.LoadContactsResponse{Notes: notes, LongestPromise: promise}, err
 }
 
 // ClearContacts loads a plan with no contacts, so that the clearing spreads as any plan does.

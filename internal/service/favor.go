@@ -2,11 +2,15 @@ package service
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/ledger"
 )
 
 // withFavor gives a plan the favor that the operator asked for, if any.
@@ -36,15 +40,27 @@ func (s *service) favorMessage(plan *contacts.Plan) *api.Favor {
 	return &api.Favor{Outpost: s.net.Name(favor.Outpost), Notice: durationpb.New(favor.Notice), Drain: durationpb.New(favor.Drain)}
 }
 
-// favorNotes names the longest gap that a plan will promise across, so that a mistake in it is seen in time.
-func (s *service) favorNotes(plan *contacts.Plan) []string {
-	favor, ok := plan.Favor()
-	if !ok {
-		return nil
+// longestPromise refuses a plan that would promise further ahead than the operator allows. No replica
+// ever promises more than this gives, so the limit needs no place in the plan.
+func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsRequest, now entry.Time) (*api.PlannedPromise, error) {
+	allowed := durationOr(in.LongestPromise, contacts.DefaultLongestPromise)
+	switch {
+	case in.LongestPromise != nil && in.Favor == nil:
+		return nil, malformed("longest_promise needs a favor")
+	case allowed <= 0 || allowed > ledger.MaxPromise:
+		return nil, malformed("the longest promise must be above 0, and at most %s", days(ledger.MaxPromise))
 	}
-	wait, of := plan.LongestWait(s.net.Links, favor.Outpost)
-	if wait == 0 {
-		return nil
+	p := plan.LongestPromise(s.net, now)
+	if p.Reach() == 0 {
+		return nil, nil
 	}
-	return []string{fmt.Sprintf("The longest promise will be %s's, across a gap of %.1f hours. Once it is out, it can't be taken back.", s.net.Name(of), wait.Hours())}
+	p.Until = min(p.Until, p.At.Add(ledger.MaxPromise))
+	if p.Reach() > allowed {
+		const day = 24 * time.Hour
+		return nil, malformed("the favor would hold %s's payments from %s until %s, which is more than the %s allowed, and can't be undone. Check the contacts around that gap. If it is meant, add --longest-promise %dd",
+			s.net.Name(p.Of), words.Time(p.At.UTC()), words.Time(p.Until.UTC()), days(allowed), (p.Reach()+day-1)/day)
+	}
+	return &api.PlannedPromise{Outpost: s.net.Name(p.Of), PromiseAt: stamp(p.At), Until: stamp(p.Until)}, nil
 }
+
+func days(d time.Duration) string { return fmt.Sprintf("%.3g days", d.Hours()/24) }

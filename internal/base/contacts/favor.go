@@ -14,6 +14,12 @@ const (
 	DefaultNotice = 10 * time.Minute
 	DefaultDrain  = 15 * time.Minute
 
+	// DefaultLongestPromise admits daily passes with one of them missing, and no conjunction.
+	DefaultLongestPromise = 48 * time.Hour
+
+	// maxBacklog is the most that a promise allows for a backlog. Two weeks at peak need under half of it (docs/waiting.md).
+	maxBacklog = 4 * time.Hour
+
 	minNotice, maxMargin = 10 * time.Second, 24 * time.Hour
 )
 
@@ -109,18 +115,42 @@ func (p *Plan) lasts(t entry.Time) bool {
 	return false
 }
 
-// LongestWait is the longest gap after any contact in its sender's route to an outpost, and whose it is.
-func (p *Plan) LongestWait(links []network.Link, to entry.Outpost) (longest time.Duration, of entry.Outpost) {
-	asPlanned := Forecast{Plan: p, Links: links, Now: Forever}
-	for _, id := range p.Links() {
-		for c := range p.Contacts(id, 0) {
-			if !p.Gap(id, c.End) {
-				continue
+// PromiseLimit is the furthest that an outpost may promise at t, or 0 if it has no promise to make. It depends only on the
+// plan and the network file's links, and on nothing that is measured, so that it is known when the plan is loaded.
+func (p *Plan) PromiseLimit(links []network.Link, of entry.Outpost, t entry.Time) entry.Time {
+	d := Forecast{Plan: p, Links: links, Now: Forever}.Duty(of, t)
+	return d.Until.Add(min(d.Gap, maxBacklog))
+}
+
+// Promise is an outpost's word, given At some time, that it will stamp nothing before Until.
+type Promise struct {
+	Of        entry.Outpost
+	At, Until entry.Time
+}
+
+// Reach is how far ahead it promises.
+func (p Promise) Reach() time.Duration { return p.Until.Sub(p.At) }
+
+// LongestPromise is the promise from now on whose PromiseLimit is furthest ahead. It is zero if there will be none.
+func (p *Plan) LongestPromise(n *network.Network, now entry.Time) (longest Promise) {
+	favor, ok := p.Favor()
+	if !ok {
+		return longest
+	}
+	asPlanned := Forecast{Plan: p, Links: n.Links, Now: Forever}
+	for of := range entry.Outpost(len(n.Outposts)) {
+		// A promise is longest when it is first due, which is a notice before a route closes.
+		for ready := now.Add(favor.Notice); ready != Forever; {
+			at := ready.Add(-favor.Notice)
+			if next := (Promise{of, at, p.PromiseLimit(n.Links, of, at)}); next.Reach() > longest.Reach() {
+				longest = next
 			}
-			if wait := asPlanned.Route(id.From, to, c.End).Wait; wait > longest {
-				longest, of = wait, id.From
+			route := asPlanned.Route(of, favor.Outpost, ready)
+			if route.Arrival == Forever {
+				break
 			}
+			ready = route.closes
 		}
 	}
-	return longest, of
+	return longest
 }

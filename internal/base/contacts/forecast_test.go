@@ -108,3 +108,42 @@ func TestDuty(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPromiseReachesFurtherThanTheLongest(t *testing.T) {
+	f := relayed(t)
+	n := &network.Network{Outposts: make([]network.Outpost, 3), Links: f.Links}
+	p, err := f.Plan.Favoring(Favor{Outpost: 2, Notice: 15 * time.Minute, Drain: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	late, err := New(clock(0), []Contact{{f.Links[1].ID(), clock(720), clock(724), 5000, 15 * time.Minute}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if late, err = late.Favoring(Favor{Outpost: 2, Notice: 15 * time.Minute}); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		plan *Plan
+		now  float64
+		want Promise
+	}{
+		"behind a relay":               {p, 0, Promise{0, clock(1.75), clock(35.25)}},
+		"only from now on":             {p, 34, Promise{0, clock(49.75), clock(63.5)}},
+		"before the first contact":     {late, -5, Promise{0, clock(-0.5), clock(724.25)}},
+		"a gap that has already begun": {late, 1, Promise{}},
+		"with no favor":                {f.Plan, 0, Promise{}},
+	} {
+		longest := c.plan.LongestPromise(n, clock(c.now))
+		if longest != c.want {
+			t.Errorf("%s: %+v, want %+v", name, longest, c.want)
+		}
+		for at := clock(c.now); at < clock(80); at = at.Add(time.Minute) {
+			for of := range entry.Outpost(3) {
+				if until := c.plan.PromiseLimit(n.Links, of, at); until.Sub(at) > longest.Reach() {
+					t.Fatalf("%s: outpost %d may promise %v ahead", name, of, until.Sub(at))
+				}
+			}
+		}
+	}
+}

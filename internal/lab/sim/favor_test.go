@@ -222,3 +222,23 @@ func TestAPromiseAllowsForTheBacklogOfItsGap(t *testing.T) {
 	allowed := entry.Time(w.leader(far).own().Watermarks[far]).Sub(end.Add(gap + farAway + favorNear.Drain))
 	w.require((allowed-30*time.Second).Abs() < time.Second, "the promise allows %v for the backlog", allowed)
 }
+
+func TestABacklogNeverTakesAPromiseBeyondTheLongestThatWasShown(t *testing.T) {
+	const gap = 40 * time.Hour
+	w := distantWorld(t, fastLink)
+	for range 50 {
+		w.wait(w.submit(w.bulk(far, 3000)))
+	}
+	end := w.missionTime().Add(10 * time.Minute)
+	list := append(channel(near, far, w.missionTime(), end), channel(third, far, w.missionTime(), end)...)
+	// At this rate, the allowance for the backlog would be over six hours.
+	list = append(list, contacts.Contact{Link: network.LinkID{From: far, To: near}, Start: end.Add(gap), End: end.Add(2 * gap), Rate: network.MinRate, Delay: farAway})
+	w.loadContacts(list, favorNear)
+	var shown contacts.Promise
+	w.look(near, func(_ *replica.Replica, l *ledger.Ledger) {
+		shown = l.Summary().Contacts.LongestPromise(w.net, w.missionTime())
+	})
+	w.passUntil(end)
+	made := entry.Time(w.leader(far).own().Watermarks[far])
+	w.require(shown.Of == far && made == shown.Until, "%+v was shown, and the promise reaches %v further", shown, made.Sub(shown.Until))
+}

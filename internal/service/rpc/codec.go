@@ -181,7 +181,7 @@ func MaxRequestBytes(procedure string) int {
 		return api.MaxBatchBytes
 	case apiconnect.LedgerFindPaymentsProcedure:
 		return api.MaxSearchBytes
-	case apiconnect.LedgerLoadContactsProcedure:
+	case apiconnect.LedgerLoadContactsProcedure, apiconnect.LedgerPreviewContactsProcedure:
 		return api.MaxContactsBytes
 	}
 	return api.MaxRequestBytes
