@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,12 +10,14 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
 type backupCommand struct {
-	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas, running or not."`
+	Create  createBackupCommand  `cmd:"" help:"Copy an outpost's data from one of its replicas."`
+	Verify  verifyBackupCommand  `cmd:"" help:"Check that a backup is whole, without restoring it."`
 	Restore restoreBackupCommand `cmd:"" help:"Start an outpost again from a backup or from its peers, when most of its disks are gone."`
 	Compare compareBackupCommand `cmd:"" help:"List the entries that only an old copy of an outpost's data has."`
 }
@@ -61,13 +64,24 @@ type backupReport struct {
 	OldData string    `json:"old_data,omitempty"`
 }
 
+type createdBackup struct {
+	backupReport
+	// NoMajority says that the outpost could not say what it had committed, so the backup has what the disk had.
+	NoMajority bool `json:"no_majority"`
+}
+
+// catchUpWait is how long a backup waits for its replica to have all that is committed. It outlasts an election.
+const catchUpWait = 5 * time.Second
+
 type createBackupCommand struct {
 	To string `arg:"" help:"A new folder for the backup."`
 	localReplica
 }
 
 func (*createBackupCommand) Help() string {
-	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. If the outpost has no majority, it also holds the last payments that reached this disk, since they may have been acknowledged.
+	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. It holds all that was acknowledged when the command began. A replica that doesn't have that within a few seconds, as when it is stopped or low on disk, is refused.
+
+If the outpost has no majority, the replica need not run. The backup then holds all that reached this disk, acknowledged or not, and is dated by the last of it.
 
 Examples:
 
@@ -80,13 +94,46 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	b, err := r.BackUp(c.To, servingReplica(ctx, r) != "")
+	var b folder.Backup
+	serving := servingReplica(ctx, r)
+	if serving == "" {
+		b, err = r.Salvage(c.To)
+	} else if b, err = c.backUp(ctx, env, r); errors.Is(err, folder.ErrBehind) {
+		err = fmt.Errorf("%w; back up another replica, such as the leader", err)
+	}
 	if err != nil {
 		return err
 	}
-	return env.Print(backupReport{c.To, b.Outpost, b.Made, b.Index, r.Name(), ""}, func(w io.Writer) {
+	return env.Print(createdBackup{backupReport{c.To, b.Outpost, b.Made, b.Index, r.Name(), ""}, serving == ""}, func(w io.Writer) {
 		fmt.Fprintf(w, "Backed %s up to %s, from %s as of log entry %d.\n", b.Outpost, c.To, r.Name(), b.Index)
+		if serving == "" {
+			fmt.Fprintf(w, "No majority of %s answers, so this is only what reached this disk. It ends at %s.\n", b.Outpost, words.Time(b.Made))
+		}
 	})
+}
+
+// backUp learns what is committed from a linearizable read at the replica itself. Another replica's
+// index would not do, because this disk may be from before a restore, and count another log.
+func (c *createBackupCommand) backUp(ctx context.Context, env *Env, r *folder.Replica) (folder.Backup, error) {
+	began := time.Now()
+	config, err := auditorConfig(r)
+	if err != nil {
+		return folder.Backup{}, err
+	}
+	config.Addresses, config.Pinned, config.Timeout = []string{r.Self().API}, true, catchUpWait
+	self, err := env.Open(config)
+	if err != nil {
+		return folder.Backup{}, err
+	}
+	status, err := freshStatus(ctx, self)
+	if err != nil {
+		// The cause is not wrapped, as its exit code would have the caller try again.
+		return folder.Backup{}, cmp.Or(ctx.Err(), fmt.Errorf("back up %s: %w: it answers no read (%s)", r.Name(), folder.ErrBehind, err.Error()))
+	}
+	// An idle outpost writes its log once a mission second.
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait+r.Network.Wall(time.Second))
+	defer cancel()
+	return r.BackUp(ctx, c.To, began, status.Replica.Applied)
 }
 
 // servingReplica names a replica of r's outpost that is part of a majority, or returns "" if none answers.

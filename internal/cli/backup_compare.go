@@ -53,7 +53,11 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	outpost, err := env.auditAs(r)
+	config, err := auditorConfig(r)
+	if err != nil {
+		return err
+	}
+	outpost, err := env.Open(config)
 	if err != nil {
 		return err
 	}
@@ -83,23 +87,23 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	return err
 }
 
-// auditAs calls a replica's outpost with a short-lived token from the replica's own key, as its folder has no operator's.
-func (env *Env) auditAs(r *folder.Replica) (*client.Client, error) {
+// auditorConfig calls a replica's outpost with a short-lived token from the replica's own key, as its folder has no operator's.
+func auditorConfig(r *folder.Replica) (config client.Config, err error) {
 	authority, err := token.NewAuthority(r.Network, r.Home, r.TokenKey[:])
 	if err != nil {
-		return nil, err
+		return config, err
 	}
-	config := client.Config{TLS: &tls.Config{}}
+	config.TLS = &tls.Config{}
 	if config.Token, _, err = authority.Issue(token.Claims{Role: token.Auditor, Home: r.Home, Expires: time.Now().Add(24 * time.Hour)}); err != nil {
-		return nil, err
+		return config, err
 	}
 	if config.TLS.RootCAs, err = folder.LoadCA(filepath.Join(r.Dir, folder.CAFile)); err != nil {
-		return nil, err
+		return config, err
 	}
 	for _, peer := range r.Peers() {
 		config.Addresses = append(config.Addresses, peer.API)
 	}
-	return env.Open(config)
+	return config, nil
 }
 
 // sharedEntries finds where the two streams diverge. They never match again after that, since later

@@ -31,18 +31,24 @@ func unknown(format string, args ...any) error {
 	return fmt.Errorf("%w: upgrade needed: it has %s; run the release that wrote it, or a later one", disk.ErrVersion, fmt.Sprintf(format, args...))
 }
 
-func (l *Ledger) readCommand(data []byte) (c command, err error) {
+// readHeader reads a command up to its body.
+func readHeader(data []byte) (c command, err error) {
 	r := wire.Reader{Rest: data}
 	if c.format, err = readFormat("a command in the log", r.Byte()); err != nil {
 		return c, err
 	}
 	c.kind, c.reading = r.Byte(), entry.Time(r.Int())
-	if c.body, err = r.Rest, r.Err(); err != nil {
+	c.body = r.Rest
+	return c, r.Err()
+}
+
+func (l *Ledger) readCommand(data []byte) (c command, err error) {
+	if c, err = readHeader(data); err != nil {
 		return c, err
 	}
 	switch c.kind {
 	case batchesCommand:
-		c.batches, err = l.batches.scratch.read(&r, c.format, l.home)
+		c.batches, err = l.batches.scratch.read(&wire.Reader{Rest: c.body}, c.format, l.home)
 	case stepCommand:
 		c.step, err = readStep(c.body, c.format, l.outposts)
 	case controlCommand:

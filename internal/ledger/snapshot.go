@@ -128,21 +128,37 @@ func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Ta
 	return accounts.Append(buf)
 }
 
-// load makes a ledger with a snapshot's state. Its files are yet to be opened.
-func load(c Config, data []byte) (*Ledger, *savedState, error) {
-	r := wire.Reader{Rest: data}
+// readSaved reads a snapshot's state up to its tokens.
+func readSaved(r *wire.Reader) (Format, *savedState, error) {
 	format, err := readFormat("the ledger's snapshot", r.Byte())
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	saved := &savedState{}
 	if err := json.Unmarshal(r.Bytes(), saved); err != nil {
-		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
-	}
-	if saved.Home != c.Home || !slices.Equal(saved.Names, c.Names) {
-		return nil, nil, fmt.Errorf("this data belongs to outpost %d of %v; the outposts in a network file can't be changed or reordered", saved.Home, saved.Names)
+		return 0, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
 	saved.Step, saved.Streams, saved.Keys = r.Bytes(), r.Bytes(), r.Bytes()
+	return format, saved, nil
+}
+
+func (s *savedState) checkHome(c *Config) error {
+	if s.Home != c.Home || !slices.Equal(s.Names, c.Names) {
+		return fmt.Errorf("%w: it is of outpost %d of %v, and the outposts in a network file can't be changed or reordered", ErrForeign, s.Home+1, s.Names)
+	}
+	return nil
+}
+
+// load makes a ledger with a snapshot's state. Its files are yet to be opened.
+func load(c Config, data []byte) (*Ledger, *savedState, error) {
+	r := wire.Reader{Rest: data}
+	format, saved, err := readSaved(&r)
+	if err == nil {
+		err = saved.checkHome(&c)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	table := saved.State.Tokens
 	if format >= Format2 {
 		table = tokens.Read(&r)

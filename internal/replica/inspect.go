@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/folder"
@@ -32,14 +31,11 @@ func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, read func(
 
 	var l *ledger.Ledger
 	open := func(dir string, snapshot *raftgroup.Snapshot) (err error) {
-		l, err = ledger.Open(ledger.Config{
-			FS: vfs.Default, Dir: dir, Names: r.Network.Names(), Home: r.Home,
-			Genesis: entry.TimeOf(r.Network.Genesis), Openings: r.Openings,
-			Loops: ledger.NewLoops(runtime), Runtime: runtime, Log: slog.New(slog.DiscardHandler),
-			Options: ledger.Options{SnapshotWork: math.MaxInt / 2},
-			OnReady: func() {}, OnError: fail,
-			OnSnapshot: func(_ ledger.Snapshot, done func(error)) { done(nil) },
-		}, (*ledger.Snapshot)(snapshot))
+		c := r.LedgerConfig()
+		c.Dir, c.Loops, c.Runtime, c.Log = dir, ledger.NewLoops(runtime), runtime, slog.New(slog.DiscardHandler)
+		c.Options.SnapshotWork, c.OnReady, c.OnError = math.MaxInt/2, func() {}, fail
+		c.OnSnapshot = func(_ ledger.Snapshot, done func(error)) { done(nil) }
+		l, err = ledger.Open(c, (*ledger.Snapshot)(snapshot))
 		return err
 	}
 	err = raftgroup.Replay(vfs.Default, b.Data, scratch, open, func(index uint64, command []byte) error {

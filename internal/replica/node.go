@@ -47,6 +47,9 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 			err = errors.Join(err, n.release())
 		}
 	}()
+	if err := f.ClaimData(); err != nil {
+		return nil, err
+	}
 	if n.host, err = newHost(f, version); err != nil {
 		return nil, err
 	}

@@ -165,7 +165,7 @@ func newWorld(t testing.TB, sim *loop.Sim, net *network.Network) *world {
 		var machines []*machine
 		for slot := range net.Outposts[home].Replicas {
 			m := &machine{w: w, home: home, slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}, diskFree: roomy}
-			w.must(raftgroup.Format(m.disk, dataDir, slot, len(net.Outposts[home].Replicas)))
+			w.must(raftgroup.Format(m.disk, dataDir, 0, slot, len(net.Outposts[home].Replicas)))
 			machines = append(machines, m)
 		}
 		w.outposts = append(w.outposts, machines)

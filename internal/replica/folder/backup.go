@@ -1,16 +1,21 @@
 package folder
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -18,21 +23,83 @@ const backupFile = "backup.toml"
 
 // Backup describes a folder with a copy of an outpost's data. It holds no secrets.
 type Backup struct {
-	Network string    `toml:"network"`
-	Outpost string    `toml:"outpost"`
-	Made    time.Time `toml:"made"`
+	Network string `toml:"network"`
+	Outpost string `toml:"outpost"`
+	// Made is the time up to which it has all that was committed or, if salvaged, all that reached the disk.
+	Made time.Time `toml:"made"`
 	// Index is the last command of the log that it holds.
 	Index uint64 `toml:"index"`
+	// Checksum covers the fields above. Releases before format 3 wrote none, and copied whatever
+	// data they found, so their backups may not be of the outpost that they name.
+	Checksum *uint32 `toml:"checksum"`
 	// Data is the folder of the copy itself.
 	Data string `toml:"-"`
 }
 
-// BackUp copies the replica's data to the new folder to. The replica may be
-// running. Unless its outpost is serving, it may be the last one left, so the
-// copy also has the commands that it doesn't know to be committed.
-func (r *Replica) BackUp(to string, serving bool) (b Backup, err error) {
-	if !r.HasData() {
+func (r *Replica) backupAt(data string) Backup {
+	return Backup{Network: identity(r.Network), Outpost: r.Network.Name(r.Home), Data: data}
+}
+
+// NetworkID is the network's id, without the rest of its identity.
+func (b *Backup) NetworkID() string {
+	id, _, _ := strings.Cut(b.Network, " ")
+	return id
+}
+
+func (b *Backup) sum() uint32 {
+	return disk.Sum(fmt.Appendf(nil, "%s\n%s\n%d\n%d", b.Network, b.Outpost, b.Made.Unix(), b.Index))
+}
+
+// ErrBehind says that a replica's disk lacks commands that its outpost has committed.
+var ErrBehind = errors.New("it is not keeping up with its outpost")
+
+// BackUp copies the data of a replica whose outpost is serving to the new folder to. The outpost
+// had committed nothing past the given index at the time began. If the disk has not reached that
+// index when ctx ends, the error is ErrBehind.
+func (r *Replica) BackUp(ctx context.Context, to string, began time.Time, committed uint64) (Backup, error) {
+	const pollEvery = 100 * time.Millisecond
+	return r.backUp(to, func(b *Backup) (err error) {
+		// A commit is marked on disk only with the next write. A read can also fail because the
+		// replica moves on meanwhile, and Export reports any failure that lasts.
+		for ctx.Err() == nil {
+			if index, err := raftgroup.LastCommitted(vfs.Default, r.DataDir); err == nil && index >= committed {
+				break
+			}
+			time.Sleep(pollEvery)
+		}
+		b.Made = began
+		if b.Index, err = raftgroup.Export(vfs.Default, r.DataDir, b.Data); err == nil && b.Index < committed {
+			err = fmt.Errorf("%w: its disk reaches log entry %d of %d", ErrBehind, b.Index, committed)
+		}
+		return err
+	})
+}
+
+// Salvage is BackUp for an outpost with no majority. The disk may be the last one left, so the copy
+// also has the commands that it doesn't know to be committed. It is dated by the last of them.
+func (r *Replica) Salvage(to string) (Backup, error) {
+	return r.backUp(to, func(b *Backup) (err error) {
+		b.Made = time.Now()
+		if b.Index, err = raftgroup.Salvage(vfs.Default, r.DataDir, b.Data); err != nil {
+			return err
+		}
+		last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}
+		err = survey(b.Data, &last)
+		if wall := r.Anchor.wallAt(last.Time, r.Network.Speed); wall.Before(b.Made) {
+			b.Made = wall
+		}
+		return err
+	})
+}
+
+// backUp has export fill the Data of a new backup, and set its Made and Index.
+func (r *Replica) backUp(to string, export func(*Backup) error) (b Backup, err error) {
+	if !hasData(r.DataDir) {
 		return b, fmt.Errorf("%s has no data in %s", r.Name(), r.DataDir)
+	}
+	marked, err := r.checkMark(r.DataDir)
+	if err != nil {
+		return b, err
 	}
 	if err := makeDir(filepath.Dir(filepath.Clean(to))); err != nil {
 		return b, err
@@ -42,12 +109,13 @@ func (r *Replica) BackUp(to string, serving bool) (b Backup, err error) {
 	} else if err != nil {
 		return b, err
 	}
-	b = Backup{Network: identity(r.Network), Outpost: r.Network.Name(r.Home), Made: time.Now().UTC().Truncate(time.Second)}
-	export := raftgroup.Salvage
-	if b.Data = filepath.Join(to, DataFolder); serving {
-		export = raftgroup.Export
+	b = r.backupAt(filepath.Join(to, DataFolder))
+	if err = export(&b); err == nil && !marked {
+		err = r.checkGenesis(b.Data) // the copy, since the replica may be changing its own
 	}
-	if b.Index, err = export(vfs.Default, r.DataDir, b.Data); err == nil {
+	if err == nil {
+		b.Made = b.Made.UTC().Truncate(time.Second)
+		b.Checksum = new(b.sum())
 		// This comes last, so that a copy that was cut short is never taken for a backup.
 		err = errors.Join(WriteTOML(filepath.Join(to, backupFile), b), makeDir(to))
 	}
@@ -57,38 +125,64 @@ func (r *Replica) BackUp(to string, serving bool) (b Backup, err error) {
 	return b, nil
 }
 
-// ReadBackup describes the backup in dir, which must be of the replica's outpost.
-// dir may also be the data folder inside a replica's folder. The result then has no Made or Index.
-func (r *Replica) ReadBackup(dir string) (b Backup, err error) {
+// VerifyBackup describes the backup in dir, once it has read all of it and found it whole.
+func VerifyBackup(dir string) (b Backup, err error) {
 	b.Data = filepath.Join(dir, DataFolder)
 	if err = ReadTOML(filepath.Join(dir, backupFile), &b); errors.Is(err, os.ErrNotExist) {
-		b, err = readDataFolder(dir)
+		return b, fmt.Errorf("%s is %w, which has a %s", dir, errNoBackup, backupFile)
 	}
 	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return b, fmt.Errorf("%s is not a whole backup, which has a %s, nor a data folder within a replica's folder", dir, backupFile)
 	case err != nil:
-		return b, err
-	case b.Network != identity(r.Network):
-		return b, fmt.Errorf("%s is a backup of the network [%s], and this is [%s]", dir, b.Network, identity(r.Network))
-	case b.Outpost != r.Network.Name(r.Home):
-		return b, fmt.Errorf("%s is a backup of %s, and this replica is %s", dir, b.Outpost, r.Name())
+	case b.Checksum != nil && *b.Checksum != b.sum():
+		err = disk.Corruptf("%s fails its checksum", backupFile)
+	case b.Made.IsZero():
+		err = disk.Corruptf("%s is cut short", backupFile)
+	default:
+		err = raftgroup.Verify(vfs.Default, b.Data, b.Index)
 	}
-	return b, nil
+	if errors.Is(err, disk.ErrCorrupt) {
+		err = fmt.Errorf("%s is not a whole backup: %w; copy it again from where it came, or use another", dir, err)
+	}
+	return b, err
 }
 
-// readDataFolder finds whose data dir holds from the replica's folder around it, since the data
-// itself may not say.
-func readDataFolder(dir string) (Backup, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return Backup{}, err
+var errNoBackup = errors.New("not a whole backup")
+
+// CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the replica's outpost.
+func (r *Replica) CheckOwner(dir string, b Backup) error {
+	if err := r.owns(dir+" is a backup", owner{b.Network, b.Outpost}); err != nil || b.Checksum != nil {
+		return err
 	}
-	var secrets replicaSecrets
-	if err = ReadTOML(filepath.Join(filepath.Dir(dir), secretsFile), &secrets); err == nil && (secrets.Outpost == "" || !hasFiles(dir)) {
-		err = os.ErrNotExist
+	return r.checkGenesis(b.Data)
+}
+
+// ReadBackup describes the backup in dir, which must be whole and of the replica's outpost.
+// dir may also be the data folder inside a replica's folder. The result then has no Made or Index.
+func (r *Replica) ReadBackup(dir string) (Backup, error) {
+	b, err := VerifyBackup(dir)
+	if err == nil {
+		return b, r.CheckOwner(dir, b)
 	}
-	return Backup{Network: secrets.Network, Outpost: secrets.Outpost, Data: dir}, err
+	if !errors.Is(err, errNoBackup) {
+		return b, err
+	}
+	// A data folder can't prove that it is whole, so it is taken only where a replica left it.
+	data, absErr := filepath.Abs(dir)
+	var around replicaSecrets
+	if err := errors.Join(absErr, readOptional(filepath.Join(filepath.Dir(data), secretsFile), &around)); err != nil {
+		return b, err
+	}
+	if around.Outpost == "" || !hasData(data) {
+		return b, fmt.Errorf("%w, nor a data folder within a replica's folder", err)
+	}
+	b = r.backupAt(data)
+	if marked, err := r.checkMark(data); marked || err != nil {
+		return b, err
+	}
+	if err := r.owns(dir+" is in the folder of a replica", owner{around.Network, around.Outpost}); err != nil {
+		return b, err
+	}
+	return b, r.checkGenesis(data)
 }
 
 // Restore makes the replica the first of a new Raft group, whose log is the backup's followed by
@@ -103,6 +197,9 @@ func (r *Replica) Restore(from Backup, command []byte) (aside string, err error)
 	err = raftgroup.Restore(vfs.Default, partial, raftgroup.Restoration{
 		From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Entry: command,
 	})
+	if err == nil {
+		err = r.owner().mark(partial)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -115,12 +212,10 @@ func (r *Replica) Restore(from Backup, command []byte) (aside string, err error)
 	return aside, disk.SyncDir(vfs.Default, r.Dir)
 }
 
-// HasData reports whether there is anything in the replica's data folder.
-func (r *Replica) HasData() bool { return hasFiles(r.DataDir) }
-
-func hasFiles(dir string) bool {
-	names, _ := os.ReadDir(dir) // what can't be listed can't be used either
-	return len(names) > 0
+// hasData reports whether a data folder has anything but its mark.
+func hasData(dir string) bool {
+	files, _ := os.ReadDir(dir) // what can't be listed can't be used either
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != ownerFile })
 }
 
 // SetDataAside renames the data in a stopped replica's folder, and gives its new
@@ -128,9 +223,11 @@ func hasFiles(dir string) bool {
 // deleting it is left to the operator.
 func SetDataAside(dir string) (aside string, err error) {
 	data := filepath.Join(dir, DataFolder)
-	if !hasFiles(data) {
-		if err := os.Remove(data); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return "", err
+	if !hasData(data) {
+		for _, path := range []string{filepath.Join(data, ownerFile), data} {
+			if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return "", err
+			}
 		}
 		return "", nil
 	}

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -79,7 +80,11 @@ func (a *Admin) found(openings []network.Opening) error {
 	var formats errgroup.Group
 	for home, slot := range n.Slots() {
 		formats.Go(func() error {
-			return raftgroup.Format(vfs.Default, filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), slot, len(n.Outposts[home].Replicas))
+			data, lineage := filepath.Join(ReplicaDir(a.Root(), n, home, slot), DataFolder), a.derive("lineage "+n.Name(home))
+			if err := raftgroup.Format(vfs.Default, data, binary.LittleEndian.Uint64(lineage[:]), slot, len(n.Outposts[home].Replicas)); err != nil {
+				return err
+			}
+			return ownerOf(n, home).mark(data)
 		})
 	}
 	if err := formats.Wait(); err != nil {

@@ -32,6 +32,14 @@ func (a Anchor) At(wall time.Time, speed float64) entry.Time {
 	return a.Mission.Add(time.Duration(float64(wall.Sub(a.Wall)) * speed))
 }
 
+// wallAt is the inverse of At.
+func (a Anchor) wallAt(t entry.Time, speed float64) time.Time {
+	if a.Wall.IsZero() {
+		return t.UTC()
+	}
+	return a.Wall.Add(time.Duration(float64(t.Sub(a.Mission)) / speed))
+}
+
 // ReadAnchor reads the anchor in a folder of an emulated network.
 func ReadAnchor(dir string) (a Anchor, err error) {
 	err = ReadTOML(filepath.Join(dir, anchorFile), &a)

@@ -11,6 +11,9 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
+// ErrNotReplica says that a folder is not a replica's.
+var ErrNotReplica = errors.New("not a replica's folder")
+
 // Replica is all that one replica needs in order to start.
 type Replica struct {
 	Dir      string // absolute
@@ -42,7 +45,7 @@ func Load(dir string) (*Replica, error) {
 	var secrets replicaSecrets
 	err = ReadTOML(filepath.Join(dir, secretsFile), &secrets)
 	if errors.Is(err, os.ErrNotExist) || err == nil && secrets.Outpost == "" {
-		return nil, fmt.Errorf("%s is not a replica's folder; point --dir at one that `meridian init` wrote, such as mars-1", dir)
+		return nil, fmt.Errorf("%s is %w; point --dir at one that `meridian init` wrote, such as mars-1", dir, ErrNotReplica)
 	}
 	if err != nil {
 		return nil, err

@@ -92,37 +92,10 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 // Replay gives a machine all that Salvage would save of dir, and leaves it
 // open. The machine works in a copy, in the new folder scratch.
 func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
-	end, err := Salvage(fs, dir, scratch)
-	if err != nil {
+	if _, err := Salvage(fs, dir, scratch); err != nil {
 		return err
 	}
-	f := folder{fs, scratch}
-	s, err := f.readSnapshot(f.path(snapshotName))
-	if err != nil {
-		return err
-	}
-	log, err := raftlog.Inspect(fs, f.path(logName))
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	if err := open(f.state(s.generation), s.forMachine()); err != nil {
-		return err
-	}
-	for index := s.point.Index; index < end; {
-		entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			if index++; len(e.Data) > 0 {
-				if err := apply(index, e.Data); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
+	return Scan(fs, scratch, open, apply)
 }
 
 // copying says how a copy differs from its source.
@@ -177,15 +150,12 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		return 0, err
 	}
 	defer in.Close()
-	commit, end := snapshot.Index, snapshot.Index
-	switch {
-	case in.Has(snapshot):
-		commit = max(commit, in.State().Commit)
-		if end = commit; c.wholeLog {
-			end = in.Last().Index
-		}
-	case snapshot.Index < in.Base().Index:
-		return 0, disk.Corruptf("the log doesn't reach back to the snapshot")
+	commit, end, err := logEnds(in, snapshot)
+	if err != nil {
+		return 0, err
+	}
+	if !c.wholeLog {
+		end = commit
 	}
 	out, err := raftlog.Create(to.fs, to.path(logName), snapshot)
 	if err != nil {

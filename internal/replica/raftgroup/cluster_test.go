@@ -86,7 +86,7 @@ func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
 	}
 	for slot := range replicas {
 		n := &node{slot: slot, disk: vfs.NewCrashableMem(), witness: &witness.Memory{}}
-		c.must(raftgroup.Format(n.disk, dataDir, slot, replicas))
+		c.must(raftgroup.Format(n.disk, dataDir, 0, slot, replicas))
 		c.nodes = append(c.nodes, n)
 	}
 	return c

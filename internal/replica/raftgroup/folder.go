@@ -43,20 +43,21 @@ func (f folder) state(generation uint64) string {
 // identity says whose disk this is. It is written last and removed first, so a
 // folder that has one is complete.
 type identity struct {
-	// lineage identifies the restoration that this group began with, and is zero if there was
-	// none. Replicas of different lineages share no history, and ignore each other.
+	// lineage is drawn when a group is founded or restored. It is zero in a group that a release
+	// before format 3 founded. Replicas of different lineages share no history, and ignore each other.
 	lineage  uint64
 	id       uint64
 	replicas int
 }
 
-// Format makes the folder of a founding member. It is for a new outpost only.
-func Format(fs vfs.FS, dir string, slot, replicas int) error {
+// Format makes the folder of a founding member. It is for a new outpost only, all of whose
+// members must be given the same lineage.
+func Format(fs vfs.FS, dir string, lineage uint64, slot, replicas int) error {
 	f := folder{fs, dir}
 	if err := errors.Join(checkSlot(slot, replicas), f.checkVacant()); err != nil {
 		return err
 	}
-	return f.format(identity{id: uint64(slot + 1), replicas: replicas})
+	return f.format(identity{lineage: lineage, id: uint64(slot + 1), replicas: replicas})
 }
 
 func (f folder) checkVacant() error {

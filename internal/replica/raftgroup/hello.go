@@ -127,7 +127,7 @@ func (g *Group) onHello(from int, e envelope) error {
 	case len(h.members) != len(g.peers):
 		return errors.New("it belongs to a group of another size")
 	case r != nil && e.lineage != r.identity.lineage:
-		return errors.New("one of the two was restored from a backup; empty the other's data folder")
+		return errors.New("the two have the data of different groups; if one was restored from a backup, empty the other's data folder, and otherwise that of the one whose data came from elsewhere")
 	}
 	if h.run == p.hello.run && h.serial <= p.hello.serial {
 		return nil

@@ -70,7 +70,7 @@ func startCounters(tb testing.TB) *counters {
 	for slot := range size {
 		listeners = append(listeners, tcptest.Listen(tb))
 		cs.addresses, cs.dirs = append(cs.addresses, listeners[slot].Addr().String()), append(cs.dirs, tb.TempDir())
-		cs.must(raftgroup.Format(vfs.Default, cs.dirs[slot], slot, size))
+		cs.must(raftgroup.Format(vfs.Default, cs.dirs[slot], 0, slot, size))
 		tb.Cleanup(func() { cs.must(witness.Forget(cs.dirs[slot])) })
 	}
 	for slot, listener := range listeners {

@@ -220,7 +220,7 @@ func TestUnknownVersionIsRefusedAndNothingDeleted(t *testing.T) {
 
 func TestWrongFolderIsRefused(t *testing.T) {
 	c := newCluster(t, 1, 3)
-	c.require(raftgroup.Format(c.nodes[0].disk, dataDir, 0, 3) != nil, "formatted twice")
+	c.require(raftgroup.Format(c.nodes[0].disk, dataDir, 0, 0, 3) != nil, "formatted twice")
 	c.nodes[1].disk = c.nodes[0].disk
 	c.require(c.tryStart(c.nodes[1]) != nil, "started on another slot's folder")
 

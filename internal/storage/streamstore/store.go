@@ -125,6 +125,22 @@ func Open(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
 	return s, nil
 }
 
+// Inspect opens the store in dir as of a manifest, for its View alone. It changes nothing in dir.
+func Inspect(fs vfs.FS, dir string, o Options, manifest []byte) (*Store, error) {
+	s := newStore(newDirectory(readOnly{fs}, dir), o)
+	if err := s.load(manifest); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// readOnly opens files for reading alone, so that a store on a read-only disk can be inspected.
+type readOnly struct{ vfs.FS }
+
+func (fs readOnly) OpenReadWrite(name string, _ vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return fs.Open(name, opts...)
+}
+
 func newStore(files *directory, o Options) *Store {
 	s := &Store{
 		home:     o.Home,

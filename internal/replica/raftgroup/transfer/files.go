@@ -143,16 +143,31 @@ func (p *Pinned) CopyTo(fs vfs.FS, dir string) error {
 		if err != nil {
 			return err
 		}
-		var seen File
-		err = copyRange(io.MultiWriter(&seen, out), p.handles[i], f.Name, 0, f.Size)
-		if err := errors.Join(err, out.Sync(), out.Close(), disk.SyncDir(fs, fs.PathDir(path))); err != nil {
-			return err
-		}
-		if err := f.verify(seen); err != nil {
+		if err := errors.Join(p.read(i, out), out.Sync(), out.Close(), disk.SyncDir(fs, fs.PathDir(path))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Verify checks the files.
+func (p *Pinned) Verify() error {
+	for i := range p.files {
+		if err := p.read(i, io.Discard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read writes file i to out, and then checks it.
+func (p *Pinned) read(i int, out io.Writer) error {
+	var seen File
+	f := &p.files[i]
+	if err := copyRange(io.MultiWriter(&seen, out), p.handles[i], f.Name, 0, f.Size); err != nil {
+		return err
+	}
+	return f.verify(seen)
 }
 
 func (f *File) verify(seen File) error {

@@ -1,0 +1,173 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+func (o *operator) path(name string) string { return filepath.Join(o.dir, name) }
+
+// contentsOf maps the files in a folder to their bytes.
+func (o *operator) contentsOf(dir string) map[string]string {
+	contents := map[string]string{}
+	o.check(filepath.WalkDir(o.path(dir), func(path string, d fs.DirEntry, err error) error {
+		if err != nil || d.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		contents[strings.TrimPrefix(path, o.dir)] = string(data)
+		return err
+	}))
+	return contents
+}
+
+func (o *operator) requireUnchanged(dir string, was map[string]string) {
+	o.t.Helper()
+	if !maps.Equal(o.contentsOf(dir), was) {
+		o.t.Fatalf("%s has changed", dir)
+	}
+}
+
+// awaitBackup backs a replica up as soon as that has caught up.
+func (o *operator) awaitBackup(to, replica string) {
+	labtest.Await(o.t, "a backup of "+replica, func() bool { return o.command("backup create "+to+" --replica "+replica).Run() == nil })
+}
+
+// requireEveryHarmIsFound cuts, changes and removes each file of a backup in turn.
+func (o *operator) requireEveryHarmIsFound(backup, restore string) {
+	o.t.Helper()
+	for name, text := range o.contentsOf(backup + "/data") {
+		flipped := []byte(text)
+		flipped[len(text)/2] ^= 1
+		for _, harmed := range []string{text[:len(text)-1], text[:len(text)/2], string(flipped), ""} {
+			if o.write(name, harmed); harmed == "" {
+				o.check(os.Remove(o.path(name)))
+			}
+			o.run("backup verify "+backup, 1, "is not a whole backup")
+			o.run(restore, 1, "is not a whole backup")
+		}
+		o.write(name, text)
+	}
+	o.run("backup verify "+backup, 0, "is whole")
+}
+
+func TestABackupProvesThatItIsWhole(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	o.run("backup create monday --replica earth/leader --json", 0, `"no_majority":false`)
+	o.run("fault kill earth", 0, "")
+	o.run("backup verify monday --dir nowhere --json", 0, `"outpost":"earth","made_at":`)
+	o.run("backup verify monday --dir .meridian/earth-2", 0, "earth/2 can be restored from it")
+	o.run("backup verify monday --replica mars/1", 1, "is a backup of earth")
+	o.run("backup verify .meridian/earth-1/data", 1, "which has a backup.toml")
+
+	const restore = "backup restore monday --replica earth/1 --yes"
+	before := o.contentsOf(".meridian/earth-1/data")
+	o.requireEveryHarmIsFound("monday", restore)
+	const description = "/monday/backup.toml"
+	text := o.contentsOf("monday")[description]
+	o.write(description, strings.Replace(text, "made = 2", "made = 3", 1))
+	o.run(restore, 1, "fails its checksum")
+
+	// With no checksum, as in an older backup, the index must still be the log's last.
+	older := regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(text, "")
+	o.write(description, older[:len(older)-2])
+	o.run(restore, 1, "should end at")
+	o.requireUnchanged(".meridian/earth-1/data", before)
+	o.write(description, older)
+	o.run(restore, 0, "Restored earth/1")
+}
+
+func TestABackupHasAllThatWasCommittedOrSaysHowOldItIs(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	o.awaitBackup("first", "earth/3")
+	o.run("fault fill-disk earth/3 1000", 0, "")
+	labtest.Await(t, "the log to pause", func() bool {
+		out, _ := o.command("status").CombinedOutput()
+		return strings.Contains(string(out), "takes no more entries")
+	})
+	paused := time.Now()
+	o.run("pay earth:1 mars:1 2 --timeout 2m", 0, "")
+	o.run("backup create fresh --replica earth/2", 0, "")
+	o.run("backup compare fresh --replica earth/2", 0, "earth has all 3 entries")
+	o.run("backup create stale --replica earth/3", 1, "earth/3: it is not keeping up")
+	if _, err := os.Stat(o.path("stale")); err == nil {
+		t.Error("a backup that was refused left its folder behind")
+	}
+
+	o.run("fault kill earth", 0, "")
+	var last struct {
+		MadeAt time.Time `json:"made_at"`
+	}
+	o.check(json.Unmarshal(o.run("backup create last --replica earth/3 --json", 0, `"no_majority":true`), &last))
+	first := last
+	o.check(json.Unmarshal(o.run("backup verify first --json", 0, ""), &first))
+	if last.MadeAt.After(paused) || last.MadeAt.Before(first.MadeAt.Add(-time.Second)) {
+		t.Errorf("a disk that stopped between %v and %v is dated %v", first.MadeAt, paused, last.MadeAt)
+	}
+}
+
+// requireForeign puts a copy of the data in from under mars/1, which is stopped, and has everything that opens it stop.
+func (o *operator) requireForeign(from, why string) {
+	o.t.Helper()
+	const dir, data = ".meridian/mars-1", ".meridian/mars-1/data"
+	o.check(os.Rename(o.path(data), o.path(data+".own")))
+	o.check(os.CopyFS(o.path(data), os.DirFS(o.path(from))))
+	before := o.contentsOf(data)
+	for _, command := range []string{"node", "backup create copy", "backup restore --yes " + data, "backup compare " + data} {
+		o.run(command+" --dir "+dir, 1, why)
+	}
+	o.requireUnchanged(data, before)
+	o.check(os.RemoveAll(o.path(data)))
+	o.check(os.Rename(o.path(data+".own"), o.path(data)))
+}
+
+func TestForeignDataIsRefused(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach --dir rehearsal", 0, "")
+	t.Cleanup(func() {
+		if l, err := lab.Attach(o.path("rehearsal")); err == nil {
+			_ = l.Destroy()
+		}
+	})
+	o.run("pay earth:1 mars:1 1 --wait final --timeout 2m --dir rehearsal", 0, "")
+	o.run("backup create rehearsed --replica mars/1 --dir rehearsal", 0, "")
+	o.run("down --dir rehearsal", 0, "")
+	time.Sleep(time.Second) // a genesis is a whole second
+	o.run(upSmall+" --detach", 0, "")
+	o.run("pay earth:1 mars:1 1 --wait final --timeout 2m", 0, "")
+	// A replica that has been filled by its peers is marked like any other.
+	for _, action := range []string{"kill", "wipe", "restart"} {
+		o.run("fault "+action+" earth/1", 0, "")
+	}
+	o.awaitBackup("rejoined", "earth/1")
+	o.run("down", 0, "")
+
+	o.requireForeign("rehearsal/mars-1/data", "holds the data of the network")
+	o.requireForeign(".meridian/earth-1/data", "holds the data of earth, and this replica is mars/1")
+	o.run("backup restore rehearsed --yes --replica mars/1", 1, "is a backup of the network")
+
+	// Earlier releases wrote no mark.
+	for _, dir := range []string{"rehearsal/mars-1", ".meridian/earth-2", ".meridian/mars-1"} {
+		o.check(os.Remove(o.path(dir + "/data/owner")))
+	}
+	o.requireForeign("rehearsal/mars-1/data", "another network's genesis")
+	o.requireForeign(".meridian/earth-2/data", "it is another outpost's")
+	o.run("up --detach", 0, "")
+	o.run("pay mars:1 earth:1 1 --wait final --timeout 2m", 0, "")
+	o.run("down", 0, "")
+	o.requireForeign(".meridian/earth-2/data", "holds the data of earth")
+}

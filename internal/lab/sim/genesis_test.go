@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// requireOnlyOwnGenesisFits checks the data of the near outpost against its own network and against others.
+func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
+	readOnly := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		w.require(op.Kind.ReadOrWrite() == errorfs.OpIsRead, "the check wrote to %s", op.Path)
+		return nil
+	}))
+	for name, change := range map[string]func(*ledger.Config){
+		"":                   func(*ledger.Config) {},
+		"an earlier genesis": func(c *ledger.Config) { c.Genesis = c.Genesis.Add(-time.Second) },
+		"a later genesis":    func(c *ledger.Config) { c.Genesis = c.Genesis.Add(time.Second) },
+		"another outpost":    func(c *ledger.Config) { c.Home = far },
+		"other balances":     func(c *ledger.Config) { c.Openings[len(c.Openings)-1].Balance++ },
+	} {
+		c := ledger.Config{FS: readOnly, Names: w.net.Names(), Home: near, Genesis: entry.TimeOf(w.net.Genesis), Openings: slices.Clone(w.openings)}
+		change(&c)
+		check, err := ledger.NewGenesisCheck(c)
+		w.must(err)
+		err = raftgroup.Scan(readOnly, dir,
+			func(dir string, s *raftgroup.Snapshot) error { return check.Snapshot(dir, (*ledger.Snapshot)(s)) },
+			func(_ uint64, command []byte) error { return check.Command(command) })
+		w.require(name == "" && err == nil || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)
+	}
+}
+
+func TestStoredReplicasFitOnlyTheirOwnGenesis(t *testing.T) {
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2} {
+		fixtureWorld(t).requireOnlyOwnGenesisFits(vfs.Default, fixtureDir(format))
+	}
+}
+
+func TestALogWithNoSnapshotFitsOnlyItsOwnGenesis(t *testing.T) {
+	w := fixtureWorld(t)
+	w.options.Ledger.SnapshotWork = 1 << 30
+	w.heal()
+	w.wait(w.submit(w.bulk(near, 3)))
+	w.wait(w.submit(w.bulk(far, 3)))
+	w.converge()
+	w.requireOnlyOwnGenesisFits(w.outposts[near][0].disk, dataDir)
+
+	// A restored outpost takes in its own stream.
+	w.destroy(near)
+	w.restore(near, nil, ledger.Restore{Rank: 1})
+	w.recovered(near)
+	w.converge()
+	w.requireOnlyOwnGenesisFits(w.outposts[near][0].disk, dataDir)
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// This file reads stored data without opening a ledger on it, and changes nothing. Each reader
+// is given the snapshot, which is nil at genesis, and then the commands that follow it.
+
+// ErrForeign means that stored data is that of another network, or of another outpost.
+var ErrForeign = errors.New("foreign data")
+
+// GenesisCheck compares stored data with a network's genesis, for data that doesn't name its owner.
+// It fails only on what the outpost's own data can't hold. A snapshot settles the question, since
+// it has the opening entries. A log has only what the links brought, which may settle nothing.
+type GenesisCheck struct {
+	config Config
+	// genesis holds the opening entries, in memory.
+	genesis *streamstore.Store
+	// settled says that a snapshot has proved the data to be the outpost's own.
+	settled bool
+	// chained marks the streams of which a piece has been found to follow the openings.
+	chained [entry.MaxOutposts]bool
+	// heard and restored say that the log has had a watermark, and a Restore of format 1.
+	heard, restored bool
+}
+
+// NewGenesisCheck uses c's FS, Names, Home, Genesis and Openings.
+func NewGenesisCheck(c Config) (*GenesisCheck, error) {
+	streams, err := c.openingEntries()
+	if err != nil {
+		return nil, err
+	}
+	g := &GenesisCheck{config: c}
+	if g.genesis, err = streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil); err != nil {
+		return nil, err
+	}
+	g.genesis.SetReadable(NewestFormat.readable())
+	for s, entries := range streams {
+		g.genesis.Append(entry.Outpost(s), entries)
+	}
+	return g, nil
+}
+
+func (g *GenesisCheck) storeOptions() streamstore.Options {
+	return streamstore.Options{Streams: len(g.config.Names), Home: g.config.Home}
+}
+
+func (g *GenesisCheck) otherGenesis(s entry.Outpost) error {
+	return fmt.Errorf("%w: what it has of %s comes from another network's genesis", ErrForeign, g.config.Names[s])
+}
+
+// Snapshot checks that every stream begins as it does in this network.
+func (g *GenesisCheck) Snapshot(dir string, snapshot *Snapshot) (err error) {
+	if snapshot == nil {
+		return nil
+	}
+	c := &g.config
+	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
+	if err == nil {
+		err = saved.checkHome(c)
+	}
+	if err != nil {
+		return err
+	}
+	store, err := streamstore.Inspect(c.FS, c.FS.PathJoin(dir, streamsDir), g.storeOptions(), saved.Streams)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	for s := range entry.Outpost(len(c.Names)) {
+		if same, err := g.beginsAlike(store.View(), s); err != nil || !same {
+			return cmp.Or(err, g.otherGenesis(s))
+		}
+	}
+	g.settled = true
+	return nil
+}
+
+// beginsAlike reports whether a stream has this network's openings, and no others.
+func (g *GenesisCheck) beginsAlike(stored *streamstore.View, s entry.Outpost) (bool, error) {
+	own := g.genesis.View()
+	openings := own.Count(s)
+	if stored.Count(s) < openings {
+		return false, nil
+	}
+	want, err1 := own.Chain(s, openings)
+	got, err2 := stored.Chain(s, openings)
+	next, found, err3 := stored.Get(s, openings+1)
+	return got == want && (!found || next.Stamp > entry.OpeningsEnd(g.config.Genesis)), cmp.Or(err1, err2, err3)
+}
+
+// Command checks what a step took in from the links.
+func (g *GenesisCheck) Command(data []byte) error {
+	if g.settled {
+		return nil
+	}
+	c, err := readHeader(data)
+	if err != nil {
+		return err
+	}
+	switch c.kind {
+	case controlCommand:
+		control, err := readControl(c.body, c.format)
+		g.restored = g.restored || err == nil && control.Restore != nil && control.Restore.Life == 0
+		return err
+	case stepCommand:
+		step, err := readStep(c.body, c.format, len(g.config.Names))
+		if err != nil { // intact, so it names a stream that this network lacks
+			return fmt.Errorf("%w: its log doesn't fit a network of %d outposts", ErrForeign, len(g.config.Names))
+		}
+		if err := g.watermarks(step.Watermarks); err != nil {
+			return err
+		}
+		return g.pieces(step.Pieces)
+	}
+	return nil
+}
+
+func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
+	for _, m := range marks {
+		switch {
+		case m.Stream == g.config.Home && !g.restored: // only a restore of format 1 took in its own
+			return fmt.Errorf("%w: it heard from %s over a link, so it is another outpost's", ErrForeign, g.config.Names[m.Stream])
+		case !g.heard && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
+			return g.otherGenesis(m.Stream)
+		}
+	}
+	g.heard = g.heard || len(marks) > 0
+	return nil
+}
+
+// pieces checks the first piece after each stream's openings, whose hash chains on from theirs.
+func (g *GenesisCheck) pieces(pieces []block.Piece) error {
+	for _, p := range pieces {
+		if int(p.Stream) >= len(g.config.Names) || g.chained[p.Stream] || p.First > g.genesis.View().Count(p.Stream)+1 {
+			continue
+		}
+		result, err := g.genesis.Offer([]block.Piece{p}, block.Size)
+		if err != nil || len(result.Forks) > 0 {
+			return cmp.Or(err, g.otherGenesis(p.Stream))
+		}
+		g.chained[p.Stream] = len(result.Held) > 0
+	}
+	return nil
+}
+
+// LastReading finds the outpost's clock at the last command of stored data.
+type LastReading struct{ entry.Time }
+
+// Snapshot takes in the snapshot's reading.
+func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
+	if snapshot == nil {
+		return nil
+	}
+	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
+	if err == nil {
+		r.Time = max(r.Time, saved.State.Reading)
+	}
+	return err
+}
+
+// Command takes in a command's reading.
+func (r *LastReading) Command(data []byte) error {
+	c, err := readHeader(data)
+	r.Time = max(r.Time, c.reading)
+	return err
+}

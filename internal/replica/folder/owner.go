@@ -1,0 +1,107 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// ownerFile is a data folder's mark. Releases before format 3 neither read it nor remove it.
+const ownerFile = "owner"
+
+// owner names the network, by its identity, and the outpost that stored data belongs to.
+type owner struct{ network, outpost string }
+
+func ownerOf(n *network.Network, home entry.Outpost) owner { return owner{identity(n), n.Name(home)} }
+
+func (r *Replica) owner() owner { return ownerOf(r.Network, r.Home) }
+
+func (o owner) mark(data string) error {
+	return disk.WriteFile(vfs.Default, filepath.Join(data, ownerFile), version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost))
+}
+
+// owns fails unless o is the replica's own network and outpost. what begins the error's text.
+func (r *Replica) owns(what string, o owner) error {
+	switch own := r.owner(); {
+	case o.network != own.network:
+		return fmt.Errorf("%w: %s of the network [%s], and this is [%s]", ledger.ErrForeign, what, o.network, own.network)
+	case o.outpost != own.outpost:
+		return fmt.Errorf("%w: %s of %s, and this replica is %s", ledger.ErrForeign, what, o.outpost, r.Name())
+	}
+	return nil
+}
+
+// checkMark fails if a data folder is marked as another's. A damaged mark counts as none.
+func (r *Replica) checkMark(data string) (marked bool, err error) {
+	content, err := disk.ReadFile(vfs.Default, filepath.Join(data, ownerFile), version)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	in := wire.Reader{Rest: content}
+	return true, r.owns(data+" holds the data", owner{string(in.Bytes()), string(in.Bytes())})
+}
+
+// checkGenesis fails if the content of a data folder shows that it is another's.
+func (r *Replica) checkGenesis(data string) error {
+	check, err := ledger.NewGenesisCheck(r.LedgerConfig())
+	if err == nil {
+		err = survey(data, check)
+	}
+	if err != nil {
+		return fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
+	}
+	return nil
+}
+
+// LedgerConfig has what the folder says of the replica's ledger.
+func (r *Replica) LedgerConfig() ledger.Config {
+	return ledger.Config{FS: vfs.Default, Names: r.Network.Names(), Home: r.Home, Genesis: entry.TimeOf(r.Network.Genesis), Openings: r.Openings}
+}
+
+// surveyor reads a ledger's stored data without opening it.
+type surveyor interface {
+	Snapshot(dir string, s *ledger.Snapshot) error
+	Command(data []byte) error
+}
+
+func survey(data string, by surveyor) error {
+	return raftgroup.Scan(vfs.Default, data,
+		func(dir string, s *raftgroup.Snapshot) error { return by.Snapshot(dir, (*ledger.Snapshot)(s)) },
+		func(_ uint64, command []byte) error { return by.Command(command) })
+}
+
+// ClaimData must come before the replica starts. It fails, and changes nothing, if the data folder
+// is another network's or another outpost's. A folder with no mark is checked by its content, and
+// then marked.
+func (r *Replica) ClaimData() error {
+	marked, err := r.checkMark(r.DataDir)
+	if err == nil && !marked {
+		err = r.checkGenesis(r.DataDir)
+	}
+	switch {
+	case errors.Is(err, ledger.ErrForeign):
+		return fmt.Errorf("%w; move it away, and start %s with its own data or an empty folder", err, r.Name())
+	case marked || err != nil && !errors.Is(err, disk.ErrCorrupt): // an empty or damaged folder is filled from the peers
+		return err
+	}
+	if err = makeDir(r.DataDir); err == nil {
+		err = r.owner().mark(r.DataDir)
+	}
+	if errors.Is(err, syscall.ENOSPC) { // a replica on a full disk still votes, and is marked at its next start
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// This file reads a replica's folder or a backup where it lies, and changes nothing.
+
+// inspect calls read with the folder's snapshot and log, and their logEnds.
+func (f folder) inspect(read func(s *stored, log *raftlog.Log, commit, end uint64) error) error {
+	s, err := f.readSnapshot(f.path(snapshotName))
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Inspect(f.fs, f.path(logName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	commit, end, err := logEnds(log, s.point)
+	if err != nil {
+		return err
+	}
+	return read(s, log, commit, end)
+}
+
+// logEnds gives the last index that a snapshot and its log know to be committed, and the last that they hold.
+func logEnds(log *raftlog.Log, snapshot raftlog.Point) (commit, end uint64, err error) {
+	switch {
+	case log.Has(snapshot):
+		return max(snapshot.Index, log.State().Commit), log.Last().Index, nil
+	case snapshot.Index < log.Base().Index:
+		return 0, 0, disk.Corruptf("the log doesn't reach back to the snapshot")
+	}
+	return snapshot.Index, snapshot.Index, nil
+}
+
+// LastCommitted is the index up to which Export would copy dir.
+func LastCommitted(fs vfs.FS, dir string) (index uint64, err error) {
+	err = folder{fs, dir}.inspect(func(_ *stored, _ *raftlog.Log, commit, _ uint64) error {
+		index = commit
+		return nil
+	})
+	return index, err
+}
+
+// Verify reads all of a copy for which Export or Salvage returned index. Unless the copy is whole,
+// the error wraps disk.ErrCorrupt. The checksums alone can't tell, because a log that was cut
+// short looks like one whose last write was torn.
+func Verify(fs vfs.FS, dir string, index uint64) error {
+	f := folder{fs, dir}
+	return f.inspect(func(s *stored, _ *raftlog.Log, _, end uint64) error {
+		if end != index {
+			return disk.Corruptf("its log ends at entry %d, and should end at %d", end, index)
+		}
+		files, err := transfer.Pin(fs, f.state(s.generation), s.files)
+		if err != nil {
+			return err
+		}
+		return errors.Join(files.Verify(), files.Close())
+	})
+}
+
+// Scan gives open the snapshot in dir, which is nil at genesis, and then gives apply every later
+// command, committed or not. No replica may be running from dir.
+func Scan(fs vfs.FS, dir string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
+	f := folder{fs, dir}
+	return f.inspect(func(s *stored, log *raftlog.Log, _, end uint64) error {
+		if err := open(f.state(s.generation), s.forMachine()); err != nil {
+			return err
+		}
+		for index := s.point.Index; index < end; {
+			entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
+			if err != nil {
+				return err
+			}
+			for _, e := range entries {
+				if index++; e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
+					if err := apply(index, e.Data); err != nil {
+						return err
+					}
+				}
+			}
+		}
+		return nil
+	})
+}
