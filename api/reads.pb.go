@@ -166,6 +166,7 @@ func (x *Entry) GetState() string {
 
 // Bound is a point in the history. A period includes the positions at both of its
 // ends. It includes the time `since` and leaves out the time `until`, so that periods tile.
+// A period that ends before it starts is malformed.
 type Bound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to At:
@@ -267,7 +268,7 @@ func (*Bound_Time) isBound_At() {}
 
 func (*Bound_AcceptedAt) isBound_At() {}
 
-// Coverage says whether an answer by acceptance time may be incomplete.
+// Coverage says whether an answer by time may be incomplete.
 type Coverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every entry of the period, from every outpost, is held here. Never so for a period with no end.
@@ -276,7 +277,8 @@ type Coverage struct {
 	Final bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	// The outposts from which more entries of the period may come.
 	Awaited []string `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	// Everything that any outpost accepted before this time is held here.
+	// Everything that any outpost accepted before this time is held here. If the
+	// period is by `time`, read "stamped" for "accepted".
 	CompleteBefore *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_before,json=completeBefore,proto3" json:"complete_before,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -823,7 +825,8 @@ type GetStatementRequest struct {
 	Until   *Bound                 `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	// 50 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The last page's next_page.
+	// The last page's next_page. It carries the period, and is refused for another
+	// period, account, outpost or network.
 	Page          string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -901,7 +904,7 @@ type Statement struct {
 	// Empty on the last page.
 	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	// Set if the period ends by acceptance time, or starts so and has no end.
+	// Set if the period ends at a time, or starts at one and has no end.
 	// Only the first page has it, and it holds for them all.
 	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -970,9 +973,9 @@ type AccountFeedRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// The cursor of the last page that was handled. It is good at every replica of
-	// the outpost. Without one the feed starts at `since`.
+	// the outpost, and refused for another account or network. Without one the feed starts at `since`.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Position 1 is the very start. By default, the feed starts with what is pending now.
+	// Position 0 or 1 is the very start. By default, the feed starts with what is pending now.
 	Since *Bound `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
 	// 1,000 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -1462,7 +1465,7 @@ type Settlement struct {
 	// False if the period reaches past what is final, so that the sums may still grow.
 	Final         bool   `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
 	FinalPosition uint64 `protobuf:"varint,5,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	// Set if the period ends by acceptance time, or starts so and has no end.
+	// Set if the period ends at a time, or starts at one and has no end.
 	Coverage      *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,7 +33,7 @@ type FindPaymentsRequest struct {
 	// Up to 1,048,576 hashes of a payee, an amount and a memo, in rising order.
 	// docs/formats/runs.md defines them.
 	Digests []uint32 `protobuf:"fixed32,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
-	// The last page's next_page.
+	// The last page's next_page. It is refused at another outpost, or if the rest of the request differs.
 	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -60,7 +60,7 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 	r := &balanceReport{
 		Account: b.Account, Name: b.Name, At: at, Final: b.FinalMinor, Available: b.AvailableMinor, Frozen: b.Frozen,
 		PendingIn: b.PendingInMinor, PendingOut: b.PendingOutMinor, FinalPosition: b.FinalPosition, AsOfPosition: b.AsOfPosition,
-		coverageReport: newCoverageReport(b.Coverage),
+		coverageReport: c.coverageReport(b.Coverage),
 	}
 	if c.AsOf.bound != nil {
 		r.PeriodFinal = new(b.Coverage == nil || b.Coverage.Final)

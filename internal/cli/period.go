@@ -66,18 +66,24 @@ func checkCoverage(since, until *api.Bound, c *api.Coverage) error {
 	return nil
 }
 
-// coverageReport says in JSON whether an answer by acceptance time may be incomplete.
+// coverageReport says in JSON whether an answer by time may be incomplete.
 type coverageReport struct {
 	Complete       *bool     `json:"complete,omitempty"`
 	Awaited        []string  `json:"awaited,omitempty"`
 	CompleteBefore time.Time `json:"complete_before,omitzero"`
+	// verb says what kind of time that is.
+	verb string
 }
 
-func newCoverageReport(c *api.Coverage) coverageReport {
+func (f byFlag) coverageReport(c *api.Coverage) coverageReport {
 	if c == nil {
 		return coverageReport{}
 	}
-	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore)}
+	verb := "accepted"
+	if f.By == "stamp" {
+		verb = "stamped"
+	}
+	return coverageReport{&c.Complete, c.Awaited, optionalTime(c.CompleteBefore), verb}
 }
 
 // caveat is a sentence on what the outpost that was asked may lack, or "" if it lacks nothing.
@@ -85,6 +91,6 @@ func (r coverageReport) caveat(at string) string {
 	if r.Complete == nil || *r.Complete {
 		return ""
 	}
-	return fmt.Sprintf("This may be incomplete: %s has everything accepted before %s, and later entries may still come from %s.\n",
-		at, words.Time(r.CompleteBefore), strings.Join(r.Awaited, ", "))
+	return fmt.Sprintf("This may be incomplete: %s has everything %s before %s, and later entries may still come from %s.\n",
+		at, r.verb, words.Time(r.CompleteBefore), strings.Join(r.Awaited, ", "))
 }

@@ -65,7 +65,7 @@ func (c *settlementCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	r := &settlementReport{At: at, Flows: []flowReport{}, FirstPosition: s.FirstPosition, LastPosition: s.LastPosition, Final: s.Final, FinalPosition: s.FinalPosition}
-	r.coverageReport = newCoverageReport(s.Coverage)
+	r.coverageReport = c.coverageReport(s.Coverage)
 	for _, f := range s.Flows {
 		r.Flows = append(r.Flows, flowReport{f.From, f.To, f.GrossMinor, f.NetMinor})
 	}

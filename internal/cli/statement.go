@@ -23,11 +23,11 @@ type statementCommand struct {
 	periodFlags
 	byFlag
 	Follow     bool    `help:"Print entries as they arrive, and again as they become final, through failovers."`
-	CursorFile string  `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
+	CursorFile *string `placeholder:"FILE" help:"With --follow, keep the place in this file, and resume from it."`
 	Format     string  `enum:",text,csv,jsonl" default:"" placeholder:"text|csv|jsonl" help:"csv is safe to open in a spreadsheet. jsonl is lossless."`
 	Limit      *uint32 `placeholder:"N" help:"Entries in a page. By default 50, or all of them for a period, csv or jsonl."`
 	All        bool    `help:"Print every page."`
-	Page       string  `placeholder:"PAGE" help:"Go on from where an earlier page ended."`
+	Page       string  `placeholder:"PAGE" help:"Go on from where an earlier page ended, in the same period."`
 	At         string  `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
 	timeoutFlag
 }
@@ -58,8 +58,8 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	switch {
 	case c.Follow && (c.Until.bound != nil || c.Page != "" || c.Limit != nil || c.All):
 		return usagef("--follow has no end and no pages, so it can't go with --until, --page, --limit or --all")
-	case !c.Follow && c.CursorFile != "":
-		return usagef("--cursor-file needs --follow")
+	case c.CursorFile != nil && (!c.Follow || *c.CursorFile == ""):
+		return usagef("--cursor-file needs the name of a file, and --follow")
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
@@ -83,17 +83,6 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 		return nil // Ctrl-C is how a feed ends
 	}
 	summary := &statementSummary{Account: c.Account, At: at}
-	// This is asked before the entries are listed, since a period that becomes final meanwhile may have
-	// gained entries that the list missed.
-	if until := c.bound(c.Until); until != nil && until.GetAcceptedAt() == nil {
-		_, err := outpost.GetBalance(ctx, &api.GetBalanceRequest{Account: c.Account, AsOf: until})
-		if err != nil && client.Reason(err) != api.ReasonNotFinal {
-			return err
-		}
-		if summary.PeriodFinal = new(err == nil); err != nil {
-			fmt.Fprintf(env.Stderr, "The period is not yet final at %s, so more entries may fall in it.\n", at)
-		}
-	}
 	if err = c.list(ctx, env, outpost, out, summary); !out.text {
 		err = out.end(summary, err)
 	} else if err == nil {
@@ -125,10 +114,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		page, err := outpost.GetStatement(ctx, request)
 		if err == nil && request.Page == "" {
 			err = checkCoverage(request.Since, request.Until, page.Coverage)
-			summary.coverageReport = newCoverageReport(page.Coverage)
-			if request.Until.GetAcceptedAt() != nil {
-				summary.PeriodFinal = new(page.Coverage.GetFinal())
-			}
+			c.noteCoverage(env, summary, page.Coverage)
 		}
 		if err != nil {
 			return err
@@ -144,14 +130,27 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 	}
 }
 
+// noteCoverage takes in what the first page says of the whole period.
+func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, coverage *api.Coverage) {
+	summary.coverageReport = c.coverageReport(coverage)
+	switch until := c.bound(c.Until); {
+	case until == nil:
+	case until.GetPosition() != 0: // or the page would have been refused
+		summary.PeriodFinal = new(true)
+	case coverage == nil:
+		fmt.Fprintf(env.Stderr, "%s can't say whether the period is complete until it has been upgraded.\n", summary.At)
+	default:
+		if summary.PeriodFinal = &coverage.Final; !coverage.Final && until.GetTime() != nil {
+			fmt.Fprintf(env.Stderr, "The period is not yet final at %s, so more entries may fall in it.\n", summary.At)
+		}
+	}
+}
+
 func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, out *statementWriter) error {
 	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage}
-	if c.CursorFile != "" {
-		saved, err := os.ReadFile(c.CursorFile)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if request.Cursor, err = c.readCursor(string(saved)); err != nil {
+	if c.CursorFile != nil {
+		var err error
+		if request.Cursor, err = c.readCursor(); err != nil {
 			return err
 		}
 	}
@@ -160,7 +159,7 @@ func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, o
 			err = out.write(page.Entries)
 		}
 		// The cursor is saved after the page is written, so a crash can repeat a page but never skip one.
-		if err == nil && c.CursorFile != "" {
+		if err == nil && c.CursorFile != nil {
 			err = c.saveCursor(page.Cursor)
 		}
 		if err != nil {
@@ -170,17 +169,24 @@ func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, o
 	return nil
 }
 
-// A cursor file names its account, since using another account's cursor would skip entries.
-func (c *statementCommand) readCursor(saved string) (string, error) {
-	account, cursor, _ := strings.Cut(strings.TrimSpace(saved), " ")
-	if saved != "" && account != c.Account {
-		return "", usagef("%s is not a cursor file of %s; name a new file", c.CursorFile, c.Account)
+// readCursor gives "" only if there is no file. One that has lost its cursor, or
+// has another account's, would skip entries.
+func (c *statementCommand) readCursor() (string, error) {
+	saved, err := os.ReadFile(*c.CursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	account, cursor, _ := strings.Cut(strings.TrimSpace(string(saved)), " ")
+	if account != c.Account || cursor == "" {
+		return "", usagef("%s has no cursor of %s; name a file that doesn't exist yet, and give --since so that no entry is missed", *c.CursorFile, c.Account)
 	}
 	return cursor, nil
 }
 
 func (c *statementCommand) saveCursor(cursor string) error {
-	f, err := os.Create(c.CursorFile + ".new")
+	f, err := os.Create(*c.CursorFile + ".new")
 	if err != nil {
 		return err
 	}
@@ -188,7 +194,7 @@ func (c *statementCommand) saveCursor(cursor string) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), c.CursorFile)
+	return os.Rename(f.Name(), *c.CursorFile)
 }
 
 // statementWriter adds a table for people to the formats of a listing.

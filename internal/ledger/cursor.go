@@ -12,6 +12,7 @@ import (
 // A cursor is a tag, a number for each stream or two, and a stamp. Entries reach
 // an outpost late and out of stamp order, so the stamp alone would not do. It
 // ends with the ID of the lineage that its numbers belong to, unless that is 0.
+// It doesn't say which read it belongs to: the caller must keep track of that.
 const (
 	statementCursor = 's'
 	feedCursor      = 'f'

@@ -18,6 +18,45 @@ func (p Period) last() (Bound, bool) {
 	return Bound{p.Until.Position, max(p.Until.Stamp, 1) - 1, max(p.Until.Accepted, 1) - 1}, p.Until != Bound{}
 }
 
+// CheckPeriod gives ErrBackwards if a period is known to end before it starts. A position
+// is compared with a time by the stamps of the final history.
+func (qs *Queries) CheckPeriod(period Period) (err error) {
+	p := qs.past(qs.current())
+	first, last, since, until := period.Since.Position, period.Until.Position, period.Since.time(), period.Until.time()
+	var backwards bool
+	var before entry.Position
+	switch {
+	case first != 0 && last != 0:
+		backwards = first > last
+	case since != 0 && until != 0:
+		backwards = since > until
+	case since != 0 && last != 0:
+		before, err = p.stampedBefore(since)
+		backwards = before >= last
+	case first != 0 && until != 0:
+		// The position after the period's last is a start too, for a reader that has had them all.
+		if before, err = p.stampedBefore(until); err == nil && first > before+1 {
+			backwards, err = p.final(Bound{Stamp: until - 1})
+		}
+	}
+	if err == nil && backwards {
+		return ErrBackwards
+	}
+	return err
+}
+
+// stampedBefore counts the final entries below a stamp.
+func (m moment) stampedBefore(stamp entry.Stamp) (position entry.Position, _ error) {
+	for s, final := range m.tip.Counts {
+		count, err := m.view.CountAt(entry.Outpost(s), stamp-1)
+		if err != nil {
+			return 0, err
+		}
+		position += entry.Position(min(count, final))
+	}
+	return position, nil
+}
+
 // past is a moment with the means to replay its history.
 type past struct {
 	moment

@@ -15,8 +15,10 @@ var (
 	ErrNotFinal = errors.New("not final here yet")
 	// ErrClosed means that the replica has moved on to another copy of the ledger.
 	ErrClosed = errors.New("the ledger was closed")
-	// ErrBadCursor means that a cursor did not come from this network.
+	// ErrBadCursor means that a cursor did not come from the read that it was given to.
 	ErrBadCursor = errors.New("invalid cursor")
+	// ErrBackwards means that a period's bounds are in the wrong order.
+	ErrBackwards = errors.New("the period ends before it starts; check since and until")
 )
 
 // Bound is one end of a period: a position, a stamp, a time of acceptance, or
@@ -26,6 +28,9 @@ type Bound struct {
 	Stamp    entry.Stamp
 	Accepted entry.Time
 }
+
+// time gives the bound's time of either kind, or 0 if it has none.
+func (b Bound) time() entry.Stamp { return max(b.Stamp, entry.Stamp(b.Accepted)) }
 
 // precedes reports whether an entry lies after a bound that is a time.
 func (b Bound) precedes(e *entry.Entry) bool {

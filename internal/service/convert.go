@@ -1,7 +1,6 @@
 package service
 
 import (
-	"encoding/base64"
 	"math"
 	"time"
 
@@ -84,19 +83,6 @@ func pageSize(limit uint32, byDefault, most int) (int, error) {
 		return byDefault, nil
 	}
 	return int(limit), nil
-}
-
-func encodeCursor(cursor []byte) string { return base64.RawURLEncoding.EncodeToString(cursor) }
-
-func decodeCursor(text string) ([]byte, error) {
-	if text == "" {
-		return nil, nil
-	}
-	cursor, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil {
-		return nil, ledger.ErrBadCursor
-	}
-	return cursor, nil
 }
 
 func (s *service) entry(row *ledger.Row) *api.Entry {

@@ -30,6 +30,7 @@ var reasons = []struct {
 	{ledger.ErrRevoked, api.ReasonTokenRevoked},
 	{ledger.ErrBadBatch, api.ReasonMalformed},
 	{ledger.ErrBadCursor, api.ReasonMalformed},
+	{ledger.ErrBackwards, api.ReasonMalformed},
 	{ledger.ErrNotFound, api.ReasonNotFound},
 	{ledger.ErrNotFinal, api.ReasonNotFinal},
 	{ledger.ErrControl, api.ReasonRejected},

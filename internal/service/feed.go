@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -19,29 +20,36 @@ const feedPage = 1000
 func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
 	account, accountErr := s.readable(ctx, in.Account)
 	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
-	cursor, cursorErr := decodeCursor(in.Cursor)
-	if err := errors.Join(accountErr, limitErr, cursorErr); err != nil {
+	at, cursorErr := resume(in.Cursor, s.feedLabel(account))
+	if err := cmp.Or(accountErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
+	since := bound(in.Since)
+	if in.Since.GetAt() != nil && since == (ledger.Bound{}) {
+		since.Position = 1 // position 0 is the very start, where no bound at all means now
+	}
 	var page ledger.Page
+	var next string
 	watch := balanceWatch{account: account}
 	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Ledger) (_ ledger.Page, err error) {
 			watch.reset(l)
-			if cursor == nil {
-				if cursor, err = l.FeedCursor(bound(in.Since)); err != nil {
+			if at.place == nil {
+				if at.place, err = l.FeedCursor(since); err != nil {
 					return ledger.Page{}, err
 				}
 			}
-			return l.Feed(account, cursor, limit)
+			page, err := l.Feed(account, at.place, limit)
+			next = cursor{at.label, page.Next}.encode(l.Format())
+			return page, err
 		})
-		cursor = page.Next
+		at.place = page.Next
 		return len(page.Rows) > 0, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: next, FinalPosition: uint64(page.FinalPosition)}, nil
 }
 
 // balanceWatch tells whether an account probably has new entries, far more cheaply than polling its feed.
@@ -99,9 +107,14 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	if err := errors.Join(periodErr, limitErr); err != nil {
 		return nil, err
 	}
+	// A reader that has had the last entry asks for the next position, and learns that it is done.
+	atEnd := within.Until.Position != 0 && within.Since.Position == within.Until.Position+1
 	var page ledger.HistoryPage
 	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Ledger) (ledger.HistoryPage, error) {
+			if err := l.CheckPeriod(within); err != nil && !atEnd {
+				return ledger.HistoryPage{}, err
+			}
 			reader, err := l.History(within)
 			switch {
 			case err != nil:

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, ac
 	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
 	b, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.PastBalance, err error) {
 		if at.Accepted != 0 {
-			if out.Coverage, err = s.coverage(l, at.Accepted); err != nil {
+			if out.Coverage, err = s.acceptedCoverage(l, at.Accepted); err != nil {
 				return none, err
 			}
 		}
@@ -72,23 +73,28 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	account, accountErr := s.readable(ctx, in.Account)
 	within, periodErr := period(in.Since, in.Until)
 	limit, limitErr := pageSize(in.Limit, statementPage, api.MaxPage)
-	cursor, cursorErr := decodeCursor(in.Page)
-	if err := errors.Join(accountErr, periodErr, limitErr, cursorErr); err != nil {
+	asked := s.pageLabel(account)
+	asked.period = within
+	at, cursorErr := resume(in.Page, asked)
+	if err := cmp.Or(accountErr, periodErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
 	var coverage *api.Coverage
+	var next string
 	page, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Page, err error) {
-		if cursor == nil { // later pages leave out what has arrived since the first
-			if coverage, err = s.periodCoverage(l, within); err != nil {
+		if at.place == nil { // later pages leave out what has arrived since the first
+			if coverage, err = s.periodCoverage(l, at.period); err != nil {
 				return none, err
 			}
 		}
-		return l.Statement(account, within, cursor, limit)
+		page, err := l.Statement(account, at.period, at.place, limit)
+		next = cursor{at.label, page.Next}.encode(l.Format())
+		return page, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.Statement{Entries: each(page.Rows, s.entry), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
+	return &api.Statement{Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
 }
 
 func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {

@@ -2,19 +2,22 @@ package service
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
 func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest) (*api.FoundPayments, error) {
 	stream, badOutpost := s.net.Outpost(in.Outpost[:min(len(in.Outpost), maxAccountText)])
-	cursor, err := decodeCursor(in.Page)
 	switch {
-	case err != nil:
-		return nil, err
 	case badOutpost != nil:
 		return nil, malformed("%v", badOutpost)
 	case in.Within.AsDuration() <= 0:
@@ -28,12 +31,35 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	// Packed digests are next to free to decode, and the scan is charged for filtering by them.
 	who.cost -= 4 * float64(len(in.Digests)) * (bodyByteCost - discardedByteCost)
 	who.waste.neededBytes += digestTextBytes * len(in.Digests)
+	asked := s.pageLabel(who.Account)
+	asked.search = searchHash(in, stream, who.Role)
+	at, err := resume(in.Page, asked)
+	if err != nil {
+		return nil, err
+	}
+	var next string
 	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) {
 		since := s.node.Now().Add(-in.Within.AsDuration())
-		return l.FindPayments(ledger.Search{Stream: stream, Since: since, Digests: in.Digests, Sees: who.Reads, Only: who.Account}, cursor, api.MaxPage)
+		page, err := l.FindPayments(ledger.Search{Stream: stream, Since: since, Digests: in.Digests, Sees: who.Reads, Only: who.Account}, at.place, api.MaxPage)
+		next = cursor{at.label, page.Next}.encode(l.Format())
+		return page, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.FoundPayments{Entries: each(page.Rows, s.entry), NextPage: encodeCursor(page.Next), FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.FoundPayments{Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition)}, nil
+}
+
+// searchHash stands for a search's terms. The role is one, since it decides what may be found.
+func searchHash(in *api.FindPaymentsRequest, stream entry.Outpost, role token.Role) uint64 {
+	buf := wire.Int(wire.Bytes(wire.Uint(nil, stream), role), in.Within.AsDuration())
+	hash := xxh3.Hash(buf)
+	for part := range slices.Chunk(in.Digests, 1024) {
+		buf = buf[:0]
+		for _, digest := range part {
+			buf = binary.LittleEndian.AppendUint32(buf, digest)
+		}
+		hash = xxh3.HashSeed(buf, hash)
+	}
+	return hash
 }

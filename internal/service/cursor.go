@@ -1,0 +1,102 @@
+package service
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// labelTag begins a cursor that has a label. No place of the ledger's begins with it.
+const labelTag = 'n'
+
+// A cursor, or page token, is a place in the streams and a label that says which read it belongs
+// to. In any other read the same place would skip entries. docs/formats/ledger.md has the encoding.
+type cursor struct {
+	label
+	// place is nil at the start of a read.
+	place []byte
+}
+
+// label has all that gives a place its meaning. A part that doesn't apply is zero.
+type label struct {
+	network uint64
+	// outpost is one more than the outpost whose holdings the pages are cut from.
+	// A feed has none, since it waits for whatever an outpost lacks.
+	outpost uint64
+	account entry.Account
+	search  uint64
+	period  ledger.Period
+}
+
+func (s *service) feedLabel(account entry.Account) label {
+	return label{network: xxh3.HashString(s.net.ID), account: account}
+}
+
+func (s *service) pageLabel(account entry.Account) label {
+	l := s.feedLabel(account)
+	l.outpost = uint64(s.home) + 1
+	return l
+}
+
+// encode gives "" if there is no place. It leaves out the label while a replica
+// of the outpost may run a release that can't read one.
+func (c cursor) encode(format ledger.Format) string {
+	var buf []byte
+	if len(c.place) > 0 && format >= ledger.Format3 {
+		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint([]byte{labelTag}, c.network), c.outpost), c.account), c.search)
+		for _, b := range []ledger.Bound{c.period.Since, c.period.Until} {
+			buf = wire.Uint(wire.Uint(wire.Uint(buf, uint64(b.Position)), uint64(b.Stamp)), uint64(b.Accepted))
+		}
+	}
+	return base64.RawURLEncoding.EncodeToString(append(buf, c.place...))
+}
+
+// resume gives the cursor from which a read goes on. A bound that the read leaves
+// open is taken from the text's label. Text with no label can't be checked.
+func resume(text string, read label) (cursor, error) {
+	if text == "" {
+		return cursor{label: read}, nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) == 0 {
+		return cursor{}, ledger.ErrBadCursor
+	}
+	if data[0] != labelTag {
+		return cursor{read, data}, nil
+	}
+	r := wire.Reader{Rest: data[1:]}
+	bound := func() ledger.Bound {
+		return ledger.Bound{Position: entry.Position(r.Uint()), Stamp: entry.Stamp(r.Below(1 << 63)), Accepted: entry.Time(r.Below(1 << 63))}
+	}
+	found := label{r.Uint(), r.Uint(), entry.Account(r.Below(1 << 32)), r.Uint(), ledger.Period{Since: bound(), Until: bound()}}
+	if len(r.Rest) == 0 { // as after any failure
+		return cursor{}, ledger.ErrBadCursor
+	}
+	read.period = ledger.Period{Since: cmp.Or(read.period.Since, found.period.Since), Until: cmp.Or(read.period.Until, found.period.Until)}
+	if found != read {
+		return cursor{}, fmt.Errorf("%w: it belongs to another %s; use it there, or start again without it", ledger.ErrBadCursor, found.difference(read))
+	}
+	return cursor{found, r.Rest}, nil
+}
+
+func (l label) difference(other label) string {
+	switch {
+	case l.network != other.network:
+		return "network"
+	case (l.outpost == 0) != (other.outpost == 0), (l.search == 0) != (other.search == 0):
+		return "kind of call"
+	case l.outpost != other.outpost:
+		return "outpost"
+	case l.search != other.search:
+		return "search"
+	case l.account != other.account:
+		return "account"
+	}
+	return "period"
+}

@@ -1,0 +1,88 @@
+package service_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/lab/rig"
+)
+
+func TestAFeedFromPositionZeroHasEverything(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{})
+	threePayments(t, c)
+	for since, want := range map[*api.Bound]string{api.AtPosition(0): "[100000 1 2 3]", nil: "[]"} {
+		page := rig.Must(c.GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:2", Since: since}))(t)
+		equal(t, fmt.Sprint("since ", since), amounts(page.Entries), want)
+	}
+}
+
+func TestAPeriodThatEndsBeforeItStartsIsRefused(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
+	paid := threePayments(t, c)
+	position := func(i int) *api.Bound { return api.AtPosition(paid[i].Position) }
+	stamp := func(i int) *api.Bound { return api.AtTime(paid[i].Stamp.AsTime()) }
+	accepted := func(i int) *api.Bound { return api.AtAcceptance(paid[i].AcceptedAt.AsTime()) }
+	hourAgo := api.AtAcceptance(paid[0].AcceptedAt.AsTime().Add(-time.Hour))
+	for _, p := range []struct {
+		since, until *api.Bound
+		want         string // the statement, or "" if the period is refused
+	}{
+		{position(2), position(0), ""},
+		{stamp(1), stamp(0), ""},
+		{accepted(2), hourAgo, ""},
+		{stamp(2), hourAgo, ""},
+		{position(2), hourAgo, ""},
+		{position(2), stamp(1), ""},
+		{api.AtPosition(1000), stamp(2), ""},
+		{stamp(1), position(0), ""},
+		{position(1), position(1), "[2]"},
+		{stamp(1), position(1), "[2]"},
+		{position(1), stamp(2), "[2]"},
+		{position(1), stamp(1), "[]"},
+		{stamp(1), stamp(1), "[]"},
+	} {
+		t.Run(fmt.Sprint(p.since, p.until), func(t *testing.T) {
+			statement, err := c.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2", Since: p.since, Until: p.until})
+			_, settlementErr := c.GetSettlement(ctx, &api.GetSettlementRequest{Since: p.since, Until: p.until})
+			errs := []error{err, settlementErr}
+			if p.until.GetAcceptedAt() == nil {
+				_, err := c.GetHistory(ctx, &api.HistoryRequest{Since: p.since, Until: p.until})
+				errs = append(errs, err)
+			}
+			for _, err := range errs {
+				if p.want == "" {
+					wantMalformed(t, err, "ends before it starts")
+				} else {
+					equal(t, "the statement", amounts(rig.Must(statement, err)(t).GetEntries()), p.want)
+				}
+			}
+		})
+	}
+	_, err := c.GetSettlement(ctx, &api.GetSettlementRequest{Since: position(1), Until: position(0)})
+	wantMalformed(t, err, "ends before it starts")
+	end := rig.Must(c.GetHistory(ctx, &api.HistoryRequest{Since: position(1), Until: position(0)}))(t)
+	equal(t, "the history after its last page is complete", end.Complete, true)
+}
+
+func TestAStatementByStampNamesWhoIsAwaited(t *testing.T) {
+	t.Parallel()
+	n := rig.Start(t, rig.Options{Outposts: 2, Replicas: 1, Node: onlyFirst(1)})
+	c := n.Client(0, 0, client.Config{})
+	coverage := func(since, until *api.Bound) string {
+		got := rig.Must(c.GetStatement(rig.Context(t), &api.GetStatementRequest{Account: "earth-1:2", Since: since, Until: until}))(t).Coverage
+		return fmt.Sprint(got.GetComplete(), got.GetFinal(), got.GetAwaited())
+	}
+	later := n.Network.Genesis.Add(time.Second)
+	awaitStatus(t, c, func(s *api.Status) bool {
+		own := s.Outposts[0].Streams
+		return len(own) > 0 && own[0].Watermark.AsTime().After(later)
+	})
+	equal(t, "until the genesis", coverage(nil, api.AtTime(n.Network.Genesis)), "true true []")
+	equal(t, "until later", coverage(nil, api.AtTime(later)), "false false [earth-2]")
+	equal(t, "with no end", coverage(api.AtTime(later), nil), "false false [earth-1 earth-2]")
+}
