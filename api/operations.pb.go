@@ -217,12 +217,14 @@ func (x *CashRequest) GetAllowDuplicate() bool {
 }
 
 type FreezeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	Memo          string                 `protobuf:"bytes,3,opt,name=memo,proto3" json:"memo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Memo    string                 `protobuf:"bytes,3,opt,name=memo,proto3" json:"memo,omitempty"`
+	// As in a Payment. A freeze never needs it.
+	AllowDuplicate bool `protobuf:"varint,4,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FreezeRequest) Reset() {
@@ -274,6 +276,13 @@ func (x *FreezeRequest) GetMemo() string {
 		return x.Memo
 	}
 	return ""
+}
+
+func (x *FreezeRequest) GetAllowDuplicate() bool {
+	if x != nil {
+		return x.AllowDuplicate
+	}
+	return false
 }
 
 // Token describes a token. Its times are wall time.
@@ -1213,11 +1222,12 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
 	"\famount_minor\x18\x03 \x01(\x03R\vamountMinor\x12\x12\n" +
 	"\x04memo\x18\x04 \x01(\tR\x04memo\x12'\n" +
-	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\"O\n" +
+	"\x0fallow_duplicate\x18\x05 \x01(\bR\x0eallowDuplicate\"x\n" +
 	"\rFreezeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
-	"\x04memo\x18\x03 \x01(\tR\x04memo\"\xb0\x02\n" +
+	"\x04memo\x18\x03 \x01(\tR\x04memo\x12'\n" +
+	"\x0fallow_duplicate\x18\x04 \x01(\bR\x0eallowDuplicate\"\xb0\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

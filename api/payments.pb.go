@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -124,7 +125,8 @@ func (x *Payment) GetAllowDuplicate() bool {
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "accepted" or "refused", both recorded under the key. A row of a batch can also
-	// be "invalid": it had no effect, and its key is as it was.
+	// be "invalid": it had no effect, and its key is as it was. A refused atomic batch
+	// is recorded under its own key alone, and leaves the keys of its rows as they were.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The network-wide id of an accepted request, such as "mars-1234", or "mars-1234.7f3a9c01"
 	// once its outpost has been restored.
@@ -138,8 +140,12 @@ type Answer struct {
 	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// The account that OpenAccount opened.
 	Account string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
-	// With "possible_duplicate": the id of the entry that has the same fields, and whose key was lost.
-	DuplicateOf   string `protobuf:"bytes,8,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	// With "possible_duplicate": the id of the newest of `matches`. It is not this request's receipt.
+	DuplicateOf string `protobuf:"bytes,8,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	// With "possible_duplicate".
+	Matches *Matches `protobuf:"bytes,9,opt,name=matches,proto3" json:"matches,omitempty"`
+	// With "key_reused", unless it is not known.
+	FirstAnswer   *FirstAnswer `protobuf:"bytes,10,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,12 +236,146 @@ func (x *Answer) GetDuplicateOf() string {
 	return ""
 }
 
+func (x *Answer) GetMatches() *Matches {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+func (x *Answer) GetFirstAnswer() *FirstAnswer {
+	if x != nil {
+		return x.FirstAnswer
+	}
+	return nil
+}
+
+// Matches is the entries of the last 60 days that have a request's fields, and whose keys were
+// lost in a restore. Nothing tells which of them the request made, if any.
+type Matches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many there are. It is 0, for not known, while a replica of the outpost is yet to be upgraded.
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Up to 10 of them, newest first.
+	Newest        []*Matches_Match `protobuf:"bytes,2,rep,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Matches) Reset() {
+	*x = Matches{}
+	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Matches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Matches) ProtoMessage() {}
+
+func (x *Matches) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Matches.ProtoReflect.Descriptor instead.
+func (*Matches) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Matches) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Matches) GetNewest() []*Matches_Match {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+// FirstAnswer is what became of the request that used a key first.
+type FirstAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "accepted" or "refused".
+	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Set if it was accepted. For an atomic batch, this is the payer's first row.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Set if it was refused.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstAnswer) Reset() {
+	*x = FirstAnswer{}
+	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstAnswer) ProtoMessage() {}
+
+func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstAnswer.ProtoReflect.Descriptor instead.
+func (*FirstAnswer) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FirstAnswer) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *FirstAnswer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *FirstAnswer) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type PayBatchRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Payments []*Payment             `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
 	// Accept all of the payments or none.
 	Atomic bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
-	// An atomic batch's key, scoped to its payer, or to the outpost if it has several.
+	// An atomic batch's key, which it uses up for every one of its payers.
 	// Its payments have no keys, or all have one: those paid earlier are then not paid again.
 	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -244,7 +384,7 @@ type PayBatchRequest struct {
 
 func (x *PayBatchRequest) Reset() {
 	*x = PayBatchRequest{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	mi := &file_meridian_v1_payments_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +396,7 @@ func (x *PayBatchRequest) String() string {
 func (*PayBatchRequest) ProtoMessage() {}
 
 func (x *PayBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[2]
+	mi := &file_meridian_v1_payments_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +409,7 @@ func (x *PayBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayBatchRequest.ProtoReflect.Descriptor instead.
 func (*PayBatchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PayBatchRequest) GetPayments() []*Payment {
@@ -298,13 +438,21 @@ type PayBatchResponse struct {
 	// One for each payment, in order.
 	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	FinalPosition uint64    `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// An atomic batch's own outcome: "accepted" or "refused", which is recorded under its key and
+	// never changes, or "invalid". Go by this and not by the rows: a row with a key of its own
+	// gets that key's answer, so it can be "accepted" in a refused batch if it was paid apart from it.
+	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Why an atomic batch was not accepted: the reason of the row that was refused, "key_reused" or "invalid_batch".
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The atomic batch's key had been answered before, and this is that answer.
+	Replayed      bool `protobuf:"varint,5,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PayBatchResponse) Reset() {
 	*x = PayBatchResponse{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	mi := &file_meridian_v1_payments_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +464,7 @@ func (x *PayBatchResponse) String() string {
 func (*PayBatchResponse) ProtoMessage() {}
 
 func (x *PayBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[3]
+	mi := &file_meridian_v1_payments_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +477,7 @@ func (x *PayBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayBatchResponse.ProtoReflect.Descriptor instead.
 func (*PayBatchResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{3}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PayBatchResponse) GetAnswers() []*Answer {
@@ -346,6 +494,27 @@ func (x *PayBatchResponse) GetFinalPosition() uint64 {
 	return 0
 }
 
+func (x *PayBatchResponse) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *PayBatchResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PayBatchResponse) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
 // Problem is the detail of every failed call. The error's message starts with the reason too.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,17 +522,21 @@ type Problem struct {
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With "rate_limited": the wall time after which the token's share should have room for this call.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
-	// With "possible_duplicate": the id of the entry that has the same fields, and whose key was lost.
+	// With "possible_duplicate": the id of the newest of `matches`. It is not this request's receipt.
 	DuplicateOf string `protobuf:"bytes,3,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
 	// With "not_found" for a key: the outpost has lost keys in a restore, so the request may have been paid.
-	KeyMayBeLost  bool `protobuf:"varint,4,opt,name=key_may_be_lost,json=keyMayBeLost,proto3" json:"key_may_be_lost,omitempty"`
+	KeyMayBeLost bool `protobuf:"varint,4,opt,name=key_may_be_lost,json=keyMayBeLost,proto3" json:"key_may_be_lost,omitempty"`
+	// With "possible_duplicate".
+	Matches *Matches `protobuf:"bytes,5,opt,name=matches,proto3" json:"matches,omitempty"`
+	// With "key_reused", unless it is not known.
+	FirstAnswer   *FirstAnswer `protobuf:"bytes,6,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_meridian_v1_payments_proto_msgTypes[4]
+	mi := &file_meridian_v1_payments_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +548,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_payments_proto_msgTypes[4]
+	mi := &file_meridian_v1_payments_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +561,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Problem) GetReason() string {
@@ -419,11 +592,77 @@ func (x *Problem) GetKeyMayBeLost() bool {
 	return false
 }
 
+func (x *Problem) GetMatches() *Matches {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+func (x *Problem) GetFirstAnswer() *FirstAnswer {
+	if x != nil {
+		return x.FirstAnswer
+	}
+	return nil
+}
+
+type Matches_Match struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AcceptedAt    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=accepted_at,json=acceptedAt,proto3" json:"accepted_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Matches_Match) Reset() {
+	*x = Matches_Match{}
+	mi := &file_meridian_v1_payments_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Matches_Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Matches_Match) ProtoMessage() {}
+
+func (x *Matches_Match) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_payments_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Matches_Match.ProtoReflect.Descriptor instead.
+func (*Matches_Match) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_payments_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Matches_Match) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Matches_Match) GetAcceptedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AcceptedAt
+	}
+	return nil
+}
+
 var File_meridian_v1_payments_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbe\x01\n" +
+	"\x1ameridian/v1/payments.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x01\n" +
 	"\aPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -432,7 +671,7 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xe4\x01\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xd1\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -441,20 +680,39 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x0efinal_position\x18\x05 \x01(\x04R\rfinalPosition\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x18\n" +
 	"\aaccount\x18\a \x01(\tR\aaccount\x12!\n" +
-	"\fduplicate_of\x18\b \x01(\tR\vduplicateOf\"m\n" +
+	"\fduplicate_of\x18\b \x01(\tR\vduplicateOf\x12.\n" +
+	"\amatches\x18\t \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12;\n" +
+	"\ffirst_answer\x18\n" +
+	" \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\"\xa9\x01\n" +
+	"\aMatches\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x122\n" +
+	"\x06newest\x18\x02 \x03(\v2\x1a.meridian.v1.Matches.MatchR\x06newest\x1aT\n" +
+	"\x05Match\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12;\n" +
+	"\vaccepted_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"acceptedAt\"O\n" +
+	"\vFirstAnswer\x12\x18\n" +
+	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"m\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"h\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xb6\x01\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"\xa7\x01\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
+	"\breplayed\x18\x05 \x01(\bR\breplayed\"\x94\x02\n" +
 	"\aProblem\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12!\n" +
 	"\fduplicate_of\x18\x03 \x01(\tR\vduplicateOf\x12%\n" +
-	"\x0fkey_may_be_lost\x18\x04 \x01(\bR\fkeyMayBeLostB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
+	"\x0fkey_may_be_lost\x18\x04 \x01(\bR\fkeyMayBeLost\x12.\n" +
+	"\amatches\x18\x05 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12;\n" +
+	"\ffirst_answer\x18\x06 \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswerB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"
 
 var (
 	file_meridian_v1_payments_proto_rawDescOnce sync.Once
@@ -468,24 +726,34 @@ func file_meridian_v1_payments_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_payments_proto_rawDescData
 }
 
-var file_meridian_v1_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_meridian_v1_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_meridian_v1_payments_proto_goTypes = []any{
-	(*Payment)(nil),             // 0: meridian.v1.Payment
-	(*Answer)(nil),              // 1: meridian.v1.Answer
-	(*PayBatchRequest)(nil),     // 2: meridian.v1.PayBatchRequest
-	(*PayBatchResponse)(nil),    // 3: meridian.v1.PayBatchResponse
-	(*Problem)(nil),             // 4: meridian.v1.Problem
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
+	(*Payment)(nil),               // 0: meridian.v1.Payment
+	(*Answer)(nil),                // 1: meridian.v1.Answer
+	(*Matches)(nil),               // 2: meridian.v1.Matches
+	(*FirstAnswer)(nil),           // 3: meridian.v1.FirstAnswer
+	(*PayBatchRequest)(nil),       // 4: meridian.v1.PayBatchRequest
+	(*PayBatchResponse)(nil),      // 5: meridian.v1.PayBatchResponse
+	(*Problem)(nil),               // 6: meridian.v1.Problem
+	(*Matches_Match)(nil),         // 7: meridian.v1.Matches.Match
+	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
-	0, // 0: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
-	1, // 1: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	5, // 2: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
+	3, // 1: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
+	7, // 2: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
+	0, // 3: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
+	1, // 4: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
+	8, // 5: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	2, // 6: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
+	3, // 7: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
+	9, // 8: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }
@@ -499,7 +767,7 @@ func file_meridian_v1_payments_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_payments_proto_rawDesc), len(file_meridian_v1_payments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

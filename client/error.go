@@ -19,15 +19,21 @@ type Error struct {
 	Message string
 	// RetryAfter comes with api.ReasonRateLimited: how long to wait before sending the call again.
 	RetryAfter time.Duration
-	// DuplicateOf comes with api.ReasonPossibleDuplicate: the id of the entry that has the request's fields.
+	// Matches comes with api.ReasonPossibleDuplicate, and DuplicateOf is the id of the newest. None is known to be this request's.
+	Matches     *api.Matches
 	DuplicateOf string
+	// FirstAnswer comes with api.ReasonKeyReused, unless it is not known.
+	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has lost keys, so the request may have been paid.
 	KeyMayBeLost bool
 	cause        error // the context's error, if that ended the call
 }
 
 func errorOf(p *rpc.Problem) *Error {
-	return &Error{Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter, DuplicateOf: p.DuplicateOf, KeyMayBeLost: p.KeyMayBeLost}
+	return &Error{
+		Outcome: p.Outcome(), Reason: p.Reason, Message: p.Message, RetryAfter: p.RetryAfter,
+		Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost,
+	}
 }
 
 func notSent(ctx context.Context) *Error {

@@ -123,7 +123,7 @@ func (c *Client) send(batch []*pendingPayment) {
 		if err != nil {
 			p.err = err
 		} else if a := response.Answers[i]; a.Outcome == api.OutcomeInvalid {
-			p.err = &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, DuplicateOf: a.DuplicateOf}
+			p.err = &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, Matches: a.Matches, DuplicateOf: a.DuplicateOf, FirstAnswer: a.FirstAnswer}
 		} else {
 			p.answer = a
 		}

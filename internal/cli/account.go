@@ -122,10 +122,10 @@ func (f *cashFlags) move(ctx context.Context, env *Env, done string, call func(*
 	})
 }
 
-func (f *accountFlags) toggle(ctx context.Context, env *Env, done string, call func(*client.Client, context.Context, *api.FreezeRequest) (*api.Answer, error)) error {
+func (f *accountFlags) toggle(ctx context.Context, env *Env, done string, allowDuplicate bool, call func(*client.Client, context.Context, *api.FreezeRequest) (*api.Answer, error)) error {
 	r := &receipt{}
 	return f.act(ctx, env, r, done, func(home *client.Client) (*api.Answer, error) {
-		return call(home, ctx, &api.FreezeRequest{Key: r.Key, Account: f.Account, Memo: f.Memo})
+		return call(home, ctx, &api.FreezeRequest{Key: r.Key, Account: f.Account, Memo: f.Memo, AllowDuplicate: allowDuplicate})
 	})
 }
 
@@ -162,10 +162,13 @@ func (*freezeCommand) Help() string {
 }
 
 func (c *freezeCommand) Run(ctx context.Context, env *Env) error {
-	return c.toggle(ctx, env, "froze", (*client.Client).Freeze)
+	return c.toggle(ctx, env, "froze", false, (*client.Client).Freeze)
 }
 
-type unfreezeCommand struct{ accountFlags }
+type unfreezeCommand struct {
+	accountFlags
+	duplicateFlag
+}
 
 func (*unfreezeCommand) Help() string {
 	return `Example:
@@ -174,5 +177,5 @@ func (*unfreezeCommand) Help() string {
 }
 
 func (c *unfreezeCommand) Run(ctx context.Context, env *Env) error {
-	return c.toggle(ctx, env, "unfroze", (*client.Client).Unfreeze)
+	return c.toggle(ctx, env, "unfroze", c.AllowDuplicate, (*client.Client).Unfreeze)
 }

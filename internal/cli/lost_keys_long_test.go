@@ -5,13 +5,16 @@ package cli_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab/labtest"
 )
 
@@ -53,7 +56,7 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 	o.run("status --json", 0, `"lost":{"first":8,`)
 
 	for line, id := range keyless {
-		o.run(line, 1, "possible_duplicate: "+id+" ")
+		o.run(line, 1, "possible_duplicate: 1 entry with the same fields lost its key in a restore: "+id+", accepted 20")
 		o.run(line+" --json", 1, `"duplicate_of":"`+id+`"`)
 	}
 	o.run(sheet+" --dry-run", 1, "mars-2")
@@ -91,6 +94,55 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 	o.run("verify --receipts kept.csv", 0, "2 are final")
 	o.write("lost.csv", "id\n"+lost+"\n")
 	o.run("verify --receipts lost.csv", 1, lost+" was acknowledged, and was lost")
+}
+
+// Three payments have the same fields: one is kept, one is lost, and one was never sent. An unfreeze comes between two freezes.
+func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
+	o := newRunbook(t)
+	o.run("backup create monday --replica mars/1", 0, "")
+	const lunch, unfreeze = "pay mars:1 earth:1 4.00 --memo Lunch --key ", "account unfreeze mars:1 --key "
+	older, newer := o.id(lunch+"monday"), o.id(lunch+"tuesday")
+	o.id("account freeze mars:1 --key f1")
+	o.id(unfreeze + "u1")
+	o.id("account freeze mars:1 --key f2")
+	o.awaitHealth(8)
+	o.run("fault blackout mars", 0, "")
+	o.id(unfreeze + "u2")
+	o.id(lunch + "lost")
+	o.loseDisks("mars/1", "mars/2", "mars/3")
+	o.run("fault restore mars", 0, "")
+	o.run("backup restore monday --replica mars/1 --yes", 0, "Restored")
+	o.run("fault restart mars", 0, "")
+	o.awaitStatus("after entry 6 is lost")
+
+	type match struct {
+		ID         string
+		AcceptedAt time.Time `json:"accepted_at"`
+	}
+	kept := make([]match, 2)
+	for i, id := range []string{newer, older} {
+		o.check(json.Unmarshal(o.run("payment --json "+id, 0, ""), &kept[i]))
+	}
+	for _, key := range []string{"tuesday", "lost", "unsent"} {
+		o.run(lunch+key, 1, fmt.Sprintf("2 entries with the same fields lost their keys in a restore: %s, accepted %s; %s, accepted %s. Whether this request is among them is not known",
+			newer, words.Time(kept[0].AcceptedAt), older, words.Time(kept[1].AcceptedAt)))
+		var receipt struct {
+			ID      string
+			Matches struct {
+				Count  int
+				Newest []match
+			}
+		}
+		o.check(json.Unmarshal(o.run(lunch+key+" --json", 1, ""), &receipt))
+		if receipt.ID != "" || receipt.Matches.Count != 2 || !slices.Equal(receipt.Matches.Newest, kept) {
+			t.Errorf("the retry of %s got %+v, and %+v are kept", key, receipt, kept)
+		}
+	}
+
+	o.run(unfreeze+"u1", 1, "possible_duplicate: 1 entry")
+	o.run("balance mars:1 --json", 0, `"frozen":true`)
+	o.id(unfreeze + "u3 --allow-duplicate")
+	o.id(lunch + "unsent --allow-duplicate")
 }
 
 func TestRestoreFromPeersWithClocksADecadeAhead(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -24,17 +25,46 @@ type receipt struct {
 	// Error is set if the request itself was rejected, as with key_reused or token_expired. Such a
 	// rejection is not recorded, and says nothing about earlier attempts.
 	Error string `json:"error,omitempty"`
-	// DuplicateOf comes with possible_duplicate.
-	DuplicateOf string `json:"duplicate_of,omitempty"`
-	Key         string `json:"key"`
-	Account     string `json:"account,omitempty"`
-	From        string `json:"from,omitempty"`
-	To          string `json:"to,omitempty"`
-	Amount      int64  `json:"amount_minor,string,omitempty"`
-	Memo        string `json:"memo,omitempty"`
-	State       string `json:"state,omitempty"`
+	// FirstAnswer comes with key_reused, and Matches and DuplicateOf with possible_duplicate.
+	FirstAnswer *firstAnswer `json:"first_answer,omitempty"`
+	Matches     *matches     `json:"matches,omitempty"`
+	DuplicateOf string       `json:"duplicate_of,omitempty"`
+	Key         string       `json:"key"`
+	Account     string       `json:"account,omitempty"`
+	From        string       `json:"from,omitempty"`
+	To          string       `json:"to,omitempty"`
+	Amount      int64        `json:"amount_minor,string,omitempty"`
+	Memo        string       `json:"memo,omitempty"`
+	State       string       `json:"state,omitempty"`
 
 	keyIsNew bool // this command made it up
+}
+
+type firstAnswer struct {
+	Outcome string `json:"outcome"`
+	ID      string `json:"id"`
+	Reason  string `json:"reason"`
+}
+
+type matches struct {
+	Count  uint32  `json:"count"`
+	Newest []match `json:"newest"`
+}
+
+type match struct {
+	ID         string    `json:"id"`
+	AcceptedAt time.Time `json:"accepted_at"`
+}
+
+func matchesOf(m *api.Matches) *matches {
+	if m == nil {
+		return nil
+	}
+	out := &matches{Count: m.Count}
+	for _, e := range m.Newest {
+		out.Newest = append(out.Newest, match{e.Id, e.AcceptedAt.AsTime()})
+	}
+	return out
 }
 
 type keyFlag struct {
@@ -64,7 +94,10 @@ func (f keyFlag) setKey(env *Env, r *receipt) error {
 // take fills in the outpost's answer. It returns err if that is not an answer about the request.
 func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 	if failed, ok := errors.AsType[*client.Error](err); ok {
-		r.Outcome, r.Reason, r.Message, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, failed.DuplicateOf
+		r.Outcome, r.Reason, r.Message, r.Matches, r.DuplicateOf = failed.Outcome, failed.Reason, failed.Message, matchesOf(failed.Matches), failed.DuplicateOf
+		if first := failed.FirstAnswer; first != nil {
+			r.FirstAnswer = &firstAnswer{first.Outcome, first.Id, first.Reason}
+		}
 		if r.Outcome == api.OutcomeInvalid {
 			r.Outcome, r.Error = api.OutcomeRefused, r.Reason+": "+r.Message
 		}
@@ -91,8 +124,8 @@ func (r *receipt) report(env *Env, done string) error {
 		return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, shellQuote(r.Key))}
 	case r.Outcome == api.OutcomeAccepted:
 		return nil
-	case r.DuplicateOf != "":
-		return fmt.Errorf("%s\nIf you sent this before, it is done, as %s. If it is new, run it again with --allow-duplicate --key %s", r.Error, r.DuplicateOf, shellQuote(r.Key))
+	case r.Reason == api.ReasonPossibleDuplicate:
+		return fmt.Errorf("%s\nCompare those with your own record of what you sent, and when. If this is none of them, run it again with --allow-duplicate --key %s", r.Error, shellQuote(r.Key))
 	case r.Error != "":
 		return errors.New(r.Error)
 	case r.Outcome == api.OutcomeRefused:

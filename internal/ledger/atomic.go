@@ -6,43 +6,29 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// answerAtomic accepts a batch whole or not at all. The batch's key records
-// the first row's number, or the reason and the index of the row that was refused.
-func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) error {
-	verdict, err := ba.keys.recall(&b.key, b.fields, b.rows)
+// answerAtomic accepts a batch whole or not at all, and gives the batch's own answer. Its
+// key records the first row's number, or the reason and the index of the row that was refused.
+func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) (Answer, error) {
+	verdict, err := ba.recallBatch(b, answers)
 	if err != nil {
-		return err
+		return verdict, err
 	}
 	if verdict.Reason == KeyReused {
 		for i := range answers {
 			answers[i] = verdict
 		}
-		return nil
-	}
-	if b.rowKeys {
-		for i := range b.rows {
-			if answers[i], err = ba.keys.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
-				return err
-			}
-		}
-	}
-	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
-	for verdict.Outcome == Accepted && !ba.replayRows(b, verdict.Number, answers) {
-		b.key = b.key.Successor()
-		if verdict, err = ba.keys.recall(&b.key, b.fields, b.rows); err != nil {
-			return err
-		}
+		return verdict, nil
 	}
 	if verdict.Outcome == 0 || verdict.Reason == PossibleDuplicate {
 		if err := ba.keys.checkDuplicateRows(b, answers); err != nil {
-			return err
+			return verdict, err
 		}
 	}
 	if verdict.Reason == PossibleDuplicate {
 		verdict = Answer{Outcome: Invalid, Reason: InvalidBatch}
 	} else if verdict.Outcome == 0 {
 		if verdict = ba.decide(b, answers); verdict.Outcome != Invalid {
-			ba.keys.record(b.key, b.fields, b.rows, verdict)
+			ba.recordKey(b, verdict, answers)
 		}
 	}
 	for i := range answers {
@@ -57,7 +43,36 @@ func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) error {
 			answers[i] = Answer{Outcome: Refused, Reason: BatchRefused, Replayed: verdict.Replayed}
 		}
 	}
-	return nil
+	return verdict, nil
+}
+
+// recallBatch gives the answer that settled a batch's key, or the zero Answer if
+// there are rows left to decide. It fills in the rows that have been answered before.
+func (ba *batchApplier) recallBatch(b *loggedBatch, answers []Answer) (verdict Answer, err error) {
+	if err := ba.placeKey(b); err != nil {
+		return verdict, err
+	}
+	if verdict, err = ba.keys.recall(&b.key, b.fields, b.rows); err != nil || verdict.Reason == KeyReused {
+		return verdict, err
+	}
+	if b.rowKeys {
+		for i := range b.rows {
+			if answers[i], err = ba.keys.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
+				return verdict, err
+			}
+		}
+	}
+	// If a rewind has dropped some rows, they are decided again, together, under the key's successor.
+	for verdict.Outcome == Accepted && !ba.replayRows(b, verdict.Number, answers) {
+		b.key = b.key.Successor()
+		if verdict, err = ba.keys.recall(&b.key, b.fields, b.rows); err != nil {
+			return verdict, err
+		}
+	}
+	if verdict.Outcome == 0 {
+		return ba.claimKey(b)
+	}
+	return verdict, nil
 }
 
 // replayRows answers the rows that were paid from entry first on and are still

@@ -34,6 +34,8 @@ type batchScratch struct {
 	rows    []loggedRequest // of all the batches
 	batch   *loggedBatch    // the one being answered
 	answers []Answer
+	verdict Answer // the batch's own, if it is atomic
+	keys    batchKeys
 }
 
 // apply answers every request of a command.
@@ -97,7 +99,17 @@ func (ba *batchApplier) deliver(p *Proposal) error {
 			}
 			answer.Account = opening.To
 		}
+		if answer.Reason == PossibleDuplicate {
+			matches, err := ba.keys.matches(&t.batch.rows[row].Request, ba.stamps.Reading)
+			if err != nil {
+				return err
+			}
+			p.Receipt.Matches = append(p.Receipt.Matches, matches)
+		}
 		row++
+	}
+	if t.batch.atomic {
+		p.Receipt.Batch = BatchAnswer{t.verdict.Outcome, t.verdict.Reason, t.verdict.Replayed}
 	}
 	p.Receipt.FinalPosition, p.Receipt.Lineage = ba.streams.tip.Position, ba.recovery.Lineage
 	return nil
@@ -112,7 +124,8 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 		ba.keys.prefetch(b)
 	}
 	if b.atomic {
-		return ba.answerAtomic(b, t.answers)
+		t.verdict, err = ba.answerAtomic(b, t.answers)
+		return err
 	}
 	for i := range b.rows {
 		if i%warmRows == 0 && len(b.rows) > 1 {

@@ -58,6 +58,7 @@ func Prepare(b *Batch, home entry.Outpost, outposts int) (*Proposal, error) {
 	}
 	p := &Proposal{Receipt: Receipt{Answers: answers}}
 	if b.Atomic && valid < len(answers) {
+		p.Receipt.Batch = BatchAnswer{Outcome: Invalid, Reason: InvalidBatch}
 		for i := range answers {
 			if answers[i].Outcome == 0 {
 				answers[i] = Answer{Outcome: Invalid, Reason: InvalidBatch}

@@ -41,7 +41,7 @@ func (s *keyStore) answered(answers []Answer) {
 		if a.Replayed {
 			replayed = 1
 		}
-		s.transcript = appendWords(s.transcript, uint64(a.Account)<<32|replayed<<16|uint64(a.Reason)<<8|uint64(a.Outcome), uint64(a.Number))
+		s.transcript = appendWords(s.transcript, uint64(a.Account)<<32|uint64(a.FirstRefusal)<<24|replayed<<16|uint64(a.Reason)<<8|uint64(a.Outcome), uint64(a.Number))
 	}
 }
 

@@ -16,9 +16,10 @@ import (
 // retry of one would look new. Each therefore gets a guard (R14): a record in
 // the key store, under a hash of its fields that no client can use as a key.
 //
-// Records never change, and a guard must name the newest entry with its
-// fields. So guards are built from the newest entry backwards, once the
-// recovery is over, and all again under a new generation if the entries change.
+// Entries with the same fields are ranked from the newest, and records never
+// change. So guards are built from the newest entry backwards, once the recovery
+// is over, and all again under a new generation if the entries change. Before
+// Format3 only the rank 0 has a guard.
 
 // DuplicateWindow is how long after its acceptance an entry without its key is guarded.
 const DuplicateWindow = 60 * 24 * time.Hour
@@ -61,8 +62,13 @@ func (k *keyless) rewind(count entry.Number) {
 
 func (k *keyless) replace(ranges []entry.Range) {
 	*k = keyless{Ranges: ranges, Generation: k.Generation + 1}
-	if len(ranges) > 0 {
-		k.Next = ranges[len(ranges)-1].Last
+	k.restart()
+}
+
+// restart has the guards built from the newest entry again. Those that exist are kept.
+func (k *keyless) restart() {
+	if len(k.Ranges) > 0 {
+		k.Next = k.Ranges[len(k.Ranges)-1].Last
 	}
 }
 
@@ -88,38 +94,45 @@ func (r *Request) guardedFields() uint64 {
 	return xxh3.Hash(fields.appendFields(buf[:0]))
 }
 
-// guardKey is where the guard for a request's fields is kept.
-func (k *keyless) guardKey(r *Request) keys.Key { return k.guardKeyOf(r.scope(), r.guardedFields()) }
-
-// guardKeyOf is guardKey by a fingerprint. The key's first byte is not printable.
-func (k *keyless) guardKeyOf(scope entry.Account, fields uint64) keys.Key {
-	var text [16]byte
-	binary.BigEndian.PutUint64(text[:], k.Generation)
-	binary.BigEndian.PutUint64(text[8:], fields)
-	return keys.Make(scope, string(text[:]))
+// guardSeries is the guards of the entries that have the same fields. The newest entry has the rank 0.
+type guardSeries struct {
+	scope              entry.Account
+	generation, fields uint64
 }
 
-// appendGuardKeys appends the keys of the requests that could have made an entry.
-func (k *keyless) appendGuardKeys(dst []keys.Key, e *entry.Entry) []keys.Key {
+func (k *keyless) seriesOf(r *Request) guardSeries {
+	return guardSeries{r.scope(), k.Generation, r.guardedFields()}
+}
+
+// key is where the guard of a rank is kept. Its first byte is not printable.
+func (s guardSeries) key(rank int) keys.Key {
+	var space [16 + binary.MaxVarintLen64]byte
+	text := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(space[:0], s.generation), s.fields)
+	if rank > 0 {
+		text = binary.AppendUvarint(text, uint64(rank))
+	}
+	return keys.Make(s.scope, string(text))
+}
+
+// appendSeries appends the series of the requests that could have made an entry.
+func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format Format) []guardSeries {
 	r := Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
-	switch e.Kind {
-	case entry.Freeze, entry.Unfreeze: // they move no money, and a freeze must never be held up as a possible duplicate
+	switch {
+	case e.Kind == entry.Freeze: // a repeat does no harm that can't be undone, and an urgent one must never be held up
 		return dst
-	case entry.Open:
+	case e.Kind == entry.Unfreeze && format < Format3:
+		return dst
+	case e.Kind == entry.Open:
 		unnumbered := r
 		unnumbered.To = r.scope()
-		dst = append(dst, k.guardKey(&unnumbered))
+		dst = append(dst, k.seriesOf(&unnumbered))
 	}
-	return append(dst, k.guardKey(&r))
+	return append(dst, k.seriesOf(&r))
 }
 
-// duplicateOf gives the number of the guarded entry that has r's fields, or 0.
-func (k *keyless) duplicateOf(r *Request, now entry.Time, get func(keys.Key) (keys.Record, bool, error)) (entry.Number, error) {
-	guard, found, err := get(k.guardKey(r))
-	if err != nil || !found || now.Sub(entry.Time(guard.Fields)) >= DuplicateWindow {
-		return 0, err
-	}
-	return entry.Number(guard.Number), nil
+// stillGuards reports whether a guard's entry is young enough. A guard holds the time of acceptance where a key holds a fingerprint.
+func stillGuards(guard keys.Record, now entry.Time) bool {
+	return now.Sub(entry.Time(guard.Fields)) < DuplicateWindow
 }
 
 // checkDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.
@@ -127,11 +140,11 @@ func (ix *keyIndex) checkDuplicate(r *Request) (Answer, error) {
 	if r.AllowDuplicate {
 		return Answer{}, nil
 	}
-	number, err := ix.Keyless.duplicateOf(r, ix.stamps.Reading, ix.Get)
-	if number == 0 {
+	guard, found, err := ix.Get(ix.Keyless.seriesOf(r).key(0))
+	if err != nil || !found || !stillGuards(guard, ix.stamps.Reading) {
 		return Answer{}, err
 	}
-	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: number}, nil
+	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: entry.Number(guard.Number)}, nil
 }
 
 // checkDuplicateRows checks the unanswered rows of a new atomic batch.

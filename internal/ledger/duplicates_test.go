@@ -196,7 +196,7 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 	p, err := ledger.Prepare(&ledger.Batch{Requests: rows[:1]}, mars, 3)
 	must(t, err)
 	p.Done = func() {}
-	_, err = o.DuplicateOf(&rows[0])
+	_, err = o.Matches(&rows[0])
 	want(t, "a look-up", errors.Is(err, ledger.ErrGuarding), true)
 	o.commit((&ledger.Step{Limit: 700}).Command(o.format, o.clock), nil)
 	undone, _ := o.Behind()
@@ -210,9 +210,9 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 			want(t, "a retry", answer, duplicateOf(entry.Number(accountsEach+1+i+j)))
 		}
 	}
-	id, err := o.DuplicateOf(&rows[count-1])
+	found, err := o.Matches(&rows[count-1])
 	must(t, err)
-	want(t, "a look-up", id, entry.ID{Stream: mars, Number: accountsEach + count})
+	want(t, "a look-up", found.Newest[0].ID, entry.ID{Stream: mars, Number: accountsEach + count})
 }
 
 // A leader that was cut off refuses a request in a command that is never committed, while the
@@ -243,6 +243,8 @@ func TestARefusalOnASalvagedDiskGivesWayToAPayment(t *testing.T) {
 			want(t, "a retry", o.submit(batch)[0], duplicateOf(paid.Number))
 			_, err = o.PaymentByKey(payer, "paid")
 			want(t, "no answer is found", errors.Is(err, ledger.ErrNotFound), true)
+			batch.Requests[0].Amount = 1
+			want(t, "or told to a request with other fields", o.submit(batch)[0], reusedAfter(0))
 
 			want(t, "a retry of what nobody paid", o.request(neverPaid), ledger.Answer{Outcome: ledger.Refused, Reason: ledger.InsufficientFunds, Replayed: true})
 			found, err := o.PaymentByKey(payer, "never")

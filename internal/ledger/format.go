@@ -52,6 +52,9 @@ func (l *Ledger) raiseFormat(to Format) error {
 		l.keys.adoptKeyless()
 		l.recoverer.restartV1Restore()
 	}
+	if l.format.get() < Format3 && to >= Format3 {
+		l.keys.completeGuards()
+	}
 	l.format.set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil

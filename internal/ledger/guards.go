@@ -24,6 +24,13 @@ func (ix *keyIndex) adoptKeyless() {
 	}
 }
 
+// completeGuards adds the guards that Format2 lacked. It keeps their generation, since a new one would put refusals in doubt.
+func (ix *keyIndex) completeGuards() {
+	if ix.guarding() {
+		ix.Keyless.restart()
+	}
+}
+
 // guardsDue reports whether buildGuards has work to do.
 func (ix *keyIndex) guardsDue() bool { return ix.Keyless.Next != 0 && !ix.recovery.recovering() }
 
@@ -54,32 +61,49 @@ func (ix *keyIndex) buildGuards() error {
 			k.Next = 0
 		}
 	}
+	if k.Next == 0 {
+		ix.nextRanks = nil
+	}
 	return nil
 }
 
-// guard records the guards of consecutive entries, newest first. A guard holds
-// the time of acceptance where a key holds a fingerprint.
+// guard records the guards of consecutive entries, newest first, but for those that exist.
 func (ix *keyIndex) guard(first entry.Number, entries []entry.Entry) error {
-	k := &ix.Keyless
+	if ix.nextRanks == nil || len(ix.nextRanks) > maxNextRanks {
+		ix.nextRanks = map[guardSeries]int{}
+	}
+	k, format := &ix.Keyless, ix.format.get()
+	var series []guardSeries
 	var records []keys.Record
 	ix.scratch = ix.scratch[:0]
 	for i := len(entries) - 1; i >= 0; i-- {
 		e := &entries[i]
 		k.Newest = max(k.Newest, e.AcceptedAt)
-		for ix.scratch = k.appendGuardKeys(ix.scratch, e); len(records) < len(ix.scratch); {
+		for series = k.appendSeries(series, e, format); len(records) < len(series); {
+			ix.scratch = append(ix.scratch, series[len(records)].key(0))
 			records = append(records, keys.Record{Fields: uint64(e.AcceptedAt), Number: uint64(first) + uint64(i)})
 		}
 	}
 	ix.Prefetch(ix.scratch)
 	for i, key := range ix.scratch {
-		if _, found, err := ix.Get(key); err != nil {
+		newest, taken, err := ix.Get(key)
+		if err == nil && taken && format >= Format3 && newest.Number > records[i].Number {
+			var rank int
+			rank, taken, err = series[i].search(max(ix.nextRanks[series[i]], 1), ix.Lookup, func(guard keys.Record) bool { return guard.Number > records[i].Number })
+			key, ix.nextRanks[series[i]] = series[i].key(rank), rank+1
+		}
+		if err != nil {
 			return err
-		} else if !found {
+		}
+		if !taken {
 			ix.Put(key, records[i])
 		}
 	}
 	return nil
 }
+
+// maxNextRanks trades about 20 MB, while guards are built, against searches of the key store. See journal/lost-keys.md.
+const maxNextRanks = 400_000
 
 // guardsPerCommand is how many entries one command guards, which takes about as
 // long as a step takes to ingest its pieces. It decides answers, so it is part of the format.

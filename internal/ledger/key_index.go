@@ -19,6 +19,9 @@ type keyIndex struct {
 	work     *int
 	// scratch is space for the keys that are fetched together.
 	scratch []keys.Key
+	// nextRanks has the ranks that the build of guards has reached, from Format3 on. It only
+	// shortens searches, so it is not replicated, and may be forgotten at any time.
+	nextRanks map[guardSeries]int
 }
 
 // keyState is what restores have done to the match between keys and entries.
@@ -38,7 +41,7 @@ func (ix *keyIndex) prefetch(b *loggedBatch) {
 	ix.scratch = ix.scratch[:0]
 	for i := range b.rows {
 		if ix.scratch = append(ix.scratch, b.rows[i].key); guarding {
-			ix.scratch = append(ix.scratch, ix.Keyless.guardKey(&b.rows[i].Request))
+			ix.scratch = append(ix.scratch, ix.Keyless.seriesOf(&b.rows[i].Request).key(0))
 		}
 	}
 	ix.Prefetch(ix.scratch)
@@ -58,11 +61,28 @@ func (ix *keyIndex) recall(key *keys.Key, fields uint64, rows []loggedRequest) (
 	case err != nil || !found:
 		return Answer{}, err
 	case record.Fields != fields:
-		return Answer{Outcome: Invalid, Reason: KeyReused}, nil
+		return ix.reused(rows[0].scope(), record)
 	case record.Code != 0:
 		return ix.replayRefusal(record, rows)
 	}
 	return Answer{Outcome: Accepted, Replayed: true, Number: entry.Number(record.Number)}, nil
+}
+
+// reused answers a request whose key has the record of other fields.
+func (ix *keyIndex) reused(scope entry.Account, record keys.Record) (Answer, error) {
+	answer := Answer{Outcome: Invalid, Reason: KeyReused}
+	if ix.format.get() < Format3 {
+		return answer, nil
+	}
+	if record.Code == 0 {
+		answer.Number = entry.Number(record.Number)
+		return answer, nil
+	}
+	stands, err := ix.refusalStands(scope, record)
+	if stands {
+		answer.FirstRefusal = Reason(record.Code)
+	}
+	return answer, err
 }
 
 func (ix *keyIndex) record(key keys.Key, fields uint64, rows []loggedRequest, a Answer) {

@@ -22,9 +22,15 @@ type loggedBatch struct {
 	atomic, rowKeys bool
 	judged          bool // some row has a verdict
 	rows            []loggedRequest
-	// key and fields are an atomic batch's own.
-	key    keys.Key
-	fields uint64
+	// key and fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
+	key     keys.Key
+	keyText []byte
+	fields  uint64
+}
+
+// keyOf is an atomic batch's key in some scope.
+func (b *loggedBatch) keyOf(scope entry.Account) keys.Key {
+	return readKey(&wire.Reader{Rest: b.keyText}, scope)
 }
 
 // read takes the space for the rows from the end of all.
@@ -55,6 +61,7 @@ func (b *loggedBatch) read(r *wire.Reader, all *[]loggedRequest, format Format, 
 		}
 		// The seed keeps a batch of one from passing for the same single payment.
 		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
+		b.keyText = r.Rest
 		b.key = readKey(r, scope)
 	}
 	if format >= Format2 {

@@ -70,21 +70,18 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 	return Found{Refusal: Reason(record.Code), Fingerprint: record.Fields, FinalPosition: at.tip.Position}, entry.Number(record.Number), at, err
 }
 
-// DuplicateOf gives the entry for which r would get PossibleDuplicate if its key were new, or ErrNotFound.
-func (qs *Queries) DuplicateOf(r *Request) (entry.ID, error) {
+// Matches gives the entries for which r would get PossibleDuplicate if its key were new.
+func (qs *Queries) Matches(r *Request) (Matches, error) {
 	now := qs.Summary().Reading
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
-	k := &qs.keys.Keyless
-	if k.Next != 0 {
-		return entry.ID{}, ErrGuarding
+	switch k := &qs.keys.Keyless; {
+	case k.Next != 0:
+		return Matches{}, ErrGuarding
+	case !k.guarding(now):
+		return Matches{}, nil
 	}
-	if k.guarding(now) {
-		if number, err := k.duplicateOf(r, now, qs.keys.Lookup); number != 0 || err != nil {
-			return qs.recovery.Lineage.Name(qs.home, number), err
-		}
-	}
-	return entry.ID{}, ErrNotFound
+	return qs.keys.matches(r, now)
 }
 
 // KeysLostUntil gives when the last entry that lacks its key was accepted, or 0 if every entry has its key.

@@ -55,7 +55,7 @@ func (ix *keyIndex) replayRefusal(record keys.Record, rows []loggedRequest) (Ans
 }
 
 // refusalStands reports whether a refusal is known not to have been paid, for a
-// look-up, which has no request to compare. It needs the read lock.
+// caller that has no request to compare. It needs the read lock.
 func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool, error) {
 	k, r := &ix.Keyless, unpackRefusal(record.Number)
 	if !k.changedSince(r) {
@@ -64,6 +64,6 @@ func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool
 	if !r.plain || k.Next != 0 {
 		return false, nil
 	}
-	_, guarded, err := ix.Lookup(k.guardKeyOf(scope, record.Fields))
+	_, guarded, err := ix.Lookup(guardSeries{scope, k.Generation, record.Fields}.key(0))
 	return !guarded, err
 }

@@ -34,9 +34,9 @@ type Request struct {
 // Batch is one client call.
 //
 // An atomic batch holds payments only, has one Key, and is accepted whole or
-// not at all. Its key is scoped to the payer if there is only one, and else to
-// the outpost. Its rows may all have keys of their own too: rows that were
-// paid before are then replayed, and the rest are paid or refused together.
+// not at all. That key is a key of each payer. Its rows may all have keys of
+// their own too: rows that were paid before are then replayed, and the rest are
+// paid or refused together. A refusal is recorded under the batch's key alone.
 type Batch struct {
 	Token    TokenID
 	Atomic   bool
@@ -82,7 +82,7 @@ const (
 	InvalidMemo
 	InvalidAccount
 	InvalidBatch      // another row of an atomic batch was invalid
-	PossibleDuplicate // the answer's Number is an entry that has the same fields and has lost its key
+	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key
 )
 
 var reasonNames = map[Reason]string{
@@ -113,13 +113,28 @@ type Answer struct {
 	Outcome  Outcome
 	Reason   Reason
 	Replayed bool
-	Account  entry.Account // the account that an accepted Open opened
-	Number   entry.Number  // an accepted entry's number in the outpost's stream
+	// With KeyReused, the key's first request was refused with FirstRefusal, or accepted as Number.
+	// Neither is set before Format3, or for a refusal that may have been paid and then lost its key.
+	FirstRefusal Reason
+	Account      entry.Account // the account that an accepted Open opened
+	Number       entry.Number  // an accepted entry's number in the outpost's stream
+}
+
+// BatchAnswer is the result of an atomic batch as a whole. It is that of the batch's
+// key, so unlike the answers of rows with keys it stays when such a row is paid alone.
+type BatchAnswer struct {
+	Outcome  Outcome
+	Reason   Reason
+	Replayed bool
 }
 
 // Receipt answers a batch, row by row.
 type Receipt struct {
-	Answers       []Answer
+	Answers []Answer
+	// Batch is set if the batch is atomic.
+	Batch BatchAnswer
+	// Matches has an element for each answer of PossibleDuplicate, in order.
+	Matches       []Matches
 	FinalPosition entry.Position
 	// Lineage turns the answers' numbers into ids.
 	Lineage closing.Lineage

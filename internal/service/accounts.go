@@ -36,7 +36,7 @@ func (s *service) Freeze(ctx context.Context, in *api.FreezeRequest) (*api.Answe
 }
 
 func (s *service) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
-	return s.actOn(ctx, apiconnect.LedgerUnfreezeProcedure, in, ledger.Request{Kind: entry.Unfreeze, Key: in.Key, Memo: in.Memo})
+	return s.actOn(ctx, apiconnect.LedgerUnfreezeProcedure, in, ledger.Request{Kind: entry.Unfreeze, Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate})
 }
 
 type accountRequest interface {

@@ -133,6 +133,24 @@ func TestWrites(t *testing.T) {
 		wantVerdicts(t, "refused:batch_refused refused:insufficient_funds", out.Answers...)
 		equal(t, "the balance", available(t, c, "earth-1:7"), rig.Balance)
 	})
+	t.Run("an atomic batch's key pays once, and keeps its outcome", func(t *testing.T) {
+		send := func(key string, rows ...*api.Payment) *api.PayBatchResponse {
+			return rig.Must(c.PayBatch(ctx, &api.PayBatchRequest{Atomic: true, Key: key, Payments: rows}))(t)
+		}
+		wages, fee := pay("", "earth-1:7", "earth-1:8", 1), pay("", "earth-1:8", "earth-1:2", 1)
+		paid := send("wages", wages, fee)
+		edited := send("wages", fee)
+		equal(t, "the outcomes", paid.Outcome+" "+edited.Outcome+":"+edited.Reason, "accepted invalid:key_reused")
+		equal(t, "the first answer", edited.Answers[0].FirstAnswer.GetId(), paid.Answers[1].Id)
+		found := rig.Must(c.GetPayment(ctx, &api.GetPaymentRequest{Payer: "earth-1:8", Key: "wages"}))(t)
+		equal(t, "the second payer's look-up", found.Entry.GetId(), paid.Answers[1].Id)
+
+		small, large := pay("small", "earth-1:7", "earth-1:8", 1), pay("large", "earth-1:7", "earth-1:8", rig.Balance)
+		send("bonus", small, large)
+		rig.Must(c.Pay(ctx, small))(t)
+		again := send("bonus", small, large)
+		equal(t, "the replay", fmt.Sprint(again.Outcome, ":", again.Reason, " ", again.Replayed), "refused:insufficient_funds true")
+	})
 	t.Run("the largest batch", func(t *testing.T) {
 		batch, text := &api.PayBatchRequest{}, strings.Repeat("𝄞", entry.MaxMemoRunes)
 		for i := range api.MaxBatch {

@@ -48,15 +48,15 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	return s.describe(found), nil
 }
 
-// keyNotFound is the error for a key with no answer, which after a restore doesn't prove that it was never paid.
+// keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
 func (s *service) keyNotFound(ctx context.Context) error {
 	lostUntil, err := read(ctx, s, (*ledger.Ledger).KeysLostUntil)
 	if err != nil {
 		return err
 	}
-	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key", s.net.Name(s.home))
+	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key so far. A request that was sent with it may still be paid, and only sending it again with the same key settles it", s.net.Name(s.home))
 	if problem.KeyMayBeLost = lostUntil != 0; problem.KeyMayBeLost {
-		problem.Message += fmt.Sprintf(", but it lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", lostUntil.UTC().Format(time.RFC3339Nano))
+		problem.Message += fmt.Sprintf(". %s also lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", s.net.Name(s.home), lostUntil.UTC().Format(time.RFC3339Nano))
 	}
 	return problem
 }
@@ -125,9 +125,14 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			result := &api.LookUpKeysResponse_Result{}
 			switch found, err := reader.Find(requests[i].From, k.Key); {
 			case errors.Is(err, ledger.ErrNotFound):
-				if result.DuplicateOf, err = s.duplicateOf(l, &requests[i]); err != nil {
+				if k.To == "" {
+					break
+				}
+				matches, err := l.Matches(&requests[i])
+				if err != nil {
 					return nil, err
 				}
+				result.DuplicateOf, _ = s.matches(matches)
 			case err != nil:
 				return nil, err
 			case found.Refusal != 0:
@@ -152,23 +157,6 @@ func (s *service) lookUpRequest(ctx context.Context, k *api.LookUpKeysRequest_Ke
 		return r, problem
 	}
 	return r, nil
-}
-
-// duplicateOf gives the id that a payment with a new key would be taken for, or "".
-func (s *service) duplicateOf(l *ledger.Ledger, r *ledger.Request) (string, error) {
-	if r.To.None() {
-		return "", nil
-	}
-	switch id, err := l.DuplicateOf(r); {
-	case errors.Is(err, ledger.ErrNotFound):
-		return "", nil
-	case errors.Is(err, ledger.ErrGuarding):
-		return "", rpc.Problemf(api.ReasonHalted, "%v", err)
-	case err != nil:
-		return "", err
-	default:
-		return s.net.FormatID(id), nil
-	}
 }
 
 func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -60,7 +59,10 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		for i, problem := range flaws {
 			answers[i].Reason, answers[i].Message = problem.Reason, problem.Message
 		}
-		return &api.PayBatchResponse{Answers: answers, FinalPosition: uint64(receipt.FinalPosition)}, nil
+		return &api.PayBatchResponse{
+			Answers: answers, FinalPosition: uint64(receipt.FinalPosition),
+			Outcome: outcomes[receipt.Batch.Outcome], Reason: receipt.Batch.Reason.String(), Replayed: receipt.Batch.Replayed,
+		}, nil
 	})
 	who.waiveRecorded(response.GetAnswers()...)
 	return response, err
@@ -101,50 +103,8 @@ func (s *service) submitOne(ctx context.Context, procedure string, in proto.Mess
 			s.audit(who, procedure, in, "outcome", answer.Outcome, "reason", answer.Reason, "id", answer.Id, "replayed", answer.Replayed)
 		}
 		if answer.Outcome == api.OutcomeInvalid {
-			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message, DuplicateOf: answer.DuplicateOf}
+			return nil, &rpc.Problem{Reason: answer.Reason, Message: answer.Message, DuplicateOf: answer.DuplicateOf, Matches: answer.Matches, FirstAnswer: answer.FirstAnswer}
 		}
 		return answer, nil
 	})
-}
-
-var outcomes = [...]string{ledger.Accepted: api.OutcomeAccepted, ledger.Refused: api.OutcomeRefused, ledger.Invalid: api.OutcomeInvalid}
-
-// answers converts a receipt, in three allocations however many rows it has.
-func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
-	idDigits := 12
-	if len(receipt.Lineage) > 0 {
-		idDigits += 17 // for the incarnation
-	}
-	n := len(receipt.Answers)
-	slab, answers := make([]api.Answer, n), make([]*api.Answer, n)
-	var ids strings.Builder
-	ids.Grow(n * (len(s.net.Name(s.home)) + idDigits))
-	var id [72]byte
-	var counts [len(outcomes)]int
-	for i, a := range receipt.Answers {
-		out := &slab[i]
-		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
-		switch {
-		case a.Outcome == ledger.Accepted:
-			start := ids.Len()
-			ids.Write(s.net.AppendID(id[:0], receipt.Lineage.Name(s.home, a.Number)))
-			out.Id = ids.String()[start:]
-			if !a.Account.None() {
-				out.Account = s.net.FormatAccount(a.Account)
-			}
-		case a.Reason == ledger.PossibleDuplicate:
-			out.Reason, out.DuplicateOf = a.Reason.String(), s.net.FormatID(receipt.Lineage.Name(s.home, a.Number))
-			out.Message = out.DuplicateOf + " " + advice[a.Reason]
-		default:
-			out.Reason, out.Message = a.Reason.String(), advice[a.Reason]
-		}
-		answers[i] = out
-		counts[a.Outcome]++
-	}
-	for outcome, count := range counts {
-		if count > 0 {
-			s.metrics.answers[outcome].Add(float64(count))
-		}
-	}
-	return answers
 }

@@ -65,7 +65,7 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 		case err != nil: // it is not wrapped, since the call has had an effect whatever it says
 			return ledger.Receipt{}, partlySettled{err.Error()}
 		}
-		receipt.Answers = append(whole.Answers, receipt.Answers...)
+		receipt.Answers, receipt.Matches = append(whole.Answers, receipt.Answers...), append(whole.Matches, receipt.Matches...)
 		whole = receipt
 	}
 	return whole, nil

@@ -110,7 +110,7 @@ func findRepeats(ctx context.Context, open func(context.Context) (io.ReadCloser,
 	return nil
 }
 
-// eachRequest visits the entries of one stream that move money, with the part of their
+// eachRequest visits the entries of one stream, but for freezes, with the part of their
 // packed form that the caller chose. Entry.AppendCanonical has the layout.
 func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Number, fields []byte)) error {
 	const amountAt, toAt, outpostAt, kindAt, memoBytesAt = 16, 28, 32, 33, 34
@@ -130,7 +130,7 @@ func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Num
 		}
 		n++
 		switch entry.Kind(record[kindAt]) {
-		case entry.Freeze, entry.Unfreeze:
+		case entry.Freeze:
 			continue
 		case entry.Open: // a repeat takes the next free number
 			clear(record[toAt:outpostAt])

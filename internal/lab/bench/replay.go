@@ -247,6 +247,12 @@ func (p *replay) pay(row trace.Payment, reads chan<- entry.Account) error {
 		if attempt.Reason = reason; reason != api.ReasonKeyReused {
 			return nil
 		}
+		if failed, ok := errors.AsType[*client.Error](err); ok && failed.FirstAnswer != nil {
+			first := failed.FirstAnswer
+			if attempt.First, err = p.readAnswer(home, &api.Answer{Outcome: first.Outcome, Id: first.Id, Reason: first.Reason}); err != nil {
+				return err
+			}
+		}
 		return p.attempts.Add(&attempt)
 	}
 	if attempt.Answer, err = p.readAnswer(home, message); err != nil {

@@ -18,6 +18,8 @@ type Attempt struct {
 	Key string
 	Fields
 	Answer
+	// First is what an answer of key_reused said of the key's first answer: its Number or its Reason.
+	First Answer
 	// Called and Returned are readings of one monotonic clock.
 	Called, Returned int64
 	// Floor is the Checker's Floor when it was called.
@@ -78,6 +80,7 @@ func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Memo), t.Reason)
 	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
 	b = wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor)
+	b = wire.Bytes(wire.Uint(b, t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
 }
 
@@ -85,6 +88,7 @@ func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
+	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())
 	t.Called, t.Returned, t.Replayed = r.Int(), r.Int(), r.Bool()
 	return t
 }
@@ -140,8 +144,12 @@ func (c *Checker) settle(attempts []Attempt) {
 		}
 	}
 	for _, t := range attempts {
-		if t.Reason == reasonKeyReused && (merged == nil || t.Fields == merged.Fields) {
+		switch {
+		case t.Reason != reasonKeyReused:
+		case merged == nil || t.Fields == merged.Fields:
 			c.Fail(RuleRetry, "key %s was said to be reused, but no other request was recorded under it", t.Key)
+		case t.First != Answer{} && (t.First.Number != merged.Number || t.First.Reason != merged.Reason):
+			c.Fail(RuleRetry, "key %s was %v, but its first answer was said to be %v", t.Key, merged.Answer, t.First)
 		}
 	}
 	if merged == nil {

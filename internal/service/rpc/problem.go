@@ -57,8 +57,11 @@ type Problem struct {
 	Message string
 	// RetryAfter comes with api.ReasonRateLimited.
 	RetryAfter time.Duration
-	// DuplicateOf comes with api.ReasonPossibleDuplicate.
+	// Matches and DuplicateOf come with api.ReasonPossibleDuplicate.
+	Matches     *api.Matches
 	DuplicateOf string
+	// FirstAnswer can come with api.ReasonKeyReused.
+	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound.
 	KeyMayBeLost bool
 }
@@ -93,7 +96,7 @@ func (p *Problem) Outcome() string {
 // Wire is the error for a handler to return.
 func (p *Problem) Wire() *connect.Error {
 	err := connect.NewError(p.Code(), strings.ToValidUTF8(p.Error(), "?"))
-	problem := &api.Problem{Reason: p.Reason, DuplicateOf: p.DuplicateOf, KeyMayBeLost: p.KeyMayBeLost}
+	problem := &api.Problem{Reason: p.Reason, Matches: p.Matches, DuplicateOf: p.DuplicateOf, FirstAnswer: p.FirstAnswer, KeyMayBeLost: p.KeyMayBeLost}
 	if p.RetryAfter > 0 {
 		problem.RetryAfter = durationpb.New(p.RetryAfter)
 	}
@@ -107,6 +110,6 @@ func (p *Problem) Wire() *connect.Error {
 func problemFromWire(detail *api.Problem, message string) *Problem {
 	return &Problem{
 		Reason: detail.Reason, Message: strings.TrimPrefix(message, detail.Reason+": "),
-		RetryAfter: detail.RetryAfter.AsDuration(), DuplicateOf: detail.DuplicateOf, KeyMayBeLost: detail.KeyMayBeLost,
+		RetryAfter: detail.RetryAfter.AsDuration(), Matches: detail.Matches, DuplicateOf: detail.DuplicateOf, FirstAnswer: detail.FirstAnswer, KeyMayBeLost: detail.KeyMayBeLost,
 	}
 }

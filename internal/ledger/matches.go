@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"sort"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/keys"
+)
+
+// MaxListedMatches is how many of a request's matches are listed. All are counted.
+const MaxListedMatches = 10
+
+// Matches is the guarded entries that have a request's fields. Nothing tells which of
+// them the request made, if any.
+type Matches struct {
+	// Count is 0 before Format3, which guards only the newest and so can't count.
+	Count int
+	// Newest lists them, newest first. It is empty if there are none.
+	Newest []Match
+}
+
+// Match is one guarded entry.
+type Match struct {
+	ID         entry.ID
+	AcceptedAt entry.Time
+}
+
+// matches gives the entries for which r is a possible duplicate. It needs the read lock.
+func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
+	series := ix.Keyless.seriesOf(r)
+	for rank := range MaxListedMatches {
+		guard, found, err := ix.Lookup(series.key(rank))
+		if err != nil {
+			return m, err
+		}
+		if !found || !stillGuards(guard, now) {
+			break
+		}
+		m.Newest = append(m.Newest, Match{ix.recovery.Lineage.Name(ix.home, entry.Number(guard.Number)), entry.Time(guard.Fields)})
+	}
+	if ix.format.get() < Format3 {
+		return m, nil
+	}
+	if m.Count = len(m.Newest); m.Count == MaxListedMatches {
+		m.Count, _, err = series.search(m.Count, ix.Lookup, func(guard keys.Record) bool { return stillGuards(guard, now) })
+	}
+	return m, err
+}
+
+// search gives the first rank, from one on, that has no guard or whose guard doesn't pass, and
+// whether it has one. Those that pass must come first. It takes a logarithmic number of look-ups.
+func (s guardSeries) search(from int, get func(keys.Key) (keys.Record, bool, error), passes func(keys.Record) bool) (rank int, taken bool, err error) {
+	// The last rank that stops the search is the lowest that does, so taken ends up describing it.
+	stops := func(rank int) bool {
+		guard, found, getErr := get(s.key(rank))
+		if getErr != nil {
+			err = getErr
+		} else if found && passes(guard) {
+			return false
+		}
+		taken = found
+		return true
+	}
+	high := from
+	for stride := 1; !stops(high); stride *= 2 {
+		from, high = high+1, high+stride
+	}
+	rank = from + sort.Search(high-from, func(i int) bool { return stops(from + i) })
+	return rank, taken, err
+}
