@@ -1,0 +1,52 @@
+package folder
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// A release that reads no mark still ignores a peer of another lineage, whatever members that claims.
+func TestEveryNewOutpostHasALineageOfItsOwn(t *testing.T) {
+	lineage := func(r *Replica) uint64 {
+		in := wire.Reader{Rest: must(disk.ReadFile(vfs.Default, filepath.Join(r.DataDir, "identity"), 1))}
+		return in.Uint()
+	}
+	a, b := create(t), create(t)
+	mars := lineage(a.load(network.Mars, 0))
+	if mars != lineage(a.load(network.Mars, 1)) || mars == lineage(a.load(network.Earth1, 0)) || mars == lineage(b.load(network.Mars, 0)) {
+		t.Error("a lineage must be shared by one outpost's replicas, and by no others")
+	}
+}
+
+func TestClaimData(t *testing.T) {
+	a := create(t)
+	for name, c := range map[string]struct {
+		change func(mark string) error
+		want   error
+	}{
+		"an empty folder": {func(mark string) error { return os.RemoveAll(filepath.Dir(mark)) }, nil},
+		"no mark":         {os.Remove, nil},
+		"a damaged mark":  {func(mark string) error { return os.Truncate(mark, 9) }, nil},
+		"a later version": {func(mark string) error { return disk.WriteFile(vfs.Default, mark, 99, []byte("?")) }, disk.ErrVersion},
+		"another's mark":  {func(mark string) error { return ownerOf(a.Network, network.Earth1).mark(filepath.Dir(mark)) }, ledger.ErrForeign},
+	} {
+		r := create(t).load(network.Mars, 0)
+		if err := c.change(filepath.Join(r.DataDir, ownerFile)); err != nil {
+			t.Fatal(err)
+		}
+		err := r.ClaimData()
+		marked, after := r.checkMark(r.DataDir)
+		if !errors.Is(err, c.want) || !errors.Is(after, c.want) || err == nil && !marked {
+			t.Errorf("%s: got %v, and then %v with marked %v", name, err, after, marked)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+# Whose data it is, and how whole and new a backup is
+
+## The problem
+
+All of these were reproduced on 3bbeb9b.
+
+| Done | Result |
+|---|---|
+| One follower started on a rehearsal network's `data/` | It won an election, and 941 foreign payments became final. With a newer membership in that folder, a healthy replica took itself for removed and wiped its disk |
+| One byte cut off a backup's last log file | The restore succeeded without the last record, which in a backup holds up to 4 MiB of commands |
+| A backup from a replica that had paused its log | Dated now, and without every payment since the pause |
+| A live backup while the replica recycled a segment | Later commands under earlier indexes, in 6 of 94 exports |
+
+## The owner
+
+`identity` can't grow, since 3bbeb9b takes extra bytes there for damage and would wipe the disk on a step back. So the
+mark is a file of its own. It is checked before the Raft group starts, because the first hello is enough to do harm.
+It has a checksum, so that a flipped bit reads as no mark and not as another owner.
+
+A mark doesn't bind a process of 3bbeb9b. New outposts therefore also get a lineage of their own in place of 0. That
+release already ignores a peer of another lineage, so this cost no new message.
+
+Unmarked data is compared with the genesis. A snapshot settles it: each stream's chained hash after its openings covers
+the genesis time and every opening balance. But the first snapshot comes after about eight idle hours, and until then the
+folder has no genesis at all, only a log that replays on any. We use only what an outpost's own log can't contain:
+
+| In the log | Shows |
+|---|---|
+| The first piece after a stream's openings doesn't chain on from them | Another network |
+| The first watermark is from before the genesis | Another network, founded earlier |
+| A watermark of the outpost's own stream | Another outpost. Only restores of format 1 took those in |
+
+We first let any restore excuse an own watermark, and a test found that an outpost restored from its peers then fitted
+every outpost. We also first stopped at one piece that chained, which missed other balances in another stream.
+The first clock reading was rejected as evidence: an honest one can lie an hour before the genesis, or years after it.
+
+What is left: an unmarked folder with no snapshot, from the same outpost of a network founded later or within moments, that has
+had no entry from any link. It passes, and is marked. Networks founded since still shut it out by its lineage.
+
+## A whole backup
+
+The log's reader drops a bad last record as a torn write, which is right for a replica and wrong for a backup. We
+considered a list of hashes of all files. It would add nothing: the snapshot has the size and checksum of every state file,
+and records are checksummed and numbered, so the only thing unknown is where the log ends. `backup.toml` has always
+had that as `index`. Requiring the log to end exactly there proves older backups as whole as new ones. The new `checksum` covers
+`backup.toml` itself, and also says that the source's owner was checked.
+
+A data folder has no such index. It is still taken only inside a replica's folder, where a replica left it.
+
+## A recent backup
+
+| Way to learn what is committed | Verdict |
+|---|---|
+| The highest commit index in the replicas' statuses | A new or deposed leader understates it. A stopped disk from before a restore can have a higher index in another log |
+| Wait for the local commit index to move | Shows that the replica moves, not that it has caught up |
+| A linearizable read at the replica itself, then its applied index | Chosen. It uses calls that 3bbeb9b serves, and works during a restore |
+
+The disk marks a commit only with its next write, so the copy waits for that: one mission second at most when idle. The price is
+that a stopped replica of a serving outpost can no longer be backed up.
+
+With no majority nobody can say what is committed, so the disk is saved as it is and dated by the clock reading in its last command.
+File times would not do: a restart rewrites the last record, a paused replica still writes its votes, and copies lose them.
+
+## Recycled segments
+
+A backup indexes the log and then reads the entries, which were checked only by their own checksum and term. With entries of one size, a recycled
+segment has a sound entry at every old offset. The index now keeps each entry's checksum, at 8 more bytes an entry with padding, and a mismatch
+starts the copy again. The old test staged this with entries of mixed sizes and never read them.
