@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -99,4 +100,24 @@ func (l label) difference(other label) string {
 		return "account"
 	}
 	return "period"
+}
+
+// pageAfterToken goes on with the list of tokens. An id's 16 digits are valid base64, and are read as
+// that, so a page with no label is just the id.
+func (s *service) pageAfterToken(id string, format ledger.Format) string {
+	place, _ := base64.RawURLEncoding.DecodeString(id)
+	return cursor{s.pageLabel(0), place}.encode(format)
+}
+
+// tokenBeforePage undoes pageAfterToken. It gives 0 for the first page.
+func (s *service) tokenBeforePage(page string) (token.ID, error) {
+	at, err := resume(page, s.pageLabel(0))
+	if at.place == nil {
+		return 0, err
+	}
+	id, err := token.ParseID(base64.RawURLEncoding.EncodeToString(at.place))
+	if err != nil {
+		return 0, ledger.ErrBadCursor
+	}
+	return id, nil
 }

@@ -127,18 +127,15 @@ func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 }
 
 func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*api.ListTokensResponse, error) {
-	var after token.ID
-	if in.Page != "" {
-		var err error
-		if after, err = token.ParseID(in.Page); err != nil {
-			return nil, ledger.ErrBadCursor
-		}
+	after, err := s.tokenBeforePage(in.Page)
+	if err != nil {
+		return nil, err
 	}
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
 		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition())}
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			if len(out.Tokens) == api.MaxPage {
-				out.NextPage = out.Tokens[api.MaxPage-1].Id
+				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id, l.Format())
 				break
 			}
 			out.Tokens = append(out.Tokens, s.tokenMessage(&t))
