@@ -9,28 +9,30 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, account: 0, amount: 2}
+var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, account: 0, amount: 2, name: 1}
 
 // Accounts reads a sheet with the columns account, name and balance.
 func Accounts(source io.Reader, n *network.Network) (openings []network.Opening, _ error) {
-	err := readTable(source, "", accountLayout, func(t *table) error {
-		rowOf := make(map[entry.Account]int, t.expected)
-		return t.each(func(row int, cells []string) (entry.Amount, error) {
-			id, badAccount := account(n, "account", cells[0])
-			balance, badBalance := amount(cells[2])
-			if err := cmp.Or(badAccount, checkLength("name", cells[1]), badBalance); err != nil {
-				return 0, err
-			}
-			if first, seen := rowOf[id]; seen {
-				return 0, fmt.Errorf("%s is also in row %d", n.FormatAccount(id), first)
-			}
-			rowOf[id] = row
-			openings = append(openings, network.Opening{Account: id, Name: cells[1], Balance: balance})
-			return balance, nil
-		}).Err()
-	})
+	t, err := openTable(source, "", accountLayout)
 	if err != nil {
 		return nil, err
+	}
+	rowOf := make(map[entry.Account]int, t.expected)
+	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
+		id, badAccount := account(n, "account", cells[0])
+		balance, badBalance := amount(cells[2])
+		if err := cmp.Or(badAccount, checkLength("name", cells[1]), badBalance); err != nil {
+			return 0, err
+		}
+		if first, seen := rowOf[id]; seen {
+			return 0, fmt.Errorf("%s is also in row %d", n.FormatAccount(id), first)
+		}
+		rowOf[id] = row
+		openings = append(openings, network.Opening{Account: id, Name: cells[1], Balance: balance})
+		return balance, nil
+	})
+	if problems.Count > 0 {
+		return nil, problems
 	}
 	return openings, nil
 }

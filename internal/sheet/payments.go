@@ -19,34 +19,36 @@ type Payment struct {
 	Memo, PayeeName     string
 }
 
-var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, account: 2, amount: 3}
-
-const payeeNameColumn = 5
+var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, account: 2, amount: 3, name: 5}
 
 // Payments reads a sheet with the columns reference, from, to and amount, and
-// perhaps memo and payee_name. Its notes say how any other columns were taken.
+// perhaps memo and payee_name. Its notes say how any other columns and rows were taken.
 // Worksheet is needed only for a workbook in which several have these columns.
 func Payments(source io.Reader, worksheet string, n *network.Network) (payments []Payment, notes []string, err error) {
-	err = readTable(source, worksheet, paymentLayout, func(t *table) (err error) {
-		if notes, err = explainColumns(t); err == nil {
-			payments, err = readPayments(t, n)
-		}
-		return err
-	})
+	t, err := openTable(source, worksheet, paymentLayout)
+	if err == nil {
+		notes, err = explainColumns(t)
+	}
+	if err == nil {
+		payments, err = readPayments(t, n)
+	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if t.spare > 0 {
+		notes = append(notes, fmt.Sprintf("Rows with no payee and no amount are left out: %d.", t.spare))
 	}
 	return payments, notes, nil
 }
 
 func explainColumns(t *table) (notes []string, _ error) {
-	heading, err := t.findPayeeNames(payeeNameColumn)
+	heading, err := t.findPayeeNames(t.name)
 	if heading != "" {
 		notes = append(notes, fmt.Sprintf("The column %q is read as payee_name, so its names are checked.", heading))
 	}
 	if ignored := t.ignored(); len(ignored) > 0 {
 		notes = append(notes, fmt.Sprintf("These columns are ignored: %q.", ignored))
-		if t.places[payeeNameColumn] < 0 {
+		if t.places[t.name] < 0 {
 			notes = append(notes, "No column is headed payee_name, so no names are checked.")
 		}
 	}
@@ -78,7 +80,7 @@ func readPayments(t *table, n *network.Network) ([]Payment, error) {
 }
 
 func readPayment(n *network.Network, cells []string) (Payment, error) {
-	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[payeeNameColumn]}
+	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
 	var badFrom, badTo, badAmount error
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])

@@ -47,7 +47,7 @@ var manglings = []struct {
 	{regexp.MustCompile(`^\d+([.,]\d+)?[Ee][+-]\d+$|^\d[.,]\d+[Ee]\d+$`), "a number that a spreadsheet has shortened"},
 	{regexp.MustCompile(`^\d+[.,]\d+$|^\d{1,3}([,. \x{a0}\x{202f}]\d{3})+([.,]\d+)?$`), "a number that a spreadsheet may have reformatted"},
 	{regexp.MustCompile(`^\d\d?[-. ]+` + months + `([- ]\d{2,4})?$|^\d{1,4}/\d\d?/\d{1,4}\b|^\d\d?\.\d\d?\.\d{4}$|^\d\d?:\d\d:\d\d`), "something that a spreadsheet has turned into a date"},
-	{regexp.MustCompile(`^=|^#+$|^#[A-Z/0]+[!?]$|^#N/A$`), "a formula or its error"},
+	{regexp.MustCompile(`^=|^#$`), "a formula"},
 }
 
 var monthAndYear = regexp.MustCompile(`^` + months + `-\d\d$`)

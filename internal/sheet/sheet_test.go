@@ -44,6 +44,8 @@ func TestEveryWayOfSavingGivesTheSamePayments(t *testing.T) {
 		"a bare total":      plain + "\n,,,1258.5\n",
 		"a total on top":    strings.Replace(plain, "\n", "\n,,Summe:,1258.50,\n", 1),
 		"subtotals":         strings.Replace(plain, "\n7", "\nSubtotal,mars:1,,1250.50,\n7", 1) + "Subtotal,mars:1,,8.00,\nGrand total,,,1258.50,\n",
+		"spare rows":        plain + "r3,mars:1,,,Rent\n,,,0.00,\n,,, - ,\nApproved by Ada\n",
+		"a total in words":  plain + "Total for March,,,1258.50,\n",
 		"other columns":     ",dept,reference,from,to,amount,memo,Payee Name,\n0,x,r1,mars:1,luna:2,1250.5000,\"Café, rent\",,\n1,y,7,mars:1,mars:3,8,,,\n",
 	} {
 		got, err := read(text)
@@ -90,7 +92,7 @@ func TestProblemsNameTheirRow(t *testing.T) {
 		headings + "a,mars:1,mars:2,1," + strings.Repeat("火", 141):                                "row 2: memo has 141 characters",
 		headings + good + "b,mars:1,mars:2,1,Caf\xe9\n":                                           "row 3 is not UTF-8",
 		"\ufeff" + headings + "b,mars:1,mars:2,1,Caf\xe9\n":                                       "row 2 is not UTF-8",
-		headings + strings.Repeat("a,,,,\n", 25):                                                  "and 5 more rows",
+		headings + strings.Repeat("a,,,1,\n", 25):                                                 "and 5 more rows",
 		headings + good + "b,mars:1,mars:2,310,50\n" + "c,mars:1,mars:2,1.00,\n":                  "row 3: 310,50 is ambiguous",
 		headings + "b,mars:1,mars:2,310,5\n":                                                      "row 2: 310,5 is ambiguous",
 		headings + "b,mars:1,mars:2,0,50\n":                                                       "row 2: 0,50 is ambiguous",
@@ -113,6 +115,14 @@ func TestProblemsNameTheirRow(t *testing.T) {
 		headings + good + "b,,,1.00,\n":                                                           `row 3: "from" is empty`,
 		headings + good + "b,mars:1,Anna,1.00,Total for March\n":                                  "row 3: to:",
 		headings + good + "b,mars:1,,1.00,Total for March\n":                                      `row 3: "to" is empty`,
+		headings + good + "Summer-2,mars:1,,1.00,wages\n":                                         `row 3: "to" is empty`,
+		headings + good + "Total fuel,mars:1,,1.00,\n":                                            `row 3: "to" is empty`,
+		headings + good + "Summer-2,,,1.00,Total for March\n":                                     `row 3: "from" is empty`,
+		headings + good + "Total,,,0.00,\n":                                                       "row 3: the total is 0.00",
+		headings + good + "b,mars:1,mars:2,,\n":                                                   "row 3: the amount is empty",
+		headings + good + "b;mars:1;mars:2;5\n":                                                   `row 3: "from" is empty`,
+		"reference,from,to,amount,name\nb,mars:1,,,Ada\n":                                         `row 2: "to" is empty`,
+		headings + "b,mars:1,mars:2,1.00,#BEZUG!\n":                                               "row 2: the memo is #BEZUG!",
 		"reference,from,to,amount,payee,name\n":                                                   `not clear whether the payees' names are under ["payee" "name"]`,
 		"reference,from,to,amount,payee_nmae\n":                                                   `not clear whether the payees' names are under ["payee_nmae"]`,
 		"reference,from,to,amount,paye name\n":                                                    `not clear whether the payees' names are under ["paye_name"]`,
@@ -140,7 +150,7 @@ func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
 }
 
 func TestRowsThatOnlyResembleSlipsAreRead(t *testing.T) {
-	got, err := read(headings + "Total fuel,mars:1,mars:2,310,12 pipes\nsummer,mars:1,mars:2,310,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
+	got, err := read(headings + "Total fuel,mars:1,mars:2,310.00,12 pipes\nsummer,mars:1,mars:2,310.00,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
 	if err != nil || len(got) != 3 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -157,13 +167,7 @@ func TestCentsThatRunIntoTheMemo(t *testing.T) {
 	for _, ends := range []string{
 		"310,50 March salary", "310,5 salary", "310,50March salary", "310,50;March salary", "310,50 - salary", "310,50€ salary", "310,50 三月",
 		"1,250 March salary", "1,250.50 March salary", "1.310,50 March salary",
-		"310,50 March salary / 290,75 March salary",
-		"310,12 pipes / 310,3 Jan",
-		"310,50 March salary / 200.00,Rent",
-		"310,50 March salary / 200,Rent",
-		"310,50 salary Ada / 200.00,Salary Bo",
-		"310,50 March salary / 200,March salary / 100,March salary",
-		"310,00 salary / 200,Rent / 100,Power",
+		"1,250 Bonus / 900,Wages / 950,Wages", "310,12 boxes / 20.50,3 pipes", "310,50salary",
 	} {
 		first, _, _ := strings.Cut(ends, " / ")
 		if got, err := sheetOf(ends); got != nil || err == nil || !strings.Contains(err.Error(), "row 2: "+first+" is ambiguous") {
@@ -171,15 +175,12 @@ func TestCentsThatRunIntoTheMemo(t *testing.T) {
 		}
 	}
 	for ends, memo := range map[string]string{
-		"310,12 boxes / 20,Rent":                "12 boxes",
-		"310,12 boxes / 20.50,pens":             "12 boxes",
-		"310,12 Kisten / 20.50,3 Rohre":         "12 Kisten",
-		"310,15 March rent / 20,Gas / 30,Power": "15 March rent",
-		`310,"50 March salary"`:                 "50 March salary",
-		"310.00,50 March salary":                "50 March salary",
-		"310,2027 bonus":                        "2027 bonus",
-		"310,2nd instalment":                    "2nd instalment",
-		"310,03/2027 rent":                      "03/2027 rent",
+		`310,"50 March salary"`:  "50 March salary",
+		"310.00,50 March salary": "50 March salary",
+		"310,1.3.2027":           "1.3.2027",
+		"310,2027 bonus":         "2027 bonus",
+		"310,2nd instalment":     "2nd instalment",
+		"310,03/2027 rent":       "03/2027 rent",
 	} {
 		if got, err := sheetOf(ends); err != nil || got[0].Amount != 310_00 || got[0].Memo != memo {
 			t.Errorf("%s: got %+v, %v", ends, got, err)

@@ -11,6 +11,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
+	"strings"
+	"unicode"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -21,6 +24,7 @@ type layout struct {
 	required int // the first so many
 	account  int // a column that every row but a total fills with an account
 	amount   int // the column of money
+	name     int // of the account's holder
 }
 
 // record is one row as the file has it, numbered as a spreadsheet shows it.
@@ -28,6 +32,8 @@ type record struct {
 	row   int
 	cells []string // trimmed, none if all are empty, and valid until the next record
 	err   error
+	// unseen says how the row is not plainly visible, which is no problem in a spare row.
+	unseen error
 }
 
 // table is a sheet whose header has been found.
@@ -36,6 +42,7 @@ type table struct {
 	records iter.Seq[record] // those below the header
 	// expected is about how many records there are, or 0 if that isn't known.
 	expected int
+	spare    int // rows that have been passed over
 }
 
 // The first bytes of the files that are not text.
@@ -44,25 +51,21 @@ const (
 	compoundSignature = "\xd0\xcf\x11\xe0"
 )
 
-// readTable gives read the table in a file. Worksheet names one of a workbook's, if several have a header.
-func readTable(source io.Reader, worksheet string, l layout, read func(*table) error) error {
+// openTable finds the table in a file. Worksheet names one of a workbook's, if several have a header.
+func openTable(source io.Reader, worksheet string, l layout) (*table, error) {
 	buffered := bufio.NewReader(source)
 	switch start, _ := buffered.Peek(len(zipSignature)); { // the next read reports any error
 	case string(start) == zipSignature:
-		return readWorkbook(buffered, worksheet, l, read)
+		return openWorkbook(buffered, worksheet, l)
 	case string(start) == compoundSignature:
-		return errors.New("it is an old .xls workbook, or has a password; save it as .xlsx with no password")
+		return nil, errors.New("it is an old .xls workbook, or has a password; save it as .xlsx with no password")
 	case worksheet != "":
-		return fmt.Errorf("it is not an .xlsx workbook, so it has no worksheet %q", worksheet)
+		return nil, fmt.Errorf("it is not an .xlsx workbook, so it has no worksheet %q", worksheet)
 	}
-	t, err := openText(buffered, l)
-	if err != nil {
-		return err
-	}
-	return read(t)
+	return openText(buffered, l)
 }
 
-// each calls take with the cells of every row that is neither empty nor a total, and gathers the
+// each calls take with the cells of every row that is not empty, spare or a total, and gathers the
 // problems. take returns the row's amount, which totals are checked against.
 func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *Problems {
 	var problems Problems
@@ -73,7 +76,11 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			continue
 		}
 		err := cmp.Or(r.err, t.pick(cells, r.cells))
-		switch {
+		if err == nil && t.isSpare(r.cells, cells) {
+			t.spare++
+			continue
+		}
+		switch err = cmp.Or(err, r.unseen, t.checkErrors(cells)); {
 		case err != nil:
 		case t.isTotal(r.cells, cells):
 			err = totals.claim(r.row, cells[t.amount])
@@ -92,6 +99,44 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 		totals.check(&problems)
 	}
 	return &problems
+}
+
+var (
+	// spreadsheetError matches the likes of #REF!, #N/A and ####, in any language.
+	spreadsheetError = regexp.MustCompile(`^(#(N/?[ABDV]|[¡¿]?\p{Lu}[\p{Lu}/0_]*[!?]|#+)|Err:\d{3})$`)
+	mentionsAccount  = regexp.MustCompile(`(?i)[a-z][a-z0-9-]* *: *\d`)
+)
+
+func isError(cell string) bool {
+	return (strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "Err:")) && spreadsheetError.MatchString(cell)
+}
+
+func (t *table) checkErrors(cells []string) error {
+	for i, cell := range cells {
+		if isError(cell) {
+			return fmt.Errorf("the %s is %s, which is a spreadsheet's error; put the cell right", t.columns[i], cell)
+		}
+	}
+	return nil
+}
+
+// isNothing reports whether a cell is empty, or shows a zero in some way.
+func isNothing(cell string) bool {
+	return !strings.ContainsFunc(cell, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) && r != '0' })
+}
+
+// isSpare reports whether a row names nobody and no sum. A template may have filled in its reference, payer and memo.
+func (t *table) isSpare(record, cells []string) bool {
+	if name := cells[t.name]; !isNothing(cells[t.account]) || !isNothing(cells[t.amount]) || !isNothing(name) && !isError(name) || saysOnlyTotal(cells[0]) {
+		return false
+	}
+	// An account in any other cell is what is left of a row that has slid sideways, or has another separator.
+	for i, cell := range record {
+		if mentionsAccount.MatchString(cell) && (t.names[i] != "from" || !accountShape.MatchString(cell)) {
+			return false
+		}
+	}
+	return true
 }
 
 // pick puts a record's cells in the layout's order.

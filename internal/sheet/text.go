@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"meridian.example/meridian/internal/base/delimited"
@@ -14,7 +15,6 @@ import (
 type textTable struct {
 	header
 	delimited.File
-	amountStyle *amountStyle // nil until a row needs them
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -71,6 +71,30 @@ func (t *textTable) records(yield func(record) bool) {
 			return
 		}
 	}
+}
+
+// An amount that was typed with a comma and no quotes becomes two cells.
+var (
+	beforeComma = regexp.MustCompile(`^\d+([. \x{a0}\x{202f}\x{2009}'’]\d{3})*$`)
+	// The second may go on with anything but more of a date or code, as in 310,50 March salary.
+	afterComma = regexp.MustCompile(`^\d{1,3}(\.\d*)?($|[^\d./:-]|[./:-]($|\D))`)
+	ordinal    = regexp.MustCompile(`^\d+(st|nd|rd|th)\b`)
+)
+
+// splitAmount finds what may be one amount, such as 310,50 or 1,250, in two cells. Line is the row as the file has it.
+func (t *textTable) splitAmount(cells []string, line string) error {
+	place := t.places[t.amount]
+	if t.Separator != ',' || place+1 >= len(cells) {
+		return nil
+	}
+	whole, rest := cells[place], cells[place+1]
+	if rest == "" || rest[0] > '9' || !beforeComma.MatchString(whole) || !afterComma.MatchString(rest) || ordinal.MatchString(rest) {
+		return nil
+	}
+	if squeeze := func(s string) string { return strings.Join(strings.FieldsFunc(s, delimited.Blank), "") }; !strings.Contains(squeeze(line), squeeze(whole)+","+rest[:1]) { // a quote parts them
+		return nil
+	}
+	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 }
 
 // opensQuote reports whether any cell of a line starts with a quote.

@@ -12,7 +12,8 @@ import (
 	"meridian.example/meridian/internal/base/words"
 )
 
-var totalLabel = regexp.MustCompile(`(?i)total|\bsum\b|summ[ae]|somm[ae]|\bsuma\b|gesamt|totaal|razem|итог|всего|合計|合计|总计|小計|小计|합계`)
+// totalLabel matches a cell that has "total" as a word of its own.
+var totalLabel = regexp.MustCompile(`(?i)(^|\s)((sub|grand)-?)?(totals?|totale|sum|(zwischen|gesamt|end)?summ[ae]|somm[ae]|suma|gesamt(betrag)?|totaal|razem|итого?|всего)($|[\s:,.])|合計|合计|总计|小計|小计|합계`)
 
 // bareTotalLabel matches a cell that says "total" and nothing else.
 var bareTotalLabel = regexp.MustCompile(`(?i)^(grand|sub)?[ -]?(totals?|sum|summ[ae]|somm[ae]|gesamt(summe)?|totaal|итого|合計|合计) ?:?$`)
@@ -39,10 +40,10 @@ func (t *table) isTotal(record, cells []string) bool {
 			filled++
 		}
 	}
-	if slices.ContainsFunc(record, accountShape.MatchString) { // as one payer's subtotal has, but so has a payment with "total" in its memo
-		return totalLabel.MatchString(cells[0]) || totalLabel.MatchString(key)
+	if slices.ContainsFunc(record, accountShape.MatchString) { // as one payer's subtotal has, but so has a payment that lacks its payee
+		return saysOnlyTotal(cells[0]) || saysOnlyTotal(key)
 	}
-	return filled == 1 || slices.ContainsFunc(record, totalLabel.MatchString)
+	return filled == 1 || totalLabel.MatchString(cells[0]) || totalLabel.MatchString(key) || cells[0] == "" && slices.ContainsFunc(record, totalLabel.MatchString)
 }
 
 // totals checks the sums that a sheet claims against its rows.

@@ -1,0 +1,110 @@
+// Package xlsx reads a workbook's cells as a person sees them, and says where that can't be relied on.
+//
+// Excelize gives each cell's text, since it applies number formats. It tells nothing more without loading a
+// whole worksheet, and nothing at all of some ways to hide a cell. So this package reads the same XML beside
+// it for the rest: types, formulas, styles, sizes, and whatever lies on top of the cells.
+package xlsx
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// maxBytes is the most that a workbook may unpack to. A full worksheet of payments takes about 400 MB.
+const maxBytes = 2 << 30
+
+// Book is a workbook in memory.
+type Book struct {
+	// Visible has the worksheets that are not hidden.
+	Visible []Worksheet
+
+	file   *excelize.File
+	styles styles
+	// stale says that the results of formulas were saved without being calculated.
+	stale bool
+}
+
+// Worksheet is one of a book's.
+type Worksheet struct {
+	Name string
+
+	book        *Book
+	alias, part string // its names in the library and in the package
+}
+
+// Open reads a workbook. It needs no closing, as nothing is unpacked to temporary files.
+func Open(source io.Reader) (*Book, error) {
+	file, err := excelize.OpenReader(source, excelize.Options{UnzipSizeLimit: maxBytes, UnzipXMLSizeLimit: maxBytes})
+	if err != nil {
+		return nil, err
+	}
+	b := &Book{file: file}
+	main, err := b.related("", "/officeDocument")
+	if err != nil || len(file.GetSheetList()) == 0 {
+		return nil, cmp.Or(err, errors.New("it has no worksheets"))
+	}
+	if calc := file.WorkBook.CalcPr; calc != nil {
+		b.stale = *cmp.Or(calc.FullCalcOnLoad, new(false)) || calc.CalcMode == "manual"
+	}
+	for i, s := range file.WorkBook.Sheets.Sheet {
+		if s.State != "" && s.State != "visible" {
+			continue
+		}
+		w := Worksheet{Name: s.Name, book: b, alias: s.Name}
+		// The library refuses names that Excel wouldn't give, though other programs do.
+		if _, err = file.GetSheetIndex(s.Name); err != nil {
+			w.alias = fmt.Sprint("renamed to be read ", i)
+			err = file.SetSheetName(s.Name, w.alias)
+		}
+		if err == nil {
+			w.part, err = b.related(main, s.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+		b.Visible = append(b.Visible, w)
+	}
+	return b, b.readStyles()
+}
+
+func (b *Book) part(name string) []byte {
+	value, _ := b.file.Pkg.Load(name)
+	content, _ := value.([]byte)
+	return content
+}
+
+func (b *Book) decoder(content []byte) *xml.Decoder {
+	d := xml.NewDecoder(bytes.NewReader(content))
+	d.CharsetReader = b.file.CharsetReader
+	return d
+}
+
+// related names the part that another refers to, by the reference's id or the end of its type.
+func (b *Book) related(from, which string) (string, error) {
+	var list struct {
+		Relationship []struct {
+			ID     string `xml:"Id,attr"`
+			Type   string `xml:",attr"`
+			Target string `xml:",attr"`
+		}
+	}
+	folder, name := path.Split(from)
+	err := b.decoder(b.part(folder + "_rels/" + name + ".rels")).Decode(&list)
+	for _, r := range list.Relationship {
+		if r.ID == which || strings.HasSuffix(r.Type, which) {
+			if path.IsAbs(r.Target) {
+				return r.Target[1:], err
+			}
+			return path.Join(folder, r.Target), err
+		}
+	}
+	return "", fmt.Errorf("it lacks the part %s", which)
+}
