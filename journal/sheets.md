@@ -106,21 +106,48 @@ The last two need an exact order of three or four events, which is why `TestTrap
 
 ## Reading
 
-We ran 172 re-saved variants of two CSV sheets and a workbook. None was misread. The only ordinary form that is
+We ran 218 re-saved variants of the two example sheets, as CSV and as workbooks. None was misread. The only ordinary form that is
 refused is an amount in scientific notation in CSV, and that stays, since a spreadsheet drops digits when it
 writes one.
 
-An unquoted `1,250` or `310,50` before an omitted memo gives a well-formed row that pays 1.00 or 310.00. At first
-that was refused only when the file's rows differed in length, which shows that a person typed it. Files whose
-rows all lacked the memo got through, so it is now always refused. `310,50 March salary` has the very shape of `40,12 boxes`, so only the
-other rows can tell them apart. A lone row with a decimal comma and a memo unlike any other can still pass for the second kind. Two lone quotes are valid CSV too, and make one
-cell of all between them. A cell with a line break is refused if it holds what looks like a row.
+An unquoted `1,250` or `310,50` before an omitted memo gives a well-formed row that pays 1.00 or 310.00, and `310,50 March salary`
+has the very shape of `40,12 boxes`.
 
-Workbooks are read with Excelize, since it applies number formats. A reference must be read as it is shown,
-or it would have another key than in the same sheet's CSV. An amount must be read as it is stored, since a
-format can round it, and checked against what is shown, since `1.5` can become 1 May and be stored as 46508.
-That takes two passes. A third checks the XML, because the library takes a syntax error for the last row.
-They run side by side, at about 30,000 rows a second.
+| Option | Verdict |
+|---|---|
+| Refuse it if the file's rows differ in length, which shows that a person typed it | Files whose rows all lacked the memo got through |
+| Let the other rows vote on how the file writes amounts | Two rows of whole wages outvoted `1,250 Bonus`, which paid 1.00. A slip is always in the minority |
+| Refuse every such row | Chosen. Decimals or quotes settle it |
+
+Two lone quotes are valid CSV too, and make one cell of all between them. A cell with a line break is refused if it holds what looks like a row.
+
+A row with no payee and no amount can pay nobody, so a template's spare rows are left out, and counted in a note. One with a name, or with an
+account in an odd place, is refused: it is a payment that has lost something. `Summer-2` with no payee was once dropped as a total, for having
+"summe" in it and the sum of the row above. The label must now be a word of its own, where the reference or the payee belongs.
+
+### Workbooks
+
+Excelize gives each cell's text, since it applies number formats. A reference must be read as it is shown,
+or it would have another key than in the same sheet's CSV. But we had asked the library about one way of hiding at a time, and inferred the rest
+from text. The text `1.250` in an Accounting cell differed from its padded display, so it passed for a number. A worksheet's long name made an
+error that was read as "hidden". Hidden columns, merges and struck-out runs of text were never asked about.
+
+| Option | Verdict |
+|---|---|
+| Ask the library about each cell | It loads the whole worksheet, ignores a font whose `applyFont` is off, and gives no shapes. Not built |
+| Format numbers ourselves, in one pass | Any difference in a reference's text would pay an old sheet again. Not built |
+| Stream the worksheet's XML beside the library's pass | Chosen. It replaced a pass for stored values and one for broken XML |
+
+A million rows take 45.5 s and 1.0 GB to read, against 44.3 s and 1.0 GB before, in one run of each side by side. We also had LibreOffice save
+the tests' 104 workbooks again. The verdict changed only where it had changed the content, as by calculating a formula or restoring a row's height.
+
+An amount's format must show the very amount. A rounded one used to be paid as stored, which is a sum that the clerk never saw.
+
+Conditional formats are not evaluated, as that needs a whole spreadsheet. A cell is refused if any rule over it could hide it or strike it out.
+
+Programs that write formulas leave the result out, or write 0 and mark the workbook to be calculated on opening. Refusing every formula in such a
+workbook would refuse right results and spare rows too, and paying the library's result would pay what nobody has seen. So the library only
+confirms: that a saved result is right, or that a row is spare. That takes 2.3 s for 20,000 formulas.
 
 ## Speed
 

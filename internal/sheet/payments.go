@@ -85,7 +85,7 @@ func readPayment(n *network.Network, cells []string) (Payment, error) {
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])
 	if p.Amount, badAmount = amount(cells[3]); badAmount == nil && p.Amount == 0 {
-		badAmount = errors.New("the amount is zero; delete the row")
+		badAmount = errors.New("the amount is zero; correct it, or delete the row")
 	}
 	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
 }

@@ -32,8 +32,8 @@ type record struct {
 	row   int
 	cells []string // trimmed, none if all are empty, and valid until the next record
 	err   error
-	// unseen says how the row is not plainly visible, which is no problem in a spare row.
-	unseen error
+	// unclear is a problem unless the row is a spare one.
+	unclear error
 }
 
 // table is a sheet whose header has been found.
@@ -80,7 +80,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			t.spare++
 			continue
 		}
-		switch err = cmp.Or(err, r.unseen, t.checkErrors(cells)); {
+		switch err = cmp.Or(err, t.checkErrors(cells), r.unclear); {
 		case err != nil:
 		case t.isTotal(r.cells, cells):
 			err = totals.claim(r.row, cells[t.amount])
@@ -114,7 +114,7 @@ func isError(cell string) bool {
 func (t *table) checkErrors(cells []string) error {
 	for i, cell := range cells {
 		if isError(cell) {
-			return fmt.Errorf("the %s is %s, which is a spreadsheet's error; put the cell right", t.columns[i], cell)
+			return fmt.Errorf("the %s cell has the spreadsheet's error %s; put it right", t.columns[i], cell)
 		}
 	}
 	return nil
@@ -127,7 +127,9 @@ func isNothing(cell string) bool {
 
 // isSpare reports whether a row names nobody and no sum. A template may have filled in its reference, payer and memo.
 func (t *table) isSpare(record, cells []string) bool {
-	if name := cells[t.name]; !isNothing(cells[t.account]) || !isNothing(cells[t.amount]) || !isNothing(name) && !isError(name) || saysOnlyTotal(cells[0]) {
+	lacks := func(column int) bool { return isNothing(cells[column]) || isError(cells[column]) }
+	// A look-up fails in every spare row, but with a reference it may have failed to find someone.
+	if !lacks(t.account) || !lacks(t.amount) || !lacks(t.name) || isError(cells[t.account]) && cells[0] != "" || saysOnlyTotal(cells[0]) {
 		return false
 	}
 	// An account in any other cell is what is left of a row that has slid sideways, or has another separator.

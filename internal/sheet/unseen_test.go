@@ -138,7 +138,7 @@ func TestAccountsMustBePlainlyVisibleToo(t *testing.T) {
 		`row 1: "balance" is in a hidden column`: func(b testBook) { b.must(b.SetColVisible(firstSheet, "C", false)) },
 		`row 2: "name" is struck through`:        func(b testBook) { b.style("B2", struck) },
 		`row 2: "balance" has a formula that`:    func(b testBook) { b.formula("C2", "n", "1+1", "") },
-		`row 2: the name is #N/A`:                func(b testBook) { b.formula("B2", "e", "NA()", "#N/A") },
+		`row 2: the name cell has`:               func(b testBook) { b.formula("B2", "e", "NA()", "#N/A") },
 	} {
 		b := newBook(t)
 		b.fill(firstSheet, []any{"Account", "Name", "Balance"}, []any{"luna:4", "Depot", 5})

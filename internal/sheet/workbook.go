@@ -77,8 +77,8 @@ func (w *worksheet) records(yield func(record) bool) {
 				r.err = fmt.Errorf("%q %w", w.columns[i], cell.Doubt)
 			}
 			// White headings may have their background from a table's style, which is not read.
-			if cell.Unseen != nil && r.unseen == nil && (r.row > w.row || !errors.Is(cell.Unseen, xlsx.ErrFaint)) {
-				r.unseen = fmt.Errorf("%q %w, so it is not clear whether it counts; make it plainly visible, or delete it", w.columns[i], cell.Unseen)
+			if cell.Unclear != nil && r.unclear == nil && (r.row > w.row || !errors.Is(cell.Unclear, xlsx.ErrFaint)) {
+				r.unclear = fmt.Errorf("%q %w", w.columns[i], cell.Unclear)
 			}
 		}
 		switch place := w.places[w.amount]; {
@@ -86,7 +86,7 @@ func (w *worksheet) records(yield func(record) bool) {
 		case r.row < w.row:
 			continue
 		case r.row == w.row:
-			if r.err = cmp.Or(r.err, r.unseen); r.err != nil {
+			if r.err = cmp.Or(r.err, r.unclear); r.err != nil {
 				yield(r)
 				return
 			}

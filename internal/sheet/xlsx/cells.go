@@ -15,10 +15,10 @@ import (
 // Cell is what a cell's text doesn't tell. Its errors read on from the cell's name.
 type Cell struct {
 	Number string // as it is stored, if the cell holds one and not text
-	// Doubt says why the text may not be what a spreadsheet would show, or what the cell holds.
+	// Doubt says why the cell may hold something that its text doesn't show.
 	Doubt error
-	// Unseen says why a person may not see the text.
-	Unseen error
+	// Unclear says why it is not plainly visible or has no proper value, which is harmless if its row is to be left out.
+	Unclear error
 }
 
 // A smaller row or column shows no legible digit.
@@ -73,34 +73,46 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 		if c.Value != nil && (c.Type == "" || c.Type == "n" || c.Type == "d") {
 			cell.Number = strings.TrimSpace(*c.Value)
 		}
-		cell.Doubt = cmp.Or(e.checkResult(r.Number, &c), e.checkFormat(&c, cell.Number, shown))
-		switch {
+		calculated, blank := e.checkResult(r.Number, &c)
+		cell.Doubt = e.checkFormat(&c, cell.Number, shown)
+		switch unseen := e.checkLook(r.Number, &c, cmp.Or(c.Style, r.Style, e.columns[i].Style), shown != ""); {
+		case !calculated && !blank:
+			cell.Doubt = errUncalculated
+		case !calculated:
+			cell.Unclear = errUncalculated
+		case c.Type == "e":
+			cell.Unclear = errors.New("holds an error; put it right")
 		case height < minRowPoints:
-			cell.Unseen = errors.New("is in a row that is hidden or filtered out")
+			cell.Unclear = notSeen(errors.New("is in a row that is hidden or filtered out"))
 		case shown != "" && (e.columns[i].Hidden || *e.columns[i].Width < minColumnCharacters):
-			cell.Unseen = errors.New("is in a hidden column")
-		default:
-			cell.Unseen = e.checkLook(r.Number, &c, cmp.Or(c.Style, r.Style, e.columns[i].Style), shown != "")
+			cell.Unclear = notSeen(errors.New("is in a hidden column"))
+		case unseen != nil:
+			cell.Unclear = notSeen(unseen)
 		}
 	}
 	return e.cells
 }
 
-// checkResult doubts a formula's result unless it was saved as calculated, or the library calculates the same.
-// Calculating loads the whole worksheet, which a workbook that a spreadsheet has saved never needs.
-func (e *examiner) checkResult(row int, c *storedCell) error {
+func notSeen(how error) error {
+	return fmt.Errorf("%w, so it is not clear whether it counts; make it plainly visible, or delete it", how)
+}
+
+var errUncalculated = errors.New("has a formula that is not calculated; open the workbook in a spreadsheet, recalculate it and save it again")
+
+// checkResult says whether a cell's value was saved as calculated, or is what the library calculates. If not, it is blank if the library gives
+// nothing or zero. Calculating loads the whole worksheet, which a workbook that a spreadsheet has saved seldom needs.
+func (e *examiner) checkResult(row int, c *storedCell) (calculated, blank bool) {
 	saved := *cmp.Or(c.Value, new(""))
-	if c.Formula == nil || !e.book.stale && (saved != "" || c.Value != nil && c.Type == "str") {
-		return nil
+	hasResult := saved != "" || c.Value != nil && c.Type == "str"
+	if c.Formula == nil || hasResult && !e.book.stale {
+		return true, false
 	}
 	name, _ := excelize.CoordinatesToCellName(c.column, row) // both came from the worksheet
 	result, err := e.book.file.CalcCellValue(e.alias, name, excelize.Options{RawCellValue: true})
-	x, badResult := strconv.ParseFloat(cmp.Or(result, "0"), 64)
-	y, badSaved := strconv.ParseFloat(cmp.Or(saved, "0"), 64)
-	if err == nil && (result == saved || cmp.Or(badResult, badSaved) == nil && math.Abs(x-y) < 1e-6) {
-		return nil
-	}
-	return errors.New("has a formula that is not calculated; open the workbook in a spreadsheet, recalculate it and save it again")
+	x, badResult := strconv.ParseFloat(result, 64)
+	y, badSaved := strconv.ParseFloat(saved, 64)
+	same := result == saved || cmp.Or(badResult, badSaved) == nil && math.Abs(x-y) < 1e-6
+	return err == nil && hasResult && same, err == nil && (result == "" || result == "0")
 }
 
 // checkFormat doubts a cell whose text the library could not make, or that shows nothing of what it holds.
