@@ -158,7 +158,7 @@ func (w Worksheet) drawings(f *frame) (all []overlay, _ error) {
 	}
 	for _, a := range drawing.Anchors {
 		a = cmp.Or(a.Choice, a)
-		o := overlay{left: a.From.Column + 1, top: a.From.Row + 1, covers: errors.New("lies under a picture, chart or shape")}
+		o := overlay{left: max(a.From.Column, 0) + 1, top: a.From.Row + 1, covers: errors.New("lies under a picture, chart or shape")}
 		if to := a.To; to != nil { // one that ends on a cell's edge doesn't reach into it
 			o.right, o.bottom = to.Column+int(min(to.X, 1)), to.Row+int(min(to.Y, 1))
 		} else { // one with only a position is taken to cover all above it and to its left as well
