@@ -22,7 +22,7 @@ type acceptClockCommand struct {
 }
 
 func (*acceptClockCommand) Help() string {
-	return `An outpost follows its machines' clocks by itself only while they are within an hour of its own. Beyond that it raises the clock alarm, as after a long power cut. If the machines are right, this is your word for it. If they are wrong, set them instead.
+	return `An outpost jumps to its machines' clocks by itself only if they are at most an hour ahead of its own. Beyond that it raises the clock alarm, as after a long power cut. If the machines are right, this is your word for it. If they are wrong, set them instead. An outpost's clock that is ahead needs no command: it runs slow until it is back.
 
 Example:
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -98,7 +97,7 @@ func (r *Replica) AcceptClockAsync(done func(entry.Time, error)) {
 	case wall == 0:
 		done(0, ErrNoMajority)
 	case was.Sub(wall) > clock.Bound:
-		done(0, fmt.Errorf("%w: the wall clocks are %v behind the outpost's clock, which never goes back", ledger.ErrControl, was.Sub(wall).Round(time.Second)))
+		done(0, fmt.Errorf("%w: accepting only moves a clock forward, and %s", ledger.ErrControl, explainAhead(was.Sub(wall))))
 	default:
 		r.ControlAsync(ledger.Control{AcceptClock: true}, func(err error) { done(r.Now(), err) })
 	}

@@ -103,12 +103,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if errors.Is(r.digests.stalled(), errDisputed) {
 		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}
-	if off, tooFar := r.time.wallOffset(); r.time.unconfirmed() {
-		alarm(AlarmClock, "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`")
-	} else if tooFar && off > 0 {
-		alarm(AlarmClock, "the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
-	} else if tooFar {
-		alarm(AlarmClock, "the replicas' wall clocks are %v behind the outpost's clock, which never goes back; set them", -off.Round(time.Second))
+	if detail := r.time.alarm(); detail != "" {
+		alarm(AlarmClock, "%s", detail)
 	}
 	if detail := r.space.alarm(); detail != "" {
 		alarm(AlarmDisk, "%s", detail)

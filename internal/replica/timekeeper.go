@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -119,9 +120,29 @@ func (t *timekeeper) wall() entry.Time {
 	return max(min(own, now), min(max(own, now), majority))
 }
 
-func (t *timekeeper) wallOffset() (off time.Duration, alarm bool) {
-	t.with(func(c *clock.Clock, uptime time.Duration) { off, alarm = c.WallOffset(uptime) })
-	return off, alarm
+// alarm says what is wrong between the outpost's clock and its machines', if anything is.
+func (t *timekeeper) alarm() (detail string) {
+	t.with(func(c *clock.Clock, uptime time.Duration) {
+		switch off, tooFar := c.WallOffset(uptime); {
+		case c.Unconfirmed(uptime):
+			detail = "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`"
+		case tooFar && off > 0:
+			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
+		case tooFar:
+			detail = explainAhead(-off)
+		}
+	})
+	return detail
+}
+
+// explainAhead describes an outpost's clock that is ahead of its machines'. Nothing here knows which of the two is right.
+func explainAhead(ahead time.Duration) string {
+	outlook := "it is too far ahead to come back, and keeps its own time"
+	if wait, returns := clock.TimeToReturn(ahead); returns {
+		outlook = fmt.Sprintf("it never goes back, but runs 5%% slow and will be level with them in %.0f hours", wait.Hours())
+	}
+	return fmt.Sprintf("the outpost's clock is %v ahead of the replicas' wall clocks; if they are wrong, set them; "+
+		"if they are right, it has followed wall clocks that were ahead, here or at another outpost, so set any that still are; %s", ahead.Round(time.Second), outlook)
 }
 
 // accept moves the clock forward to the majority's wall time. It gives that time, and what the clock showed before.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +129,50 @@ func TestOperatorAcceptsALeap(t *testing.T) {
 	w.await(2*time.Second, "the alarm to end", func() bool { return !leader.alarmed(replica.AlarmClock) })
 	w.await(5*time.Second, "the others to follow", func() bool { return w.leader(near).replica.Now().Sub(w.missionTime()) > 47*time.Hour })
 	w.payEverywhere()
+	w.finish()
+}
+
+// requireClockAlarm requires a clock alarm at the outpost that says the given thing.
+func (w *world) requireClockAlarm(home entry.Outpost, says string) {
+	w.t.Helper()
+	alarms := w.leader(home).own().Alarms
+	w.require(slices.ContainsFunc(alarms, func(a replica.Alarm) bool {
+		return a.Kind == replica.AlarmClock && strings.Contains(a.Detail, says)
+	}), "the alarms of outpost %d are %v", home, alarms)
+}
+
+func TestClocksThatWereSteppedAheadComeBack(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	_, second, last := w.roles(far)
+	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 0} {
+		second.clockOffset, last.clockOffset = offset, offset
+		w.sim.Run(2 * time.Second)
+	}
+	for home := range entry.Outpost(len(w.outposts)) {
+		w.requireClockAlarm(home, "has followed wall clocks that were ahead")
+		w.requireClockAlarm(home, "will be level with them in 21 hours")
+	}
+	w.await(w.net.Wall(20*4*time.Minute), "every alarm to end", func() bool {
+		w.sim.Run(time.Second)
+		return !slices.ContainsFunc(w.machines(), func(m *machine) bool { return m.alarmed(replica.AlarmClock) })
+	})
+	w.payEverywhere()
+	w.finish()
+}
+
+func TestADarkOutpostWithClocksAYearBehindKeepsGoodTime(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	leader, _, _ := w.roles(far)
+	for _, l := range w.links {
+		l.Weather.Dark = true
+	}
+	leader.everywhere(func(m *machine) { m.clockOffset = -decade / 10 })()
+	w.sim.Run(10 * time.Second)
+	off := leader.replica.Now().Sub(w.missionTime())
+	w.require(off.Abs() < time.Second, "its clock is off by %v", off)
+	w.requireClockAlarm(far, "keeps its own time")
 	w.finish()
 }
 

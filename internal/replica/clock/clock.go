@@ -3,8 +3,8 @@
 // Clocks affect only how long payments wait, never their order, and this one is built so that a
 // bad wall clock causes little waiting. Its time is the last committed reading plus the uptime
 // since, and it never goes back. It follows the highest wall time that a majority of the replicas
-// has reached, unless that is more than Bound away. It jumps forward to follow, or runs slow if it
-// is ahead.
+// has reached: by a jump if that is up to Bound ahead, and by running slow if it is up to SlowBound
+// behind. Further away than that, the wall time is ignored.
 //
 // Every reading builds on the first, which is therefore checked against the genesis. If the wall
 // clocks are further than Bound from the genesis, either they are wrong or the outpost is starting
@@ -23,8 +23,13 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// Bound is how far a wall clock may be from the outpost's clock and still be believed.
+// Bound is how far the clock jumps to follow the wall time. Any wider gap, either way, raises an alarm.
 const Bound = time.Hour
+
+// SlowBound is how far ahead of the wall time the clock may be and still come back. It is wide because
+// jumps add up and spread to every outpost, while slowing for a wrong wall time costs only a dark
+// outpost, and only until it hears a peer. Wall clocks that are set to a wrong year lie beyond it.
+const SlowBound = 30 * 24 * time.Hour
 
 // While the clock is ahead of the wall time, it runs slower by one part in slowdown.
 const slowdown = 20
@@ -116,7 +121,7 @@ func (c *Clock) Now(uptime time.Duration) entry.Time {
 func (c *Clock) advance(uptime time.Duration) {
 	elapsed := max(uptime-c.at, 0)
 	c.now, c.at = c.now.Add(elapsed), c.at+elapsed
-	if wall := c.Wall(uptime); wall != 0 && wall.Sub(c.now).Abs() <= Bound {
+	if wall := c.Wall(uptime); wall != 0 && wall.Sub(c.now) <= Bound && c.now.Sub(wall) <= SlowBound {
 		c.now = max(wall, c.now.Add(-elapsed/slowdown))
 	}
 }
@@ -146,4 +151,10 @@ func (c *Clock) WallOffset(uptime time.Duration) (time.Duration, bool) {
 	}
 	off := wall.Sub(c.Now(uptime))
 	return off, off.Abs() > Bound
+}
+
+// TimeToReturn is how long a clock that is so far ahead of the wall time runs slow. It reports false
+// if the clock is too far ahead to come back.
+func TimeToReturn(ahead time.Duration) (time.Duration, bool) {
+	return ahead * slowdown, ahead <= SlowBound
 }

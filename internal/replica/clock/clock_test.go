@@ -8,7 +8,11 @@ import (
 	"meridian.example/meridian/internal/replica/clock"
 )
 
-const decade = 10 * 365 * 24 * time.Hour
+const (
+	week   = 7 * 24 * time.Hour
+	year   = 365 * 24 * time.Hour
+	decade = 10 * year
+)
 
 var start = entry.TimeOf(time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC))
 
@@ -41,11 +45,36 @@ func TestClockCases(t *testing.T) {
 		"all a minute ahead":                {[]time.Duration{time.Minute, time.Minute, time.Minute}, time.Minute, false},
 		"all a second behind":               {[]time.Duration{-time.Second, -time.Second, -time.Second}, -time.Second, false},
 		"all half an hour behind: run slow": {[]time.Duration{-30 * time.Minute, -30 * time.Minute, -30 * time.Minute}, -30 * time.Second, false},
+		"all a week behind: run slow":       {[]time.Duration{-week, -week, -week}, -30 * time.Second, true},
+		"all a year behind":                 {[]time.Duration{-year, -year, -year}, 0, true},
 		"all a decade ahead":                {[]time.Duration{decade, decade, decade}, 0, true},
 		"all a decade behind":               {[]time.Duration{-decade, -decade, -decade}, 0, true},
 	} {
 		if off, alarm := after(c.offsets...); off != c.off || alarm != c.alarm {
 			t.Errorf("%s: off by %v with alarm %v, want %v and %v", name, off, alarm, c.off, c.alarm)
+		}
+	}
+}
+
+func TestAClockThatWasSteppedAheadComesBack(t *testing.T) {
+	const step = 40 * time.Minute
+	for _, steps := range []time.Duration{1, 2, 1000} {
+		c := clock.New(start.Add(-time.Minute), 1, time.Minute)
+		c.Reach(start, 0)
+		for i := range steps {
+			c.Heard(0, start.Add((i+1)*step), 0)
+			c.Now(0)
+		}
+		wait, returns := clock.TimeToReturn(c.Now(0).Sub(start))
+		if !returns || wait != 20*steps*step {
+			t.Fatalf("after %d steps it is to be back in %v", steps, wait)
+		}
+		for i := range time.Duration(101) {
+			uptime := wait / 100 * i
+			c.Heard(0, start.Add(uptime), uptime)
+			if ahead, want := c.Now(uptime).Sub(start.Add(uptime)), steps*step/100*(100-i); ahead != want {
+				t.Fatalf("%v after %d steps it is %v ahead, want %v", uptime, steps, ahead, want)
+			}
 		}
 	}
 }
