@@ -361,7 +361,7 @@ func TestTheDroppedRowsOfAnAtomicBatchArePaidAgainTogether(t *testing.T) {
 	}
 }
 
-// Mars is rewound again and again at Earth, beside reads, sealing, scrubbing and snapshots.
+// Mars is rewound again and again at Earth, beside reads, sealing and snapshots.
 func TestRewindsOnRealThreadsDisturbNoReader(t *testing.T) {
 	chance := rand.New(rand.NewPCG(5, 6))
 	e, m := newThreaded(t, earth), newThreaded(t, mars)
@@ -371,7 +371,6 @@ func TestRewindsOnRealThreadsDisturbNoReader(t *testing.T) {
 	defer stopped.Store(true)
 	reading.Go(func() {
 		for !stopped.Load() {
-			e.Scrub()
 			page, err := e.Statement(account(mars, 2), ledger.Period{}, nil, 5000)
 			if err != nil || !slices.IsSortedFunc(page.Rows, func(a, b ledger.Row) int { return cmp.Compare(b.Number, a.Number) }) {
 				t.Errorf("a statement is out of order, or failed: %v", err)

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 )
 
@@ -16,8 +14,8 @@ const maxUnsealed = 32 << 20
 // tasks. Waking costs time, and smaller commands seldom fill a block.
 const worthWaking = 32 << 10
 
-// upkeep runs the work that changes no answer: sealing blocks, writing keys,
-// saving snapshots and looking for damage.
+// upkeep runs the work that changes no answer: sealing blocks, writing keys
+// and saving snapshots.
 type upkeep struct {
 	// open is held for reading by every task, so that Close can wait for them.
 	open    sync.RWMutex
@@ -25,7 +23,6 @@ type upkeep struct {
 	onError func(error)
 
 	streams, keys backgroundTask
-	scrubbed      uint64
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -104,21 +101,4 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 		return err
 	}
 	return l.upkeep.keys.catchUp(l.keys.Behind)
-}
-
-// Scrub checks a little old data in the background, so that damage is found
-// while the other replicas still have good copies.
-func (l *Ledger) Scrub() {
-	l.upkeep.background(l.config.Loops.Snapshots, func() error {
-		if err := l.streams.store.Scrub(); err != nil {
-			return err
-		}
-		if err := l.keys.Scrub(); err != nil {
-			return err
-		}
-		at := l.current()
-		l.upkeep.scrubbed++
-		somewhere := rand.New(rand.NewPCG(l.upkeep.scrubbed, uint64(at.tip.Position))).Uint64N(uint64(at.tip.Position) + 1)
-		return at.archive.Check(at.tip, entry.Position(somewhere))
-	})
 }

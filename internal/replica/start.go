@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// scrubEvery paces the search for damage in old data. At this pace it reads over 200 GB a day.
+// scrubEvery paces the search for damage in old data. At this pace it reads 180 GB of history a day.
 const scrubEvery = time.Second
 
 // Start starts a replica on its data folder. It gives each part all that the part may use.
@@ -107,9 +107,7 @@ func Start(c Config) (*Replica, error) {
 	loop.Every(chores, gossipEvery, r.gossip.tell)
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, scrubEvery, func() {
-		if l := state.ledger.Load(); l != nil {
-			l.Scrub()
-		}
+		g.Scrub()
 		r.time.remember()
 	})
 	return r, nil

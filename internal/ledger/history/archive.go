@@ -68,7 +68,7 @@ func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = a.Check(tip, tip.Position); err == nil {
+	if err = a.check(tip); err == nil {
 		err = a.removeFiles(func(rewinds uint64) bool { return rewinds != a.rewinds })
 	}
 	if err != nil {
@@ -93,9 +93,9 @@ func (a *Archive) open() (err error) {
 	return nil
 }
 
-// Check reads the point and the balances stored last before position, to find damage.
-func (a *Archive) Check(tip Tip, position entry.Position) error {
-	_, set, err := a.stored(min(position, tip.Position) / a.options.PointEvery)
+// check reads the point and the balances stored last before tip, to find damage.
+func (a *Archive) check(tip Tip) error {
+	_, set, err := a.stored(tip.Position / a.options.PointEvery)
 	if err == nil {
 		_, err = a.balanceIn(set, 0)
 	}

@@ -22,9 +22,10 @@ type snapshots struct {
 	snapshotDamage error
 
 	// These belong to the files loop.
-	files   []transfer.File // of the snapshot on disk
-	source  *transfer.Source
-	fetcher *transfer.Fetcher
+	files     []transfer.File // of the snapshot on disk
+	source    *transfer.Source
+	fetcher   *transfer.Fetcher
+	scrubbers scrubbers
 }
 
 // SaveSnapshot stores a snapshot whose files are synced already, and truncates
@@ -107,5 +108,6 @@ func (r *replica) compact(covered uint64) {
 
 func (r *replica) publishSnapshot(s *stored) {
 	r.files = s.files
+	r.scrubbers.machine.Prune()
 	r.source.Publish(s.point.Index, r.g.folder.path(snapshotName), r.g.folder.state(s.generation), s.files)
 }

@@ -110,6 +110,7 @@ func (r *replica) rejoinIfDamaged() {
 func (r *replica) startTransfers(s *stored) {
 	c, f := &r.g.config, r.g.folder
 	r.source = transfer.NewSource(c.FS, r.g.filesLoop)
+	r.startScrubbers(s.generation)
 	r.publishSnapshot(s)
 	var offered raftlog.Point
 	r.fetcher = transfer.NewFetcher(transfer.Config{

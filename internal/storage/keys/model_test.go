@@ -76,7 +76,7 @@ func (m *model) maintain(t *rapid.T) {
 		_, err := m.store.Maintain()
 		must(t, err)
 	}
-	must(t, m.store.Scrub())
+	must(t, checkSections(m.store))
 }
 
 func (m *model) checkpoint(*rapid.T) {

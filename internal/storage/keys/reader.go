@@ -116,18 +116,3 @@ func (r *reader) nextPage(c *cursor) error {
 	c.pages, c.items, c.at = c.pages[1:], r.page.items(c.items), 0
 	return nil
 }
-
-// check reads every byte of c.
-func (r *reader) check(c *section) error {
-	cursor, err := r.openCursor(c)
-	if err != nil {
-		return err
-	}
-	for _, at := range cursor.pages {
-		if err := r.readListed(c, at); err != nil {
-			return err
-		}
-	}
-	_, err = r.readFilter(c, 0)
-	return err
-}

@@ -102,7 +102,6 @@ type Store struct {
 	mergeBudget  int   // how many keys merges may write before they pause
 	budgetedPuts int64 // the value of puts when mergeBudget was last raised
 	resizes      []filterResize
-	scrubbed     int
 	sorter       sorter
 	builder      builder
 	workReader   reader
@@ -213,25 +212,6 @@ func (s *Store) Behind() bool {
 // Bytes is the size of the tables in use. It leaves out keys still in memory,
 // unfinished merges, and tables kept only for a checkpoint.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
-
-// Scrub checks the checksums of one section, the next on each call.
-func (s *Store) Scrub() error {
-	s.work.Lock()
-	defer s.work.Unlock()
-	if s.failed != nil {
-		return s.failed
-	}
-	at := s.scrubbed
-	for _, t := range s.tables {
-		if at < len(t.sections) {
-			s.scrubbed++
-			return s.workReader.check(t.sections[at])
-		}
-		at -= len(t.sections)
-	}
-	s.scrubbed = 0
-	return nil
-}
 
 // Close closes the files. Keys put since the last saved checkpoint are lost.
 func (s *Store) Close() error {

@@ -170,7 +170,7 @@ func TestClosedStoreGivesErrors(t *testing.T) {
 	_, _, lookup := s.Lookup(Make(1, "a"))
 	_, maintain := s.Maintain()
 	_, _, save := c.Save()
-	for _, err := range []error{lookup, maintain, save, s.Scrub()} {
+	for _, err := range []error{lookup, maintain, save} {
 		if !errors.Is(err, errClosed) {
 			t.Errorf("got %v", err)
 		}
@@ -209,7 +209,7 @@ func TestEverythingAtOnce(t *testing.T) {
 		if err == nil && (ok != (asked < put) || ok && r != from.items[asked].record) {
 			return errors.New("a reader got a wrong answer")
 		}
-		return errors.Join(err, s.Scrub())
+		return err
 	})
 	saves, wait := background(t, s)
 	for batch := range slices.Chunk(from.items, 2*minPart) {

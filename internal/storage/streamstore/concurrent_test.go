@@ -63,7 +63,7 @@ func TestEveryCallerAtOnce(t *testing.T) {
 			return err
 		},
 		whileWriting(func() error { _, err := store.Maintain(); return err }),
-		whileWriting(store.Scrub),
+		whileWriting(func() error { return scrubAll(store) }),
 		whileWriting(func() error { return spotCheck(store.View(), own) }),
 		whileWriting(func() error { return spotCheck(store.View(), far) }),
 	}

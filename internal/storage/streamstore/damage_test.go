@@ -67,12 +67,21 @@ func useAll(t failer, store *Store) (errs []error) {
 	return slices.DeleteFunc(append(errs, failed, err), func(err error) bool { return err == nil })
 }
 
-func scrubAll(store *Store) error {
-	for {
-		if err := store.Scrub(); err != nil || store.scrubbed.name == "" {
-			return err
+// scrubAll checks every record of every file.
+func scrubAll(store *Store) (err error) {
+	extents := store.View().segments()
+	for _, pf := range store.parkedFiles {
+		for _, f := range pf.snapshot().files {
+			extents = append(extents, f.extent)
 		}
 	}
+	var buf []byte
+	for _, e := range extents {
+		for at := int64(0); at < e.size && err == nil; {
+			at, err = e.file.Check(at, e.size, &buf)
+		}
+	}
+	return err
 }
 
 func TestDamageIsAlwaysCaught(t *testing.T) {

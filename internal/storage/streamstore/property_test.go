@@ -202,7 +202,7 @@ func TestAgainstNaiveModel(t *testing.T) {
 			"crash":       m.crash,
 			"transfer":    m.transfer,
 			"keep a view": m.keepView,
-			"scrub":       func(t *rapid.T) { check(t, m.store.Scrub()) },
+			"scrub":       func(t *rapid.T) { check(t, scrubAll(m.store)) },
 			"settle":      func(t *rapid.T) { settle(t, m.store) },
 			"maintain": func(t *rapid.T) {
 				_, err := m.store.Maintain()

@@ -82,9 +82,7 @@ func TestRewindLeavesOldViewsAndCheckpointsWhole(t *testing.T) {
 			if names, _ := fs.List(testDir); len(names) != len(files) {
 				t.Fatalf("the folder has %v, and the checkpoint needs %v", names, files)
 			}
-			for range 3 {
-				check(t, s.Scrub())
-			}
+			check(t, scrubAll(s))
 		})
 	}
 }

@@ -82,7 +82,6 @@ type Store struct {
 	oldModels   *cache[*model]
 	training    sync.Mutex   // lets only one on-demand trainer exist, since each is large
 	trainingJob *trainingJob // only Maintain uses it
-	scrubbed    scrubCursor
 }
 
 // stream is the mutable part of one stream. Rewind replaces it with a new one.

@@ -10,7 +10,9 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -20,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
 )
 
@@ -82,9 +85,14 @@ type prepared struct {
 	err     error
 }
 
-// Write makes a record durable.
+// Write makes a record durable where Open will find it. It fails with disk.ErrMoved if the file that
+// it synced is no longer there.
 func (l *Log) Write(r *Record) error {
 	if l.offset >= l.files.capacity(l.tail.number) {
+		// The next segment may be made in a folder that has replaced ours.
+		if err := l.tail.checkPlace(l.files.fs); err != nil {
+			return err
+		}
 		l.prepareNext()
 		next := l.next()
 		if next.err != nil {
@@ -100,6 +108,10 @@ func (l *Log) Write(r *Record) error {
 	if err := writeSynced(l.tail.file, buf, l.offset); err != nil {
 		return err
 	}
+	if err := l.tail.checkPlace(l.files.fs); err != nil {
+		return err
+	}
+	l.tail.wrote(buf)
 	l.written++
 	l.offset += int64(len(buf))
 	// The salt picks the moment, so that replicas that share a disk don't all prepare at once.
@@ -260,6 +272,21 @@ func (l *Log) Compact(index uint64) func() error {
 		keep = l.places[0].segment.number
 	}
 	return func() error { return l.files.dropBelow(keep) }
+}
+
+// Files says what each segment must hold. Any loop may call it.
+func (l *Log) Files() (all []disk.Written) {
+	l.files.each(func(s *segment) {
+		written := s.written.Load()
+		all = append(all, disk.Written{Path: s.path, Size: int64(written >> 32), Sum: uint32(written), Table: crc32.IEEETable})
+	})
+	return all
+}
+
+// CheckPlace fails with disk.ErrMoved unless every segment is still where Open will look. Any loop may call it.
+func (l *Log) CheckPlace() (err error) {
+	l.files.each(func(s *segment) { err = cmp.Or(err, s.checkPlace(l.files.fs)) })
+	return err
 }
 
 // Close closes the files. No Write may be running.

@@ -152,12 +152,12 @@ func (s *segment) readAll(buf []byte) ([]byte, error) {
 		return nil, err
 	}
 	s.number, s.salt = le.Uint64(header[1:]), le.Uint64(header[9:])
-	info, err := s.file.Stat()
-	if err != nil {
+	if s.opened, err = s.file.Stat(); err != nil {
 		return nil, err
 	}
-	buf = slices.Grow(buf[:0], int(info.Size()))[:info.Size()]
-	_, err = io.ReadFull(io.NewSectionReader(s.file, 0, info.Size()), buf)
+	size := s.opened.Size()
+	buf = slices.Grow(buf[:0], int(size))[:size]
+	_, err = io.ReadFull(io.NewSectionReader(s.file, 0, size), buf)
 	return buf, err
 }
 
@@ -175,6 +175,7 @@ func (l *Log) replay(s *segment, content []byte) (last []byte, err error) {
 		l.index(&r, s)
 		last, offset, l.offset = content[offset:next], next, int64(next)
 	}
+	s.wrote(content[:offset])
 	// Only one write is ever unsynced, so a torn record has none after it.
 	salt := le.AppendUint64(nil, s.salt)
 	for rest := content[offset:]; len(rest) > 1; {

@@ -3,8 +3,10 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +31,25 @@ type segment struct {
 	salt uint64
 	path string
 	file vfs.File
+	// opened identifies the file.
+	opened os.FileInfo
+	// written is the size of the header and the synced records in its upper half, and their checksum in its lower.
+	written atomic.Uint64
+}
+
+// wrote extends what the segment is known to hold. The checksum is not the records' own, to which
+// all intact records of one size look alike, stale ones included.
+func (s *segment) wrote(data []byte) {
+	was := s.written.Load()
+	s.written.Store((was>>32+uint64(len(data)))<<32 | uint64(crc32.Update(uint32(was), crc32.IEEETable, data)))
+}
+
+func (s *segment) checkPlace(fs vfs.FS) error {
+	err := disk.CheckPlace(fs, s.path, s.opened)
+	if errors.Is(err, disk.ErrMoved) {
+		err = fmt.Errorf("%w; put the original back, since a copy may lack what was acknowledged, and stop a replica before you move its data", err)
+	}
+	return err
 }
 
 // files makes, recycles and closes the segments of one log.
@@ -71,6 +92,9 @@ func (f *files) prepare(number, salt uint64, fill bool) (*segment, error) {
 	}
 	s := &segment{number: number, salt: salt, path: f.path(number, segmentSuffix), file: file}
 	f.open = append(f.open, s)
+	if s.opened, err = file.Stat(); err != nil {
+		return nil, err
+	}
 	if fill {
 		if err := fillZeros(file, f.capacity(number)); err != nil {
 			return nil, err
@@ -83,6 +107,7 @@ func (f *files) prepare(number, salt uint64, fill bool) (*segment, error) {
 	if err := f.fs.Rename(spare, s.path); err != nil {
 		return nil, err
 	}
+	s.wrote(header)
 	return s, disk.SyncDir(f.fs, f.dir)
 }
 
@@ -141,6 +166,17 @@ func (f *files) retire(s *segment) error {
 		return err
 	}
 	return disk.SyncDir(f.fs, f.dir)
+}
+
+// each calls visit for the segments that are ready, while none is made or retired.
+func (f *files) each(visit func(*segment)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range f.open {
+		if s.written.Load() != 0 {
+			visit(s)
+		}
+	}
 }
 
 func (f *files) close() error {

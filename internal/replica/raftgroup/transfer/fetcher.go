@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ type Fetcher struct {
 	had int64
 	// own is this replica's copy of the chunk asked for, and seen is the checksum of the file so
 	// far.
-	own         []byte
+	own         bytes.Buffer
 	seen        File
 	done, total atomic.Int64
 }
@@ -84,7 +85,7 @@ func (f *Fetcher) Start(peer int) {
 
 // Close abandons a running fetch without calling Done.
 func (f *Fetcher) Close() error {
-	f.busy, f.own = false, nil
+	f.busy, f.own = false, bytes.Buffer{}
 	f.ask.serial++
 	return f.closeFile()
 }
@@ -122,11 +123,12 @@ func (f *Fetcher) request() error {
 	}
 	a.size, a.have = min(f.config.ChunkBytes, want.Size-a.offset), nil
 	if a.size > 0 && a.offset+a.size <= f.had {
-		f.own = slices.Grow(f.own[:0], int(a.size))[:a.size]
-		if err := readAt(f.file, want.Name, f.own, a.offset); err != nil {
+		// The page cache may hide the very damage that this fetch is to repair.
+		f.own.Reset()
+		if err := disk.CopyUncached(&f.own, f.config.FS, want.Name, a.offset, a.offset+a.size); err != nil {
 			return err
 		}
-		a.have = hash(f.own)
+		a.have = hash(f.own.Bytes())
 	}
 	f.askedAt = f.config.Runtime.Now()
 	return f.send(0)
@@ -176,7 +178,7 @@ func (f *Fetcher) accept(c chunk) error {
 	}
 	pace := time.Duration(a.size) * time.Second / time.Duration(f.config.Rate)
 	if same {
-		pace, c.data = pace/sameDiscount, f.own
+		pace, c.data = pace/sameDiscount, f.own.Bytes()
 	}
 	_, _ = f.seen.Write(c.data) // never fails
 	a.serial++
@@ -236,7 +238,7 @@ func (f *Fetcher) nextFile() error {
 	if err := f.prune(); err != nil {
 		return err
 	}
-	f.busy, f.own = false, nil
+	f.busy, f.own = false, bytes.Buffer{}
 	c.Done(nil)
 	return nil
 }

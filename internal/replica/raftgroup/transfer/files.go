@@ -16,11 +16,7 @@ import (
 
 const copyBuffer = 256 << 10
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	// sealedSum is the checksum of anything that ends in its own checksum, as a head does.
-	sealedSum = disk.Sum(disk.Seal(nil, 0))
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // File is a snapshot's file, with the checksum that it had when it was saved.
 // Without that, a replica's undiscovered damage would spread with its snapshot.
@@ -130,7 +126,7 @@ func (p *Pinned) addHead(fs vfs.FS, path string) error {
 	p.handles = slices.Insert(p.handles, 0, handle)
 	info, err := handle.Stat()
 	if err == nil {
-		p.files = slices.Insert(p.files, 0, File{File: disk.File{Name: path, Size: info.Size()}, Sum: sealedSum})
+		p.files = slices.Insert(p.files, 0, File{File: disk.File{Name: path, Size: info.Size()}, Sum: disk.SealedSum})
 	}
 	return err
 }

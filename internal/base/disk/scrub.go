@@ -1,0 +1,113 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Written is what the first Size bytes of a file must sum to.
+type Written struct {
+	Path string
+	Size int64
+	Sum  uint32
+	// Table is the checksum's, if that is not the function Sum.
+	Table *crc32.Table
+	whole bool
+}
+
+// SealedSum is the checksum of anything that ends in its own checksum.
+var SealedSum = Sum(Seal(nil, 0))
+
+// WrittenWhole describes a file that WriteFile wrote.
+func WrittenWhole(path string) Written { return Written{Path: path, Sum: SealedSum, whole: true} }
+
+// Scrubber reads files back from the disk, one pass after another, so that damage is found while
+// other copies are still good. One goroutine may use it at a time.
+type Scrubber struct {
+	FS vfs.FS
+	// List gives the files to check. A file must leave the list before it is changed, other than by growing.
+	List func() []Written
+	// Pace is how many bytes a Step reads, on average and at most.
+	Pace int64
+
+	// pass is what is left of this pass. Its first file has been summed as far as seen.
+	pass   []Written
+	seen   summer
+	credit int64
+}
+
+type summer struct {
+	table *crc32.Table
+	size  int64
+	sum   uint32
+}
+
+func (s *summer) Write(data []byte) (int, error) {
+	s.size, s.sum = s.size+int64(len(data)), crc32.Update(s.sum, s.table, data)
+	return len(data), nil
+}
+
+// Step goes on from where the last stopped. It stops early at the end of a pass.
+func (s *Scrubber) Step() error {
+	s.credit = min(s.credit, 0) + s.Pace
+	if len(s.pass) == 0 {
+		s.pass = s.List()
+	}
+	for s.credit > 0 && len(s.pass) > 0 {
+		if err := s.read(); err != nil {
+			// The file may have left the list since the pass began.
+			path := s.pass[0].Path
+			if s.Prune(); len(s.pass) > 0 && s.pass[0].Path == path {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Prune drops from this pass the files that have left the list, or have been listed shorter. Call it
+// whenever the list changes, if a name can come back with other contents.
+func (s *Scrubber) Prune() {
+	listed := map[string]int64{}
+	for _, w := range s.List() {
+		listed[w.Path] = w.Size
+	}
+	gone := func(w Written) bool {
+		size, ok := listed[w.Path]
+		return !ok || size < w.Size
+	}
+	if len(s.pass) > 0 && gone(s.pass[0]) {
+		s.seen = summer{}
+	}
+	s.pass = slices.DeleteFunc(s.pass, gone)
+}
+
+// read checks more of the pass's first file.
+func (s *Scrubber) read() error {
+	w, from := s.pass[0], s.seen.size
+	end := min(w.Size, from+s.credit)
+	if w.whole { // it may be replaced before the next step
+		info, err := s.FS.Stat(w.Path)
+		if errors.Is(err, os.ErrNotExist) {
+			return Corruptf("%s is missing", w.Path)
+		} else if err != nil {
+			return err
+		}
+		from, end, s.seen = 0, info.Size(), summer{}
+	}
+	s.credit -= end - from + alignment
+	s.seen.table = cmp.Or(w.Table, castagnoli)
+	if err := CopyUncached(&s.seen, s.FS, w.Path, from, end); err != nil || end < w.Size {
+		return err
+	}
+	if s.seen.sum != w.Sum {
+		return Corruptf("the disk no longer holds what was written to %s", w.Path)
+	}
+	s.pass, s.seen = s.pass[1:], summer{}
+	return nil
+}

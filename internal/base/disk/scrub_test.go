@@ -1,0 +1,66 @@
+package disk_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+// randomFile writes a real file, since only real files have rules of alignment.
+func randomFile(t *testing.T, size int) (disk.Written, []byte) {
+	path, data := filepath.Join(t.TempDir(), "file"), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return disk.Written{Path: path, Size: int64(size), Sum: disk.Sum(data)}, data
+}
+
+func TestCopyUncachedGivesAnyRange(t *testing.T) {
+	file, data := randomFile(t, 300_001)
+	for _, r := range [][2]int64{{0, 0}, {5, 5}, {0, 1}, {4095, 4097}, {4096, 8192}, {1, 300_001}, {131_073, 300_000}} {
+		var got bytes.Buffer
+		if err := disk.CopyUncached(&got, vfs.Default, file.Path, r[0], r[1]); err != nil || !bytes.Equal(got.Bytes(), data[r[0]:r[1]]) {
+			t.Errorf("%v: got %d bytes and %v", r, got.Len(), err)
+		}
+	}
+}
+
+func TestScrubberFindsDamageToListedFilesOnly(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(data []byte) []byte
+		damaged bool
+	}{
+		"grown":      {func(data []byte) []byte { return append(data, 1) }, false},
+		"first byte": {func(data []byte) []byte { data[0]++; return data }, true},
+		"last byte":  {func(data []byte) []byte { data[len(data)-1]++; return data }, true},
+		"cut short":  {func(data []byte) []byte { return data[:len(data)-1] }, true},
+		"deleted":    {func([]byte) []byte { return nil }, true},
+	} {
+		for _, stillListed := range []bool{true, false} {
+			file, data := randomFile(t, 25_000)
+			list := []disk.Written{file}
+			s := disk.Scrubber{FS: vfs.Default, Pace: 10_000, List: func() []disk.Written { return list }}
+			err := errors.Join(s.Step(), os.Remove(file.Path))
+			if data = c.change(data); data != nil {
+				err = errors.Join(err, os.WriteFile(file.Path, data, 0o600))
+			}
+			if !stillListed {
+				list = nil
+			}
+			for i := 0; i < 10 && err == nil; i++ {
+				err = s.Step()
+			}
+			if want := c.damaged && stillListed; want && !errors.Is(err, disk.ErrCorrupt) || !want && err != nil {
+				t.Errorf("%s, listed %t: got %v", name, stillListed, err)
+			}
+		}
+	}
+}
