@@ -44,3 +44,24 @@ The first version copied files unchecked. One flipped bit on the leader would th
 lagging follower, and left one good replica of three. Scrubbing the source before serving was the
 other option, but it reads everything twice and delays the start. A snapshot now records each file's
 checksum, extended over new bytes only, and both ends check it as the bytes pass.
+
+## A sync proves nothing about the path
+
+With one replica stopped, `data/` was replaced by a copy under the other two, as moving a volume would. They went on syncing
+the files that they had open, and the witness agreed with those. After a reboot all 100 acknowledged payments were gone,
+and an id was used again. A deleted log did the same.
+
+So after each sync, and before the witness or any answer, the segment's path must still lead to its device and inode. The old segment
+is checked again before a new one is begun, since the new one is made by path and could be in the copy. The scrub checks all the others
+once a second. The replica halts and does not rebuild: the original may be the only current disk, and only an operator can put it back.
+The ledger's files need no such check, since a snapshot reads them back by path before the log is cut.
+
+The check takes 2.6 µs (`BenchmarkWrite`), so we expected it to be free. With `stat` it was not. The likely cause is that since 6.13, Linux gives
+the next write a fine-grained time once a file's times have been read, which dirties the inode at every write. Asking `statx` for the inode
+alone ended the loss. These are the medians in ms of `BenchmarkCommit/1x1024B`, in seven alternating runs at a load average of 35, on ext4:
+
+| Check | Runs | Median |
+|---|---|---|
+| None | 0.61, 0.81, 0.85, 0.91, 0.98, 0.96, 0.95 | 0.91 |
+| `stat` | 0.84, 0.98, 1.03, 1.11, 1.12, 1.06, 1.08 | 1.06 |
+| `statx`, inode only | 0.79, 0.82, 0.89, 1.11, 1.13, 0.94, 0.90 | 0.90 |
