@@ -16,6 +16,26 @@ raises the alarm and carries on from its last reading. A peer's reading then bri
 light time, which is inside the bound, and it follows its wall clocks again. Only a dark or lone
 outpost needs `clock accept`.
 
+## A clock that is ahead
+
+The clock at first ignored wall clocks that were over an hour away, in either direction. But jumps add up. Two of Mars's machines were stepped forward by
+40 minutes twice, and corrected. Every outpost followed, and then stayed 79 minutes ahead for good, with an alarm that told operators to set machines that were right.
+
+| Option | Outcome |
+|---|---|
+| Bound the sum of the jumps | The sum would have to be replicated, and a peer's pull after a long power cut is a rightful jump of any size |
+| Slow down however far ahead | A dark outpost whose machines show the wrong year loses 5%, which is 17 hours in a conjunction |
+| Slow down up to a day | An accepted clock that was two days wrong would stay |
+| Slow down up to 30 days | Chosen. That is 1,080 such steps, and already takes 20 months to undo |
+
+The two mistakes are not alike. Not slowing is for good and reaches every outpost. Slowing for machines that are wrong by less than 30 days dates a dark
+outpost's payments early, by at most 5% of the blackout, and the first reading from a peer ends it.
+
+An outpost can't tell "my machines were stepped back" from "they were ahead, and are right now". So the alarm gives the fact, what each case
+calls for, and when the clock will be level. It no longer says that the machines are wrong.
+
+An outpost whose machines are over 30 days behind doesn't slow, and so holds the others ahead until its machines are set. So does one on the second release.
+
 ## The first reading
 
 It was at first simply the majority's wall time, so that a late start raised no alarm. One outpost that started ten
