@@ -58,9 +58,23 @@ the dark, is still accepting that day's payments. A watermark bounds stamps only
 | The clock and count in its news | Unsound: that clock is read after the count, and entries can fall in between |
 | The clock reading that travels with each watermark | Sound, since it is committed with the count |
 
-Reads use the three sound ones. The last is kept in memory only, so a replica that restarts during a
-blackout falls back on the others, and may call a period incomplete that it had called complete. It
-never errs the other way. Replicating the reading would have changed the log's format for that alone.
+Reads use the three sound ones. Format 2 kept the last in memory only, and we thought that harmless, since it
+never called a period complete too early. But a replica that restarted in a blackout called a final period
+open again, for as long as the blackout lasted. It could happen with no restart too: only the newest reading
+was kept, and it was useless while it counted an entry that had not arrived.
+
+| Where to keep the reading | Outcome |
+|---|---|
+| A file beside the log | Rejected without building: replicas would still differ, and a rebuilt one would have none |
+| In the step, and beside every waiting watermark | Rejected without building: 32 more numbers for each stream in every digest, to gain only what held entries already show |
+| In the step, keeping the highest usable reading and the newest waiting one | Chosen, from format 3 on. It costs 9 bytes for each watermark in a step |
+
+A promise's reading is left out, as its count is older than its clock. A closing drops the reading of the stream
+that it cuts, since the restored outpost's clock may be behind it. Until an outpost is in format 3 its replicas use
+the readings in memory, or a quiet peer would keep every period open during an upgrade.
+
+By stamp the watermarks are all the evidence that is needed. The command line used to find that out by asking for a balance
+at the period's end, which left programs without it. It is now the statement's own `coverage`.
 
 `TestReadsByAcceptanceAgreeWithWhatBecomesFinal` reads random periods while leads change, promises
 are out and entries wait behind gaps, and holds each answer to the history that results.
@@ -70,3 +84,28 @@ are out and entries wait behind gaps, and holds each answer to the history that 
 `time` in a bound still means stamps, since programs rely on it, and `accepted_at` is new. Only the
 command line's default changed. The history has no such bound: it is in order of stamps, and an
 auditor's hash needs an unbroken run of it.
+
+## A period that ends before it starts
+
+Only the command line checked, and only bounds of one kind, so the API settled such a period as zero and final.
+Refusing every start after the end would have broken readers of the history, which ask for the position after
+their last to learn that they are done. That start stays good in the history, and against an end that is a time.
+Refusing mixed bounds would have been simpler, but those readers send them too. So a position is compared with a
+time by its stamp. This also refuses an odd period that can have entries: one that starts at a stamp later than its
+end by acceptance.
+
+## What a cursor belongs to
+
+A cursor was only a count for each stream. Given to another account or network it was valid, and skipped all
+before it. A statement's `next_page` had no period, so sent alone it ran on to the account's opening.
+
+| Option | Outcome |
+|---|---|
+| One hash of all that the cursor belongs to | Rejected: it can't say what differs, or give a page its period back |
+| A signature | Rejected: the danger is a mix-up, and a forged cursor shows only what the token may read anyway |
+| A label in front of the old cursor | Chosen. The ledger's code for places is unchanged, and an old cursor is one with no label |
+
+A page of a statement or a search stops at what its outpost holds, so its label names the outpost. A feed waits for what
+is missing, so its cursor means the same everywhere, and we left it free to move. Labels wait for format 3, because the second
+release refuses any extra byte and a client may go to any replica. An old cursor can't be checked, but the next one has a label.
+`TestUpgradeKeepsCursorsGood` moves a feed and a statement among replicas of both releases.

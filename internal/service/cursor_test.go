@@ -58,6 +58,7 @@ func TestCursorsNameTheirReads(t *testing.T) {
 	options := rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real}
 	n, ctx := rig.Start(t, options), rig.Context(t)
 	home, far, foreign := labelling(t, n, 0), labelling(t, n, 1), labelling(t, rig.Start(t, options), 0)
+	awaitStatus(t, far, linkIsUp)
 	paid := threePayments(t, home)
 	since := api.AtPosition(paid[1].Position)
 	page := rig.Must(home.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2", Since: since, Limit: 1}))(t).NextPage
