@@ -429,15 +429,17 @@ type GetPaymentResponse struct {
 	// "accepted", "incoming", "spendable" or "final". Empty if refused.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Entry *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
-	// When it should be final here, and at the payee's home. Each is unset once it is final here and should be there.
+	// When it should be final here, and at the payee's home. Each is unset once it is final there, and
+	// while the time is not known: when it has passed, or something is late that no plan explains.
 	ExpectedFinalAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expected_final_at,json=expectedFinalAt,proto3" json:"expected_final_at,omitempty"`
 	ExpectedFinalAtPayee *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expected_final_at_payee,json=expectedFinalAtPayee,proto3" json:"expected_final_at_payee,omitempty"`
 	// Outposts that it waits for, and that are silent with no plan to explain it.
-	// If there are any, the expected times are only the earliest possible.
 	Silent []string `protobuf:"bytes,7,rep,name=silent,proto3" json:"silent,omitempty"`
 	// The outpost's clock.
 	Clock         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`
 	FinalPosition uint64                 `protobuf:"varint,9,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// Whether it is known to be final at the payee's home. Word from another outpost takes a light time.
+	FinalAtPayee  bool `protobuf:"varint,20,opt,name=final_at_payee,json=finalAtPayee,proto3" json:"final_at_payee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *GetPaymentResponse) GetFinalPosition() uint64 {
 		return x.FinalPosition
 	}
 	return 0
+}
+
+func (x *GetPaymentResponse) GetFinalAtPayee() bool {
+	if x != nil {
+		return x.FinalAtPayee
+	}
+	return false
 }
 
 type LookUpKeysRequest struct {
@@ -1807,7 +1816,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
 	"\bwait_for\x18\x04 \x01(\tR\awaitFor\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x92\x03\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xb8\x03\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -1817,7 +1826,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x17expected_final_at_payee\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x14expectedFinalAtPayee\x12\x16\n" +
 	"\x06silent\x18\a \x03(\tR\x06silent\x120\n" +
 	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
-	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\"\xc1\x01\n" +
+	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\x12$\n" +
+	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\"\xc1\x01\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1at\n" +
 	"\x03Key\x12\x14\n" +

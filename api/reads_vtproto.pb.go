@@ -406,6 +406,18 @@ func (m *GetPaymentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinalAtPayee {
+		i--
+		if m.FinalAtPayee {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FinalPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalPosition))
 		i--
@@ -1799,6 +1811,9 @@ func (m *GetPaymentResponse) SizeVT() (n int) {
 	}
 	if m.FinalPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalPosition))
+	}
+	if m.FinalAtPayee {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3565,6 +3580,26 @@ func (m *GetPaymentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalAtPayee", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinalAtPayee = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,3 +68,16 @@ No test found a breach of safety. They found these:
 
 The backlog's estimate uses a fixed 5.5 bytes an entry. On test payments with few accounts and no
 memos it was over three times too long. The sender's own measure is better, but only one leader has it.
+
+## When the time is not known
+
+An estimate used to be a time in every case, with `silent` to mark a lower bound, and no time meant "it should be there by now". Each client had to get both right, and
+neither did. `payment` said "in 0s" with 13 days of a blackout to go. With only the way to Mars dark, Mars was still heard, so nothing was silent, and the console told the payer for hours that the money had arrived.
+
+Now the replica gives no time unless it stands behind it, and arrival is a fact of its own, from the payee's announcement. Rewording the clients would have left the API wrong.
+One-way darkness shows in that announcement, whose watermarks are too old for its clock. The same test that tells a gap from an outage judges them.
+
+It has two costs. After a payment is due at Mars, Earth says "not known" for the 22 minutes that the confirmation takes. And while Mars works off a backlog, Earth gives no
+time for it, since one announcement can't tell a backlog that moves from a link that is dark. Mars itself still gives one.
+
+The first version forgot a planned conjunction as soon as Mars was heard again. For a light time after that, Mars's announcements say that it has heard nobody, and two simulator tests lost their estimates.

@@ -64,6 +64,10 @@ func pay(ctx context.Context, address, tokenFile string, payment *api.Payment) e
 			fmt.Println("final at position", found.Entry.Position)
 			return nil
 		}
-		fmt.Printf("%s; should be final at %v\n", found.State, found.ExpectedFinalAt.AsTime())
+		if found.ExpectedFinalAt == nil {
+			fmt.Printf("%s; when it will be final is not known\n", found.State)
+		} else {
+			fmt.Printf("%s; should be final at %v\n", found.State, found.ExpectedFinalAt.AsTime())
+		}
 	}
 }

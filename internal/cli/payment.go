@@ -52,6 +52,7 @@ type paymentReport struct {
 	PayeeSees            string    `json:"state_at_payee,omitempty"`
 	ExpectedFinal        time.Time `json:"expected_final_at,omitzero"`
 	ExpectedFinalAtPayee time.Time `json:"expected_final_at_payee,omitzero"`
+	FinalAtPayee         bool      `json:"final_at_payee"`
 	Silent               []string  `json:"silent,omitempty"`
 
 	speed float64
@@ -71,7 +72,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
-		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee),
+		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 	}
 }
 
@@ -113,18 +114,35 @@ func (r *paymentReport) write(w io.Writer) {
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)
 	}
-	r.writeExpected(rows, r.At, r.ExpectedFinal)
-	if payee := homeName(r.To); payee != r.At {
-		r.writeExpected(rows, payee, r.ExpectedFinalAtPayee)
+	for _, e := range r.awaited() {
+		r.writeExpected(rows, e.outpost, e.at)
 	}
 	rows.Flush()
 	if len(r.Silent) > 0 {
-		fmt.Fprintf(w, "\nIt waits for news from %s, which is overdue, so it may take longer. The payment is safe meanwhile.\n", strings.Join(r.Silent, " and "))
+		fmt.Fprintf(w, "\nIt waits for news from %s, which is overdue. The payment is safe meanwhile.\n", strings.Join(r.Silent, " and "))
 	}
+}
+
+// expectation is when a payment should be final at an outpost, or the zero time if that is not known.
+type expectation struct {
+	outpost string
+	at      time.Time
+}
+
+// awaited lists where it is not known to be final yet: the outpost that was asked, and the payee's home.
+func (r *paymentReport) awaited() (list []expectation) {
+	if r.Position == 0 {
+		list = append(list, expectation{r.At, r.ExpectedFinal})
+	}
+	if payee := homeName(r.To); r.To != "" && payee != r.At && !r.FinalAtPayee {
+		list = append(list, expectation{payee, r.ExpectedFinalAtPayee})
+	}
+	return list
 }
 
 func (r *paymentReport) writeExpected(w io.Writer, outpost string, at time.Time) {
 	if at.IsZero() {
+		fmt.Fprintf(w, "Final at %s\tnot known\n", outpost)
 		return
 	}
 	left := max(at.Sub(r.Clock).Seconds(), 0)

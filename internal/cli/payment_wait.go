@@ -57,8 +57,7 @@ func (f *waitFlags) await(ctx context.Context, env *Env, at string, request *api
 			if seen = latest; seen.Outcome == api.OutcomeRefused || w.reached(ctx, seen, f.Wait) {
 				return seen, nil
 			}
-			end := max(seen.ExpectedFinal.Unix(), seen.ExpectedFinalAtPayee.Unix())
-			bar.show("It is "+seen.State, seen.Clock.Unix()-seen.AcceptedAt.Unix(), max(end-seen.AcceptedAt.Unix(), 1))
+			seen.showProgress(bar)
 		}
 		if why := w.delay(latest, err); why != "" && why != told && time.Since(began) > explainAfter {
 			told = why
@@ -128,10 +127,29 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 		r.State = api.StateAccepted
 	case there.State != api.StateFinal:
 		r.State, r.ExpectedFinalAtPayee = there.State, optionalTime(there.ExpectedFinalAt)
+		r.Silent = slices.Compact(slices.Sorted(slices.Values(append(r.Silent, there.Silent...))))
 	case r.State != api.StateFinal:
-		r.State, r.ExpectedFinalAtPayee = api.StateSpendable, time.Time{}
+		r.State = api.StateSpendable
+	default:
+		r.Silent = nil
+	}
+	if r.PayeeSees == api.StateFinal {
+		r.FinalAtPayee, r.ExpectedFinalAtPayee = true, time.Time{}
 	}
 	return r, nil
+}
+
+// showProgress draws a bar only if its end is known.
+func (r *paymentReport) showProgress(bar *progress) {
+	waited, total := r.Clock.Unix()-r.AcceptedAt.Unix(), int64(1)
+	for _, e := range r.awaited() {
+		if e.at.IsZero() {
+			bar.show("It is "+r.State+", and when it will be final is not known. Seconds so far:", waited, 0)
+			return
+		}
+		total = max(total, e.at.Unix()-r.AcceptedAt.Unix())
+	}
+	bar.show("It is "+r.State, waited, total)
 }
 
 // delay says why a wait goes on, given the last look. An outage is reported elsewhere.

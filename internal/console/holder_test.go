@@ -28,6 +28,16 @@ func TestAHolderIsToldWhenMoneyCanBeSpent(t *testing.T) {
 	h.await("#incoming", "310.50 from luna:2: wagesYou should be able to spend it in about")
 }
 
+func TestAPayerIsNotToldThatMoneyHasArrivedWhileOnlyTheWayThereIsDark(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1, Speed: 150})
+	h := signIn(t, l, "earth-1:1")
+	labtest.Fault(t, l, "blackout", "earth-1>earth-2", "")
+	h.submit("#pay", "to", "earth-2:2", "amount", "5")
+	h.await("#paid", "It is not known when the payee can spend it, since earth-2 has not confirmed it yet.")
+	labtest.Fault(t, l, "restore", "earth-1>earth-2", "")
+	h.await("#paid", "The payee can spend it.")
+}
+
 func TestAHolderSeesMoneyArrive(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 5, Replicas: 1, Speed: 150})
 	h := signIn(t, l, "earth-1:1")

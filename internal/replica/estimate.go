@@ -25,6 +25,17 @@ const (
 // backlogBits is about what an entry of a backlog takes on a link, repair included.
 const backlogBits = 5.5 * 8
 
+// Estimate says when an entry should be final at some outpost.
+type Estimate struct {
+	// At is what the light times, leads, plans and backlogs give. It is 0 if that is not known: when the time has
+	// passed, or when something that the entry needs is late and no plan says for how long.
+	At entry.Time
+	// Final means that another outpost has announced it as final there. At is then 0.
+	Final bool
+	// Silent lists outposts that are needed but overdue with no plan to explain it.
+	Silent []entry.Outpost
+}
+
 // Estimate says when an entry that this outpost knows of should be final at another, or here.
 func (r *Replica) Estimate(row ledger.Row, at entry.Outpost) Estimate {
 	return r.outlook(r.outposts()).estimate(row, at)
@@ -46,7 +57,14 @@ type outlook struct {
 // entry itself, a watermark past its stamp from every other outpost, and all
 // the entries that sort before it.
 func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
-	var e Estimate
+	there := &o.statuses[at]
+	if at != o.home && there.Frontier >= row.Stamp {
+		return Estimate{Final: true}
+	}
+	var silent []entry.Outpost
+	late := slices.ContainsFunc(there.Alarms, func(a Alarm) bool { return stopsFinality(a) || a.Kind == AlarmClosing })
+	// due is when the last watermark should arrive, and drained is when the last backlog should.
+	var due, drained entry.Time
 	// All streams queue for the way in. Each also queues for the way out of its home.
 	var queued float64
 	queueMoves := entry.Time(0)
@@ -56,34 +74,52 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 		}
 		sent := o.passes(s, row)
 		way := o.delivery(s, at, sent, row.Stamp)
+		due = max(due, way.Arrival.Add(handling))
 		if s != at {
 			lacking, moves := o.lacking(s, at, row.Stamp), o.queueMoves(s, at, sent)
 			if way.Wait > 0 { // the queue stands still in a gap, and then has only that contact's rate
 				moves = max(moves, way.Arrival)
-				e.At = max(e.At, moves.Add(airtime(lacking, way.Rate)))
+				drained = max(drained, moves.Add(airtime(lacking, way.Rate)))
 			}
-			e.At = max(e.At, moves.Add(o.airtime(lacking, func(l network.Link) bool { return l.From == s })))
+			drained = max(drained, moves.Add(o.airtime(lacking, func(l network.Link) bool { return l.From == s })))
 			if queued += lacking; queueMoves == 0 || moves < queueMoves {
 				queueMoves = moves
 			}
 		}
-		if o.overdue(s) { // a lower bound allows nothing for handling
-			e.At, e.Silent = max(e.At, way.Arrival), append(e.Silent, s)
-		} else {
-			e.At = max(e.At, way.Arrival.Add(handling))
+		if o.overdue(s) {
+			silent = append(silent, s)
 		}
+		// Here, a stream that is heard and behind is a backlog on the move. From afar, that looks like a dark link.
+		late = late || o.behind(s, s) || at != o.home && o.behind(s, at)
 	}
 	if queued > 0 {
-		e.At = max(e.At, queueMoves.Add(o.airtime(queued, func(l network.Link) bool { return l.To == at })))
+		drained = max(drained, queueMoves.Add(o.airtime(queued, func(l network.Link) bool { return l.To == at })))
 	}
-	if e.At != 0 && o.overdue(at) && !slices.Contains(e.Silent, at) {
-		e.Silent = append(e.Silent, at)
+	if o.overdue(at) && !slices.Contains(silent, at) {
+		silent = append(silent, at)
 	}
-	// What is overdue, or only waits for the next step, can't be final here before now.
-	if e.At == 0 || len(e.Silent) > 0 || at == o.home {
-		e.At = max(e.At, o.Now)
+	if due == 0 && at == o.home { // it waits only for the next step
+		due = o.Now.Add(handling)
 	}
-	return e
+	if late || len(silent) > 0 || due <= o.Now && drained <= o.Now.Add(handling) {
+		return Estimate{Silent: silent}
+	}
+	return Estimate{At: max(due, drained)}
+}
+
+// behind reports whether an outpost's last status had an older watermark of s than distance and plans explain.
+func (o *outlook) behind(s, at entry.Outpost) bool {
+	then := o.Forecast
+	then.Now = o.statuses[at].Clock
+	sent := max(entry.Time(o.watermark(s, at)), entry.TimeOf(o.net.Genesis))
+	for _, dark := range []entry.Outpost{s, at} {
+		for _, p := range o.statuses[dark].Plans {
+			if p.End <= then.Now || p.Start <= then.Now && !o.litDespite(dark, p) {
+				sent = max(sent, p.End)
+			}
+		}
+	}
+	return then.Silence(s, at, sent).Missed > overdueAfter
 }
 
 // delivery is how a watermark past stamp, which s has from the time sent, comes to an outpost.

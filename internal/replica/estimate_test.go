@@ -17,37 +17,94 @@ func TestEstimate(t *testing.T) {
 	net.Genesis = noon.Add(-30 * day).UTC()
 	ceres := net.LightTime(network.Ceres, network.Earth1)
 	conjunction := ledger.NewPlan(noon.Add(-day), 14*day, time.Minute, time.Hour)
-	dark := func(statuses []OutpostStatus) { statuses[network.Mars].Clock = conjunction.Start }
+	dark := func(statuses []OutpostStatus) {
+		statuses[network.Mars].Clock = conjunction.Start
+		for s := range statuses {
+			statuses[network.Mars].Watermarks[s] -= entry.Stamp(day)
+		}
+	}
 	planned := func(statuses []OutpostStatus) {
 		dark(statuses)
 		statuses[network.Mars].Plans = []ledger.Plan{conjunction}
-		statuses[network.Earth1].Watermarks = []entry.Stamp{network.Mars: entry.Stamp(conjunction.Until), network.Ceres: 0}
+		statuses[network.Earth1].Watermarks[network.Mars] = entry.Stamp(conjunction.Until)
 	}
+	// hears sets how old the newest watermark of earth-1 was at an outpost, when that last announced itself.
+	hears := func(at entry.Outpost, age time.Duration) func([]OutpostStatus) {
+		return func(statuses []OutpostStatus) {
+			statuses[at].Watermarks[network.Earth1] = entry.Stamp(statuses[at].Clock.Add(-age))
+		}
+	}
+	const unknown = -1
+	mars, asUsual := net.LightTime(network.Earth1, network.Mars), func([]OutpostStatus) {}
 	for name, c := range map[string]struct {
 		change func([]OutpostStatus)
 		at     entry.Outpost
+		age    time.Duration // of the payment
 		want   time.Duration
 		silent []entry.Outpost
 	}{
-		"plain": {func([]OutpostStatus) {}, network.Earth1, ceres, nil},
+		"plain": {asUsual, network.Earth1, 0, ceres, nil},
 		"leads": {func(statuses []OutpostStatus) {
 			for o := range statuses {
 				statuses[o].Lead = net.LightTime(entry.Outpost(o), network.Earth1)
 			}
-		}, network.Earth1, 0, nil},
-		"unplanned blackout":    {dark, network.Earth1, ceres, []entry.Outpost{network.Mars}},
-		"planned, for the rest": {planned, network.Earth1, ceres, nil},
-		"planned, at Mars":      {planned, network.Mars, 13*day + net.LightTime(network.Earth2, network.Mars), nil},
+		}, network.Earth1, 0, 0, nil},
+		"unplanned blackout":          {dark, network.Earth1, 0, unknown, []entry.Outpost{network.Mars}},
+		"planned, for the rest":       {planned, network.Earth1, 0, ceres, nil},
+		"planned, at Mars":            {planned, network.Mars, 0, 13*day + net.LightTime(network.Earth2, network.Mars), nil},
+		"at Mars":                     {asUsual, network.Mars, 0, net.LightTime(network.Luna, network.Mars), nil},
+		"due at Mars, and not heard":  {asUsual, network.Mars, mars + time.Minute, unknown, nil},
+		"only the way to Mars dark":   {hears(network.Mars, 3*time.Hour), network.Mars, 0, unknown, nil},
+		"the same, for an old one":    {hears(network.Mars, 3*time.Hour), network.Mars, 2 * time.Hour, unknown, nil},
+		"the same, as it is at Earth": {hears(network.Mars, 3*time.Hour), network.Earth1, 0, ceres, nil},
+		"overdue before any silence": {func(statuses []OutpostStatus) {
+			statuses[network.Earth1].Watermarks[network.Ceres] -= entry.Stamp(2 * time.Minute)
+		}, network.Earth1, ceres + time.Minute, unknown, nil},
+		"heard, but not stamping": {func(statuses []OutpostStatus) {
+			statuses[network.Luna].Watermarks[network.Luna] -= entry.Stamp(time.Hour)
+		}, network.Earth1, 0, unknown, nil},
+		"halted": {func(statuses []OutpostStatus) {
+			statuses[network.Mars].Alarms = []Alarm{{Kind: AlarmFork}}
+		}, network.Mars, 0, unknown, nil},
 	} {
-		statuses := make([]OutpostStatus, len(net.Outposts))
-		for o := range statuses {
-			statuses[o] = OutpostStatus{Heard: true, Clock: noon.Add(-net.LightTime(entry.Outpost(o), network.Earth1))}
-		}
+		statuses := steady(net)
 		c.change(statuses)
-		o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Earth1, statuses}
-		got := o.estimate(ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon), AcceptedAt: noon}}, c.at)
-		if wait := got.At.Sub(noon) - handling; wait != c.want || !reflect.DeepEqual(got.Silent, c.silent) {
-			t.Errorf("%s: a wait of %v with %v silent, want %v and %v", name, wait, got.Silent, c.want, c.silent)
+		got := estimateAt(net, statuses, c.age, c.at)
+		want := Estimate{Silent: c.silent}
+		if c.want != unknown {
+			want.At = noon.Add(c.want + handling)
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %+v, want %+v", name, got, want)
 		}
 	}
+}
+
+func TestOnlyAnAnnouncementSaysThatItIsFinalElsewhere(t *testing.T) {
+	net := network.Reference()
+	statuses := steady(net)
+	statuses[network.Mars].Frontier = entry.Stamp(noon.Add(-time.Hour))
+	for age, want := range map[time.Duration]bool{time.Hour: true, time.Hour - 1: false} {
+		if got := estimateAt(net, statuses, age, network.Mars); got.Final != want || got.At != 0 {
+			t.Errorf("a payment that is %v old: %+v", age, got)
+		}
+	}
+}
+
+// steady gives the statuses that earth-1 has at noon, with every link up.
+func steady(net *network.Network) []OutpostStatus {
+	statuses := make([]OutpostStatus, len(net.Outposts))
+	for o := range entry.Outpost(len(statuses)) {
+		statuses[o] = OutpostStatus{Heard: true, Clock: noon.Add(-net.LightTime(o, network.Earth1))}
+		for s := range entry.Outpost(len(statuses)) {
+			statuses[o].Watermarks = append(statuses[o].Watermarks, entry.Stamp(statuses[o].Clock.Add(-net.LightTime(s, o))))
+		}
+	}
+	return statuses
+}
+
+// estimateAt asks earth-1 about a payment of its own.
+func estimateAt(net *network.Network, statuses []OutpostStatus, age time.Duration, at entry.Outpost) Estimate {
+	o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Earth1, statuses}
+	return o.estimate(ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon.Add(-age)), AcceptedAt: noon.Add(-age)}}, at)
 }

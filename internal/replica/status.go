@@ -140,11 +140,3 @@ type LinkStatus struct {
 	Delay, FileDelay time.Duration
 	Rate, FileRate   int64 // bits a second
 }
-
-// Estimate says when an entry should be final at some outpost.
-type Estimate struct {
-	// At is the earliest that the light times, leads, plans and backlogs allow.
-	At entry.Time
-	// Silent lists outposts that are needed but overdue with no plan to explain it. At is then only a lower bound.
-	Silent []entry.Outpost
-}

@@ -171,11 +171,13 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 		here := s.node.Estimate(row, s.home)
 		out.ExpectedFinalAt, silent = stamp(here.At), here.Silent
 	}
-	if payee := row.To.Home(); !row.To.None() && (!final || payee != s.home) {
-		// With a lead or a plan, what is final here may have minutes or weeks to go there.
-		if there := s.node.Estimate(row, payee); !final || len(there.Silent) > 0 || there.At > s.node.Now() {
-			out.ExpectedFinalAtPayee, silent = stamp(there.At), append(silent, there.Silent...)
-		}
+	switch payee := row.To.Home(); {
+	case row.To.None():
+	case payee == s.home:
+		out.ExpectedFinalAtPayee, out.FinalAtPayee = out.ExpectedFinalAt, final
+	default: // with a lead or a plan, what is final here may have minutes or weeks to go there
+		there := s.node.Estimate(row, payee)
+		out.ExpectedFinalAtPayee, out.FinalAtPayee, silent = stamp(there.At), there.Final, append(silent, there.Silent...)
 	}
 	slices.Sort(silent)
 	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })

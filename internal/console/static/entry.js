@@ -33,24 +33,27 @@ export function progress(entry, account, status) {
   return there.name !== status.location.outpost && !(instant(there.frontier) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
 }
 
-// With one of these alarms an outpost makes nothing final until people have acted, which no estimate allows for.
+// With one of these alarms an outpost makes nothing final until people have acted.
 const REPAIRS = ["fork", "recovering", "awaiting_restore", "upgrade_needed"];
 
-// whenSpendable words one of the estimates in an answer of GetPayment.
+// whenSpendable words one of the estimates in an answer of GetPayment, which has no time if that is not known.
 export function whenSpendable({ entry, silent, clock }, time, who, status) {
+  if (time) {
+    const left = instant(time) - instant(clock);
+    return `${who} should be able to spend it ${left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`}.`;
+  }
   const unknown = `It is not known when ${who.toLowerCase()} can spend it, since`;
   if (silent.length) return `${unknown} ${list(silent)} ${silent.length > 1 ? "are" : "is"} out of contact.`;
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
-  if (time && there.alarms.some((a) => REPAIRS.includes(a.kind))) return `${unknown} ${there.name} is waiting for repairs.`;
-  const left = instant(time) - instant(clock);
-  const when = !time ? "by now" : left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`;
-  return `${who} should be able to spend it ${when}.`;
+  if (there.alarms.some((a) => REPAIRS.includes(a.kind))) return `${unknown} ${there.name} is waiting for repairs.`;
+  return there.name === status.location.outpost ? `${unknown} word from another outpost is late.` : `${unknown} ${there.name} has not confirmed it yet.`;
 }
 
 // outlook says when a payment's payee can spend it, as far as this outpost can tell.
 export function outlook(found, status) {
   const { entry, state } = found;
   if (entry.kind !== "payment") return "";
+  if (found.final_at_payee) return "The payee can spend it.";
   if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_final_at_payee, "The payee", status);
   return state === "incoming" ? whenSpendable(found, found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }
@@ -66,7 +69,7 @@ export function details(found, status, named) {
       ["Amount", money(entry.amount_minor)],
       ["Accepted", `${moment(entry.accepted_at)} UTC`],
       ["Position", entry.position !== "0" && count(entry.position)],
-      ["Should be final here", found.expected_final_at && `${found.silent.length ? "not before " : ""}${moment(found.expected_final_at)} UTC`],
+      ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],
     ]),
   ];

@@ -161,9 +161,9 @@ func (tr *trip) asEstimated(slack time.Duration) {
 	}
 }
 
-// blames requires the estimate for an outpost to have been a lower bound that named a silent one.
+// blames requires the estimate for an outpost to have given no time, and to have named a silent one.
 func (tr *trip) blames(silent, at entry.Outpost) {
 	tr.w.t.Helper()
 	e := tr.estimates[at]
-	tr.w.require(slices.Contains(e.Silent, silent) && e.At <= tr.finalAt(at), "the estimate was %+v, and it was final at %v", e, tr.finalAt(at))
+	tr.w.require(slices.Contains(e.Silent, silent) && e.At == 0, "the estimate was %+v, and it was final at %v", e, tr.finalAt(at))
 }
