@@ -22,7 +22,12 @@ func TestAYearOfPassesSpreadsInProduction(t *testing.T) {
 	o.run("contacts load plan.csv --map dish=earth,orbiter=mars --start +1d --at ceres", 0, "4000")
 	o.awaitOutput("contacts show --at mars", 0, "4000")
 
-	// Mars keeps it with no help from the others.
+	// A wrong digit makes a gap of weeks, which a favor may not promise across unasked.
+	o.write("typo.csv", "from,to,start,end,rate,delay\nmars,earth,0,28800,,\nmars,earth,864000,900000,,\n")
+	o.run("contacts load typo.csv --favor earth --yes --at mars", 2, "--longest-promise 10d")
+	o.run("contacts load typo.csv --favor earth --longest-promise 10d --dry-run --at mars", 0, "The longest promise is mars's")
+
+	// Mars keeps the year's plan with no help from the others.
 	for _, stop := range stops {
 		stop()
 	}

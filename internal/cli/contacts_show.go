@@ -128,8 +128,10 @@ func (r *contactsReport) write(w io.Writer) {
 }
 
 func (r *contactsReport) writeLinks(w io.Writer) {
-	fmt.Fprintf(w, "The plan was loaded at %s, at %s. It runs from %s to %s.\nThe time at %s is %s.\n\n",
-		r.LoadedBy, words.Time(r.LoadedAt), words.Time(r.Start), words.Time(r.End), r.Outpost, words.Time(r.Clock))
+	if r.LoadedBy != "" {
+		fmt.Fprintf(w, "The plan was loaded at %s, at %s.\n", r.LoadedBy, words.Time(r.LoadedAt))
+	}
+	fmt.Fprintf(w, "The plan runs from %s to %s. The time at %s is %s.\n\n", words.Time(r.Start), words.Time(r.End), r.Outpost, words.Time(r.Clock))
 	r.Favor.write(w)
 	rows := newTable(w)
 	defer rows.Flush()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
@@ -117,6 +118,9 @@ func (s *service) describeContacts(plan *contacts.Plan) *api.ContactPlan {
 	version := plan.Version()
 	from, until := plan.Period()
 	out.LoadedAt, out.LoadedBy, out.Start, out.End = stamp(version.Loaded), s.net.Name(version.By), stamp(from), stamp(until)
+	if from == 0 && until > 0 { // it counts from 1970
+		out.Start = timestamppb.New(from.UTC())
+	}
 	for _, o := range s.node.LackingContacts(version) {
 		out.Unconfirmed = append(out.Unconfirmed, s.net.Name(o))
 	}
