@@ -92,6 +92,7 @@ const (
 	ReasonBadToken     = "bad_token"
 	ReasonTokenExpired = "token_expired"
 	ReasonTokenRevoked = "token_revoked"
+	ReasonLinkUsed     = "link_used"
 	ReasonForbidden    = "forbidden"
 )
 

@@ -24,7 +24,7 @@ var File_meridian_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\x96\x13\n" +
+	"\x18meridian/v1/ledger.proto\x12\vmeridian.v1\x1a\x1ameridian/v1/contacts.proto\x1a\x1cmeridian/v1/operations.proto\x1a\x1ameridian/v1/payments.proto\x1a\x17meridian/v1/reads.proto\x1a\x18meridian/v1/search.proto\x1a\x18meridian/v1/status.proto2\xd9\x13\n" +
 	"\x06Ledger\x120\n" +
 	"\x03Pay\x12\x14.meridian.v1.Payment\x1a\x13.meridian.v1.Answer\x12G\n" +
 	"\bPayBatch\x12\x1c.meridian.v1.PayBatchRequest\x1a\x1d.meridian.v1.PayBatchResponse\x12R\n" +
@@ -52,7 +52,8 @@ const file_meridian_v1_ledger_proto_rawDesc = "" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12R\n" +
 	"\n" +
 	"ListTokens\x12\x1e.meridian.v1.ListTokensRequest\x1a\x1f.meridian.v1.ListTokensResponse\"\x03\x90\x02\x01\x12A\n" +
-	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a\x11.meridian.v1.Done\x12I\n" +
+	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a\x11.meridian.v1.Done\x12A\n" +
+	"\x06SignIn\x12\x1a.meridian.v1.SignInRequest\x1a\x1b.meridian.v1.SignInResponse\x12I\n" +
 	"\x0fPlanConjunction\x12#.meridian.v1.PlanConjunctionRequest\x1a\x11.meridian.v1.Plan\x12d\n" +
 	"\x10ListConjunctions\x12$.meridian.v1.ListConjunctionsRequest\x1a%.meridian.v1.ListConjunctionsResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\x11CancelConjunction\x12%.meridian.v1.CancelConjunctionRequest\x1a\x11.meridian.v1.Done\x12S\n" +
@@ -84,38 +85,40 @@ var file_meridian_v1_ledger_proto_goTypes = []any{
 	(*IssueTokenRequest)(nil),        // 14: meridian.v1.IssueTokenRequest
 	(*ListTokensRequest)(nil),        // 15: meridian.v1.ListTokensRequest
 	(*RevokeTokenRequest)(nil),       // 16: meridian.v1.RevokeTokenRequest
-	(*PlanConjunctionRequest)(nil),   // 17: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 18: meridian.v1.ListConjunctionsRequest
-	(*CancelConjunctionRequest)(nil), // 19: meridian.v1.CancelConjunctionRequest
-	(*LoadContactsRequest)(nil),      // 20: meridian.v1.LoadContactsRequest
-	(*ClearContactsRequest)(nil),     // 21: meridian.v1.ClearContactsRequest
-	(*GetContactsRequest)(nil),       // 22: meridian.v1.GetContactsRequest
-	(*SetLeadRequest)(nil),           // 23: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 24: meridian.v1.AcceptClockRequest
-	(*VouchRequest)(nil),             // 25: meridian.v1.VouchRequest
-	(*GetStatusRequest)(nil),         // 26: meridian.v1.GetStatusRequest
-	(*LocateRequest)(nil),            // 27: meridian.v1.LocateRequest
-	(*Answer)(nil),                   // 28: meridian.v1.Answer
-	(*PayBatchResponse)(nil),         // 29: meridian.v1.PayBatchResponse
-	(*GetPaymentResponse)(nil),       // 30: meridian.v1.GetPaymentResponse
-	(*LookUpKeysResponse)(nil),       // 31: meridian.v1.LookUpKeysResponse
-	(*FoundPayments)(nil),            // 32: meridian.v1.FoundPayments
-	(*Balance)(nil),                  // 33: meridian.v1.Balance
-	(*Statement)(nil),                // 34: meridian.v1.Statement
-	(*AccountFeedPage)(nil),          // 35: meridian.v1.AccountFeedPage
-	(*HistoryPage)(nil),              // 36: meridian.v1.HistoryPage
-	(*GetHashResponse)(nil),          // 37: meridian.v1.GetHashResponse
-	(*Settlement)(nil),               // 38: meridian.v1.Settlement
-	(*IssueTokenResponse)(nil),       // 39: meridian.v1.IssueTokenResponse
-	(*ListTokensResponse)(nil),       // 40: meridian.v1.ListTokensResponse
-	(*Done)(nil),                     // 41: meridian.v1.Done
-	(*Plan)(nil),                     // 42: meridian.v1.Plan
-	(*ListConjunctionsResponse)(nil), // 43: meridian.v1.ListConjunctionsResponse
-	(*LoadContactsResponse)(nil),     // 44: meridian.v1.LoadContactsResponse
-	(*ContactPlan)(nil),              // 45: meridian.v1.ContactPlan
-	(*AcceptClockResponse)(nil),      // 46: meridian.v1.AcceptClockResponse
-	(*Status)(nil),                   // 47: meridian.v1.Status
-	(*Location)(nil),                 // 48: meridian.v1.Location
+	(*SignInRequest)(nil),            // 17: meridian.v1.SignInRequest
+	(*PlanConjunctionRequest)(nil),   // 18: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 19: meridian.v1.ListConjunctionsRequest
+	(*CancelConjunctionRequest)(nil), // 20: meridian.v1.CancelConjunctionRequest
+	(*LoadContactsRequest)(nil),      // 21: meridian.v1.LoadContactsRequest
+	(*ClearContactsRequest)(nil),     // 22: meridian.v1.ClearContactsRequest
+	(*GetContactsRequest)(nil),       // 23: meridian.v1.GetContactsRequest
+	(*SetLeadRequest)(nil),           // 24: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 25: meridian.v1.AcceptClockRequest
+	(*VouchRequest)(nil),             // 26: meridian.v1.VouchRequest
+	(*GetStatusRequest)(nil),         // 27: meridian.v1.GetStatusRequest
+	(*LocateRequest)(nil),            // 28: meridian.v1.LocateRequest
+	(*Answer)(nil),                   // 29: meridian.v1.Answer
+	(*PayBatchResponse)(nil),         // 30: meridian.v1.PayBatchResponse
+	(*GetPaymentResponse)(nil),       // 31: meridian.v1.GetPaymentResponse
+	(*LookUpKeysResponse)(nil),       // 32: meridian.v1.LookUpKeysResponse
+	(*FoundPayments)(nil),            // 33: meridian.v1.FoundPayments
+	(*Balance)(nil),                  // 34: meridian.v1.Balance
+	(*Statement)(nil),                // 35: meridian.v1.Statement
+	(*AccountFeedPage)(nil),          // 36: meridian.v1.AccountFeedPage
+	(*HistoryPage)(nil),              // 37: meridian.v1.HistoryPage
+	(*GetHashResponse)(nil),          // 38: meridian.v1.GetHashResponse
+	(*Settlement)(nil),               // 39: meridian.v1.Settlement
+	(*IssueTokenResponse)(nil),       // 40: meridian.v1.IssueTokenResponse
+	(*ListTokensResponse)(nil),       // 41: meridian.v1.ListTokensResponse
+	(*Done)(nil),                     // 42: meridian.v1.Done
+	(*SignInResponse)(nil),           // 43: meridian.v1.SignInResponse
+	(*Plan)(nil),                     // 44: meridian.v1.Plan
+	(*ListConjunctionsResponse)(nil), // 45: meridian.v1.ListConjunctionsResponse
+	(*LoadContactsResponse)(nil),     // 46: meridian.v1.LoadContactsResponse
+	(*ContactPlan)(nil),              // 47: meridian.v1.ContactPlan
+	(*AcceptClockResponse)(nil),      // 48: meridian.v1.AcceptClockResponse
+	(*Status)(nil),                   // 49: meridian.v1.Status
+	(*Location)(nil),                 // 50: meridian.v1.Location
 }
 var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Ledger.Pay:input_type -> meridian.v1.Payment
@@ -139,53 +142,55 @@ var file_meridian_v1_ledger_proto_depIdxs = []int32{
 	14, // 18: meridian.v1.Ledger.IssueToken:input_type -> meridian.v1.IssueTokenRequest
 	15, // 19: meridian.v1.Ledger.ListTokens:input_type -> meridian.v1.ListTokensRequest
 	16, // 20: meridian.v1.Ledger.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	17, // 21: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
-	18, // 22: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
-	19, // 23: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
-	20, // 24: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
-	20, // 25: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
-	21, // 26: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
-	22, // 27: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
-	23, // 28: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
-	24, // 29: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
-	25, // 30: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
-	26, // 31: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
-	27, // 32: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
-	28, // 33: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
-	29, // 34: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
-	30, // 35: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
-	31, // 36: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
-	32, // 37: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
-	33, // 38: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
-	34, // 39: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
-	35, // 40: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
-	35, // 41: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
-	36, // 42: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
-	36, // 43: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
-	37, // 44: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
-	38, // 45: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
-	28, // 46: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
-	28, // 47: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
-	28, // 48: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
-	28, // 49: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
-	28, // 50: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
-	39, // 51: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	40, // 52: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	41, // 53: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
-	42, // 54: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
-	43, // 55: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
-	41, // 56: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
-	44, // 57: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
-	44, // 58: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
-	41, // 59: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
-	45, // 60: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
-	41, // 61: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
-	46, // 62: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
-	41, // 63: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
-	47, // 64: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
-	48, // 65: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
-	33, // [33:66] is the sub-list for method output_type
-	0,  // [0:33] is the sub-list for method input_type
+	17, // 21: meridian.v1.Ledger.SignIn:input_type -> meridian.v1.SignInRequest
+	18, // 22: meridian.v1.Ledger.PlanConjunction:input_type -> meridian.v1.PlanConjunctionRequest
+	19, // 23: meridian.v1.Ledger.ListConjunctions:input_type -> meridian.v1.ListConjunctionsRequest
+	20, // 24: meridian.v1.Ledger.CancelConjunction:input_type -> meridian.v1.CancelConjunctionRequest
+	21, // 25: meridian.v1.Ledger.LoadContacts:input_type -> meridian.v1.LoadContactsRequest
+	21, // 26: meridian.v1.Ledger.PreviewContacts:input_type -> meridian.v1.LoadContactsRequest
+	22, // 27: meridian.v1.Ledger.ClearContacts:input_type -> meridian.v1.ClearContactsRequest
+	23, // 28: meridian.v1.Ledger.GetContacts:input_type -> meridian.v1.GetContactsRequest
+	24, // 29: meridian.v1.Ledger.SetLead:input_type -> meridian.v1.SetLeadRequest
+	25, // 30: meridian.v1.Ledger.AcceptClock:input_type -> meridian.v1.AcceptClockRequest
+	26, // 31: meridian.v1.Ledger.Vouch:input_type -> meridian.v1.VouchRequest
+	27, // 32: meridian.v1.Ledger.GetStatus:input_type -> meridian.v1.GetStatusRequest
+	28, // 33: meridian.v1.Ledger.Locate:input_type -> meridian.v1.LocateRequest
+	29, // 34: meridian.v1.Ledger.Pay:output_type -> meridian.v1.Answer
+	30, // 35: meridian.v1.Ledger.PayBatch:output_type -> meridian.v1.PayBatchResponse
+	31, // 36: meridian.v1.Ledger.GetPayment:output_type -> meridian.v1.GetPaymentResponse
+	32, // 37: meridian.v1.Ledger.LookUpKeys:output_type -> meridian.v1.LookUpKeysResponse
+	33, // 38: meridian.v1.Ledger.FindPayments:output_type -> meridian.v1.FoundPayments
+	34, // 39: meridian.v1.Ledger.GetBalance:output_type -> meridian.v1.Balance
+	35, // 40: meridian.v1.Ledger.GetStatement:output_type -> meridian.v1.Statement
+	36, // 41: meridian.v1.Ledger.GetAccountFeed:output_type -> meridian.v1.AccountFeedPage
+	36, // 42: meridian.v1.Ledger.FollowAccount:output_type -> meridian.v1.AccountFeedPage
+	37, // 43: meridian.v1.Ledger.GetHistory:output_type -> meridian.v1.HistoryPage
+	37, // 44: meridian.v1.Ledger.FollowHistory:output_type -> meridian.v1.HistoryPage
+	38, // 45: meridian.v1.Ledger.GetHash:output_type -> meridian.v1.GetHashResponse
+	39, // 46: meridian.v1.Ledger.GetSettlement:output_type -> meridian.v1.Settlement
+	29, // 47: meridian.v1.Ledger.OpenAccount:output_type -> meridian.v1.Answer
+	29, // 48: meridian.v1.Ledger.Deposit:output_type -> meridian.v1.Answer
+	29, // 49: meridian.v1.Ledger.Withdraw:output_type -> meridian.v1.Answer
+	29, // 50: meridian.v1.Ledger.Freeze:output_type -> meridian.v1.Answer
+	29, // 51: meridian.v1.Ledger.Unfreeze:output_type -> meridian.v1.Answer
+	40, // 52: meridian.v1.Ledger.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	41, // 53: meridian.v1.Ledger.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	42, // 54: meridian.v1.Ledger.RevokeToken:output_type -> meridian.v1.Done
+	43, // 55: meridian.v1.Ledger.SignIn:output_type -> meridian.v1.SignInResponse
+	44, // 56: meridian.v1.Ledger.PlanConjunction:output_type -> meridian.v1.Plan
+	45, // 57: meridian.v1.Ledger.ListConjunctions:output_type -> meridian.v1.ListConjunctionsResponse
+	42, // 58: meridian.v1.Ledger.CancelConjunction:output_type -> meridian.v1.Done
+	46, // 59: meridian.v1.Ledger.LoadContacts:output_type -> meridian.v1.LoadContactsResponse
+	46, // 60: meridian.v1.Ledger.PreviewContacts:output_type -> meridian.v1.LoadContactsResponse
+	42, // 61: meridian.v1.Ledger.ClearContacts:output_type -> meridian.v1.Done
+	47, // 62: meridian.v1.Ledger.GetContacts:output_type -> meridian.v1.ContactPlan
+	42, // 63: meridian.v1.Ledger.SetLead:output_type -> meridian.v1.Done
+	48, // 64: meridian.v1.Ledger.AcceptClock:output_type -> meridian.v1.AcceptClockResponse
+	42, // 65: meridian.v1.Ledger.Vouch:output_type -> meridian.v1.Done
+	49, // 66: meridian.v1.Ledger.GetStatus:output_type -> meridian.v1.Status
+	50, // 67: meridian.v1.Ledger.Locate:output_type -> meridian.v1.Location
+	34, // [34:68] is the sub-list for method output_type
+	0,  // [0:34] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

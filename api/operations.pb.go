@@ -466,7 +466,9 @@ type IssueTokenRequest struct {
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// By default a holder has a burst of 100,000 and then 100 a second, and other roles have no limit.
 	// A field that is left at zero takes the holder's default.
-	Share         *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
+	Share *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
+	// Makes the secret the code of a sign-in link, which is good only for one call of SignIn.
+	Link          bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *IssueTokenRequest) GetShare() *Share {
 		return x.Share
 	}
 	return nil
+}
+
+func (x *IssueTokenRequest) GetLink() bool {
+	if x != nil {
+		return x.Link
+	}
+	return false
 }
 
 type IssueTokenResponse struct {
@@ -654,7 +663,9 @@ type ListTokensResponse struct {
 	Tokens        []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	FinalPosition uint64   `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Empty on the last page.
-	NextPage      string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// Names the latest restore that ended every token, or is 0. The admin folder's tokens must have it as their life.
+	AdminLife     uint64 `protobuf:"varint,4,opt,name=admin_life,json=adminLife,proto3" json:"admin_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +721,94 @@ func (x *ListTokensResponse) GetNextPage() string {
 	return ""
 }
 
+func (x *ListTokensResponse) GetAdminLife() uint64 {
+	if x != nil {
+		return x.AdminLife
+	}
+	return 0
+}
+
+type SignInRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInRequest) Reset() {
+	*x = SignInRequest{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInRequest) ProtoMessage() {}
+
+func (x *SignInRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInRequest.ProtoReflect.Descriptor instead.
+func (*SignInRequest) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+}
+
+type SignInResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token that the link stood for.
+	Secret        string `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignInResponse) Reset() {
+	*x = SignInResponse{}
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignInResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignInResponse) ProtoMessage() {}
+
+func (x *SignInResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignInResponse.ProtoReflect.Descriptor instead.
+func (*SignInResponse) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SignInResponse) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
 type RevokeTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -719,7 +818,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +830,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[10]
+	mi := &file_meridian_v1_operations_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +843,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{10}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -772,7 +871,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +883,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[11]
+	mi := &file_meridian_v1_operations_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +896,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{11}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Plan) GetId() uint64 {
@@ -856,7 +955,7 @@ type PlanConjunctionRequest struct {
 
 func (x *PlanConjunctionRequest) Reset() {
 	*x = PlanConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +967,7 @@ func (x *PlanConjunctionRequest) String() string {
 func (*PlanConjunctionRequest) ProtoMessage() {}
 
 func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[12]
+	mi := &file_meridian_v1_operations_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +980,7 @@ func (x *PlanConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*PlanConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{12}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanConjunctionRequest) GetStart() *timestamppb.Timestamp {
@@ -920,7 +1019,7 @@ type ListConjunctionsRequest struct {
 
 func (x *ListConjunctionsRequest) Reset() {
 	*x = ListConjunctionsRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1031,7 @@ func (x *ListConjunctionsRequest) String() string {
 func (*ListConjunctionsRequest) ProtoMessage() {}
 
 func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[13]
+	mi := &file_meridian_v1_operations_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1044,7 @@ func (x *ListConjunctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsRequest.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
 }
 
 type ListConjunctionsResponse struct {
@@ -958,7 +1057,7 @@ type ListConjunctionsResponse struct {
 
 func (x *ListConjunctionsResponse) Reset() {
 	*x = ListConjunctionsResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1069,7 @@ func (x *ListConjunctionsResponse) String() string {
 func (*ListConjunctionsResponse) ProtoMessage() {}
 
 func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[14]
+	mi := &file_meridian_v1_operations_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1082,7 @@ func (x *ListConjunctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConjunctionsResponse.ProtoReflect.Descriptor instead.
 func (*ListConjunctionsResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListConjunctionsResponse) GetPlans() []*Plan {
@@ -1009,7 +1108,7 @@ type CancelConjunctionRequest struct {
 
 func (x *CancelConjunctionRequest) Reset() {
 	*x = CancelConjunctionRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1120,7 @@ func (x *CancelConjunctionRequest) String() string {
 func (*CancelConjunctionRequest) ProtoMessage() {}
 
 func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[15]
+	mi := &file_meridian_v1_operations_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1133,7 @@ func (x *CancelConjunctionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelConjunctionRequest.ProtoReflect.Descriptor instead.
 func (*CancelConjunctionRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelConjunctionRequest) GetId() uint64 {
@@ -1053,7 +1152,7 @@ type SetLeadRequest struct {
 
 func (x *SetLeadRequest) Reset() {
 	*x = SetLeadRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1164,7 @@ func (x *SetLeadRequest) String() string {
 func (*SetLeadRequest) ProtoMessage() {}
 
 func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[16]
+	mi := &file_meridian_v1_operations_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1177,7 @@ func (x *SetLeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeadRequest.ProtoReflect.Descriptor instead.
 func (*SetLeadRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetLeadRequest) GetLead() *durationpb.Duration {
@@ -1096,7 +1195,7 @@ type AcceptClockRequest struct {
 
 func (x *AcceptClockRequest) Reset() {
 	*x = AcceptClockRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1207,7 @@ func (x *AcceptClockRequest) String() string {
 func (*AcceptClockRequest) ProtoMessage() {}
 
 func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[17]
+	mi := &file_meridian_v1_operations_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1220,7 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
 }
 
 type AcceptClockResponse struct {
@@ -1134,7 +1233,7 @@ type AcceptClockResponse struct {
 
 func (x *AcceptClockResponse) Reset() {
 	*x = AcceptClockResponse{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1245,7 @@ func (x *AcceptClockResponse) String() string {
 func (*AcceptClockResponse) ProtoMessage() {}
 
 func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[18]
+	mi := &file_meridian_v1_operations_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1258,7 @@ func (x *AcceptClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptClockResponse.ProtoReflect.Descriptor instead.
 func (*AcceptClockResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptClockResponse) GetClock() *timestamppb.Timestamp {
@@ -1177,7 +1276,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1288,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_operations_proto_msgTypes[19]
+	mi := &file_meridian_v1_operations_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1301,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
+	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{21}
 }
 
 var File_meridian_v1_operations_proto protoreflect.FileDescriptor
@@ -1242,7 +1341,7 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x05Share\x12\x14\n" +
 	"\x05burst\x18\x01 \x01(\x04R\x05burst\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xe7\x01\n" +
+	"per_second\x18\x02 \x01(\x04R\tperSecond\"\xfb\x01\n" +
 	"\x11IssueTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1b\n" +
@@ -1250,16 +1349,22 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x05label\x18\x04 \x01(\tR\x05label\x125\n" +
 	"\blifetime\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\blifetime\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12(\n" +
-	"\x05share\x18\a \x01(\v2\x12.meridian.v1.ShareR\x05share\"V\n" +
+	"\x05share\x18\a \x01(\v2\x12.meridian.v1.ShareR\x05share\x12\x12\n" +
+	"\x04link\x18\b \x01(\bR\x04link\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"'\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\tR\x04page\"\x84\x01\n" +
+	"\x04page\x18\x01 \x01(\tR\x04page\"\xa3\x01\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.meridian.v1.TokenR\x06tokens\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\tR\bnextPage\"$\n" +
+	"\tnext_page\x18\x03 \x01(\tR\bnextPage\x12\x1d\n" +
+	"\n" +
+	"admin_life\x18\x04 \x01(\x04R\tadminLife\"\x0f\n" +
+	"\rSignInRequest\"(\n" +
+	"\x0eSignInResponse\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xff\x01\n" +
 	"\x04Plan\x12\x0e\n" +
@@ -1300,7 +1405,7 @@ func file_meridian_v1_operations_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_operations_proto_rawDescData
 }
 
-var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_meridian_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meridian_v1_operations_proto_goTypes = []any{
 	(*Done)(nil),                     // 0: meridian.v1.Done
 	(*OpenAccountRequest)(nil),       // 1: meridian.v1.OpenAccountRequest
@@ -1312,38 +1417,40 @@ var file_meridian_v1_operations_proto_goTypes = []any{
 	(*IssueTokenResponse)(nil),       // 7: meridian.v1.IssueTokenResponse
 	(*ListTokensRequest)(nil),        // 8: meridian.v1.ListTokensRequest
 	(*ListTokensResponse)(nil),       // 9: meridian.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 10: meridian.v1.RevokeTokenRequest
-	(*Plan)(nil),                     // 11: meridian.v1.Plan
-	(*PlanConjunctionRequest)(nil),   // 12: meridian.v1.PlanConjunctionRequest
-	(*ListConjunctionsRequest)(nil),  // 13: meridian.v1.ListConjunctionsRequest
-	(*ListConjunctionsResponse)(nil), // 14: meridian.v1.ListConjunctionsResponse
-	(*CancelConjunctionRequest)(nil), // 15: meridian.v1.CancelConjunctionRequest
-	(*SetLeadRequest)(nil),           // 16: meridian.v1.SetLeadRequest
-	(*AcceptClockRequest)(nil),       // 17: meridian.v1.AcceptClockRequest
-	(*AcceptClockResponse)(nil),      // 18: meridian.v1.AcceptClockResponse
-	(*VouchRequest)(nil),             // 19: meridian.v1.VouchRequest
-	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 21: google.protobuf.Duration
+	(*SignInRequest)(nil),            // 10: meridian.v1.SignInRequest
+	(*SignInResponse)(nil),           // 11: meridian.v1.SignInResponse
+	(*RevokeTokenRequest)(nil),       // 12: meridian.v1.RevokeTokenRequest
+	(*Plan)(nil),                     // 13: meridian.v1.Plan
+	(*PlanConjunctionRequest)(nil),   // 14: meridian.v1.PlanConjunctionRequest
+	(*ListConjunctionsRequest)(nil),  // 15: meridian.v1.ListConjunctionsRequest
+	(*ListConjunctionsResponse)(nil), // 16: meridian.v1.ListConjunctionsResponse
+	(*CancelConjunctionRequest)(nil), // 17: meridian.v1.CancelConjunctionRequest
+	(*SetLeadRequest)(nil),           // 18: meridian.v1.SetLeadRequest
+	(*AcceptClockRequest)(nil),       // 19: meridian.v1.AcceptClockRequest
+	(*AcceptClockResponse)(nil),      // 20: meridian.v1.AcceptClockResponse
+	(*VouchRequest)(nil),             // 21: meridian.v1.VouchRequest
+	(*timestamppb.Timestamp)(nil),    // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 23: google.protobuf.Duration
 }
 var file_meridian_v1_operations_proto_depIdxs = []int32{
-	20, // 0: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	20, // 1: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
+	22, // 0: meridian.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	22, // 1: meridian.v1.Token.issued_at:type_name -> google.protobuf.Timestamp
 	5,  // 2: meridian.v1.Token.share:type_name -> meridian.v1.Share
-	21, // 3: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	23, // 3: meridian.v1.IssueTokenRequest.lifetime:type_name -> google.protobuf.Duration
 	5,  // 4: meridian.v1.IssueTokenRequest.share:type_name -> meridian.v1.Share
 	4,  // 5: meridian.v1.IssueTokenResponse.token:type_name -> meridian.v1.Token
 	4,  // 6: meridian.v1.ListTokensResponse.tokens:type_name -> meridian.v1.Token
-	20, // 7: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
-	20, // 8: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
-	20, // 9: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
-	20, // 10: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
-	20, // 11: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
-	21, // 12: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
-	21, // 13: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
-	21, // 14: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
-	11, // 15: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
-	21, // 16: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
-	20, // 17: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
+	22, // 7: meridian.v1.Plan.start:type_name -> google.protobuf.Timestamp
+	22, // 8: meridian.v1.Plan.end:type_name -> google.protobuf.Timestamp
+	22, // 9: meridian.v1.Plan.promise_at:type_name -> google.protobuf.Timestamp
+	22, // 10: meridian.v1.Plan.until:type_name -> google.protobuf.Timestamp
+	22, // 11: meridian.v1.PlanConjunctionRequest.start:type_name -> google.protobuf.Timestamp
+	23, // 12: meridian.v1.PlanConjunctionRequest.duration:type_name -> google.protobuf.Duration
+	23, // 13: meridian.v1.PlanConjunctionRequest.notice:type_name -> google.protobuf.Duration
+	23, // 14: meridian.v1.PlanConjunctionRequest.drain:type_name -> google.protobuf.Duration
+	13, // 15: meridian.v1.ListConjunctionsResponse.plans:type_name -> meridian.v1.Plan
+	23, // 16: meridian.v1.SetLeadRequest.lead:type_name -> google.protobuf.Duration
+	22, // 17: meridian.v1.AcceptClockResponse.clock:type_name -> google.protobuf.Timestamp
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1362,7 +1469,7 @@ func file_meridian_v1_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_operations_proto_rawDesc), len(file_meridian_v1_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

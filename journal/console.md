@@ -36,6 +36,22 @@ replica was still signed in at the first. `Clear-Site-Data` can't help when that
 now ends when its tab leaves the address. Checking only that the load was a reload was wrong twice: entering
 the same address again signed the holder out, and a reload of the browser's error page signed the next person in.
 
+**Links.** A link held the token in its fragment, and the page took it out of the address bar. The browser's history still had it,
+so the next person could pay after Sign out.
+
+| Option | Why not, or why |
+|---|---|
+| Have the page refuse a token's second link | The token can still be copied from the history and pasted |
+| Swap the token for another, and revoke it | It would end the copy that a till or the admin folder holds |
+| A code that expires in minutes, or that one replica remembers | It works again within those minutes, or at another replica |
+| A signed code that is traded once, through the log | Chosen |
+
+The code is the token's claims under another version number, which older replicas refuse. Its id is the token's with the last bit cleared.
+Using it commits a revocation of that id, made by that id. The ledger has always refused a command by a revoked id, so of twelve racing calls one wins, with no new format.
+If that one answer is lost, so is the link. Remembering the answer would make the link work twice.
+
+**Revocation.** The page ended only when no replica would give its status, and one that was cut off always did. Now one `token_revoked` is enough.
+
 ## Backlog and blame
 
 With 1,000 payments a mission minute at earth-1, the link to Mars showed "dark, backlog 0" for the first 22

@@ -66,6 +66,8 @@ const (
 	LedgerListTokensProcedure = "/meridian.v1.Ledger/ListTokens"
 	// LedgerRevokeTokenProcedure is the procedure name of the Ledger's RevokeToken RPC.
 	LedgerRevokeTokenProcedure = "/meridian.v1.Ledger/RevokeToken"
+	// LedgerSignInProcedure is the procedure name of the Ledger's SignIn RPC.
+	LedgerSignInProcedure = "/meridian.v1.Ledger/SignIn"
 	// LedgerPlanConjunctionProcedure is the procedure name of the Ledger's PlanConjunction RPC.
 	LedgerPlanConjunctionProcedure = "/meridian.v1.Ledger/PlanConjunction"
 	// LedgerListConjunctionsProcedure is the procedure name of the Ledger's ListConjunctions RPC.
@@ -250,6 +252,13 @@ var (
 			Procedure:  LedgerRevokeTokenProcedure,
 		}
 	})
+	ledgerSignInSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     api.File_meridian_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("SignIn"),
+			Procedure:  LedgerSignInProcedure,
+		}
+	})
 	ledgerPlanConjunctionSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -387,6 +396,9 @@ type LedgerClient interface {
 	ListTokens(context.Context, *api.ListTokensRequest) (*api.ListTokensResponse, error)
 	// RevokeToken ends a token. It needs no other outpost.
 	RevokeToken(context.Context, *api.RevokeTokenRequest) (*api.Done, error)
+	// SignIn takes the code of a sign-in link in place of a token, and gives its token. Only the first
+	// call succeeds, so a link whose answer is lost must be issued again.
+	SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error)
 	// PlanConjunction lets the other outposts finalize while this one is dark.
 	PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error)
 	// ListConjunctions lists this outpost's plans.
@@ -405,7 +417,8 @@ type LedgerClient interface {
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
 	AcceptClock(context.Context, *api.AcceptClockRequest) (*api.AcceptClockResponse, error)
-	// Vouch tells the replica that takes the call that its disk is current.
+	// Vouch tells the replica that takes the call that its disk is current. One that has no
+	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
@@ -506,6 +519,9 @@ type LedgerHandler interface {
 	ListTokens(context.Context, *api.ListTokensRequest) (*api.ListTokensResponse, error)
 	// RevokeToken ends a token. It needs no other outpost.
 	RevokeToken(context.Context, *api.RevokeTokenRequest) (*api.Done, error)
+	// SignIn takes the code of a sign-in link in place of a token, and gives its token. Only the first
+	// call succeeds, so a link whose answer is lost must be issued again.
+	SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error)
 	// PlanConjunction lets the other outposts finalize while this one is dark.
 	PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error)
 	// ListConjunctions lists this outpost's plans.
@@ -524,7 +540,8 @@ type LedgerHandler interface {
 	SetLead(context.Context, *api.SetLeadRequest) (*api.Done, error)
 	// AcceptClock makes the outpost follow its replicas' wall clocks, however far ahead they are.
 	AcceptClock(context.Context, *api.AcceptClockRequest) (*api.AcceptClockResponse, error)
-	// Vouch tells the replica that takes the call that its disk is current.
+	// Vouch tells the replica that takes the call that its disk is current. One that has no
+	// majority takes it only from `meridian replica vouch`, run on a folder that has the outpost's key.
 	Vouch(context.Context, *api.VouchRequest) (*api.Done, error)
 	// GetStatus gives what this replica knows, with or without a majority.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error)
@@ -557,6 +574,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerIssueTokenSpec(), Handler: adapter.issueToken},
 		connect.Method{Spec: ledgerListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: ledgerRevokeTokenSpec(), Handler: adapter.revokeToken},
+		connect.Method{Spec: ledgerSignInSpec(), Handler: adapter.signIn},
 		connect.Method{Spec: ledgerPlanConjunctionSpec(), Handler: adapter.planConjunction},
 		connect.Method{Spec: ledgerListConjunctionsSpec(), Handler: adapter.listConjunctions},
 		connect.Method{Spec: ledgerCancelConjunctionSpec(), Handler: adapter.cancelConjunction},
@@ -687,6 +705,10 @@ func (UnimplementedLedgerHandler) ListTokens(context.Context, *api.ListTokensReq
 
 func (UnimplementedLedgerHandler) RevokeToken(context.Context, *api.RevokeTokenRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.RevokeToken is not implemented")
+}
+
+func (UnimplementedLedgerHandler) SignIn(context.Context, *api.SignInRequest) (*api.SignInResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "meridian.v1.Ledger.SignIn is not implemented")
 }
 
 func (UnimplementedLedgerHandler) PlanConjunction(context.Context, *api.PlanConjunctionRequest) (*api.Plan, error) {
@@ -904,6 +926,14 @@ func (c *ledgerClient) ListTokens(ctx context.Context, req *api.ListTokensReques
 func (c *ledgerClient) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*api.Done, error) {
 	var res api.Done
 	if err := c.client.CallUnary(ctx, ledgerRevokeTokenSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) SignIn(ctx context.Context, req *api.SignInRequest) (*api.SignInResponse, error) {
+	var res api.SignInResponse
+	if err := c.client.CallUnary(ctx, ledgerSignInSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1245,6 +1275,18 @@ func (h ledgerHandler) revokeToken(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.RevokeToken(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) signIn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req api.SignInRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SignIn(ctx, &req)
 	if err != nil {
 		return err
 	}

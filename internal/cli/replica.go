@@ -7,6 +7,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 type replicaCommand struct {
@@ -16,7 +18,7 @@ type replicaCommand struct {
 }
 
 type vouchCommand struct {
-	Replica string `arg:"" optional:"" help:"Such as mars/2. With --api, it is the replica at that address."`
+	Replica string `arg:"" optional:"" help:"Such as mars/2. With a replica's own folder as --dir, it is that replica."`
 	consent
 	timeoutFlag
 }
@@ -24,19 +26,16 @@ type vouchCommand struct {
 func (*vouchCommand) Help() string {
 	return `After a reboot, a replica can't tell its disk from an old copy of it, so it votes only once it has heard from all its peers or from a leader. If a peer is gone for good, this is your word that the disk is no copy. Vouch for each replica that 'meridian status' shows as waiting.
 
-Example:
+A waiting replica can't tell whether a token has been revoked, so this needs the admin folder or the replica's own.
 
-	meridian replica vouch mars/2`
+Examples:
+
+	meridian replica vouch mars/2
+	meridian replica vouch --dir /var/lib/meridian`
 }
 
 func (c *vouchCommand) client(ctx context.Context, env *Env) (*client.Client, error) {
-	if env.Remote() && (c.Replica != "" || len(env.API) > 1) || !env.Remote() && c.Replica == "" {
-		return nil, usagef("name one replica: either as in mars/2, or by one --api address")
-	}
-	config, err := env.ClientConfig(ctx, "")
-	if err == nil && !env.Remote() {
-		config, err = c.namedConfig(ctx, env)
-	}
+	config, err := c.config(ctx, env)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +43,21 @@ func (c *vouchCommand) client(ctx context.Context, env *Env) (*client.Client, er
 	return env.Open(config)
 }
 
-func (c *vouchCommand) namedConfig(ctx context.Context, env *Env) (config client.Config, err error) {
+func (c *vouchCommand) config(ctx context.Context, env *Env) (config client.Config, err error) {
+	if own, err := folder.Load(env.Dir); err == nil && !env.Remote() {
+		if c.Replica != "" && c.Replica != own.Name() {
+			return config, usagef("%s is the folder of %s, not of %s", env.Dir, own.Name(), c.Replica)
+		}
+		config, err = directConfig(own, token.Operator)
+		config.Addresses = []string{own.Self().API}
+		return config, err
+	}
+	if env.Remote() && (c.Replica != "" || len(env.API) > 1) || !env.Remote() && c.Replica == "" {
+		return config, usagef("name one replica: either as in mars/2, or by its own folder as --dir")
+	}
+	if env.Remote() {
+		return env.ClientConfig(ctx, "")
+	}
 	l, err := env.Lab()
 	if err != nil {
 		return config, err

@@ -16,9 +16,11 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -51,7 +53,10 @@ type tokenReport struct {
 	Revoked   bool        `json:"revoked"`
 	Share     token.Share `json:"share,omitzero"`
 	Secret    string      `json:"token,omitempty"`
+	Link      string      `json:"link,omitempty"`
 	File      string      `json:"file,omitempty"`
+	// inFolder says that the admin folder holds or held the token, and so has the better label.
+	inFolder bool
 }
 
 func newTokenReport(outpost string, t *api.Token) tokenReport {
@@ -71,6 +76,7 @@ type issueCommand struct {
 	Expires   span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
 	Burst     *uint64 `placeholder:"100000" help:"How many payments it may make at once. A holder's default is 100000; other roles have no limit unless given one."`
 	PerSecond *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
+	Link      bool    `help:"Give a link that signs in to the console once, in place of the token."`
 	Out       string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`
 }
 
@@ -81,7 +87,8 @@ Examples:
 
 	meridian token issue --account mars:42 --read-only --label "Till 2" --out till.token
 	meridian token issue --account mars:7 --burst 1000000 --per-second 5000 --out payroll.token
-	meridian token issue --role auditor --at luna --expires 30d > auditor.token`
+	meridian token issue --role auditor --at luna --expires 30d > auditor.token
+	meridian token issue --account mars:42 --link`
 }
 
 func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
@@ -102,14 +109,22 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	if err != nil {
 		return err
 	}
+	n, err := env.Network(ctx)
+	if err != nil {
+		return err
+	}
 	var r tokenReport
 	issue := func() error {
 		issued, err := outpost.IssueToken(ctx, &api.IssueTokenRequest{
 			Role: c.Role, Account: c.Account, ReadOnly: c.ReadOnly, Label: c.Label, Lifetime: durationpb.New(time.Duration(c.Expires)),
-			Share: c.share(),
+			Share: c.share(), Link: c.Link,
 		})
-		if err == nil {
-			r = newTokenReport(at, issued.Token)
+		if err != nil {
+			return err
+		}
+		if r = newTokenReport(at, issued.Token); c.Link {
+			r.Link, err = signInLink(n, issued.Secret)
+		} else {
 			r.Secret = issued.Secret
 		}
 		return err
@@ -124,10 +139,22 @@ func (c *issueCommand) Run(ctx context.Context, env *Env) (err error) {
 	}
 	return env.Print(r, func(w io.Writer) {
 		fmt.Fprintf(env.Stderr, "Issued the %s's token %s, good at %s until %s.\n", r.Role, r.ID, at, words.Time(r.ExpiresAt))
-		if r.Secret != "" {
-			fmt.Fprintln(w, r.Secret)
+		if r.File == "" {
+			fmt.Fprintln(w, cmp.Or(r.Link, r.Secret))
 		}
 	})
+}
+
+// signInLink is the address of the console at the first replica of the code's outpost.
+func signInLink(n *network.Network, code string) (string, error) {
+	claims, err := token.Peek(n, code)
+	if err != nil {
+		return "", err
+	}
+	if !claims.Link {
+		return "", fmt.Errorf("%s runs a release that makes no links; upgrade it, or leave out --link", n.Name(claims.Home))
+	}
+	return console.Link(n.Outposts[claims.Home].Replicas[0].API, code), nil
 }
 
 // share is nil unless a flag sets one. The outpost fills in a part that is missing.
@@ -149,12 +176,12 @@ func (c *issueCommand) issueToFile(r *tokenReport, issue func() error) error {
 		return err
 	}
 	if err = issue(); err == nil {
-		_, err = fmt.Fprintln(file, r.Secret)
+		_, err = fmt.Fprintln(file, cmp.Or(r.Link, r.Secret))
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.Out))
 	}
-	r.Secret, r.File = "", c.Out
+	r.Secret, r.Link, r.File = "", "", c.Out
 	return nil
 }
 
@@ -173,6 +200,7 @@ func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error)
 	tokens := []tokenReport{}
 	err := env.askEach(ctx, at, func(name string, outpost *client.Client) error {
 		first := len(tokens)
+		var life entry.Incarnation
 		for request, more := (&api.ListTokensRequest{}), true; more; more = request.Page != "" {
 			page, err := outpost.ListTokens(ctx, request)
 			if err != nil {
@@ -181,14 +209,14 @@ func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error)
 			for _, t := range page.Tokens {
 				tokens = append(tokens, newTokenReport(name, t))
 			}
-			request.Page = page.NextPage
+			request.Page, life = page.NextPage, entry.Incarnation(page.AdminLife)
 		}
-		own, err := env.adminTokens(ctx, name)
+		own, err := env.adminTokens(ctx, name, life)
 		for _, t := range own {
 			if i := slices.IndexFunc(tokens[first:], func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
 				tokens = append(tokens, t)
-			} else if known := &tokens[first+i]; known.Role == "" || known.Label == token.AdminLabel {
-				t.IssuedAt, t.Revoked = known.IssuedAt, known.Revoked
+			} else if known := &tokens[first+i]; known.Role == "" || t.inFolder {
+				t.IssuedAt, t.Revoked = known.IssuedAt, t.Revoked || known.Revoked
 				*known = t
 			}
 		}
@@ -199,8 +227,8 @@ func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error)
 }
 
 // adminTokens returns the admin folder's own token and the one in --token-file. The admin folder
-// signed them, so the outpost may have no record of them.
-func (env *Env) adminTokens(ctx context.Context, outpost string) (tokens []tokenReport, err error) {
+// signed them, so the outpost may have no record of them. life is the outpost's admin_life.
+func (env *Env) adminTokens(ctx context.Context, outpost string, life entry.Incarnation) (tokens []tokenReport, err error) {
 	n, err := env.Network(ctx)
 	if err != nil {
 		return nil, err
@@ -209,23 +237,26 @@ func (env *Env) adminTokens(ctx context.Context, outpost string) (tokens []token
 	if err != nil {
 		return nil, err
 	}
-	add := func(id token.ID, expires time.Time, label string) {
-		tokens = append(tokens, tokenReport{ID: id.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: expires.UTC()})
-	}
 	admin := env.adminOf(n)
+	add := func(t folder.AdminToken, label string) {
+		tokens = append(tokens, tokenReport{
+			ID: t.ID.String(), Outpost: outpost, Role: api.RoleOperator, Label: label, ExpiresAt: t.Expires.UTC(),
+			Revoked: token.Outlived(t.Life, life), inFolder: admin != nil,
+		})
+	}
 	if admin == nil {
 		own, err := env.ownToken(n)
 		if own != nil {
-			add(own.ID, own.Expires, token.AdminLabel)
+			add(folder.AdminToken{ID: own.ID, Expires: own.Expires, Life: own.Life}, token.AdminLabel)
 		}
 		return tokens, err
 	}
 	held, err := admin.Tokens(home)
 	for _, t := range held {
 		if t.Current {
-			add(t.ID, t.Expires, "admin/"+filepath.Base(admin.TokenPath(home)))
+			add(t, "admin/"+filepath.Base(admin.TokenPath(home)))
 		} else {
-			add(t.ID, t.Expires, "an earlier admin/"+filepath.Base(admin.TokenPath(home)))
+			add(t, "an earlier admin/"+filepath.Base(admin.TokenPath(home)))
 		}
 	}
 	return tokens, err
@@ -233,7 +264,11 @@ func (env *Env) adminTokens(ctx context.Context, outpost string) (tokens []token
 
 // adminOf gives the admin folder in --dir, or nil if that holds none of this network.
 func (env *Env) adminOf(n *network.Network) *folder.Admin {
-	if admin, err := folder.LoadAdmin(env.Dir); err == nil && admin.Network.ID == n.ID {
+	return adminIn(env.Dir, n)
+}
+
+func adminIn(dir string, n *network.Network) *folder.Admin {
+	if admin, err := folder.LoadAdmin(dir); err == nil && admin.Network.ID == n.ID {
 		return admin
 	}
 	return nil

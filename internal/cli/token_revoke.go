@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
@@ -23,7 +24,7 @@ type revokeCommand struct {
 func (*revokeCommand) Help() string {
 	return `It needs only the token's own outpost, so it works there during a blackout.
 
-Revoking the token that the admin folder uses writes a new one in its place. Naming the folder's own file also revokes every earlier token of that file.
+Revoking the token that the admin folder uses writes a new one in its place. Naming the folder's own file also revokes every earlier token of that file. That is also how to renew it after a restore.
 
 Examples:
 
@@ -52,13 +53,17 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	r := &revokeReport{ID: id.String(), Outpost: n.Name(home), Revoked: true}
-	if admin := env.adminOf(n); admin != nil {
+	admin := env.adminOf(n)
+	if admin != nil {
 		if err := c.renew(admin, home, id, r); err != nil {
 			return err
 		}
 	}
-	// The named token goes last, since it may be the one that makes these calls.
 	outpost, err := env.Client(ctx, r.Outpost)
+	if err == nil && r.Renewed != "" {
+		err = renewIfEnded(ctx, outpost, admin, home)
+	}
+	// The named token goes last, since it may be the one that makes these calls.
 	for _, id := range append(slices.Clone(r.Earlier), r.ID) {
 		if err == nil {
 			_, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
@@ -95,6 +100,21 @@ func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.
 		}
 	}
 	return admin.RenewToken(home)
+}
+
+// renewIfEnded renews the admin folder's token once more if the outpost has had a restore that the
+// folder didn't know of.
+func renewIfEnded(ctx context.Context, outpost *client.Client, admin *folder.Admin, home entry.Outpost) error {
+	page, err := outpost.ListTokens(ctx, &api.ListTokensRequest{})
+	if err != nil {
+		return err
+	}
+	life := entry.Incarnation(page.AdminLife)
+	held, err := admin.Tokens(home)
+	if err != nil || !token.Outlived(held[len(held)-1].Life, life) {
+		return err
+	}
+	return admin.RenewTokenFor(home, life)
 }
 
 // find fails unless the token is known to exist. An outpost revokes any id, so a mistyped one would

@@ -135,7 +135,7 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := l.Admin.Token(0)
+	code, err := l.Admin.LinkCode(0)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 	}
 	result := &upResult{
 		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, Accounts: len(openings),
-		Console: "http://" + l.Replica(0, 0).API + console.Path + "#token=" + token, Curl: curlExample(l, openings), Faults: linkFaults(n, links),
+		Console: console.Link(l.Replica(0, 0).API, code), Curl: curlExample(l, openings), Faults: linkFaults(n, links),
 	}
 	for i, o := range n.Outposts {
 		out := outpostURL{Name: o.Name, TokenFile: l.Admin.TokenPath(entry.Outpost(i))}
@@ -198,7 +198,7 @@ func (r *upResult) write(w io.Writer, env *Env, detached bool) {
 	if len(r.Notes) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(r.Notes, "\n"))
 	}
-	fmt.Fprintf(w, "\nThe console (this link signs you in as the operator of %s):\n  %s\n", r.Outposts[0].Name, r.Console)
+	fmt.Fprintf(w, "\nThe console (this link signs you in once, as the operator of %s):\n  %s\n", r.Outposts[0].Name, r.Console)
 	fmt.Fprintf(w, "\nTry the API:\n  %s\n", r.Curl)
 	stop := "Ctrl-C"
 	if detached {

@@ -236,9 +236,6 @@ func TestAnOutpostThatWasNeverHeardShowsAsDark(t *testing.T) {
 
 func TestTokens(t *testing.T) {
 	l, p := start(t, lab.Options{Outposts: 1, Replicas: 1})
-	if got := p.eval("location.hash"); got != "" {
-		t.Errorf("the address still ends in %q", got)
-	}
 	p.click("#sign-out")
 	p.await("#sign-in", "Sign in")
 	p.submit("#sign-in", "token", "nonsense")

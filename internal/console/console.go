@@ -14,12 +14,17 @@ import (
 	"net/http"
 	"strings"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
 
 // Path is where the page is served.
 const Path = "/console/"
+
+// Link signs in at the replica with the given API address. A browser keeps it in its history, so it
+// must hold the code of a sign-in link, and never a token.
+func Link(address, code string) string { return network.Origin(address) + Path + "#token=" + code }
 
 //go:embed static
 var embedded embed.FS

@@ -135,10 +135,9 @@ func TestProblemsAreInPlainWords(t *testing.T) {
 	h.payTen("")
 	h.await("#paid", "Refused. The account is frozen.")
 
-	issued := holderToken(t, l, &api.IssueTokenRequest{Account: h.account, ReadOnly: true})
-	h.open(l.Replica(0, 0).API, issued.Secret)
+	id := h.follow(&api.IssueTokenRequest{Account: h.account, ReadOnly: true})
 	h.await("#paid", "This token only reads.")
-	rig.Must(c.RevokeToken(t.Context(), &api.RevokeTokenRequest{Id: issued.Token.Id}))(t)
+	rig.Must(c.RevokeToken(t.Context(), &api.RevokeTokenRequest{Id: id}))(t)
 	h.await("#sign-in", "The token has been withdrawn.")
 	h.lacks("Holder 1")
 }

@@ -55,9 +55,11 @@ func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
 	}
 }
 
+// open goes to an address where the tab is not signed in, and pastes a token.
 func (p *page) open(address, token string) {
 	p.t.Helper()
-	p.do(chromedp.Navigate("http://" + address + console.Path + "#token=" + token))
+	p.visit(address)
+	p.submit("#sign-in", "token", token)
 }
 
 // visit goes to an address with no token in it.

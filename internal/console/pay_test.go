@@ -303,7 +303,7 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 	})
 	t.Run("with a link of their own", func(t *testing.T) {
 		h := leaveInDoubt(t)
-		h.open(first, holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:2"}).Secret)
+		h.follow(&api.IssueTokenRequest{Account: "earth-1:2"})
 		h.await("#balance", "Holder 2")
 		h.lacks(private, "earth-1:99")
 	})
@@ -335,7 +335,7 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 	})
 	t.Run("but the holder does, with a new token", func(t *testing.T) {
 		h := leaveInDoubt(t)
-		h.open(first, holderToken(t, l, &api.IssueTokenRequest{Account: h.account}).Secret)
+		h.follow(&api.IssueTokenRequest{Account: h.account})
 		h.await("#paid", "has not saved it so far")
 	})
 }

@@ -23,8 +23,9 @@ const (
 )
 
 // ClientConfig reaches an outpost as its operator. Adjust it, then call client.New.
+// Its token must never be stored or shown.
 func (l *Lab) ClientConfig(home entry.Outpost) (client.Config, error) {
-	text, err := l.Admin.Token(home)
+	text, err := l.Admin.DirectToken(home)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -63,7 +64,7 @@ func (l *Lab) Pinned(r Replica) (*client.Client, error) {
 func (l *Lab) ownConfig(home entry.Outpost) (client.Config, error) {
 	config, err := l.ClientConfig(home)
 	if err == nil {
-		config.Token, err = l.Admin.IssueToken(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(ownTokenLife)})
+		config.Token, err = l.Admin.IssueToken(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(ownTokenLife), Direct: true})
 	}
 	return config, err
 }

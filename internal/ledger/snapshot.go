@@ -175,7 +175,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	}
 	l.setSmallState(saved.State)
 	l.format.set(format)
-	table.SetLife(saved.State.TokenLife)
+	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
 	return l, saved, nil
 }
 

@@ -25,6 +25,10 @@ func (qs *Queries) Revoked(id TokenID) bool { return qs.tokens.Revoked(id) }
 // TokenLife names the latest restore, or is 0 if there was none. New tokens carry it. It takes no lock.
 func (qs *Queries) TokenLife() entry.Incarnation { return qs.tokens.Life() }
 
+// AdminLife names the latest restore that ended every token, or is 0 if there was none. The admin
+// folder's tokens must carry it. It takes no lock.
+func (qs *Queries) AdminLife() entry.Incarnation { return qs.tokens.AdminLife() }
+
 // EndedByRestore reports whether a token that was issued in the given life has
 // lost its record since. It takes no lock.
 func (qs *Queries) EndedByRestore(id TokenID, issuedIn entry.Incarnation) bool {

@@ -124,6 +124,14 @@ func (r *Replica) TokenLife() entry.Incarnation {
 	return 0
 }
 
+// AdminLife is Ledger.AdminLife, as far as this replica has applied its log.
+func (r *Replica) AdminLife() entry.Incarnation {
+	if l := r.ledger.Load(); l != nil {
+		return l.AdminLife()
+	}
+	return 0
+}
+
 // Changed gives a channel that is closed when the ledger next changes.
 func (r *Replica) Changed() <-chan struct{} { return r.changed.next() }
 

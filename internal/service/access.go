@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -46,6 +47,7 @@ func (c class) pool() pool {
 func anyone(*token.Claims) bool { return true }
 
 var (
+	linkBearer      = access{anyone, "", classPayment}
 	payer           = access{(*token.Claims).Pays, "a token that may pay", classPayment}
 	reader          = access{anyone, "", classRead}
 	readerStream    = access{anyone, "", classStream}
@@ -79,6 +81,7 @@ var accessByProcedure = map[string]access{
 	apiconnect.LedgerIssueTokenProcedure:        operator,
 	apiconnect.LedgerListTokensProcedure:        operator,
 	apiconnect.LedgerRevokeTokenProcedure:       operator,
+	apiconnect.LedgerSignInProcedure:            linkBearer,
 	apiconnect.LedgerPlanConjunctionProcedure:   operator,
 	apiconnect.LedgerListConjunctionsProcedure:  reader,
 	apiconnect.LedgerCancelConjunctionProcedure: operator,
@@ -117,6 +120,7 @@ func watches(pattern string) bool {
 
 // authenticate checks a request's token, and says who bears it.
 func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {
+	who.early = !s.caughtUp.Load()
 	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
 	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
@@ -132,6 +136,21 @@ var errRevoked = rpc.Problemf(api.ReasonTokenRevoked, "the token has been revoke
 type revocations interface {
 	Revoked(ledger.TokenID) bool
 	EndedByRestore(ledger.TokenID, entry.Incarnation) bool
+	AdminLife() entry.Incarnation
+}
+
+// endedByRestore reports whether a restore has ended a token, since it may have been revoked.
+func endedByRestore(claims *token.Claims, known revocations) bool {
+	switch {
+	case claims.Direct:
+		return false
+	case !claims.NeedsRecord():
+		return token.Outlived(claims.Life, known.AdminLife())
+	case claims.Link: // its own ID has no record until it is used, so no restore keeps it
+		return known.EndedByRestore(ledger.TokenID(claims.ID.OfLink()), claims.Life)
+	default:
+		return known.EndedByRestore(ledger.TokenID(claims.ID), claims.Life)
+	}
 }
 
 // verify checks a token's signature and expiry, and that known has not seen it ended.
@@ -144,10 +163,26 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 		return nil, rpc.Problemf(api.ReasonBadToken, "%v", err)
 	case known.Revoked(ledger.TokenID(claims.ID)):
 		return nil, errRevoked
-	case claims.NeedsRecord() && known.EndedByRestore(ledger.TokenID(claims.ID), claims.Life):
+	case endedByRestore(claims, known):
 		return nil, errEndedByRestore
 	}
 	return claims, nil
+}
+
+// recheck verifies a token again before a write, if it was let in while the replica was starting.
+// The replica may not have applied a restore by then, and the ledger itself checks only revocations.
+func (s *service) recheck(ctx context.Context, who *caller) error {
+	if !who.early {
+		return nil
+	}
+	if _, err := s.node.Inspect(ctx); err != nil {
+		return replica.ErrNoMajority
+	}
+	s.caughtUp.Store(true)
+	if _, problem := s.verify(who.secret, s.node); problem != nil {
+		return problem
+	}
+	return nil
 }
 
 // readable parses an account that the caller must be allowed to see.

@@ -96,12 +96,13 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		{"expired", n.Mint(token.Claims{Role: token.Operator, Expires: time.Now().Add(-time.Second)}), api.ReasonTokenExpired},
 		{"revoked", revoked.Secret, api.ReasonTokenRevoked},
 		{"foreign", n.Mint(token.Claims{Role: token.Operator, Home: 1}), api.ReasonBadToken},
+		{"link", n.Mint(token.Claims{Role: token.Operator, Link: true}), api.ReasonBadToken},
 		{"other", n.Mint(token.Claims{Role: token.Holder, Account: other}), api.ReasonForbidden},
 		{"read-only", n.Mint(token.Claims{Role: token.Holder, Account: own, ReadOnly: true}), api.ReasonForbidden},
 		{"holder", n.Mint(token.Claims{Role: token.Holder, Account: own}), api.ReasonForbidden},
 		{"gateway", n.Mint(token.Claims{Role: token.Gateway}), api.ReasonForbidden},
 		{"auditor", n.Mint(token.Claims{Role: token.Auditor}), api.ReasonForbidden},
-		{"operator", n.Mint(token.Claims{Role: token.Operator}), ""},
+		{"operator", n.Mint(token.Claims{Role: token.Operator}), api.ReasonForbidden},
 	}
 	const (
 		operators = "operator"
@@ -132,6 +133,7 @@ func TestEveryCallWithEveryToken(t *testing.T) {
 		"Freeze":            {operators, `{"key":"KEY","account":"earth-1:1"}`},
 		"Unfreeze":          {operators, `{"key":"KEY","account":"earth-1:1"}`},
 		"IssueToken":        {operators, `{"role":"operator"}`},
+		"SignIn":            {"link", `{}`},
 		"ListTokens":        {operators, `{}`},
 		"RevokeToken":       {operators, `{"id":"0000000000000001"}`},
 		"PlanConjunction":   {operators, `{"start":"2200-01-01T00:00:00Z","duration":"3600s"}`},

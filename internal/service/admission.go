@@ -78,7 +78,11 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
-	switch {
+	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
+	case who.Link && !signsIn:
+		return errOnlyALink
+	case signsIn && !who.Link:
+		return errNoLink
 	case !g.allows(who.Claims):
 		return rpc.Problemf(api.ReasonForbidden, "this call needs %s", g.needs)
 	case r.ContentLength > int64(rpc.MaxRequestBytes(g.pattern)):

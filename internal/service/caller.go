@@ -18,6 +18,7 @@ type caller struct {
 	*token.Claims
 	secret    string
 	forwarded bool
+	early     bool // the token was checked before the replica was known to have applied its log
 	response  http.Header
 
 	shares     *shares

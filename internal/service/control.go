@@ -108,8 +108,21 @@ func (s *service) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (
 	})
 }
 
+var errUncheckedVouch = rpc.Problemf(api.ReasonForbidden, "this replica has no majority, so it can't tell whether the token has been revoked; "+
+	"run `meridian replica vouch` with no token, and with the admin folder or this replica's own folder as --dir")
+
 // Vouch is about this replica, so it is never forwarded.
 func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, error) {
+	if who := callerOf(ctx); !who.Direct {
+		_, err := s.ledgerFrom(ctx, s.node.Inspect)
+		if err != nil && !errors.As(err, new(*rpc.Problem)) {
+			err = errUncheckedVouch
+		}
+		if err != nil {
+			s.audit(who, apiconnect.LedgerVouchProcedure, in, "error", err)
+			return nil, err
+		}
+	}
 	err := s.node.Vouch(ctx)
 	s.audit(callerOf(ctx), apiconnect.LedgerVouchProcedure, in, "error", err)
 	if err != nil && ctx.Err() == nil {

@@ -31,15 +31,21 @@ var errNoLeader = rpc.Problemf(api.ReasonNoMajority, "this replica can reach no 
 // says that too, until it has applied its log and heard the other replicas' clocks.
 func write[Response any](ctx context.Context, s *service, procedure string, request proto.Message, local func() (*Response, error)) (*Response, error) {
 	who, start := callerOf(ctx), time.Now()
-	if who.forwarded {
+	here := func() (*Response, error) {
+		if err := s.recheck(ctx, who); err != nil {
+			return nil, err
+		}
 		return local()
+	}
+	if who.forwarded {
+		return here()
 	}
 	for {
 		// Most leaders are ready within milliseconds. One that isn't is asked ever less often.
 		leader, wait := s.node.Leader(), leaderPoll+time.Since(start)/8
 		switch {
 		case leader == s.slot:
-			if response, err := local(); !errors.Is(err, replica.ErrNotLeader) && !errors.Is(err, replica.ErrNoMajority) {
+			if response, err := here(); !errors.Is(err, replica.ErrNotLeader) && !errors.Is(err, replica.ErrNoMajority) {
 				return response, err
 			}
 		case leader >= 0:

@@ -113,6 +113,7 @@ type service struct {
 	metrics *metrics
 	errors  *connecthttp.ErrorWriter
 
+	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
 	shares   shares
 	scans    chan struct{} // a slot for each read that may go to disk at length
 	stopping <-chan struct{}

@@ -20,7 +20,8 @@ const (
 	maxLifetime     = 3653 * 24 * time.Hour
 )
 
-var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one")
+var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ended by a restore of this outpost; ask an operator for a new one, "+
+	"or renew the admin folder's own with `meridian token revoke admin/OUTPOST.token`")
 
 func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 	lifetime := durationOr(in.Lifetime, defaultLifetime)
@@ -32,7 +33,7 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
-	claims.Recorded, claims.Life = true, s.node.TokenLife()
+	claims.Recorded, claims.Life, claims.Link = true, s.node.TokenLife(), in.Link
 	if in.Share != nil {
 		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
 	}
@@ -46,6 +47,9 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		request := fmt.Appendf(nil, "%q %q %d %t %q %d", in.Key, in.Role, claims.Account, in.ReadOnly, in.Label, lifetime)
 		if in.Share != nil {
 			request = fmt.Append(request, " ", claims.Share)
+		}
+		if in.Link {
+			request = append(request, " link"...)
 		}
 		if claims.Life != 0 { // or a repeat would record again a token that a restore has ended
 			request = fmt.Appendf(request, " life %d", claims.Life)
@@ -82,6 +86,38 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 		}
 		secret, _, err := s.tokens.Issue(claims)
 		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)}, err
+	})
+}
+
+var (
+	errOnlyALink = rpc.Problemf(api.ReasonBadToken, "this is the code of a sign-in link, and no token; open the link, or give the code to SignIn")
+	errNoLink    = rpc.Problemf(api.ReasonForbidden, "this call needs the code of a sign-in link in place of a token")
+	errLinkUsed  = rpc.Problemf(api.ReasonLinkUsed, "this link has been used, and works only once; ask an operator for a new one")
+)
+
+// SignIn trades a link for its token. The link's ID revokes itself, and the ledger refuses any command
+// by a revoked ID, so of all the calls with one link only the first in the log succeeds.
+func (s *service) SignIn(ctx context.Context, in *api.SignInRequest) (*api.SignInResponse, error) {
+	who := callerOf(ctx)
+	claims, link := *who.Claims, ledger.TokenID(who.ID.OfLink())
+	claims.Link = false
+	const procedure = apiconnect.LedgerSignInProcedure
+	return write(ctx, s, procedure, in, func() (*api.SignInResponse, error) {
+		if s.node.Revoked(link) { // so that a used link can't fill the log
+			return nil, errLinkUsed
+		}
+		if err := s.recordCaller(ctx); err != nil {
+			return nil, err
+		}
+		err := s.node.Control(ctx, ledger.Control{By: link, RevokeToken: link})
+		s.audit(who, procedure, in, "error", err)
+		if errors.Is(err, ledger.ErrRevoked) {
+			return nil, errLinkUsed
+		} else if err != nil {
+			return nil, err
+		}
+		secret, _, err := s.tokens.Issue(claims)
+		return &api.SignInResponse{Secret: secret}, err
 	})
 }
 
@@ -132,8 +168,11 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 		return nil, err
 	}
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
-		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition())}
+		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}
 		for t := range l.Tokens(ledger.TokenID(after)) {
+			if id := token.ID(t.ID); id == id.OfLink() && t.Role == "" {
+				continue // the mark of a used link
+			}
 			if len(out.Tokens) == api.MaxPage {
 				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id, l.Format())
 				break

@@ -26,6 +26,7 @@ var (
 
 const (
 	version     = 1
+	linkVersion = 2 // so that a release which knows of no links never takes one for a token
 	minKeyBytes = 32
 	maxBytes    = 1024    // of a token
 	maxCached   = 1 << 15 // about 15 MB
@@ -60,6 +61,12 @@ type payload struct {
 	Share    Share             `json:"share,omitzero"`
 	Recorded bool              `json:"rec,omitempty"`
 	Life     entry.Incarnation `json:"life,omitempty"`
+	Direct   bool              `json:"direct,omitempty"`
+}
+
+// claims gives those that need no parsing.
+func (p *payload) claims() *Claims {
+	return &Claims{Role: p.Role, ReadOnly: p.ReadOnly, Share: p.Share, Recorded: p.Recorded, Life: p.Life, Direct: p.Direct, Link: p.Version == linkVersion}
 }
 
 // Issue signs a token with the claims c, and returns its text and its full claims. It ignores
@@ -72,6 +79,10 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 	if err := c.check(); err != nil {
 		return "", Claims{}, err
 	}
+	v := version
+	if c.Link {
+		v = linkVersion
+	}
 	text, err := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID:        c.ID.String(),
@@ -80,12 +91,13 @@ func (a *Authority) Issue(c Claims) (string, Claims, error) {
 			Subject:   a.net.FormatAccount(c.Account),
 			ExpiresAt: jwt.NewNumericDate(c.Expires),
 		},
-		Version:  version,
+		Version:  v,
 		Role:     c.Role,
 		ReadOnly: c.ReadOnly,
 		Share:    c.Share,
 		Recorded: c.Recorded,
 		Life:     c.Life,
+		Direct:   c.Direct,
 	}).SignedString(a.key)
 	return text, c, err
 }
@@ -142,12 +154,13 @@ func (a *Authority) parse(text string) (*Claims, error) {
 		return nil, fmt.Errorf("it is for %q, and this is %s", strings.Join(p.Audience, ","), here)
 	case err != nil:
 		return nil, errors.New("its signature is wrong")
-	case p.Version != version:
-		return nil, fmt.Errorf("it has version %d, and this release reads version %d", p.Version, version)
+	case p.Version != version && p.Version != linkVersion:
+		return nil, fmt.Errorf("it has version %d, and this release reads up to version %d", p.Version, linkVersion)
 	case p.ExpiresAt == nil:
 		return nil, errors.New("it has no expiry")
 	}
-	c := &Claims{Role: p.Role, Home: a.home, ReadOnly: p.ReadOnly, Share: p.Share, Expires: p.ExpiresAt.Time, Recorded: p.Recorded, Life: p.Life}
+	c := p.claims()
+	c.Home, c.Expires = a.home, p.ExpiresAt.Time
 	if c.ID, err = ParseID(p.ID); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func Peek(net *network.Network, text string) (*Claims, error) {
 	case p.Issuer != net.ID:
 		return nil, errors.New("the token is for another network")
 	}
-	c := &Claims{Role: p.Role, ReadOnly: p.ReadOnly}
+	c := p.claims()
 	if p.ExpiresAt != nil {
 		c.Expires = p.ExpiresAt.Time
 	}

@@ -28,11 +28,15 @@ const (
 	Operator Role = api.RoleOperator // does everything
 )
 
-// AdminLabel is the label under which a token that the admin folder signed is listed.
+// AdminLabel is the label under which a token that the admin folder signed is listed. It proves
+// nothing, since an operator can give any token any label.
 const AdminLabel = "made by the admin folder"
 
-// ID names a token in the ledger's records. It is not a secret, and never 0.
+// ID names a token in the ledger's records. It is not a secret, and never 0. A token's is odd.
 type ID uint64
+
+// OfLink is the even ID of the token's sign-in link. Using the link revokes that ID.
+func (id ID) OfLink() ID { return id &^ 1 }
 
 func newID() ID {
 	var b [8]byte
@@ -64,13 +68,22 @@ type Claims struct {
 	// outpost's incarnation at that time, which is 0 before any restore.
 	Recorded bool
 	Life     entry.Incarnation
+	// Direct says that a program which holds the outpost's key signed the token for its own use, and
+	// never stores or shows it. No copy can be in other hands, so it is good where revocations
+	// can't be known: after a restore, and at a replica that has no majority.
+	Direct bool
+	// Link says that this is only the code of a sign-in link, which can be traded for the token once.
+	Link bool
 }
 
 // NeedsRecord reports whether the token stops working if a restore loses its record. A token
-// signed with the admin folder never had a record, and so doesn't need one. The first release
-// never set Recorded, so for its tokens the role decides: only auditors and operators are
-// exempt.
+// signed with the admin folder never had a record, so only its Life counts. The first release
+// never set Recorded, so its auditors' and operators' tokens are treated like the admin folder's.
 func (c *Claims) NeedsRecord() bool { return c.Recorded || !c.Audits() }
+
+// Outlived reports whether a restore has ended a token that needs no record and has the given life.
+// adminLife names the outpost's latest restore that ended every token, or is 0.
+func Outlived(life, adminLife entry.Incarnation) bool { return adminLife != 0 && life != adminLife }
 
 // Share limits how many answers a token may have recorded: Burst at once, and then PerSecond.
 type Share struct {

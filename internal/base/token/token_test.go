@@ -79,7 +79,7 @@ func TestForeignAndAlteredTokens(t *testing.T) {
 		"swapped claims":  {operator[:strings.LastIndex(operator, ".")] + holder[strings.LastIndex(holder, "."):], "signature"},
 		"cut short":       {operator[:40], "malformed"},
 		"unsigned":        {signed(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, func(*payload) {}), "signature"},
-		"later version":   {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.Version++ }), "version 2"},
+		"later version":   {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.Version = linkVersion + 1 }), "version 3"},
 		"no expiry":       {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.ExpiresAt = nil }), "no expiry"},
 		"unknown role":    {signed(jwt.SigningMethodHS256, a.key, func(p *payload) { p.Role = "root" }), "no role"},
 	} {

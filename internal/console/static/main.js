@@ -9,7 +9,7 @@ import { POLL_MS, poll, warnIfOld } from "./poll.js";
 import { explain } from "./problems.js";
 import { Session } from "./session.js";
 import { staffPage } from "./staff.js";
-import { currentToken, dropToken, forgetAll, keepToken, takeTokenFromLink } from "./tab.js";
+import { credentials, dropToken, forgetAll, keepToken, takeLink } from "./tab.js";
 import { moment, useDecimals } from "./words.js";
 
 let session;
@@ -29,10 +29,32 @@ function showHeader({ location, clock, replica }, holder) {
     !holder && ` · from ${location.outpost}/${replica.number}`);
 }
 
-function run(token) {
-  session = new Session(token);
-  const holder = session.claims.role === "holder";
+function begin(secret) {
+  session = new Session(secret);
   session.ended.addEventListener("abort", () => askForToken(session.failure));
+}
+
+// A link stays in the browser's history, so this keeps trying until the link is used up.
+async function signInWith(code) {
+  begin(code);
+  while (!session.ended.aborted) {
+    try {
+      const token = await session.signIn();
+      keepToken(token);
+      show(byId("contact"));
+      return run(token);
+    } catch (failure) {
+      if (!failure.transient) session.end(failure);
+      if (session.ended.aborted) return;
+      refresh(byId("contact"), note("warn", "Not signed in yet.", explain(failure), " Still trying."));
+      await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+    }
+  }
+}
+
+function run(token) {
+  begin(token);
+  const holder = session.claims.role === "holder";
   byId("sign-out").hidden = false;
   if (!holder) show(byId("who"), `Signed in as ${session.claims.role}`);
 
@@ -61,7 +83,7 @@ addEventListener("click", (event) => {
 }, { capture: true });
 
 // A change of token reloads the page, so that nothing read with one is shown to the next.
-addEventListener("hashchange", () => takeTokenFromLink() && location.reload());
+addEventListener("hashchange", () => takeLink() && location.reload());
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(event.target.elements.token.value.trim());
@@ -76,8 +98,9 @@ byId("sign-out").addEventListener("click", () => {
 addEventListener("pageshow", (event) => event.persisted && session?.end());
 
 try {
-  const token = currentToken();
-  if (token) run(token);
+  const { token, code } = credentials();
+  if (code) signInWith(code).catch(askForToken);
+  else if (token) run(token);
   else askForToken();
 } catch (failure) {
   askForToken(failure);

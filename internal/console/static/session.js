@@ -6,6 +6,8 @@ const CALL_MS = 6000;
 // A paused replica delays each round of status by this much.
 const STATUS_MS = 1500;
 const FAULT_MS = 60000;
+// The version of a token that is only the code of a sign-in link.
+const LINK_VERSION = 2;
 const UNAUTHENTICATED = 401, MISDIRECTED = 421, UNAVAILABLE = 503;
 
 // A Failure's status is the HTTP status, or 0 if there was no answer. The API starts a message
@@ -132,6 +134,14 @@ export class Session {
     });
   }
 
+  // signIn trades the code of a link for its token, which the outpost gives only once.
+  async signIn() {
+    if (this.claims.v !== LINK_VERSION) {
+      throw new Error("That link holds a token, which anyone could now take from this browser's history. Ask an operator to withdraw it, and for a link that works once.");
+    }
+    return (await this.#send(location.origin, procedure("SignIn"), {})).secret;
+  }
+
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
     this.chart ??= await this.#send(location.origin, "/signed-in/chart").catch((failure) => this.#fail([failure]));
@@ -139,6 +149,9 @@ export class Session {
     this.#origins = this.chart.origins.with(this.chart.slot, location.origin);
     const results = await Promise.allSettled(this.#origins.map(async (origin) =>
       ({ origin, status: await this.#send(origin, procedure("GetStatus"), {}, STATUS_MS) })));
+    // A replica that is cut off goes on answering, since it can't learn of a revocation.
+    const revoked = results.find((r) => r.reason?.reason === "token_revoked");
+    if (revoked) this.#fail([revoked.reason]);
     const answers = results.flatMap((r) => r.value ?? []).sort((a, b) => authority(b.status) - authority(a.status));
     this.#live = answers.map((a) => a.origin);
     if (!answers.length) this.#fail(results.map((r) => r.reason));

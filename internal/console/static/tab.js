@@ -2,38 +2,46 @@
 //
 // Each replica's address has its own storage, so nothing here is relied on to prevent a second payment.
 
-const TOKEN = "token", PAYMENT = "payment", LEFT = "left";
+const TOKEN = "token", LINK = "link", PAYMENT = "payment", LEFT = "left";
 // A reload that fails leaves the browser's error page, which the tab can leave and come back to unseen.
 const RELOAD_MS = 20000;
 
 let signedOut = false;
 
-// A link carries its token in the fragment, which a browser sends to no server.
-// takeTokenFromLink moves it out of the address bar, and says whether there was one.
-export function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
-  if (!token) return false;
-  keepToken(token);
+// A link carries its code in the fragment, which a browser sends to no server.
+// takeLink moves it out of the address bar, and says whether there was one.
+export function takeLink() {
+  const code = new URLSearchParams(location.hash.slice(1)).get(TOKEN);
+  if (!code) return false;
+  dropToken();
+  sessionStorage.setItem(LINK, code);
   history.replaceState(null, "", location.pathname);
   return true;
 }
 
-export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
+export function keepToken(token) {
+  dropToken();
+  sessionStorage.setItem(TOKEN, token);
+}
 
-export const dropToken = () => sessionStorage.removeItem(TOKEN);
+export function dropToken() {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.removeItem(LINK);
+}
 
-// A token lasts only while the tab stays at this address. Signing out at one replica's address can't
+// credentials gives the tab's token, or the code of a link that has yet to be traded for one.
+// Either lasts only while the tab stays at this address. Signing out at one replica's address can't
 // reach another's storage, so the Back button would otherwise sign the next person in as the last.
-export function currentToken() {
+export function credentials() {
   // The event has an activation only if the next page is at the same address.
   addEventListener("pageswap", ({ activation }) => activation || dropToken());
   // Not every browser has that event, and a closed tab that is opened again has had none.
   const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || window.navigation?.activation?.from || document.wasDiscarded;
   const left = sessionStorage.getItem(LEFT);
-  if (!takeTokenFromLink() && (!stayed || (left && Date.now() - left > RELOAD_MS))) dropToken();
+  if (!takeLink() && (!stayed || (left && Date.now() - left > RELOAD_MS))) dropToken();
   sessionStorage.removeItem(LEFT);
   addEventListener("pagehide", () => sessionStorage.setItem(LEFT, Date.now()));
-  return sessionStorage.getItem(TOKEN);
+  return { token: sessionStorage.getItem(TOKEN), code: sessionStorage.getItem(LINK) };
 }
 
 export function forgetAll() {

@@ -55,6 +55,10 @@ func (n *scripted) LogPaused() bool             { return false }
 func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
 
 func (n *scripted) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
+func (n *scripted) AdminLife() entry.Incarnation                          { return 0 }
+
+// Inspect only says that the node is current. A script has no ledger to read.
+func (n *scripted) Inspect(context.Context) (*ledger.Ledger, error) { return nil, nil }
 
 func (n *scripted) TokenTime() time.Time { return time.Now().Add(n.script.Ahead) }
 

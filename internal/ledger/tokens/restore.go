@@ -10,12 +10,22 @@ import (
 // A signed token outlives the disks, but its revocation and its account may not.
 // So a token from before a restore works only while it has a record that isn't
 // revoked, and a restore leaves such records only if the operator asks it to.
+// The admin folder's tokens need no record, so they must name the AdminLife instead.
 
 // Life names the latest restore, or is 0 if there was none.
 func (ts *Table) Life() entry.Incarnation { return entry.Incarnation(ts.life.Load()) }
 
+// AdminLife names the latest restore that ended every token, or is 0 if there was none.
+func (ts *Table) AdminLife() entry.Incarnation { return entry.Incarnation(ts.adminLife.Load()) }
+
 // SetLife records a restore.
 func (ts *Table) SetLife(life entry.Incarnation) { ts.life.Store(uint64(life)) }
+
+// SetLives sets Life and AdminLife.
+func (ts *Table) SetLives(life, admin entry.Incarnation) {
+	ts.adminLife.Store(uint64(admin))
+	ts.life.Store(uint64(life))
+}
 
 // EndedByRestore reports whether a token that was issued in the given life has lost its record since.
 func (ts *Table) EndedByRestore(id ID, issuedIn entry.Incarnation) bool {
@@ -23,6 +33,13 @@ func (ts *Table) EndedByRestore(id ID, issuedIn entry.Incarnation) bool {
 		return false // a replica that lags may not have the record yet
 	}
 	return ts.find(id) == nil
+}
+
+// DropAll forgets every record but the revocations.
+func (ts *Table) DropAll() {
+	for i := range ts.buckets {
+		ts.drop(i, func(record) bool { return true })
+	}
 }
 
 // EndAllButAdmin ends every token except the first administrator's.

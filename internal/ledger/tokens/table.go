@@ -63,8 +63,9 @@ const bucketBits = 13
 type Table struct {
 	buckets      [1 << bucketBits]atomic.Pointer[bucket]
 	count, bytes int
-	// life is the incarnation that the latest restore began, or 0.
-	life atomic.Uint64
+	// life is the incarnation that the latest restore began, and adminLife that of the latest
+	// which ended every token. Each is 0 if there was none.
+	life, adminLife atomic.Uint64
 }
 
 func bucketOf(id ID) int { return int(id >> (64 - bucketBits)) }

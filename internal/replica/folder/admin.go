@@ -13,7 +13,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/base/token"
 )
 
 // ErrNoNetwork says that a folder holds no network.
@@ -88,18 +87,6 @@ func (a *Admin) TokenPath(home entry.Outpost) string {
 
 // Token reads an outpost's operator token.
 func (a *Admin) Token(home entry.Outpost) (string, error) { return ReadToken(a.TokenPath(home)) }
-
-// IssueToken signs a token for claims.Home without asking the outpost, which
-// therefore doesn't list it.
-func (a *Admin) IssueToken(claims token.Claims) (string, error) {
-	k := a.TokenKey(claims.Home)
-	authority, err := token.NewAuthority(a.Network, claims.Home, k[:])
-	if err != nil {
-		return "", err
-	}
-	text, _, err := authority.Issue(claims)
-	return text, err
-}
 
 // ReadToken reads a file that holds one token.
 func ReadToken(path string) (string, error) {

@@ -1,13 +1,17 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -24,12 +28,14 @@ type replacedToken struct {
 	ID      string    `toml:"id"`
 	Outpost string    `toml:"outpost"`
 	Expires time.Time `toml:"expires"`
+	Life    string    `toml:"life,omitempty"` // in hexadecimal, since a TOML integer has only 63 bits
 }
 
 // AdminToken describes an operator token that the admin folder holds or once held.
 type AdminToken struct {
 	ID      token.ID
 	Expires time.Time
+	Life    entry.Incarnation
 	Current bool
 }
 
@@ -49,12 +55,16 @@ func (a *Admin) Tokens(home entry.Outpost) ([]AdminToken, error) {
 		if err != nil {
 			return nil, err
 		}
+		life, err := strconv.ParseUint(cmp.Or(t.Life, "0"), 16, 64)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", replacedFile, err)
+		}
 		if t.Outpost == a.Network.Name(home) && (current == nil || id != current.ID) {
-			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires})
+			tokens = append(tokens, AdminToken{ID: id, Expires: t.Expires, Life: entry.Incarnation(life)})
 		}
 	}
 	if current != nil {
-		tokens = append(tokens, AdminToken{ID: current.ID, Expires: current.Expires, Current: true})
+		tokens = append(tokens, AdminToken{ID: current.ID, Expires: current.Expires, Life: current.Life, Current: true})
 	}
 	return tokens, nil
 }
@@ -86,20 +96,103 @@ func (a *Admin) RenewTokens() error {
 // a certificate. The old one stays good until it expires or is revoked.
 func (a *Admin) RenewToken(home entry.Outpost) error {
 	old, err := a.currentToken(home)
-	if err == nil && old != nil {
-		err = a.recordReplaced(replacedToken{old.ID.String(), a.Network.Name(home), old.Expires.UTC()})
-	}
 	if err != nil {
 		return err
 	}
-	text, err := a.IssueToken(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(CertificateLife)})
-	if err != nil {
-		return err
-	}
-	return WriteFile(a.TokenPath(home), []byte(text+"\n"))
+	return a.RenewTokenFor(home, cmp.Or(old, &token.Claims{}).Life)
 }
 
-func (a *Admin) recordReplaced(t replacedToken) error {
+// RenewTokenFor is RenewToken for an outpost where the restore named by life has ended every token.
+func (a *Admin) RenewTokenFor(home entry.Outpost, life entry.Incarnation) error {
+	old, err := a.currentToken(home)
+	if err == nil && old != nil {
+		err = a.recordReplaced(home, old)
+	}
+	if err != nil {
+		return err
+	}
+	return writeOperatorToken(a.TokenPath(home), a.IssueToken, home, life)
+}
+
+// WriteOperatorToken is RenewTokenFor on a machine with no admin folder. It gives the file's path.
+func (r *Replica) WriteOperatorToken(life entry.Incarnation) (string, error) {
+	path := filepath.Join(r.Dir, r.Network.Name(r.Home)+".token")
+	return path, writeOperatorToken(path, r.issueToken, r.Home, life)
+}
+
+func writeOperatorToken(path string, issue func(token.Claims) (string, error), home entry.Outpost, life entry.Incarnation) error {
+	text, err := issue(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(CertificateLife), Life: life})
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, []byte(text+"\n"))
+}
+
+// DirectToken is an outpost's operator token signed again as token.Claims.Direct, so the caller
+// must never store or show it. It keeps the file's id, which logs name and a revocation ends.
+func (a *Admin) DirectToken(home entry.Outpost) (string, error) {
+	claims, err := a.tokenClaims(home)
+	if err != nil {
+		return "", err
+	}
+	return a.IssueToken(token.Claims{ID: claims.ID, Role: token.Operator, Home: home, Expires: claims.Expires, Direct: true})
+}
+
+// DirectToken signs a token that is token.Claims.Direct, so the caller must never store or show it.
+func (r *Replica) DirectToken(role token.Role) (string, error) {
+	// A long life costs nothing here, and the outpost's clock may be far from this machine's.
+	return r.issueToken(token.Claims{Role: role, Home: r.Home, Expires: time.Now().Add(CertificateLife), Direct: true})
+}
+
+// linkLife is short, because the outpost can't list a link of the admin folder until it is used.
+const linkLife = 24 * time.Hour
+
+// LinkCode signs the code of a sign-in link for an outpost's operator.
+func (a *Admin) LinkCode(home entry.Outpost) (string, error) {
+	claims, err := a.tokenClaims(home)
+	if err != nil {
+		return "", err
+	}
+	return a.IssueToken(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(linkLife), Life: claims.Life, Link: true})
+}
+
+// tokenClaims reads an outpost's operator token.
+func (a *Admin) tokenClaims(home entry.Outpost) (*token.Claims, error) {
+	text, err := a.Token(home)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := token.Peek(a.Network, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; `meridian certs renew` writes a new one", a.TokenPath(home), err)
+	}
+	return claims, nil
+}
+
+// IssueToken signs a token for claims.Home without asking the outpost, which
+// therefore doesn't list it.
+func (a *Admin) IssueToken(claims token.Claims) (string, error) {
+	return sign(a.Network, a.TokenKey(claims.Home), claims)
+}
+
+func (r *Replica) issueToken(claims token.Claims) (string, error) {
+	return sign(r.Network, r.TokenKey, claims)
+}
+
+func sign(n *network.Network, key [32]byte, claims token.Claims) (string, error) {
+	authority, err := token.NewAuthority(n, claims.Home, key[:])
+	if err != nil {
+		return "", err
+	}
+	text, _, err := authority.Issue(claims)
+	return text, err
+}
+
+func (a *Admin) recordReplaced(home entry.Outpost, old *token.Claims) error {
+	t := replacedToken{ID: old.ID.String(), Outpost: a.Network.Name(home), Expires: old.Expires.UTC()}
+	if old.Life != 0 {
+		t.Life = strconv.FormatUint(uint64(old.Life), 16)
+	}
 	path := filepath.Join(a.Dir, replacedFile)
 	var replaced replacedTokens
 	if err := readOptional(path, &replaced); err != nil {

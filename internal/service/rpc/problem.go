@@ -44,6 +44,7 @@ var codes = map[string]connect.Code{
 	api.ReasonBadToken:     connect.CodeUnauthenticated,
 	api.ReasonTokenExpired: connect.CodeUnauthenticated,
 	api.ReasonTokenRevoked: connect.CodeUnauthenticated,
+	api.ReasonLinkUsed:     connect.CodeUnauthenticated,
 	api.ReasonForbidden:    connect.CodePermissionDenied,
 
 	api.ReasonPossibleDuplicate: connect.CodeFailedPrecondition,

@@ -1,0 +1,23 @@
+package cli
+
+import (
+	"crypto/tls"
+	"path/filepath"
+
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// directConfig reaches a replica's outpost with a token from the replica's own key, as its folder has no operator's.
+func directConfig(r *folder.Replica, role token.Role) (config client.Config, err error) {
+	if config.Token, err = r.DirectToken(role); err != nil {
+		return config, err
+	}
+	for _, peer := range r.Peers() {
+		config.Addresses = append(config.Addresses, peer.API)
+	}
+	config.TLS = &tls.Config{}
+	config.TLS.RootCAs, err = folder.LoadCA(filepath.Join(r.Dir, folder.CAFile))
+	return config, err
+}
