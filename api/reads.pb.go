@@ -1556,7 +1556,7 @@ type LookUpKeysRequest_Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Payer string                 `protobuf:"bytes,1,opt,name=payer,proto3" json:"payer,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The rest of the payment, if the caller wants duplicate_of.
+	// The rest of the payment, if the caller wants matches.
 	To            string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	AmountMinor   int64  `protobuf:"varint,4,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
 	Memo          string `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
@@ -1631,7 +1631,8 @@ func (x *LookUpKeysRequest_Key) GetMemo() string {
 
 type LookUpKeysResponse_Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "accepted" or "refused". Empty if the key has no answer on record; see keys_lost_until.
+	// "accepted" or "refused". Empty if the key has no answer so far. A request that was sent with it may
+	// still be paid, and only sending it again with the same key settles it. See keys_lost_until too.
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if it was accepted. It has no position.
@@ -1639,8 +1640,9 @@ type LookUpKeysResponse_Result struct {
 	// Set if it was refused: a hash of the request's fields, which tells whether
 	// a request would replay the refusal. docs/formats/ledger.md defines it.
 	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// Set if the key has no answer, and the payment would get "possible_duplicate" with this id.
-	DuplicateOf   string `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	// Both are set if the key has no answer and the payment would get "possible_duplicate", as in an Answer.
+	DuplicateOf   string   `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	Matches       *Matches `protobuf:"bytes,6,opt,name=matches,proto3" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1710,13 @@ func (x *LookUpKeysResponse_Result) GetDuplicateOf() string {
 		return x.DuplicateOf
 	}
 	return ""
+}
+
+func (x *LookUpKeysResponse_Result) GetMatches() *Matches {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
 }
 
 // Flow is what the accounts of one outpost paid to those of another.
@@ -1784,7 +1793,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd9\x02\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd9\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -1835,17 +1844,18 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12!\n" +
 	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\"\xed\x02\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\"\x9d\x03\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
-	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xa9\x01\n" +
+	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xd9\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
 	"\x05entry\x18\x03 \x01(\v2\x12.meridian.v1.EntryR\x05entry\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
-	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\"V\n" +
+	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\x12.\n" +
+	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xa0\x03\n" +
@@ -1963,6 +1973,7 @@ var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Settlement_Flow)(nil),           // 21: meridian.v1.Settlement.Flow
 	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
 	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
+	(*Matches)(nil),                   // 24: meridian.v1.Matches
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
 	22, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
@@ -1996,11 +2007,12 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	21, // 28: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
 	2,  // 29: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
 	0,  // 30: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 31: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2008,6 +2020,7 @@ func file_meridian_v1_reads_proto_init() {
 	if File_meridian_v1_reads_proto != nil {
 		return
 	}
+	file_meridian_v1_payments_proto_init()
 	file_meridian_v1_reads_proto_msgTypes[1].OneofWrappers = []any{
 		(*Bound_Position)(nil),
 		(*Bound_Time)(nil),

@@ -138,6 +138,8 @@ func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
 			t.Errorf("the retry of %s got %+v, and %+v are kept", key, receipt, kept)
 		}
 	}
+	o.write("lunch.csv", "reference,from,to,amount,memo\nlunch,mars:1,earth:1,4.00,Lunch\n")
+	o.run("pay --file lunch.csv --run lunch", 1, "2 entries with the same fields")
 
 	o.run(unfreeze+"u1", 1, "possible_duplicate: 1 entry")
 	o.run("balance mars:1 --json", 0, `"frozen":true`)

@@ -25,7 +25,7 @@ import (
 const DuplicateWindow = 60 * 24 * time.Hour
 
 // ErrGuarding is the error of a batch that came before the guards were complete.
-var ErrGuarding = errors.New("this outpost is indexing the entries whose keys were lost in a restore, which takes about a second for each million")
+var ErrGuarding = errors.New("this outpost is indexing the entries whose keys were lost in a restore, which takes a few seconds for each million")
 
 // keyless is the replicated state of the entries that have no keys. It is zero before Format2.
 type keyless struct {

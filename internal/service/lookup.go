@@ -132,7 +132,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 				if err != nil {
 					return nil, err
 				}
-				result.DuplicateOf, _ = s.matches(matches)
+				result.DuplicateOf, result.Matches = s.matches(matches)
 			case err != nil:
 				return nil, err
 			case found.Refusal != 0:

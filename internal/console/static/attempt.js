@@ -96,7 +96,8 @@ export async function send(session, attempt, sending) {
     } catch (failure) {
       if (failure.reason === "key_reused") return await lostRace();
       if (failure.reason !== "possible_duplicate") throw failure;
-      if (!others.includes(failure.duplicateOf)) return duplicate([await entryOf(failure.duplicateOf)]);
+      const unseen = failure.matches.filter(({ id }) => !others.includes(id));
+      if (unseen.length) return duplicate(await Promise.all(unseen.map(({ id }) => entryOf(id))));
       answer = await pay({ allow_duplicate: true });
     }
     if (answer.outcome !== "accepted") return { payment, stage: "refused", why: explain(answer) };

@@ -18,7 +18,7 @@ export class Failure extends Error {
     super(words);
     this.status = status;
     this.reason = reason;
-    this.duplicateOf = problem.duplicate_of;
+    this.matches = problem.matches?.newest ?? [{ id: problem.duplicate_of }]; // an outpost of the last release names only one
     this.keyMayBeLost = problem.key_may_be_lost;
     this.retryAfter = seconds(problem.retry_after);
   }

@@ -2,7 +2,6 @@ package payrun
 
 import (
 	"context"
-	"fmt"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -29,15 +28,15 @@ func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
 	}
 	for i, row := range rows {
 		if row.settle(New, "", "", ""); results[i].DuplicateOf != "" && !row.allowed {
-			row.repeatsLostKey(results[i].DuplicateOf)
+			row.repeatsLostKey(results[i].DuplicateOf, results[i].Matches)
 		}
 	}
 	return nil
 }
 
-func (r *Row) repeatsLostKey(id string) {
+func (r *Row) repeatsLostKey(id string, matches *api.Matches) {
 	r.KeyLost = true
-	r.repeats(id, fmt.Sprintf("it was probably paid as %s, which has the same payer, payee, amount and memo, and whose key was lost when its outpost was restored", id))
+	r.repeats(id, "it may have been paid, since "+matches.Describe())
 }
 
 // warnOfLostKeys tells of rows that this machine may have sent, and of which a restored outpost has no record.

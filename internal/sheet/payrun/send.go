@@ -94,7 +94,7 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
 	case a.Reason == api.ReasonPossibleDuplicate:
-		row.repeatsLostKey(a.DuplicateOf)
+		row.repeatsLostKey(a.DuplicateOf, a.Matches)
 	case a.Replayed || a.Reason == api.ReasonKeyReused:
 		row.settle(Unsettled, "", a.Reason, a.Message)
 		return false
