@@ -46,8 +46,11 @@ func amounts(entries []*api.Entry) string {
 
 // threePayments has earth-1:1 pay 1, 2 and 3 to earth-1:2, and gives their final entries.
 func threePayments(t *testing.T, c *client.Client) (paid []*api.Entry) {
+	var ids []string
 	for amount := range int64(3) {
-		id := rig.Must(c.Pay(rig.Context(t), &api.Payment{Key: fmt.Sprint(amount), From: "earth-1:1", To: "earth-1:2", AmountMinor: amount + 1}))(t).Id
+		ids = append(ids, rig.Must(c.Pay(rig.Context(t), &api.Payment{Key: fmt.Sprint(amount), From: "earth-1:1", To: "earth-1:2", AmountMinor: amount + 1}))(t).Id)
+	}
+	for _, id := range ids {
 		paid = append(paid, rig.Must(c.GetPayment(rig.Context(t), &api.GetPaymentRequest{Id: id, WaitFor: api.StateFinal}))(t).Entry)
 	}
 	return paid
@@ -58,7 +61,6 @@ func TestCursorsNameTheirReads(t *testing.T) {
 	options := rig.Options{Outposts: 2, Replicas: 1, Node: rig.Real}
 	n, ctx := rig.Start(t, options), rig.Context(t)
 	home, far, foreign := labelling(t, n, 0), labelling(t, n, 1), labelling(t, rig.Start(t, options), 0)
-	awaitStatus(t, far, linkIsUp)
 	paid := threePayments(t, home)
 	since := api.AtPosition(paid[1].Position)
 	page := rig.Must(home.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2", Since: since, Limit: 1}))(t).NextPage
