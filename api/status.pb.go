@@ -822,10 +822,13 @@ type Restoration struct {
 	// Entries after recovered, up to this, were acknowledged and are lost. So are
 	// any later ones, of which no peer had heard.
 	Issued uint64 `protobuf:"varint,4,opt,name=issued,proto3" json:"issued,omitempty"`
-	// Whatever was acknowledged with this number or a higher one before the restore is lost.
+	// Whatever was acknowledged with this number or a higher one before the restore is lost, unless it was remade.
 	LostFrom uint64 `protobuf:"varint,5,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	// How many entries are known to be lost. Nobody can know that there were no more, so 0 is not "none".
-	LostAtLeast   uint64 `protobuf:"varint,6,opt,name=lost_at_least,json=lostAtLeast,proto3" json:"lost_at_least,omitempty"`
+	LostAtLeast uint64 `protobuf:"varint,6,opt,name=lost_at_least,json=lostAtLeast,proto3" json:"lost_at_least,omitempty"`
+	// This many entries from lost_from on were the newest on the outpost's last disk. They were
+	// made again, with their keys and under new ids, so their payments are not lost.
+	Remade        uint64 `protobuf:"varint,7,opt,name=remade,proto3" json:"remade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +901,13 @@ func (x *Restoration) GetLostFrom() uint64 {
 func (x *Restoration) GetLostAtLeast() uint64 {
 	if x != nil {
 		return x.LostAtLeast
+	}
+	return 0
+}
+
+func (x *Restoration) GetRemade() uint64 {
+	if x != nil {
+		return x.Remade
 	}
 	return 0
 }
@@ -1347,14 +1357,15 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detailB\f\n" +
 	"\n" +
-	"_disk_days\"\xd3\x01\n" +
+	"_disk_days\"\xeb\x01\n" +
 	"\vRestoration\x125\n" +
 	"\bended_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x1c\n" +
 	"\trecovered\x18\x03 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
-	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\"\x9a\x04\n" +
+	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\x12\x16\n" +
+	"\x06remade\x18\a \x01(\x04R\x06remade\"\x9a\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

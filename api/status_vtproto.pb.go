@@ -971,6 +971,11 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Remade != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Remade))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LostAtLeast != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtLeast))
 		i--
@@ -1564,6 +1569,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.LostAtLeast != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAtLeast))
+	}
+	if m.Remade != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Remade))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4382,6 +4390,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostAtLeast |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remade", wireType)
+			}
+			m.Remade = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Remade |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet/export"
@@ -39,7 +40,7 @@ Examples:
 
 type comparison struct {
 	Outpost string `json:"outpost"`
-	// Shared counts the entries that begin both streams, and Missing those that follow them in the old copy.
+	// Shared counts the entries that begin both streams, under the same ids or remade, and Missing those that follow them in the old copy.
 	Shared  entry.Number `json:"shared"`
 	Missing entry.Number `json:"missing"`
 }
@@ -62,13 +63,18 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	// The outpost is asked first, since copying may take minutes.
-	if _, err := outpost.GetHistory(ctx, &api.HistoryRequest{Limit: 1}); err != nil {
+	page, err := outpost.GetHistory(ctx, &api.HistoryRequest{Limit: 1})
+	if err != nil {
 		return fmt.Errorf("%s must be serving, with its restore at an end, to be compared: %w", b.Outpost, err)
+	}
+	firsts, err := r.Network.ParseIDs(page.Incarnations)
+	if err != nil {
+		return err
 	}
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
 	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: b.Outpost}
 	err = replica.Inspect(ctx, r, b, func(old *ledger.Ledger) (err error) {
-		if result.Shared, err = sharedEntries(ctx, r, old, outpost); err != nil {
+		if result.Shared, err = sharedEntries(ctx, r, old, outpost, closing.FromFirstIDs(firsts)); err != nil {
 			return err
 		}
 		result.Missing = old.Count(r.Home) - result.Shared
@@ -106,32 +112,40 @@ func auditorConfig(r *folder.Replica) (config client.Config, err error) {
 	return config, nil
 }
 
-// sharedEntries finds where the two streams diverge. They never match again after that, since later
-// entries differ in their ids, or else in their stamps and times of acceptance.
-func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client) (entry.Number, error) {
-	shares := func(n entry.Number) (bool, error) {
-		found, err := old.Payment(r.Home, n)
+// sharedEntries finds where the two streams diverge. They never match again after that, since later entries differ
+// in their ids, or else in their stamps and times of acceptance. It then adds those that a restore made again from a last disk.
+func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, outpost *client.Client, lineage closing.Lineage) (entry.Number, error) {
+	running := func(id entry.ID) (entry.Entry, error) {
+		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(id)})
 		if err != nil {
-			return false, err
+			return entry.Entry{}, err
 		}
-		answer, err := outpost.GetPayment(ctx, &api.GetPaymentRequest{Id: r.Network.FormatID(found.Row.ID())})
-		if reason := client.Reason(err); reason == api.ReasonNotFound || reason == api.ReasonLost {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		running, err := export.RowOf(r.Network, answer.Entry)
-		return running.Entry == found.Row.Entry, err
+		row, err := export.RowOf(r.Network, answer.Entry)
+		return row.Entry, err
 	}
 	var failure error
-	shared := sort.Search(int(old.Count(r.Home)), func(i int) (parted bool) {
-		if failure == nil {
-			same, err := shares(entry.Number(i + 1))
-			parted, failure = !same, err
+	// shares looks for the old copy's entry n under its id, or else as remade: under the id that its number has now, with a new stamp and time.
+	shares := func(n entry.Number, remade bool) bool {
+		found, err := old.Payment(r.Home, n)
+		var e entry.Entry
+		if err == nil {
+			e, err = running(found.Row.ID())
 		}
-		return parted
-	})
-	return entry.Number(shared), failure
+		if remade && client.Reason(err) == api.ReasonNotFound {
+			e, err = running(lineage.Name(r.Home, n))
+			e.Stamp, e.AcceptedAt = found.Row.Stamp, found.Row.AcceptedAt
+		}
+		if reason := client.Reason(err); err != nil && reason != api.ReasonNotFound && reason != api.ReasonLost {
+			failure = err
+		}
+		return err == nil && e == found.Row.Entry
+	}
+	count := old.Count(r.Home)
+	shared := entry.Number(sort.Search(int(count), func(i int) bool { return failure != nil || !shares(entry.Number(i+1), false) }))
+	for failure == nil && shared < count && shares(shared+1, true) {
+		shared++
+	}
+	return shared, failure
 }
 
 const missingLine = "%-20s  %-18s  %-10s  %-18s  %-18s  %14s  %s"

@@ -307,7 +307,14 @@ func TestRestoreOfADarkOutpostFromItsLastDisk(t *testing.T) {
 	o.run("token revoke shop.token", 0, "Revoked")
 	o.run("token list --at mars", 0, "revoked")
 	o.run("fault restore mars", 0, "")
-	o.mustReplay(requests[:len(ids)], ids)
+	// The disk knows that all but the last were committed. That one may be remade, under another id.
+	last := len(ids) - 1
+	if a := o.send(requests[last:][:1])[0]; !a.Replayed || a.Id != ids[last] && !strings.HasPrefix(a.Id, ids[last]+".") {
+		t.Fatalf("the last payment was %s, and its retry gets %v", ids[last], a)
+	}
+	if last > 0 {
+		o.mustReplay(requests[:last], ids)
+	}
 	o.send(requests[len(ids):][:1]) // the one that had no answer
 	o.awaitCalm(openings + len(ids) + 1)
 }
@@ -354,11 +361,11 @@ func TestRunbookFork(t *testing.T) {
 }
 
 // The odd copy itself is restored, so the survivors contradict the end of its stream.
-func TestRestoreOfAForkedCopyKeepsItsEarlierKeys(t *testing.T) {
+func TestRestoreOfAForkedCopyStopsUntilASoundOneIsRestored(t *testing.T) {
 	o := newRunbook(t)
 	early, first, second := payments("early", 100), payments("first", 3), payments("second", 5)
 	earlyIDs := o.pay(early)
-	o.backUpMars("unused")
+	o.backUpMars("sound")
 	o.run("fault save mars", 0, "")
 	firstIDs := o.pay(first)
 	o.awaitHealth(openings + 103)
@@ -369,9 +376,10 @@ func TestRestoreOfAForkedCopyKeepsItsEarlierKeys(t *testing.T) {
 	o.awaitStatus("ALARM at mars: fork")
 
 	o.restoreMars("odd")
-	o.mustReplay(early[:50], earlyIDs)
+	o.awaitStatus("stopped, since the copy here and the one at earth, ceres hold different entries of mars's stream")
+	o.restoreMars("sound")
+	o.mustReplay(early, earlyIDs)
 	o.mustGuard(first, firstIDs)
-	o.send(early) // those near the fork may have lost their keys, but none is paid again
 	o.awaitCalm(openings + 103)
 	o.run("backup compare odd --replica mars/1", 0, "5 entries are only in")
 	o.pay(second)

@@ -64,11 +64,13 @@ type restorationReport struct {
 	EndedAt time.Time `json:"ended_at"`
 	// KeysLost came back from peers without their keys.
 	KeysLost *rangeReport `json:"keys_lost"`
-	Lost     lostReport   `json:"lost"`
+	// Remade were the newest on a last disk. They have their keys, and new ids.
+	Remade *rangeReport `json:"remade,omitempty"`
+	Lost   lostReport   `json:"lost"`
 }
 
 // lostReport is never null, since nobody can know that nothing was lost. Every acknowledged entry from
-// First on is lost. AtLeast counts those that are known to have existed, and Last is the last of them.
+// First on is lost, unless it was remade. AtLeast counts those that are known to have existed, and Last is the last of them.
 type lostReport struct {
 	First   uint64 `json:"first"`
 	Last    uint64 `json:"last"`
@@ -77,8 +79,8 @@ type lostReport struct {
 
 // newRestorationReport uses only the fields that a replica of any release fills.
 func newRestorationReport(r *api.Restoration) restorationReport {
-	last := max(r.Issued, r.Recovered)
-	return restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), lostReport{r.Recovered + 1, last, last - r.Recovered}}
+	last, kept := max(r.Issued, r.Recovered), r.Recovered+r.Remade
+	return restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), rangeAfter(r.Recovered, kept), lostReport{r.Recovered + 1, last, max(last, kept) - kept}}
 }
 
 type rangeReport struct {

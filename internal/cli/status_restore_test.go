@@ -10,13 +10,15 @@ import (
 
 func TestUnknownLossesNeverReadAsNone(t *testing.T) {
 	for _, c := range []struct {
-		issued     uint64
-		text, json string
+		issued, remade uint64
+		text, json     string
 	}{
-		{20, "after entry 20 is lost; how much is unknown.", `"lost":{"first":21,"last":20,"at_least":0}`},
-		{23, "after entry 20 is lost: at least 3 entries, and perhaps more.", `"lost":{"first":21,"last":23,"at_least":3}`},
+		{20, 0, "after entry 20 is lost; how much is unknown.", `"lost":{"first":21,"last":20,"at_least":0}`},
+		{23, 0, "after entry 20 is lost: at least 3 entries, and perhaps more.", `"lost":{"first":21,"last":23,"at_least":3}`},
+		{23, 2, "21 to 22 were the newest on its last disk, and are kept with their keys under new ids. Anything else that it had acknowledged after entry 20 is lost: at least 1 entries, and perhaps more.",
+			`"remade":{"first":21,"last":22},"lost":{"first":21,"last":23,"at_least":1}`},
 	} {
-		report := newRestorationReport(&api.Restoration{Backup: 10, Recovered: 20, Issued: c.issued})
+		report := newRestorationReport(&api.Restoration{Backup: 10, Recovered: 20, Issued: c.issued, Remade: c.remade})
 		encoded, err := json.Marshal(report)
 		if text := report.describe("mars"); err != nil || !strings.HasSuffix(text, c.text) || !strings.Contains(string(encoded), c.json) {
 			t.Errorf("got %q and %s, %v", text, encoded, err)

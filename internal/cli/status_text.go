@@ -142,7 +142,12 @@ func (r restorationReport) describe(outpost string) string {
 	if k := r.KeysLost; k != nil {
 		text += fmt.Sprintf(" Its entries %d to %d came back without their keys, so a retry within 60 days gets possible_duplicate.", k.First, k.Last)
 	}
-	text += fmt.Sprintf(" Anything that it had acknowledged after entry %d is lost", r.Lost.First-1)
+	anything := "Anything"
+	if m := r.Remade; m != nil {
+		text += fmt.Sprintf(" Its entries %d to %d were the newest on its last disk, and are kept with their keys under new ids.", m.First, m.Last)
+		anything = "Anything else"
+	}
+	text += fmt.Sprintf(" %s that it had acknowledged after entry %d is lost", anything, r.Lost.First-1)
 	if r.Lost.AtLeast == 0 {
 		return text + "; how much is unknown."
 	}

@@ -14,6 +14,7 @@ const (
 	batchesCommand = iota + 1
 	stepCommand
 	controlCommand
+	tailCommand
 )
 
 // header begins a command: its format, its kind and the leader's clock reading.

@@ -53,6 +53,7 @@ func (l *Ledger) readCommand(data []byte) (c command, err error) {
 		c.step, err = readStep(c.body, c.format, l.outposts)
 	case controlCommand:
 		c.control, err = readControl(c.body, c.format)
+	case tailCommand:
 	default:
 		err = unknown("the kind %d", c.kind)
 	}

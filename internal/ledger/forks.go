@@ -36,8 +36,8 @@ func (s *recoveryState) reportFork(f *Fork, own entry.Watermark) {
 	}
 }
 
-// While a stream is being closed, its entries come both from its home's last disk
-// and from late datagrams of the lost life. Those may differ, and the cut settles it.
+// While a stream is being closed, its entries come both from its home's backup and from late
+// datagrams of the lost life. Those differ if the home had forked, and the cut settles it.
 // So a conflict only makes the home a suspect, until the closing has been decided.
 
 // blame records a conflict in a stream. It needs the lock.

@@ -2,12 +2,17 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
 
 // ErrLost is an ErrNotFound that is permanent, because a restore cut the stream before that entry.
 var ErrLost = fmt.Errorf("%w: it was lost in a restore", ErrNotFound)
+
+// ErrRemade is the error of an id that may have been given to an entry of a last disk's tail, which
+// has another id now. It may also have been given to an entry that is lost. Only the id's home can tell this from ErrLost.
+var ErrRemade = fmt.Errorf("%w: the entry that had its number was made again in a restore", ErrNotFound)
 
 // ID is the row's full name.
 func (r *Row) ID() entry.ID {
@@ -19,9 +24,19 @@ func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	switch at := qs.current(); {
 	case at.lineage.Name(id.Stream, id.Number) == id:
 		return at.payment(id.Stream, id.Number)
+	case at.lineage.Lost(id) && qs.remade(id):
+		return Found{FinalPosition: at.tip.Position}, ErrRemade
 	case at.lineage.Lost(id):
 		return Found{FinalPosition: at.tip.Position}, ErrLost
 	default:
 		return Found{FinalPosition: at.tip.Position}, ErrNotFound
 	}
+}
+
+func (qs *Queries) remade(id entry.ID) bool {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	return id.Stream == qs.home && slices.ContainsFunc(qs.recovery.Restorations, func(r Restoration) bool {
+		return r.Recovered < id.Number && id.Number <= r.Recovered+r.Remade
+	})
 }

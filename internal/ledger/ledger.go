@@ -254,6 +254,8 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	case controlCommand:
 		answer, err = l.applyControl(index, c.control)
 		l.logControl(&c, answer)
+	case tailCommand:
+		l.recovery.Marked = true // readers don't look at it
 	}
 	if err != nil {
 		return nil, err

@@ -33,7 +33,9 @@ func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
 	}
 	own.accounts.Pend(e)
 	own.book(e)
-	return e, own.streams.ownCount() + entry.Number(len(own.unflushed))
+	number := own.streams.ownCount() + entry.Number(len(own.unflushed))
+	own.recovery.noteMade(number)
+	return e, number
 }
 
 // book gives an entry its effect at home, whether it is new or has come back from a peer.

@@ -32,6 +32,7 @@ type recoveryState struct {
 	Restorations []Restoration `json:",omitempty"`
 	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
 	Reopened []entry.Account `json:",omitempty"`
+	tailState
 }
 
 // lifeState is the part of the recovery state that a restore starts afresh.
@@ -43,8 +44,8 @@ type lifeState struct {
 	Pinned entry.Stamp `json:",omitempty"`
 	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
 	Shown entry.Stamp `json:",omitempty"`
-	// Unchecked is by stream: the entries from the backup that no outpost with a
-	// better claim to the stream has confirmed yet. Doubts counts the times that one has contradicted them.
+	// Unchecked is by stream: the entries from the backup that the peers have not
+	// confirmed yet. Doubts counts the times that format 2 dropped some of them.
 	Unchecked []entry.Number `json:",omitempty"`
 	Doubts    int            `json:",omitempty"`
 	// Suspects has a bit for each outpost that is blamed for a fork.
@@ -60,7 +61,10 @@ func (s *recoveryState) recovering() bool {
 }
 
 // unfit reports whether an answer from this outpost could leave out what it has acknowledged or shown.
-func (s *recoveryState) unfit() bool { return s.recovering() || s.Shown != 0 || s.Halted }
+func (s *recoveryState) unfit() bool { return s.recovering() || s.catchingUp() || s.Halted }
+
+// catchingUp reports whether the outpost has yet to show again all that it may have shown before its restore.
+func (s *recoveryState) catchingUp() bool { return s.Shown != 0 || s.Tail != nil }
 
 func (s *recoveryState) rank() uint64 { return max(s.Rank, s.v1Restore(s.home).ID) }
 

@@ -38,6 +38,8 @@ type Restoration struct {
 	// Entries after Recovered, up to Issued, are known to have been acknowledged
 	// and are lost. So are any later ones, of which no peer had heard.
 	Issued entry.Number
+	// Remade counts the entries after Recovered that were made again from a last disk's tail, under new ids.
+	Remade entry.Number `json:",omitempty"`
 }
 
 // recoverer applies restores and the moves of a closing (R14). It is the only part
@@ -60,6 +62,9 @@ type recoverer struct {
 }
 
 func (rc *recoverer) restore(r *Restore) error {
+	if err := rc.setTailAside(); err != nil {
+		return err
+	}
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
 	s := rc.state

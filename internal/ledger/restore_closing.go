@@ -93,14 +93,19 @@ func (rc *recoverer) learn(c *closing.Closing) error {
 		if err := rc.closeOwn(cut); err != nil {
 			return err
 		}
+		if !s.Closing.Opens(c, rc.home) { // another life went on without the tail, and may have said that it is lost
+			s.Tail = nil
+		}
 	}
 	if s.Closing.Opens(c, rc.home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
-		rc.reopenUnclaimed()
+		if s.Tail == nil { // or else its entries come first
+			rc.reopenUnclaimed()
+		}
 		s.skipLostNumbers(rc.accounts.HighestAccount)
 	}
 	s.Closing.Learn(c, rc.home)
-	s.Lineage, s.Pinned, rc.streams.linkCursor = append(slices.Clone(s.Lineage), *c), 0, nil
+	s.Lineage, s.Pinned, rc.streams.linkCursor, rc.streams.refuted = append(slices.Clone(s.Lineage), *c), 0, nil, 0
 	return nil
 }
 

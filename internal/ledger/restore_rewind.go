@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
+	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -57,6 +58,33 @@ func (rc *recoverer) rewind(to rewindTo) error {
 		rc.streams.startFinalizer(rc.accounts) // the last one has read ahead
 	}
 	return nil
+}
+
+// distrust drops what a recovering outpost holds beyond keep, with the watermarks of those streams.
+func (rc *recoverer) distrust(keep []entry.Number) error {
+	if err := rc.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
+		return err
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	s := rc.state
+	rc.order.Heard, s.KeysUpTo = slices.Clone(rc.order.Heard), min(s.KeysUpTo, rc.streams.ownCount())
+	for stream := range entry.Outpost(rc.outposts) {
+		if keep[stream] != closing.Uncut {
+			rc.order.Heard[stream] = order.Heard{}
+			s.setUnchecked(stream, min(s.unchecked(stream), rc.streams.view.Count(stream)))
+		}
+	}
+	return nil
+}
+
+// checkArrivals follows up what a step brought to a recovering outpost, given the pieces that were refused.
+func (rc *recoverer) checkArrivals(conflicts []conflict) error {
+	if err := rc.doubtRefuted(conflicts); err != nil {
+		return err
+	}
+	// Entries may have come back that the backup's final history had passed over.
+	return rc.rewind(rewindTo{Keep: rc.uncut(), Latest: history.Endless})
 }
 
 // rewinding is all that a rewind changes. It is worked out without the lock,

@@ -53,6 +53,9 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	if err = l.recoverer.clearStreams(); err == nil {
 		l.recovery.forkIfSuspected()
 		l.tick(next)
+		err = l.recoverer.endTail(l.batches.authorize)
+	}
+	if err == nil {
 		err = l.keys.buildGuards()
 	}
 	l.mu.Unlock()
@@ -152,6 +155,7 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 	}
 	l.streams.view, l.order.Heard = l.streams.store.View(), in.heard
 	l.streams.noteUnreadable(in.Unreadable)
+	l.streams.noteRefuted(&in.OfferResult)
 	l.settle(final.Step)
 	if final.reached >= l.recovery.Shown {
 		l.recovery.Shown = 0

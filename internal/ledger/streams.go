@@ -22,6 +22,20 @@ type streams struct {
 	// linkCursor is the links' hint of how far they have sent.
 	linkCursor []byte
 	unreadable []streamstore.Unreadable
+	// refuted has a bit for each stream whose latest piece contradicted the entries that are held.
+	// It only serves an alarm, so it is no replicated state.
+	refuted uint64
+}
+
+func (ss *streams) noteRefuted(offered *streamstore.OfferResult) {
+	for _, f := range offered.Forks {
+		if f.AgainstHeld {
+			ss.refuted |= 1 << f.Stream
+		}
+	}
+	for _, run := range offered.Held {
+		ss.refuted &^= 1 << run.Stream
+	}
 }
 
 // counts gives the length of each stream.

@@ -46,8 +46,10 @@ type Summary struct {
 	// Recovering lasts from a restore until its closing, and CatchingUp from then until the outpost serves again.
 	Recovering, CatchingUp bool
 	Rank                   uint64
-	// Unchecked is by stream, or nil: no outpost with a better claim to the stream has yet confirmed what the backup has of it.
+	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.
 	Unchecked []bool
+	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
+	Refuted uint64
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.
 	V1Restores   []V1Restore
 	Restorations []Restoration
@@ -71,9 +73,9 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Usable:    l.order.Usable(l.home), Heard: l.order.Heard,
 		Lead: l.order.CurrentLead(), Plans: l.order.Plans, Fork: st.Fork, ForkEnding: st.forkEnding(), Halted: st.Halted, LinkCursor: l.streams.linkCursor,
 		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
-		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.Shown != 0, Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
+		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.catchingUp(), Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
-	s.Contacts = l.contacts
+	s.Contacts, s.Refuted = l.contacts, l.streams.refuted
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

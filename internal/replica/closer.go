@@ -136,7 +136,7 @@ func (c *closer) move() {
 	}
 	leader := closing.Leader{
 		Home: c.home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
-		Streams: s.View, Unchecked: s.Unchecked, Random: c.random, Wall: c.wall(), Rehearse: l.Rehearse,
+		Streams: s.View, Unchecked: s.Unchecked, Refuted: s.Refuted, Random: c.random, Wall: c.wall(), Rehearse: l.Rehearse,
 	}
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {
@@ -158,14 +158,20 @@ func (c *closer) move() {
 	})
 }
 
+const chooseASide = "; restore the side whose payments are to be given up again, with `meridian backup restore --from-peers` " +
+	"or another backup (docs/runbook.md, \"Copies that contradict each other\")"
+
 var awaited = map[closing.Reason]string{
-	closing.Unheard:    "waiting to hear from %s",
-	closing.Outdated:   "waiting for every replica of %s to be upgraded, since a restore needs format 2 everywhere",
-	closing.Halted:     "waiting for %s to be restored too",
-	closing.Unanswered: "step 1 of 3, waiting for an answer from %s",
-	closing.Gathering:  "step 2 of 3, gathering the entries of %s",
-	closing.Disputed:   "stuck, since the history at %s contradicts the others; restore that outpost too",
-	closing.Unaccepted: "step 3 of 3, waiting for %s to accept where the lost entries begin",
+	closing.Unheard:      "waiting to hear from %s",
+	closing.Outdated:     "waiting for every replica of %s to be upgraded, since a restore needs format 2 everywhere",
+	closing.Halted:       "waiting for %s to be restored too",
+	closing.Unanswered:   "step 1 of 3, waiting for an answer from %s",
+	closing.Checking:     "step 2 of 3, waiting for %s to compare its backup with the other copies; see its alarm",
+	closing.Gathering:    "step 2 of 3, gathering the entries of %s",
+	closing.Unaccepted:   "step 3 of 3, waiting for %s to accept where the lost entries begin",
+	closing.Diverged:     "stopped, since the copy here has been through other restores than the one at %s" + chooseASide,
+	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
+	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
@@ -180,7 +186,11 @@ func (c *closer) progress() string {
 	for _, o := range wait.Outposts {
 		names = append(names, c.net.Name(o))
 	}
-	return "; " + fmt.Sprintf(awaited[wait.Reason], strings.Join(names, ", "))
+	args := []any{strings.Join(names, ", ")}
+	if wait.Reason == closing.Contradicted {
+		args = append(args, c.net.Name(wait.Stream))
+	}
+	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)
 }
 
 // alarm describes the outpost's part in a restore, if it has one.

@@ -73,8 +73,8 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 		who := callerOf(ctx)
 		return func(l *ledger.Ledger) (ledger.Found, error) {
 			found, err := l.PaymentByID(id)
-			if errors.Is(err, ledger.ErrLost) {
-				return found, rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history and moved no money", in.Id, s.net.Name(id.Stream))
+			if errors.Is(err, ledger.ErrLost) || errors.Is(err, ledger.ErrRemade) {
+				return found, s.endedID(id, err)
 			}
 			if err == nil && !who.Reads(found.Row.From) && !who.Reads(found.Row.To) {
 				return ledger.Found{}, ledger.ErrNotFound
@@ -89,6 +89,19 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 		return func(l *ledger.Ledger) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) }, nil
 	}
 	return nil, malformed("give an id, or else a payer and a key")
+}
+
+// endedID is the error for an id that a restore has ended. Only its home knows whether the payment was made again.
+func (s *service) endedID(id entry.ID, err error) error {
+	text, home := s.net.FormatID(id), s.net.Name(id.Stream)
+	switch {
+	case errors.Is(err, ledger.ErrRemade):
+		return rpc.Problemf(api.ReasonNotFound, "%s names no entry since %s was restored from its last disk, and its payment may have been kept under a new id; "+
+			"look it up by its key, or send it again with that key, which pays at most once", text, home)
+	case id.Stream != s.home:
+		return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history, and %[2]s can say whether its payment was kept under a new id", text, home)
+	}
+	return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history and moved no money", text, home)
 }
 
 // keyScope checks that the caller may look a payer's key up here.

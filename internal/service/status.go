@@ -74,7 +74,7 @@ func (s *service) outpostStatus(outpost entry.Outpost, o *replica.OutpostStatus)
 		Restorations: each(o.Restorations, func(r *ledger.Restoration) *api.Restoration {
 			return &api.Restoration{
 				EndedAt: stamp(r.Ended), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
-				LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered) - r.Recovered),
+				LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered+r.Remade) - r.Recovered - r.Remade), Remade: uint64(r.Remade),
 			}
 		}),
 		Alarms: each(o.Alarms, func(a *replica.Alarm) *api.OutpostStatus_Alarm {

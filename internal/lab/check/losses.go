@@ -13,6 +13,8 @@ import (
 type Outcome struct {
 	// Lost payments had been acknowledged. Stranded ones, among them, followed the spending of a lost credit.
 	Lost, Stranded int
+	// Remade payments had been acknowledged, and a salvaged disk kept them under new ids.
+	Remade int
 	// Reopened accounts had been paid by another outpost, and lost their openings.
 	Reopened int
 	// Duplicates is the answers of possible_duplicate.
@@ -98,9 +100,7 @@ func (lr *lossReview) entry(id entry.ID) *Fields {
 
 func (lr *lossReview) format(id entry.ID) string { return lr.checker.network.FormatID(id) }
 
-// checkIDs finds which answers were kept, and requires that no id stands for two
-// requests. The one exception is an id whose command a salvaged disk never had:
-// that disk may hold another in its place, and nothing is left to tell them apart.
+// checkIDs finds which answers were kept, and requires that no id stands for two requests.
 func (lr *lossReview) checkIDs() {
 	first := map[entry.ID]*reply{}
 	for _, q := range lr.requests {
@@ -111,11 +111,11 @@ func (lr *lossReview) checkIDs() {
 			held, other := lr.entry(p.ID), first[p.ID]
 			p.kept = held != nil && q.admits(*held)
 			switch {
-			case held != nil && !p.kept && !lr.salvagedAfter(p.by):
+			case held != nil && !p.kept:
 				lr.checker.Fail(RuleUniqueID, "%s was given to a %s, and now names a %s", lr.format(p.ID), lr.checker.describe(q.Fields), lr.checker.describe(*held))
 			case other == nil:
 				first[p.ID] = p
-			case other.to != q && (other.by == p.by || !lr.salvagedAfter(p.by) && !lr.salvagedAfter(other.by)):
+			case other.to != q:
 				lr.checker.Fail(RuleUniqueID, "%s was given to key %s and to key %s", lr.format(p.ID), other.to.key, q.key)
 			}
 		}
@@ -217,6 +217,12 @@ func (lr *lossReview) lastChance(s *suspect) (last *Life) {
 	return last
 }
 
+// remade reports whether a salvaged disk kept an acknowledged entry in its place, under a new id, with no retry having paid it.
+func (lr *lossReview) remade(s *suspect) bool {
+	kept := s.firstKept()
+	return kept != nil && kept.ID.Number == s.id.Number && (kept.Replayed || kept.Invalid) && lr.salvagedAfter(s.by)
+}
+
 // checkLosses requires an excuse for each acknowledged entry that is gone.
 func (lr *lossReview) checkLosses() {
 	gone := map[entry.ID]bool{}
@@ -237,6 +243,10 @@ func (lr *lossReview) checkLosses() {
 	for i := range lr.suspects {
 		s := &lr.suspects[i]
 		if s.id.Number == 0 {
+			continue
+		}
+		if lr.remade(s) {
+			lr.outcome.Remade++
 			continue
 		}
 		switch lr.outcome.Lost++; {

@@ -32,12 +32,10 @@ type Life struct {
 	// branch is the restores before its own, if that is known to have opened it.
 	branch            Branch
 	opened, overruled bool
-	// knew is when the newest closing that it knew of was decided.
-	knew    int64
-	backup  Backup
-	copies  []Copy // of its stream, as it ended
-	views   []View
-	replies []*reply
+	backup            Backup
+	copies            []Copy // of its stream, as it ended
+	views             []View
+	replies           []*reply
 }
 
 // Copy says that another outpost holds a stream's first Count entries.

@@ -128,30 +128,6 @@ func (r *lossRun) givesWay(had, stands Branch) {
 	r.Life(0).Opened(stands)
 }
 
-func TestWhenABranchMayGiveWay(t *testing.T) {
-	had := Branch{{Seen: 2}}
-	for name, given := range map[string]func(*lossRun){
-		"to a newer one":                func(r *lossRun) { r.givesWay(had, Branch{{Seen: 3}}) },
-		"to one that was resumed since": func(r *lossRun) { r.givesWay(had, Branch{{Seen: 1}, {Seen: 3}}) },
-		"under a wrong clock":           func(r *lossRun) { r.givesWay(had, Branch{{Seen: 1, Misdated: true}}) },
-		"to a newer one that is then lost": func(r *lossRun) {
-			r.Life(0).served = never
-			r.Life(1).Knows(Branch{{Seen: 3}})
-			r.Lose(1, r.tick(), nil)
-			r.Life(0).Serves(r.tick())
-			r.givesWay(had, nil)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newLossRun(3)
-			given(r)
-			if r.judge(t); len(r.Findings()) > 0 {
-				t.Error(r.Findings())
-			}
-		})
-	}
-}
-
 func TestARestoreMayCostNothingElse(t *testing.T) {
 	for name, c := range map[string]struct {
 		peerHolds entry.Number
@@ -163,10 +139,15 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 		"an entry in the backup":            {3, func(r *lossRun) { r.Life(0).RestoredFrom(Backup{Count: 4}) }, RuleLoss, "first 4 entries were safe"},
 		"an entry of the new life":          {3, func(r *lossRun) { r.ask("new", Reply{ID: laterID(4), Final: 4}) }, RuleLoss, "never was"},
 		"a restore that a survivor knew of": {3, func(r *lossRun) { r.Life(0).Overruled() }, RuleLoss, "survived"},
-		"a branch, for an older one":        {3, func(r *lossRun) { r.givesWay(Branch{{Seen: 2}}, Branch{{Seen: 1}}) }, RuleLoss, "for older ones"},
-		"a branch, for none":                {3, func(r *lossRun) { r.givesWay(Branch{{Seen: 2}}, nil) }, RuleLoss, "no other contradicted"},
+		"a branch, for another":             {3, func(r *lossRun) { r.givesWay(Branch{2}, Branch{3}) }, RuleLoss, "gave up the restores"},
+		"a branch, for none":                {3, func(r *lossRun) { r.givesWay(Branch{2}, nil) }, RuleLoss, "gave up the restores"},
 		"an id": {3, func(r *lossRun) {
 			r.ask("new", Reply{ID: firstID(4), Final: 4})
+			r.keep("new")
+		}, RuleUniqueID, "to key lost and to key new"},
+		"an id, to a salvaged disk's payment": {3, func(r *lossRun) {
+			r.Life(0).backup.Salvaged = true
+			r.ask("new", Reply{ID: firstID(4), Final: 4, Replayed: true})
 			r.keep("new")
 		}, RuleUniqueID, "to key lost and to key new"},
 		"a second payment": {3, func(r *lossRun) {

@@ -101,7 +101,7 @@ func (lr *lossReview) submitView(l *Life, v *View, sound bool) {
 	if v.Asked.Number != 0 && !l.overruled {
 		if kept := lr.entry(v.Asked); kept != nil && v.Found == nil {
 			lr.checker.Fail(RuleRead, "%s was acknowledged and kept, and a later read at its home did not find it", lr.format(v.Asked))
-		} else if kept != nil && *v.Found != *kept && !lr.salvagedAfter(l) {
+		} else if kept != nil && *v.Found != *kept {
 			lr.checker.Fail(RuleUniqueID, "%s is a %s, and was read as a %s", lr.format(v.Asked), lr.checker.describe(*kept), lr.checker.describe(*v.Found))
 		}
 	}

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -44,12 +42,6 @@ func (w *world) requireKept(b branch, home entry.Outpost) {
 	w.require(again.Replayed && again.Number == b.ids[home].Number, "its retry got %+v", again)
 }
 
-func (w *world) setClocks(offset time.Duration) {
-	for _, m := range w.machines() {
-		m.clockOffset = offset
-	}
-}
-
 // twoBranches loses every outpost twice, and restores the same backups each time.
 func twoBranches(t *testing.T) (w *world, older, newer branch) {
 	w = calmWorld(t)
@@ -59,29 +51,40 @@ func twoBranches(t *testing.T) (w *world, older, newer branch) {
 	return w, older, w.newBranch(first)
 }
 
-// Each round makes another branch, with another random ID, and has it meet the last one.
-func TestTheNewerBranchWins(t *testing.T) {
-	w := calmWorld(t)
-	w.opened = nil
-	first := w.backUpAll()
-	older := w.newBranch(first)
-	for round := range 6 {
-		newer, holder := w.newBranch(first), entry.Outpost(round%len(first))
-		mixed := slices.Clone(older.backups)
-		mixed[holder] = newer.backups[holder]
-		w.rebuildAll(mixed)
-		w.requireKept(newer, holder)
-		older = newer
+// diverged is in the alarm of an outpost whose backup is of another branch than a peer's.
+const diverged = "has been through other restores than the one at "
+
+func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
+	t.Parallel()
+	for _, choice := range []string{"the older", "the newer"} {
+		t.Run(choice, func(t *testing.T) {
+			w, older, newer := twoBranches(t)
+			w.restoreAll([]*vfs.MemFS{near: older.backups[near], far: newer.backups[far], third: nil})
+			w.requireStopped(near, diverged+"earth-2;")
+			w.requireStopped(far, diverged+"earth-1;")
+			w.require(len(w.inspect(w.leader(third)).Summary().Lineage) == 0, "the outpost with no backup took a side")
+			kept, keeper, other := older, near, far
+			if choice == "the newer" {
+				kept, keeper, other = newer, far, near
+			}
+			w.restoreAgain(other, nil)
+			w.carryOn()
+			w.requireKept(kept, keeper)
+			for home, id := range kept.ids {
+				w.requireNames(id, &kept.payments[home].Requests[0])
+			}
+		})
 	}
 }
 
-func TestABranchIsAsNewAsItsLastRestore(t *testing.T) {
+func TestABackupOfAnotherBranchThanASurvivorsStops(t *testing.T) {
 	w, older, newer := twoBranches(t)
-	resumed := w.newBranch(older.backups)
-	mixed := slices.Clone(newer.backups)
-	mixed[far] = resumed.backups[far]
-	w.rebuildAll(mixed)
-	w.requireKept(resumed, far)
+	w.restoreAgain(far, older.backups[far])
+	w.requireStopped(far, diverged+"earth-1, luna;")
+	w.rebuildFar(newer.backups[far])
+	w.requireKept(newer, far)
+	w.requireNames(older.ids[far], nil)
+	w.requireOneLedger()
 }
 
 // No backup has the newer branch, but its last datagrams are still on their way.
@@ -108,64 +111,4 @@ func TestABranchDoesNotGiveWayToOutpostsThatAreGone(t *testing.T) {
 		w.requireKept(older, home)
 	}
 	w.requireOneLedger()
-}
-
-// The clocks were ahead when the first branch began, so it passes for the newer one.
-func TestWrongClocksCannotForkTwoBranches(t *testing.T) {
-	t.Parallel()
-	for _, survivor := range []bool{false, true} {
-		t.Run(fmt.Sprint("with a survivor: ", survivor), func(t *testing.T) {
-			w := calmWorld(t)
-			w.opened = nil
-			first := w.backUpAll()
-			w.setClocks(48 * time.Hour)
-			older := w.newBranch(first)
-			w.setClocks(0)
-			newer := w.newBranch(first)
-			if !survivor {
-				mixed := slices.Clone(newer.backups)
-				mixed[far] = older.backups[far]
-				w.rebuildAll(mixed)
-				w.requireKept(older, far)
-				return
-			}
-			w.destroy(far)
-			w.destroy(third)
-			w.restore(far, older.backups[far], ledger.Restore{})
-			w.restore(third, newer.backups[third], ledger.Restore{})
-			w.count[far], w.count[third] = w.recovered(far).Recovered, w.recovered(third).Recovered
-			w.requireKept(newer, third)
-			w.requireOneLedger()
-		})
-	}
-}
-
-// Both branches follow one restore. The payments made between that and their parting are on both.
-func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
-	t.Parallel()
-	for name, restores := range map[string]struct{ older, newer int }{
-		"of one length":       {1, 1},
-		"the older is longer": {3, 1},
-		"the newer is longer": {1, 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			w.opened = nil
-			shared := w.newBranch(w.backUpAll())
-			older, newer := shared, shared
-			for range restores.older {
-				older = w.newBranch(older.backups)
-			}
-			for range restores.newer {
-				newer = w.newBranch(newer.backups)
-			}
-			mixed := slices.Clone(older.backups)
-			mixed[far] = newer.backups[far]
-			w.rebuildAll(mixed)
-			w.requireKept(newer, far)
-			for home := range entry.Outpost(len(mixed)) {
-				w.requireKept(shared, home)
-			}
-		})
-	}
 }

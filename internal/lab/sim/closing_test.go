@@ -22,7 +22,7 @@ func (w *world) rebuildFar(backup *vfs.MemFS) ledger.Restoration {
 	w.blackout(far, false)
 	w.restore(far, backup, ledger.Restore{})
 	got := w.recovered(far)
-	w.count[far] = got.Recovered
+	w.count[far] = got.Recovered + got.Remade
 	return got
 }
 
@@ -144,6 +144,12 @@ func (w *world) backUpAll() (backups []*vfs.MemFS) {
 
 // rebuildAll loses every outpost at once, restores them all and requires that they carry on.
 func (w *world) rebuildAll(backups []*vfs.MemFS) {
+	w.restoreAll(backups)
+	w.carryOn()
+}
+
+// restoreAll loses every outpost at once, and begins to restore them.
+func (w *world) restoreAll(backups []*vfs.MemFS) {
 	for home := range entry.Outpost(len(backups)) {
 		w.destroy(home)
 	}
@@ -151,45 +157,18 @@ func (w *world) rebuildAll(backups []*vfs.MemFS) {
 	for home := range entry.Outpost(len(backups)) {
 		w.restore(home, backups[home], ledger.Restore{})
 	}
-	for home := range entry.Outpost(len(backups)) {
-		w.count[home] = w.recovered(home).Recovered
+}
+
+// carryOn requires that the restores of all outposts end, and that they settle payments again.
+func (w *world) carryOn() {
+	for home := range entry.Outpost(len(w.outposts)) {
+		got := w.recovered(home)
+		w.count[home] = got.Recovered + got.Remade
 	}
-	for home := range entry.Outpost(len(backups)) {
+	for home := range entry.Outpost(len(w.outposts)) {
 		w.payUnchecked(home, w.bulk(home, 20))
 	}
 	w.requireOneLedger()
-}
-
-func TestEveryOutpostIsLostTwice(t *testing.T) {
-	w := calmWorld(t)
-	w.opened = nil
-	first := w.backUpAll()
-	w.rebuildAll(first)
-	second := w.backUpAll()
-	w.rebuildAll(first)
-	// The backups now know of two different first closings.
-	mixed := w.backUpAll()
-	mixed[far] = second[far]
-	w.rebuildAll(mixed)
-}
-
-func TestARefusalOnAnAbandonedBranchGivesWayToAPayment(t *testing.T) {
-	w := calmWorld(t)
-	w.opened = nil
-	before, payer := w.backUpAll(), entry.NewAccount(far, 1)
-	request := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}}
-	w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
-	paid := w.payUnchecked(far, request)
-	w.converge()
-	after := w.backUpAll()
-
-	w.rebuildAll(before)
-	w.require(paid.Outcome == ledger.Accepted && w.payUnchecked(far, request).Outcome == ledger.Refused, "the branches don't differ")
-	abandoned := w.backUp(far)
-	w.rebuildAll(after)
-	w.rebuildFar(abandoned)
-	again := w.payUnchecked(far, request)
-	w.require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
 }
 
 func TestTheOnlyOutpostIsRestored(t *testing.T) {
@@ -210,7 +189,7 @@ func TestTheOnlyOutpostIsRestored(t *testing.T) {
 // An outpost whose machines all go back to old disk images reissues numbers. Rebuilding it ends the alarm everywhere.
 func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
 	t.Parallel()
-	for _, from := range []string{"its peers", "its forked disk"} {
+	for _, from := range []string{"its peers", "its forked disk, and then its peers"} {
 		t.Run(from, func(t *testing.T) {
 			w := calmWorld(t)
 			w.opened = nil
@@ -236,12 +215,11 @@ func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
 				w.await(20*time.Second, "the alarm", func() bool { return w.leader(home) != nil && w.leader(home).alarmed(replica.AlarmFork) })
 			}
 
-			var backup *vfs.MemFS
-			if from == "its forked disk" {
-				backup = w.backUp(far)
+			if from != "its peers" {
+				w.restoreAgain(far, w.backUp(far))
+				w.requireStopped(far, "the one at earth-1, luna hold different entries of earth-2's stream")
 			}
-			w.destroy(far)
-			w.restore(far, backup, ledger.Restore{})
+			w.restoreAgain(far, nil)
 			for _, m := range w.machines() {
 				w.await(2*time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.own().Alarms) == 0 })
 			}

@@ -44,16 +44,16 @@ func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
 func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		tail, unheard, heard, kept int
-		dark                       bool // from the start, so that no watermark contradicts the tail
+		tail, unheard, heard int
+		dark                 bool // from the start, so that no watermark contradicts the tail
 	}{
 		"the others only advance the watermark":    {tail: 5},
-		"the others commit fewer":                  {tail: 40, heard: 3, kept: 3},
-		"the others commit as many":                {tail: 5, heard: 5, kept: 5},
-		"the others commit more":                   {tail: 5, heard: 40, kept: 40},
+		"the others commit fewer":                  {tail: 40, heard: 3},
+		"the others commit as many":                {tail: 5, heard: 5},
+		"the others commit more":                   {tail: 5, heard: 40},
 		"it closes the gap before what peers hold": {tail: 5, unheard: 5, heard: 5},
-		"nothing that they commit is heard":        {tail: 5, unheard: 5, kept: 5, dark: true},
-		"only what lies behind the gap is heard":   {tail: 5, unheard: 5, heard: 5, kept: 5, dark: true},
+		"nothing that they commit is heard":        {tail: 5, unheard: 5, dark: true},
+		"only what lies behind the gap is heard":   {tail: 5, unheard: 5, heard: 5, dark: true},
 		"it overlaps what peers hold behind a gap": {tail: 8, unheard: 5, heard: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,13 +61,9 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			w.opened = nil
 			w.converge()
 			common := w.count[far]
-			deposed, _, _ := w.roles(far)
 			w.blackout(far, c.dark)
-			deposed.isolate(true)
 			tail := w.bulk(far, c.tail)
-			deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
-			w.await(5*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != deposed })
-			w.sim.Run(100 * ms)
+			deposed := w.depose(tail)
 			if c.unheard > 0 {
 				w.blackout(far, true)
 				w.payUnchecked(far, w.bulk(far, c.unheard))
@@ -88,7 +84,12 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			got := w.rebuildFar(backup)
 			after, err := w.ledgerOf(w.leader(far)).Summary().View.Chain(far, heard.Count(far))
 			w.require(err == nil && after == chain, "what peers held has changed: %v", err)
-			w.require(got.Recovered == common+entry.Number(c.kept), "it reports %+v after %d", got, common)
+			// The tail is made again unless other entries have come back in its place.
+			back, remade := c.heard, 0
+			if c.heard == 0 || c.unheard > 0 {
+				back, remade = 0, c.tail
+			}
+			w.require(got.Recovered == common+entry.Number(back) && got.Remade == entry.Number(remade), "it reports %+v after %d", got, common)
 
 			// Whether a payment of the tail was kept or not, its key gives an entry that is its own.
 			receipt, err := w.offer(far, tail)
@@ -98,8 +99,97 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 				found, err := w.ledgerOf(w.leader(far)).Payment(far, a.Number)
 				r := tail.Requests[i]
 				w.require(err == nil && found.Row.From == r.From && found.Row.To == r.To && found.Row.Amount == r.Amount, "%+v gives %+v, %v", a, found, err)
-				w.require(a.Replayed == (a.Number <= got.Recovered), "%+v follows a cut at %d", a, got.Recovered)
+				w.require(a.Replayed == (remade > 0) && found.Row.Incarnation != 0, "it is answered with %+v, as %v", a, found.Row.ID())
 			}
+			w.requireOneLedger()
+		})
+	}
+}
+
+// replacedPayment cuts far's leader off with a payment that it can't commit, and has the other two acknowledge
+// another under the same number, and then some more. It gives the leader's disk, the two payments and the id that was acknowledged.
+func (w *world) replacedPayment(more int) (lastDisk *vfs.MemFS, uncommitted, acknowledged *ledger.Batch, id entry.ID) {
+	w.opened = nil
+	uncommitted, acknowledged = w.fromFar(41), w.fromFar(42)
+	deposed := w.depose(uncommitted)
+	id = entry.ID{Stream: far, Number: w.payUnchecked(far, acknowledged).Number}
+	if more > 0 {
+		w.payUnchecked(far, w.bulk(far, more))
+	}
+	w.sim.Run(40 * ms) // it is sent, and has yet to arrive
+	return w.salvageLastDisk(deposed), uncommitted, acknowledged, id
+}
+
+// depose cuts far's leader off with a batch in its log, and waits for another leader.
+func (w *world) depose(tail *ledger.Batch) *machine {
+	deposed, _, _ := w.roles(far)
+	deposed.isolate(true)
+	deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
+	w.await(5*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != deposed })
+	w.sim.Run(100 * ms)
+	return deposed
+}
+
+// requireNames requires that an id gives a payment everywhere, or nothing if that is nil.
+func (w *world) requireNames(id entry.ID, payment *ledger.Request) {
+	w.t.Helper()
+	for home := range entry.Outpost(len(w.outposts)) {
+		found, err := w.ledgerOf(w.leader(home)).PaymentByID(id)
+		same := err == nil && payment != nil && found.Row.From == payment.From && found.Row.To == payment.To && found.Row.Amount == payment.Amount
+		w.require(same || err != nil && payment == nil, "%s was given to %+v, and names %+v, %v", w.net.FormatID(id), payment, found.Row, err)
+	}
+}
+
+// The first reports that the restored outpost hears were sent before its peers had the acknowledged payment.
+func TestALastDiskIsRestoredWithinARoundTrip(t *testing.T) {
+	w := calmWorld(t)
+	lastDisk, _, acknowledged, id := w.replacedPayment(0)
+	w.require(w.rebuildFar(lastDisk).Recovered == id.Number, "the acknowledged payment is lost")
+	w.requireOneLedger()
+	w.requireNames(id, &acknowledged.Requests[0])
+}
+
+func TestAnUncommittedPaymentNeverTakesALostOnesID(t *testing.T) {
+	w := calmWorld(t)
+	w.blackout(far, true)
+	lastDisk, uncommitted, _, id := w.replacedPayment(0)
+	w.rebuildFar(lastDisk)
+	kept := w.payUnchecked(far, uncommitted)
+	w.require(kept.Replayed && kept.Number == id.Number, "the disk's payment got %+v", kept)
+	w.requireOneLedger()
+	w.requireNames(id, nil)
+	_, err := w.ledgerOf(w.leader(far)).PaymentByID(id)
+	w.require(errors.Is(err, ledger.ErrRemade), "its home claims to know what became of the id: %v", err)
+}
+
+// The disk doesn't know that its last batch was committed, so only the peers can vouch for its ids.
+func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
+	t.Parallel()
+	for name, heard := range map[string]bool{"they have it": true, "they don't": false} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			_, last, other := w.roles(far)
+			other.isolate(true)
+			// The batch spends a credit from another outpost, and pays an account that it opens.
+			payer, payee := entry.NewAccount(far, 1), entry.NewAccount(far, 77)
+			w.payUnchecked(near, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(near), payer, poor)}})
+			w.await(10*time.Second, "the credit", func() bool { return w.leader(far).own().FinalPosition == w.total() })
+			w.blackout(far, !heard)
+			b := &ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: payee, Memo: "Newcomer", Key: w.newKey()}, w.payment(payer, payee, 2*poor)}}
+			first := w.payUnchecked(far, b)
+			last.cutPower()
+			other.isolate(false)
+			w.sim.Run(time.Second)
+			got := w.rebuildFar(w.salvageLastDisk(last))
+			receipt, err := w.offer(far, b)
+			w.must(err)
+			for i, a := range receipt.Answers {
+				id := receipt.Lineage.Name(far, a.Number)
+				w.require(a.Replayed && a.Number == first.Number+entry.Number(i) && (id.Incarnation == 0) == heard, "row %d gets %+v, as %v", i, a, id)
+			}
+			lostUntil, err := w.ledgerOf(w.leader(far)).KeysLostUntil()
+			w.require(err == nil && lostUntil == 0 && got.Backup == got.Recovered, "it reports lost keys: %+v, %v", got, err)
 			w.requireOneLedger()
 		})
 	}

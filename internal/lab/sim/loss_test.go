@@ -23,7 +23,7 @@ import (
 
 // TestRandomRestores adds to the random faults the loss of whole outposts, again
 // and again and several at once, and restores of every kind. With no operator but
-// for those restores the network must converge, and lose only what it had to.
+// for those restores, and the choice between branches, the network must converge, and lose only what it had to.
 func TestRandomRestores(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v)) })
@@ -41,10 +41,6 @@ type lossStorm struct {
 	answered map[*machine]entry.Number
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
-	// closings has all that have been decided, by ID.
-	closings map[uint64]check.Closing
-	// misdating says that some clock has been wrong since the network was last at rest.
-	misdating bool
 }
 
 // site is what the run knows of one outpost.
@@ -57,8 +53,6 @@ type site struct {
 	open    bool
 	// lost is the state of the outpost as it was lost, until it is restored.
 	lost *lostOutpost
-	// salvaged says that it has been restored from a surviving disk.
-	salvaged bool
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
 	frozen *machine
 }
@@ -121,7 +115,6 @@ func runLosses(t *testing.T, v variant) check.Outcome {
 		s.changeLinks(m)
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
-		s.misdating = s.misdating || s.someClockIsWrong()
 	}
 	stopped = true
 	return s.judge()
@@ -131,7 +124,6 @@ func newLossStorm(w *world) *lossStorm {
 	s := &lossStorm{
 		storm:   &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}},
 		ledgers: map[*machine]*ledger.Ledger{}, answered: map[*machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
-		closings: map[uint64]check.Closing{},
 	}
 	s.users = &lossClients{world: w, evidence: w.checker.NewRestores(), lives: map[*machine]*check.Life{}, given: make([][]entry.ID, len(w.outposts))}
 	s.users.onReceipt = func(m *machine, receipt ledger.Receipt) {
@@ -190,17 +182,11 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
-		s.users.lives[m].Knows(s.branch(now.Lineage))
 		if now.Serves() {
 			s.users.lives[m].Serves(s.tick())
 			s.serves(m, now.Lineage)
 		}
 	}
-	s.misdating = s.someClockIsWrong() || s.misdating && !s.atRest()
-}
-
-func (s *lossStorm) someClockIsWrong() bool {
-	return slices.ContainsFunc(s.machines(), func(m *machine) bool { return m.clockOffset != 0 || m.frozenAt != 0 })
 }
 
 // atRest reports whether every outpost serves and makes entries final.
@@ -210,20 +196,16 @@ func (s *lossStorm) atRest() bool {
 	})
 }
 
-// branch describes a lineage to the checker, by the run's own clock.
-func (s *lossStorm) branch(lineage closing.Lineage) (b check.Branch) {
+func branchOf(lineage closing.Lineage) (b check.Branch) {
 	for _, c := range lineage {
-		if _, seen := s.closings[c.ID]; !seen {
-			s.closings[c.ID] = check.Closing{Seen: s.tick(), Misdated: s.misdating}
-		}
-		b = append(b, s.closings[c.ID])
+		b = append(b, c.ID)
 	}
 	return b
 }
 
 // serves records the lineage under which a machine of a current life has answered.
 func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
-	site, branch := s.sites[m.home], s.branch(lineage)
+	site, branch := s.sites[m.home], branchOf(lineage)
 	site.lineage, site.open = lineage, true
 	for i, c := range slices.Backward(lineage) {
 		if _, opens := c.Cut(m.home); opens {
@@ -259,9 +241,7 @@ func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
 		return nil
 	}
 	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {
-		if b.has = l.Summary(); !b.has.Recovering { // or else it may have given its lineage up since
-			b.Branch = s.branch(b.has.Lineage)
-		}
+		b.has, b.Branch = l.Summary(), branchOf(l.Summary().Lineage)
 	}
 	return b
 }
@@ -425,13 +405,11 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 			from = site.backups[pick(s.sim, n-1, s.rand.IntN(n))]
 		}
 	}
-	// Before a life has opened, an earlier restore may have settled the cut. After a
-	// salvage, another life's backup may have other entries under the same ids.
+	// Before a life has opened, an earlier restore may have settled the cut.
 	described := from.Backup
-	if lost.open && (from.Of == lost.life || !site.salvaged) {
+	if lost.open {
 		described.Count = max(described.Count, lost.shared(home, from.has))
 	}
-	site.salvaged = site.salvaged || from.Salvaged
 	s.users.evidence.Life(home).RestoredFrom(described)
 	first := pick(s.sim, s.outposts[home]...)
 	if first == site.frozen {
@@ -491,8 +469,34 @@ func (s *lossStorm) recover() {
 		} else {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
+		s.chooseABranch()
 		return s.atRest()
 	})
+}
+
+// chooseABranch is the operator's part once an alarm says that backups have been through different restores. A running
+// outpost's branch stands, or else any. The outposts on other branches are restored again, without the backups of those.
+func (s *lossStorm) chooseABranch() {
+	stopped := slices.ContainsFunc(s.machines(), func(m *machine) bool { return s.ledgers[m] != nil && m.process != nil && m.alarmSays(diverged) })
+	if !stopped || slices.ContainsFunc(s.sites, func(site *site) bool { return site.known == nil }) {
+		return
+	}
+	chosen := pick(s.sim, s.sites...).known
+	for _, site := range s.sites {
+		if _, extends := site.known.Lineage.Since(chosen.Lineage.ID()); chosen.Recovering && (extends || !site.known.Recovering) {
+			chosen = site.known
+		}
+	}
+	contradicts := func(other *ledger.Summary) bool {
+		n := min(len(other.Lineage), len(chosen.Lineage))
+		return other.Lineage[:n].ID() != chosen.Lineage[:n].ID()
+	}
+	for home, site := range s.sites {
+		if site.known != nil && contradicts(site.known) {
+			site.backups = slices.DeleteFunc(site.backups, func(b *backup) bool { return b.has == nil || contradicts(b.has) })
+			s.strike(s.outposts[home][0], []fault{{"give up its branch", func() { s.lose(s.outposts[home][0]) }}})
+		}
+	}
 }
 
 // judge heals everything, repeats every request, and checks the outcome.

@@ -80,7 +80,7 @@ func (m *machine) restore(backup *vfs.MemFS, r ledger.Restore) {
 	r.Life = closing.NewLife(w.rand.Uint64())
 	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
 	w.must(err)
-	restoration := raftgroup.Restoration{Slot: m.slot, Replicas: len(w.outposts[m.home]), Lineage: 1 + w.rand.Uint64()>>1, Entry: command}
+	restoration := raftgroup.Restoration{Slot: m.slot, Replicas: len(w.outposts[m.home]), Lineage: 1 + w.rand.Uint64()>>1, Mark: ledger.TailMark(), Entry: command}
 	if backup != nil {
 		m.disk, restoration.From = backup, backupDir
 		m.disk = m.copyDisk()

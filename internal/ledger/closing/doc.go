@@ -11,8 +11,7 @@
 //
 // A life is one run of an outpost from a restore on, and becomes an incarnation when a closing
 // opens it. An outpost is recovering from its restore until then. A survivor is an outpost that is
-// neither recovering nor halted. A reference is an outpost against whose copy of a stream a backup
-// is checked.
+// neither recovering nor halted.
 //
 // The package does no I/O of its own. The caller must:
 //
@@ -20,6 +19,7 @@
 //     what is committed, as an Answer, again and again;
 //   - at the leader, give the newest Answers to Leader.Next, and commit its Move;
 //   - apply a Move only if State.Allows it, since the leader may be out of date;
+//   - put in a stream only entries that were committed;
 //   - make nothing final while State.Frozen;
 //   - stamp nothing and serve nothing while State.Recovering;
 //   - take in only pieces and watermarks of each stream's current incarnation.

@@ -32,10 +32,12 @@ type Leader struct {
 	// Peers is by outpost, and nil where nothing has been heard. Peers[Home] needs only its Answer.
 	Peers   []*Peer
 	Streams Streams
-	// Unchecked is by stream, or nil. It is true where the references have not yet confirmed the
+	// Unchecked is by stream, or nil. It is true where the peers have not yet confirmed the
 	// backup's entries.
 	Unchecked []bool
-	Random    func() uint64
+	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
+	Refuted uint64
+	Random  func() uint64
 	// Wall is the wall clock. It dates a closing, and decides nothing else.
 	Wall entry.Time
 	// Rehearse merges the streams up to counts, and gives the counts that are left
@@ -52,15 +54,21 @@ const (
 	Outdated                     // they must be upgraded
 	Halted                       // they must be restored
 	Unanswered                   // they have not promised the ballot
+	Checking                     // they are comparing their backups with the other copies
 	Gathering                    // entries of their streams are on their way here
-	Disputed                     // they have made entries final that no cut can keep, or hold other entries
 	Unaccepted                   // they have not accepted the proposal
+
+	// Only an operator can end these.
+	Diverged     // they know of other closings than this outpost does
+	Contradicted // they hold other entries of the Stream than this outpost does
+	Disputed     // they have made entries final that no cut can keep
 )
 
 // Wait is why there is no move. It is zero if no closing is under way.
 type Wait struct {
 	Reason   Reason
 	Outposts []entry.Outpost
+	Stream   entry.Outpost
 }
 
 func (l *Leader) self() *Peer { return l.Peers[l.Home] }
@@ -68,13 +76,11 @@ func (l *Leader) self() *Peer { return l.Peers[l.Home] }
 // sameLineage reports whether p has been heard, and knows the same closings as this outpost.
 func (l *Leader) sameLineage(p *Peer) bool { return p != nil && p.Lineage == l.Lineage.ID() }
 
-func (l *Leader) survivor(p *Peer) bool { return l.sameLineage(p) && !p.Recovering && !p.Halted }
-
 // await gives a Wait that lists the outposts for which lacking returns true.
 func (l *Leader) await(reason Reason, lacking func(o entry.Outpost, p *Peer) bool) (w Wait) {
 	for o, p := range l.Peers {
 		if lacking(entry.Outpost(o), p) {
-			w = Wait{reason, append(w.Outposts, entry.Outpost(o))}
+			w = Wait{Reason: reason, Outposts: append(w.Outposts, entry.Outpost(o))}
 		}
 	}
 	return w
@@ -88,6 +94,8 @@ func (l *Leader) Next() (*Move, Wait, error) {
 	move, wait, err := l.next()
 	if move != nil {
 		move.Lineage = l.Lineage.ID()
+	} else if err == nil {
+		wait, err = l.explain(wait)
 	}
 	return move, wait, err
 }
@@ -106,9 +114,6 @@ func (l *Leader) next() (*Move, Wait, error) {
 	highest, named := call.Ballot, call.Lives[l.Home]
 	if named != 0 && !self.Recovering {
 		return &Move{Superseded: true}, Wait{}, nil
-	}
-	if shared, overruled := l.overruled(); self.Recovering && overruled {
-		return &Move{Forget: NewLife(l.Random()), Shared: shared}, Wait{}, nil
 	}
 	if rank := l.highestRank(); rank > l.Rank {
 		// The margin is random, so that no other life can have chosen the same.
@@ -137,7 +142,7 @@ func (l *Leader) next() (*Move, Wait, error) {
 			return l.accept(p.Accepted)
 		}
 	}
-	return nil, Wait{Unaccepted, []entry.Outpost{highest.Closer}}, nil
+	return nil, Wait{Reason: Unaccepted, Outposts: []entry.Outpost{highest.Closer}}, nil
 }
 
 // decided gives the next closing, if a peer knows it or every outpost has accepted it.
@@ -147,10 +152,11 @@ func (l *Leader) decided() *Closing {
 		if !l.sameLineage(p) || accepted != nil && !p.hasAccepted(accepted.Ballot) {
 			accepted = nil
 		}
-		if p == nil || l.self().Recovering && l.mayBeOverruled(p) {
+		if p == nil {
 			continue
 		}
-		if c := l.taughtBy(p); c != nil {
+		// Taking a side between two backups would drop the other's payments.
+		if c := l.taughtBy(p); c != nil && (!l.self().Recovering || !p.Recovering || !l.contested(c)) {
 			return c
 		}
 	}
@@ -241,20 +247,17 @@ func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 		if _, cut := p.Cut(s); !cut && !opening {
 			continue
 		}
-		evidence := Evidence{s, need.Count, need.Chain[:]}
-		switch held, same, err := l.compare(evidence); {
+		switch held, same, err := l.compare(Evidence{s, need.Count, need.Chain[:]}); {
 		case err != nil:
 			return nil, Wait{}, err
-		case held && !same && l.unchecked(s):
-			return &Move{Doubt: &evidence}, Wait{}, nil
 		case held && !same:
-			return nil, Wait{Disputed, []entry.Outpost{p.Ballot.Closer}}, nil
+			return nil, Wait{Contradicted, []entry.Outpost{p.Ballot.Closer}, s}, nil
 		case !held || l.unchecked(s):
 			lacking = append(lacking, s)
 		}
 	}
 	if lacking != nil {
-		return nil, Wait{Gathering, lacking}, nil
+		return nil, Wait{Reason: Gathering, Outposts: lacking}, nil
 	}
 	return &Move{Accept: p}, Wait{}, nil
 }

@@ -73,7 +73,9 @@ func accepts(l *Leader, round uint64, outposts ...entry.Outpost) {
 	}
 }
 
-func waitFor(reason Reason, outposts ...entry.Outpost) Wait { return Wait{reason, outposts} }
+func waitFor(reason Reason, outposts ...entry.Outpost) Wait {
+	return Wait{Reason: reason, Outposts: outposts}
+}
 
 func TestTheLeadersNextMove(t *testing.T) {
 	first, second, decided := marsCall(1), marsCall(2), marsClosing(9)
@@ -116,19 +118,6 @@ func TestTheLeadersNextMove(t *testing.T) {
 			accepts(l, 2, earth, mars)
 			l.Peers[ceres].Answer = Answer{Closings: 1, Lineage: decided.ID}
 		}, nil, waitFor(Unaccepted, ceres)},
-		{"a backup's lineage gives way to a survivor's", atRest(mars), func(l *Leader) {
-			l.Lineage, l.Peers[mars].Closings, l.Peers[mars].Lineage = Lineage{decided}, 1, decided.ID
-			l.Peers[earth].Closings, l.Peers[earth].Lineage, l.Peers[earth].Teaches = 1, 3, Lineage{marsClosing(3)}
-		}, &Move{Lineage: decided.ID, Forget: NewLife(1000)}, Wait{}},
-
-		{"a backup is trusted once all references confirm it", atRest(mars), func(l *Leader) {
-			l.Unchecked = []bool{true, true, false}
-			l.Peers[ceres].Prefixes[earth] = Evidence{earth, 6, []byte{6}}
-		}, &Move{Trust: []entry.Outpost{mars}}, Wait{}},
-		{"and doubted if one contradicts it", atRest(mars), func(l *Leader) {
-			l.Unchecked = []bool{true, true, true}
-			l.Peers[ceres].Prefixes[mars].Chain = []byte{0}
-		}, &Move{Doubt: &Evidence{mars, 5, []byte{0}}}, Wait{}},
 
 		{"the closer waits for every promise", promised(mars), func(l *Leader) { l.Peers[ceres].Promised = first }, nil, waitFor(Unanswered, ceres)},
 		{"and for a halted outpost's restore", promised(mars), func(l *Leader) { l.Peers[ceres].Halted = true }, nil, waitFor(Halted, ceres)},
@@ -153,7 +142,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 		{"nor if its own entries differ", promised(earth), func(l *Leader) {
 			accepts(l, 2, mars)
 			l.Peers[mars].Accepted.Needs[mars].Chain[1] = 1
-		}, nil, waitFor(Disputed, mars)},
+		}, nil, Wait{Contradicted, []entry.Outpost{mars}, mars}},
 		{"a majority decides nothing", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars) }, nil, waitFor(Unaccepted, ceres)},
 		{"a closing is learned from any peer", atRest(mars), func(l *Leader) {
 			l.Peers[earth].Answer = Answer{Closings: 2, Lineage: 11, Teaches: Lineage{decided, marsClosing(11)}}

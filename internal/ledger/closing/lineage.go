@@ -33,7 +33,7 @@ type Prefix struct {
 type Closing struct {
 	// ID is random, and never 0.
 	ID uint64
-	// Proposed is the closer's wall clock, which may be wrong. It only ranks branches.
+	// Proposed is the closer's wall clock, which may be wrong. Only releases of format 2 act on it.
 	Proposed entry.Time
 	Cuts     []Cut
 	// Needs is by stream. For a stream that is cut, it is the part that is kept. For any other, it

@@ -128,8 +128,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 }
 
 // consistentCount is how much of a lost stream fits every survivor's final history and
-// watermarks. It falls short of what is held if the stream's home had forked,
-// or if its last disk had entries that the other replicas never committed.
+// watermarks. It falls short of what is held if the stream's home had forked.
 func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error) {
 	var final entry.Number
 	for _, p := range l.Peers {

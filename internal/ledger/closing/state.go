@@ -71,12 +71,11 @@ type Move struct {
 	// outpost, so it must halt.
 	Missed int `json:",omitempty"`
 
-	// Trust lists streams of the backup that all their references have confirmed. Doubt is a
-	// reference's evidence against a stream of the backup.
+	// Trust lists streams of the backup that every peer has confirmed.
 	Trust []entry.Outpost `json:",omitempty"`
-	Doubt *Evidence       `json:",omitempty"`
-	// Forget is the life under which a recovering outpost begins again, with only the first
-	// Shared closings of its lineage. The rest were lost along with every outpost.
+	// These three are found only in logs of format 2. Doubt is evidence against a stream of the
+	// backup. Forget is the life under which the outpost began again, with only its first Shared closings.
+	Doubt  *Evidence         `json:",omitempty"`
 	Forget entry.Incarnation `json:",omitempty"`
 	Shared int               `json:",omitempty"`
 	// Rank is the outpost's new rank. Later lives take higher ranks, so that peers can tell which

@@ -195,7 +195,7 @@ func (r *Replica) Restore(from Backup, command []byte) (aside string, err error)
 	}
 	defer os.RemoveAll(partial)
 	err = raftgroup.Restore(vfs.Default, partial, raftgroup.Restoration{
-		From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Entry: command,
+		From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Mark: ledger.TailMark(), Entry: command,
 	})
 	if err == nil {
 		err = r.owner().mark(partial)

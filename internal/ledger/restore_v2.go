@@ -1,17 +1,14 @@
 package ledger
 
 import (
-	"slices"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
-	"meridian.example/meridian/internal/ledger/history"
-	"meridian.example/meridian/internal/ledger/order"
 )
 
-// firstDoubt is how many entries a stream is taken back when an outpost with a better
-// claim to it first contradicts the backup. A larger value fetches more sound entries
-// again, and a smaller one takes more round trips to reach the wrong one.
+// Format 2 mended a backup that its peers contradicted, by dropping entries or whole closings from it.
+// Nothing proposes that any more. This file only replays it, for logs and backups of that format.
+
+// firstDoubt is how many entries a stream was taken back when it was first contradicted.
 const firstDoubt = 16
 
 // doubt drops the end of a stream that came from the backup, and is wrong at or
@@ -47,34 +44,15 @@ func (rc *recoverer) forget(life entry.Incarnation, shared int) error {
 	return nil
 }
 
-// distrust drops what a recovering outpost holds beyond keep, with the watermarks of those streams.
-func (rc *recoverer) distrust(keep []entry.Number) error {
-	if err := rc.rewind(rewindTo{Keep: keep, Latest: history.Endless}); err != nil {
-		return err
-	}
-	rc.mu.Lock()
-	defer rc.mu.Unlock()
-	s := rc.state
-	rc.order.Heard, s.KeysUpTo = slices.Clone(rc.order.Heard), min(s.KeysUpTo, rc.streams.ownCount())
-	for stream := range entry.Outpost(rc.outposts) {
-		if keep[stream] != closing.Uncut {
-			rc.order.Heard[stream] = order.Heard{}
-			s.setUnchecked(stream, min(s.unchecked(stream), rc.streams.view.Count(stream)))
-		}
-	}
-	return nil
-}
-
-// checkArrivals follows up what a step brought to a recovering outpost, given the pieces that were refused.
-func (rc *recoverer) checkArrivals(conflicts []conflict) error {
+// doubtRefuted follows up the pieces that a step refused at a recovering outpost.
+func (rc *recoverer) doubtRefuted(conflicts []conflict) error {
 	for _, c := range conflicts {
-		if !c.againstHeld {
+		if !c.againstHeld || rc.format.get() >= Format3 {
 			continue
 		}
 		if err := rc.doubt(c.stream, c.number); err != nil {
 			return err
 		}
 	}
-	// Entries may have come back that the backup's final history had passed over.
-	return rc.rewind(rewindTo{Keep: rc.uncut(), Latest: history.Endless})
+	return nil
 }
