@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
@@ -116,7 +117,7 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 // index would not do, because this disk may be from before a restore, and count another log.
 func (c *createBackupCommand) backUp(ctx context.Context, env *Env, r *folder.Replica) (folder.Backup, error) {
 	began := time.Now()
-	config, err := auditorConfig(r)
+	config, err := directConfig(r, token.Auditor)
 	if err != nil {
 		return folder.Backup{}, err
 	}

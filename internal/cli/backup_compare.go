@@ -2,13 +2,10 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sort"
 	"strings"
-	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -54,7 +51,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	config, err := auditorConfig(r)
+	config, err := directConfig(r, token.Auditor)
 	if err != nil {
 		return err
 	}
@@ -91,25 +88,6 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 		fmt.Fprintln(env.Stdout, "Before you make one again, look in its payer's statement: a client may have done so already.")
 	}
 	return err
-}
-
-// auditorConfig calls a replica's outpost with a short-lived token from the replica's own key, as its folder has no operator's.
-func auditorConfig(r *folder.Replica) (config client.Config, err error) {
-	authority, err := token.NewAuthority(r.Network, r.Home, r.TokenKey[:])
-	if err != nil {
-		return config, err
-	}
-	config.TLS = &tls.Config{}
-	if config.Token, _, err = authority.Issue(token.Claims{Role: token.Auditor, Home: r.Home, Expires: time.Now().Add(24 * time.Hour)}); err != nil {
-		return config, err
-	}
-	if config.TLS.RootCAs, err = folder.LoadCA(filepath.Join(r.Dir, folder.CAFile)); err != nil {
-		return config, err
-	}
-	for _, peer := range r.Peers() {
-		config.Addresses = append(config.Addresses, peer.API)
-	}
-	return config, nil
 }
 
 // sharedEntries finds where the two streams diverge. They never match again after that, since later entries differ

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -39,8 +40,8 @@ const restoreWarning = `This starts %s again from %s. Of what it did after that:
   - The others come back without their keys. For 60 days, a request that repeats
     one is answered with possible_duplicate, and moves no money.
   - Refusals are forgotten, so a retry of one is decided afresh.
-  - Revocations are forgotten. So every token but the admin folder's is ended,
-    unless it is in the backup and you give --keep-tokens.
+  - Revocations are forgotten. So every token is ended, the admin folder's too,
+    unless you give --keep-tokens. This writes a new one for the operator.
 Conjunction plans that are not yet promised are dropped. No outpost makes anything
 new final until all of them have agreed where the old stream ends.
 Restore %[1]s?`
@@ -63,7 +64,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if c.FromPeers && c.KeepTokens {
 		return usagef("--keep-tokens needs a backup, since peers have no record of this outpost's tokens")
 	}
-	command, err := c.firstCommand()
+	life := closing.NewLife(rand.Uint64())
+	command, err := c.firstCommand(life)
 	if err != nil {
 		return err
 	}
@@ -90,9 +92,20 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return env.Print(backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, func(w io.Writer) {
+	var tokens restoredTokens
+	if !c.KeepTokens {
+		if tokens, err = replaceOperatorToken(env, r, life); err != nil {
+			return err
+		}
+	}
+	report := struct {
+		backupReport
+		restoredTokens
+	}{backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, tokens}
+	return env.Print(report, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
-		c.printTokenSteps(w, b.Outpost)
+		tokens.write(w, b.Outpost)
+		fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
 		if aside != "" {
 			fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", aside)
 			fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(aside), shellQuote(r.Dir))
@@ -100,19 +113,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-func (c *restoreBackupCommand) printTokenSteps(w io.Writer, outpost string) {
-	ended := "Every token that " + outpost + " has issued is ended."
-	if c.KeepTokens {
-		ended = "Tokens issued after the backup are ended, and so are those of lost accounts."
-	}
-	fmt.Fprintln(w, ended, "Replace them with `meridian token issue`.")
-	fmt.Fprintln(w, "The admin folder's tokens still work. If you ever revoked one, do so again as soon as the replicas are up:")
-	fmt.Fprintf(w, "  meridian token revoke admin/%s.token\n", outpost)
-	fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
-}
-
-func (c *restoreBackupCommand) firstCommand() ([]byte, error) {
-	restore := &ledger.Restore{Life: closing.NewLife(rand.Uint64()), Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
+func (c *restoreBackupCommand) firstCommand(life entry.Incarnation) ([]byte, error) {
+	restore := &ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))
 		if err != nil {

@@ -4,8 +4,15 @@ package cli_test
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/token"
 )
+
+const adminToken = ".meridian/admin/mars.token"
 
 // openAtMars opens an account under the next free number, with 50.00.
 func (o *operator) openAtMars(name string) string {
@@ -46,15 +53,28 @@ func TestRestoreRevivesNoRevokedToken(t *testing.T) {
 		t.Run(from, func(t *testing.T) {
 			o := newRunbook(t)
 			o.run("token issue --role gateway --at mars --out gateway.token", 0, "")
+			labelled, err := o.mars().IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.RoleOperator, Label: token.AdminLabel})
+			o.check(err)
+			o.write("labelled.token", labelled.Secret)
 			o.backUpMars("monday")
 			o.run("token issue --role operator --at mars --out operator.token", 0, "")
-			leaked := []string{"gateway.token", "monday.token", "operator.token"}
+			o.copyFile(adminToken, "admin.token")
+			leaked := []string{"gateway.token", "monday.token", "operator.token", "labelled.token", "admin.token"}
 			for _, file := range leaked {
 				o.run("token revoke "+file, 0, "Revoked")
 			}
 			o.awaitHealth(openings)
 
-			o.restoreMars(from)
+			o.run("fault blackout mars", 0, "")
+			o.loseDisks("mars/1", "mars/2", "mars/3")
+			o.run("backup restore "+from+" --replica mars/1 --yes", 0, "admin/mars.token")
+			o.run("fault restart mars", 0, "")
+			o.awaitStatus("ALARM at mars: recovering")
+			for _, file := range leaked {
+				o.run("token issue --role operator --json --token-file "+file, 1, "token_revoked")
+			}
+			o.run("token list --at mars --token-file "+adminToken, 0, "")
+			o.run("fault restore mars", 0, "")
 			o.awaitCalm(openings)
 			for _, file := range leaked {
 				o.run("pay mars:1 earth:1 1.00 --json --token-file "+file, 1, "token_revoked")
@@ -62,8 +82,58 @@ func TestRestoreRevivesNoRevokedToken(t *testing.T) {
 			o.run("token issue --account mars:1 --out new.token", 0, "")
 			o.run("down", 0, "")
 			o.run("up --detach", 0, "")
+			o.run("balance mars:1 --json --token-file admin.token", 1, "token_revoked")
 			o.run("balance mars:1 --json --token-file monday.token", 1, "token_revoked")
 			o.run("pay mars:1 earth:1 1.00 --token-file new.token", 0, "Accepted")
 		})
 	}
+}
+
+// In production the admin folder is on no replica's machine, so it hears nothing of a restore. It
+// hears nothing of a revocation through the API either.
+func TestProductionRestoreEndsTheAdminFoldersToken(t *testing.T) {
+	o, stops := newProduction(t)
+	o.run("backup create monday --dir machines/mars-1", 0, "")
+	o.copyFile(adminToken, "leaked.token")
+	o.run("token issue --role operator --at mars --out operator.token", 0, "")
+	atMars := " --dir nowhere --api " + o.lab().Replica(mars, 0).API + " --token-file "
+	o.run("token revoke leaked.token"+atMars+"operator.token", 0, "Revoked")
+
+	machines := []string{"mars-1", "mars-2", "mars-3"}
+	for _, name := range machines {
+		stops[name]()
+		o.check(os.RemoveAll(filepath.Join(o.dir, "machines", name, "data")))
+	}
+	o.run("backup restore monday --dir machines/mars-1 --yes", 0, "machines/mars-1/mars.token")
+	for _, name := range machines {
+		o.serve(name)
+	}
+	o.run("pay mars:1 earth:1 1.00 --timeout 2m", 0, "Accepted")
+	o.run("pay mars:1 earth:1 2.00"+atMars+"machines/mars-1/mars.token", 0, "Accepted")
+	o.run("pay mars:1 earth:1 3.00 --token-file leaked.token", 1, "ended by a restore")
+	o.run("token list --at mars", 0, "revoked  admin/mars.token")
+
+	for _, renewal := range []string{"token revoke " + adminToken, "certs renew"} {
+		o.run(renewal, 0, "")
+		o.run("balance mars:1 --token-file "+adminToken, 0, "Greenhouse")
+	}
+	o.run("balance mars:1 --json --token-file leaked.token", 1, "token_revoked")
+}
+
+func TestAWaitingReplicaTakesVouchOnlyFromAFolder(t *testing.T) {
+	o := newRunbook(t)
+	o.run("token issue --role operator --at mars --out leaked.token", 0, "")
+	o.run("fault isolate mars/1", 0, "")
+	o.run("token revoke leaked.token", 0, "Revoked")
+	o.run("fault kill mars", 0, "")
+	o.run("fault rejoin mars/1", 0, "")
+	o.run("fault reboot mars/1", 0, "")
+	o.run("fault reboot mars/2", 0, "")
+	o.awaitStatus("replica vouch")
+	for _, file := range []string{"leaked.token", adminToken} {
+		o.run("replica vouch mars/1 --yes --token-file "+file, 1, "can't tell whether the token has been revoked")
+	}
+	o.run("replica vouch --dir .meridian/mars-1 --yes", 0, "mars/1 now votes")
+	o.run("replica vouch mars/2 --yes", 0, "mars/2")
+	o.run(payBefore, 0, "accepted")
 }

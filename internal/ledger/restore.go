@@ -88,11 +88,7 @@ func (rc *recoverer) restore(r *Restore) error {
 		return nil
 	}
 	rc.beginLife(r.Life, r.Rank)
-	s.TokenLife = r.Life
-	rc.tokens.SetLife(r.Life)
-	if !r.KeepTokens {
-		rc.tokens.EndAllButAdmin()
-	}
+	rc.restoreTokens(r)
 	return nil
 }
 

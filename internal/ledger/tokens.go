@@ -29,6 +29,21 @@ func (qs *Queries) TokenLife() entry.Incarnation { return qs.tokens.Life() }
 // folder's tokens must carry it. It takes no lock.
 func (qs *Queries) AdminLife() entry.Incarnation { return qs.tokens.AdminLife() }
 
+// restoreTokens ends the tokens that a restore can't know to be unrevoked. It needs the lock.
+func (rc *recoverer) restoreTokens(r *Restore) {
+	s := rc.state
+	s.TokenLife = r.Life
+	switch {
+	case r.KeepTokens:
+	case rc.format.get() < Format3:
+		rc.tokens.EndAllAsFormat2()
+	default:
+		s.AdminLife = r.Life
+		rc.tokens.DropAll()
+	}
+	rc.tokens.SetLives(s.TokenLife, s.AdminLife)
+}
+
 // EndedByRestore reports whether a token that was issued in the given life has
 // lost its record since. It takes no lock.
 func (qs *Queries) EndedByRestore(id TokenID, issuedIn entry.Incarnation) bool {

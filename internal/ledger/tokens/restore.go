@@ -18,9 +18,6 @@ func (ts *Table) Life() entry.Incarnation { return entry.Incarnation(ts.life.Loa
 // AdminLife names the latest restore that ended every token, or is 0 if there was none.
 func (ts *Table) AdminLife() entry.Incarnation { return entry.Incarnation(ts.adminLife.Load()) }
 
-// SetLife records a restore.
-func (ts *Table) SetLife(life entry.Incarnation) { ts.life.Store(uint64(life)) }
-
 // SetLives sets Life and AdminLife.
 func (ts *Table) SetLives(life, admin entry.Incarnation) {
 	ts.adminLife.Store(uint64(admin))
@@ -42,8 +39,9 @@ func (ts *Table) DropAll() {
 	}
 }
 
-// EndAllButAdmin ends every token except the first administrator's.
-func (ts *Table) EndAllButAdmin() {
+// EndAllAsFormat2 is what a restore did in place of DropAll. It is only for replaying the logs of
+// format 2, since it spares any token that has the admin folder's label.
+func (ts *Table) EndAllAsFormat2() {
 	// Holders' tokens are dropped, because they are many and a revoked record stays for ever.
 	ts.dropHolders(func(entry.Account) bool { return true })
 	for t := range ts.After(0) {
