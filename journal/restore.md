@@ -164,7 +164,20 @@ money, and whose balance the first holder's token could spend.
 | Ask for a record of every token | A follower that lags would refuse a new token |
 | **Put the latest restore's name in each token, and ask only older ones for a record** | The restore drops or revokes the records, unless told `--keep-tokens`. Dropping an opening drops its holders' too |
 
-The admin folder's tokens are signed with no outpost's help, and are needed to watch the restore, so they stay.
+The admin folder's tokens were spared at first, since they are needed to watch the restore. So one that had been revoked paid again, and issued
+operators' tokens that outlived its second revocation. The restore knew them by their label, which any operator could give to a token.
+
+| Option | Verdict |
+|---|---|
+| Have the admin folder list what it revoked | It is not on the replica's machine, and hears nothing of a revocation through the API |
+| Spare only the folder's newest token, by a flag in its record | That may be the one that was revoked |
+| End them all, and have the operator carry a new one to the admin folder | `status` would fail until then, in the middle of a disaster |
+| **End them all, and let whoever holds the key sign a token that is never stored** | The restore drops every record, whatever its label. A token with no record must name that restore |
+
+What makes a token unsafe after a restore is that a copy may exist. The command line's `direct` token has none, and its signer could sign any other anyway.
+The same settles `Vouch`: a waiting replica can never know of every revocation, so it takes only a direct token.
+A replica that starts on a backup lets calls in before it has applied the restore, so a write that came that early is checked again at the leader.
+
 Nobody knows how many openings were lost, so numbering skips a million. It does so once for each restore so far,
 or two restores from one backup would skip to the same number.
 
