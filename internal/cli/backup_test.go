@@ -47,15 +47,20 @@ func (o *operator) awaitBackup(to, replica string) {
 func (o *operator) requireEveryHarmIsFound(backup, restore string) {
 	o.t.Helper()
 	for name, text := range o.contentsOf(backup + "/data") {
-		flipped := []byte(text)
-		flipped[len(text)/2] ^= 1
-		for _, harmed := range []string{text[:len(text)-1], text[:len(text)/2], string(flipped), ""} {
-			if o.write(name, harmed); harmed == "" {
-				o.check(os.Remove(o.path(name)))
-			}
+		refused := func() {
 			o.run("backup verify "+backup, 1, "is not a whole backup")
 			o.run(restore, 1, "is not a whole backup")
 		}
+		if text != "" {
+			flipped := []byte(text)
+			flipped[len(text)/2] ^= 1
+			for _, harmed := range []string{text[:len(text)-1], text[:len(text)/2], string(flipped)} {
+				o.write(name, harmed)
+				refused()
+			}
+		}
+		o.check(os.Remove(o.path(name)))
+		refused()
 		o.write(name, text)
 	}
 	o.run("backup verify "+backup, 0, "is whole")

@@ -225,7 +225,7 @@ func TestRunbookADamagedBackupIsRefused(t *testing.T) {
 	o.check(err)
 	data[len(data)/2] ^= 1
 	o.write(snapshot, string(data))
-	o.run("backup restore monday --dir .meridian/mars-1 --yes", 1, "restore from")
+	o.run("backup restore monday --dir .meridian/mars-1 --yes", 1, "snapshot fails its checksum")
 	o.run("up --detach", 0, "")
 	o.run(payBefore, 0, `"replayed":true`)
 }
