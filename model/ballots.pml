@@ -295,6 +295,9 @@ inline learn(p, c) {
 #define KNOWN(p) (LINEAGE(p).length + (RULE(COUNT_ACCEPTED) && at[p].accepted))
 #define MISSED(p, c) (at[p].up && !at[p].recovering && HAS(decided, c) && closing[c].length > KNOWN(p) && (closing[c].root == LINEAGE(p).root || !RULE(SAME_ROOT)))
 
-/* Lineages diverge only after a whole quorum has lost a decision. This allows all that branches.pml does with right clocks. */
-#define OUTRANKS(q, p) (at[q].up && DIVERGED(at[p].lineage, at[q].lineage) && (!at[q].recovering || at[q].lineage > at[p].lineage))
-#define MUST_GIVE_WAY(p) (RULE(GIVE_WAY) && at[p].recovering && ANY_PROCESS(OUTRANKS, p))
+/*
+ * Lineages diverge only after a whole quorum has lost a decision. The protocol then stops,
+ * and the operator restores a recovering outpost of either side again, from its peers.
+ */
+#define CONTRADICTS(q, p) (at[q].up && DIVERGED(at[p].lineage, at[q].lineage))
+#define STOPPED(p) (RULE(CHOOSE_A_SIDE) && at[p].recovering && ANY_PROCESS(CONTRADICTS, p))

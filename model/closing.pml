@@ -34,7 +34,10 @@
 	STEP(MUST_HALT(me, b) -> halt(me))
 #define LEARN(c) STEP(CAN_LEARN(me, c) -> learn(me, c); sweep())
 
-/* A backup holds nothing, or some lineage and a prefix of the final history that went with it. */
+/*
+ * A backup holds nothing, or some lineage and a prefix of the final history that went with it.
+ * So does a last disk, once its tail is set aside. What is made again from that is an ordinary payment.
+ */
 #define MAY_LOSE (TURN('l') && HAS(losable[losses], HOME(me)) && (me < N || at[me].up))
 #define MAY_COPY (me == N && lives[0] == 1)
 #define BACKUP(c) closing[c].backup[HOME(me)]
@@ -137,14 +140,14 @@ end:	do
 	STEP(CAN_ACCEPT(me) -> accept(me))
 	EACH_ROW(LEARN)
 	STEP(ANY_ROW(MISSED, me) -> halt(me))
-	STEP(MUST_GIVE_WAY(me) && !restarted -> restarted = true; restore(me, 0, 0))
+	STEP(STOPPED(me) && !restarted -> restarted = true; restore(me, 0, 0))
 	od
 }
 
 /*
  * CAN_FINISH. A step is sure if it needs only what a running outpost keeps
- * sending. Every sure step uses something up, so if each unsettled state has
- * one, sure steps alone lead to a settled state, or to the bound on ballots.
+ * sending, or what an alarm asks of the operator. Every sure step uses something up, so if
+ * each unsettled state has one, sure steps alone lead to a settled state, or to the bound on ballots.
  */
 #define HOLDS(q, e) HAS(at[q].held, e)
 #define FOLLOWS(q, b) (at[q].promised == b)
@@ -192,7 +195,7 @@ inline judge() {
 	down = OUTPOSTS(|, DOWN, 0);
 	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0);
 	for (i : 0 .. PROCESSES - 1) {
-		sure = sure || MUST_OPEN(i) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || MUST_GIVE_WAY(i);
+		sure = sure || MUST_OPEN(i) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || STOPPED(i);
 		for (j : 0 .. entries - 1) {
 			sure = sure || SURE_ENTRY(i, j)
 		}

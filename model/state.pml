@@ -196,7 +196,7 @@ hidden byte i, j, n, set, stamp, other;
 #define REWIND_TO_FLOOR 13
 #define CATCH_UP 14
 #define SHOWN_WITHOUT_SURVIVORS 15
-#define GIVE_WAY 16
+#define CHOOSE_A_SIDE 16
 #define HALT_WHEN_CUT 17
 #define MAJORITY 18
 #define EXCUSE_RETIRED 19

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -54,5 +55,36 @@ func TestOnlyFormat2DropsTheEntriesOfAContradictedBackup(t *testing.T) {
 			want(t, "whether the backup's last key is kept", err == nil, c.held >= backup)
 			o.crash()
 		})
+	}
+}
+
+// The digests are those that the release of format 2 comes to. Each covers all that went before.
+func TestFormat2sRepairsReplayAsTheyDid(t *testing.T) {
+	o := newOutpost(t, mars)
+	o.format = ledger.Format2
+	for range 400 {
+		o.pay(account(mars, 1), account(earth, 1), 1)
+	}
+	o.tick(time.Second)
+	unlike, err := o.Summary().View.Piece(mars, 400, 400, true)
+	must(t, err)
+	unlike.Chain[0]++
+	cut := &closing.Closing{ID: 9, Cuts: []closing.Cut{{Stream: mars, Count: 100, Opens: 5}}, Needs: make([]closing.Prefix, 3)}
+	move := func(m closing.Move) func() { return func() { must(t, o.control(ledger.Control{Move: &m})) } }
+	for _, step := range []struct {
+		what   string
+		do     func()
+		held   entry.Number
+		digest uint64
+	}{
+		{"a restore", func() { must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: 7}})) }, 404, 0x6f5cf4a1b9e44e98},
+		{"a piece that doesn't fit", func() { o.step(ledger.Step{Pieces: []block.Piece{unlike}}) }, 384, 0xe6131c2c49afaf00},
+		{"a doubt", move(closing.Move{Doubt: &closing.Evidence{Stream: mars, Count: 380, Chain: []byte{0, 0, 0}}}), 124, 0xffb3a13f3056d631},
+		{"another life's closing", move(closing.Move{Learn: cut}), 100, 0xbff8a66cceaabfab},
+		{"giving that up", move(closing.Move{Lineage: cut.ID, Forget: 11}), 100, 0x77a69c37d0d14fed},
+	} {
+		step.do()
+		want(t, "the entries held after "+step.what, o.Summary().View.Count(mars), step.held)
+		want(t, "the digest after "+step.what, o.Digest(), step.digest)
 	}
 }
