@@ -9,7 +9,7 @@ It is now checked twice: the rules by Spin, in `model/`, and the code by `sim.Te
 ## The Spin model
 
 `model/check` runs what CI runs, in about four minutes of CPU time. `model/check --full` adds the large scenarios, for
-about 140 million states in all. `model/scenarios` lists them, and `model/state.pml` lists the properties.
+over 100 million states in all. `model/scenarios` lists them, and `model/state.pml` lists the properties.
 
 | Choice | Why |
 |---|---|
@@ -35,7 +35,7 @@ about 140 million states in all. `model/scenarios` lists them, and `model/state.
 | A retirement whose whole quorum is lost | 3 | 0 | 14,609,094 |
 
 Each search is complete within its bounds, which include seven ballots at a time. States are stored as hashes, so a
-collision could hide a few. Twenty-seven rules are left out one at a time, and each must break its property.
+collision could hide a few. Twenty-three rules are left out one at a time, and each must break its property.
 
 ### What it changed
 
@@ -47,7 +47,7 @@ Most of these came up while the model was being written. Each has a weakened rul
 | An old copy that still ran "proved" that a decided closing was not, and a second one was decided | An outpost that the closing cuts is no witness |
 | With all lost, the lowest floor stood for what had been shown, and reads went back in time | The highest kept stamp stands for it |
 | An old copy spent a credit made after its payer's promise, and no cut was legal | Needs cover every survivor's final entries |
-| With all lost, two lineages could each wait for the other | A recovering outpost gives way, under a new life |
+| With all lost, two lineages could each wait for the other | One side is restored again, which is now left to the operator |
 | An old copy's backup had entries final above the floor | Learning a closing rewinds to the floor |
 
 Retirement is modelled ahead of the code. It needs three more rules:
@@ -56,19 +56,11 @@ Retirement is modelled ahead of the code. It needs three more rules:
 - A life opens only if it accepted that closing and holds its Needs. Otherwise it draws a new life.
 - A retired stream is rehearsed in later closings, and may be cut again.
 
-### Ranks and branches
+### Ranks
 
-Two parts of the protocol decide who is heard and whose backup stands, and never what is safe. Each has a small model
-of its own, since in the main one it would multiply every state.
-
-| Model | It shows | States |
-|---|---|---|
-| `ranks.pml` | Three restored outposts in a line come to hear each other, whatever reports of dead lives arrive, and through a restart | 1,758,718 |
-| `branches.pml` | From any three backups and any stale note, all agree on a survivor's lineage, or else on the newest. Nobody gives way twice | 963,728 |
-| The same, with the dates in each wrong order | A survivor's lineage still stands, and agreement stays within reach | up to 6,113,918 |
-
-With three closings dated in reverse, outposts can give way again and again, for as long as their notes keep crossing.
-Like rival closers, that costs only time.
+Ranks decide who is heard, and never what is safe. They have a small model of their own, since in the main one they would multiply
+every state. In 1,758,718 states, `ranks.pml` shows that three restored outposts in a line come to hear each other, whatever reports
+of dead lives arrive, and through a restart. A model of which branch gives way went with that repair, and is at 3bbeb9b.
 
 ### What it doesn't show
 
@@ -76,7 +68,8 @@ Like rival closers, that costs only time.
   counterexamples need more losses than a search could reach, and none turned up in 10 million states each.
 - Leaving out three rules broke nothing in the scenarios tried. Holding a cut stream before accepting adds only
   durability, a floor above what was shown is implied by waiting to serve, and passing on another's echo of a rank only saves time.
-- It has no balances, keys, account openings, or backups that contradict their peers, and so no use for `Answer.Relied`.
+- It has no balances, keys, account openings, or backups that contradict their peers, and so no use for `Answer.Relied` or the check of a backup.
+  A last disk is a backup there, since its tail never enters the protocol.
   No disk is put back by hand either, so the halt at a missed closing is shown only to spare sound outposts. One ballot retires one outpost.
 - No promise covers an old copy, or a running outpost that was retired. If that retirement's whole quorum
   is then lost, it can go on under a lineage of its own.
@@ -94,9 +87,9 @@ final history what was lost, requires an excuse for it, and hands the ordinary c
   or if it follows a payment that needed another lost entry.
 - A read at a life that was later lost is excused from the hash and balance checks once a doomed request has been sent. That is two
   thirds of reads, since many runs lose everything. They must still find every kept payment, and the final position may fall only by doomed requests.
-- A salvaged disk may hold an uncommitted payment under an id that a lost one was given. Nothing can tell them apart, so that is allowed.
-- After all outposts are lost twice, backups can be of different branches, and the loser's payments are excused. But an outpost may
-  give up its backup's branch only for one that the run saw decided later, unless the run had set a clock wrong while either was decided.
+- An acknowledged entry may change its id if a salvaged disk kept it in its place. No id may ever name two payments.
+- After all outposts are lost twice, backups can be of different branches. The run then plays the operator, and the payments of the side
+  that it gives up are excused. No outpost may give up a closing by itself.
 
 ### What it found
 
@@ -114,7 +107,7 @@ allows such an entry only where an acknowledged opening is lost and another outp
 
 Branches seldom meet in the usual mix, so 200 more seeds were run in which every loss takes every outpost. One got stuck,
 since two restored outposts each trusted their own version of a stream, and one came from a last disk with an uncommitted tail.
-In another such run, late datagrams contradicted a tail and raised a false fork. [restore.md](restore.md#when-backups-contradict-each-other) has both fixes.
+In another such run, late datagrams contradicted a tail and raised a false fork. [restore.md](restore.md#a-last-disks-tail) says how tails are kept out now.
 
 ### Planted bugs
 
@@ -129,7 +122,5 @@ In another such run, late datagrams contradicted a tail and raised a false fork.
 | A surviving disk is copied only to its commit index | 1 | Rule `loss` |
 | The closer doesn't wait for entries that peers hold | 0 | Only `closing.TestTheLeadersNextMove` |
 | No rehearsal | 0 | Only the two `sim.TestTwoRestoresKeepNoPayment…` tests |
-
-With every loss taking every outpost, letting the older branch win fails 2 seeds of 100, by rule `loss`.
 
 Random runs seldom part a payment from its credit, since whoever relays the one relays the other: about one seed in 500 does.

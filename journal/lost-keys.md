@@ -69,6 +69,8 @@ is in no entry, since the history hash must not change. It lists repeats and lea
 
 ## Keys that two branches share
 
+This is how 3bbeb9b did it. Since then [no outpost gives a branch up by itself](restore.md#when-backups-contradict-each-other).
+
 At first an outpost that gave up a branch dropped all that it had made since its first restore, because peers named only
 the end of their lineage. The entries that both branches shared came back without the keys that its backup had, so a retry got
 `possible_duplicate` where it should replay. About one random run in 1,400 found it, and

@@ -45,14 +45,9 @@ These choices were weighed on paper, and only the last of each group was built.
 | Messages? | Requests and replies | They would need their own retransmission |
 | | **Each outpost's committed state, in the note that is flooded anyway** | Loss, delay and replay all become "an old state", which the model covers in one rule |
 
-Names can't tell two branches of one incarnation apart. Those come from disks that were put back by
-hand, from the uncommitted tail of a last disk, and from backups older than a restore by format 1.
-For them a recovering outpost compares chains with [its witnesses](#when-backups-contradict-each-other), and sends nothing from its backup
-until they bear it out. A chain says that two streams differ, but not where. A ladder of chains in
-every answer would find the place at once, at about 180 bytes a stream in every note. Going back 16
-times as far after each contradiction costs nothing in the usual case, and a round trip a try in the rare one.
-At first any refused piece counted as a contradiction, and cost 16 sound entries with their keys. Now it must
-contradict the entries held, and not just another piece, and no piece may have extended the backup's chain by then.
+Names can't tell two copies of one incarnation apart. Those come from disks that were put back by hand, and from backups
+older than a restore by format 1. So a recovering outpost compares chains with its peers, and sends nothing from its backup
+until they bear it out.
 
 ## Wrong guesses
 
@@ -64,7 +59,7 @@ The first draft was sent to the model before any of it ran. These did not surviv
 | Adopt the highest accepted value, as Paxos does | It can need entries that died with the closer, so nobody can ever accept it | With everyone in the quorum, one outpost that remembers and hasn't accepted proves that it wasn't decided |
 | Any outpost that isn't recovering remembers | An old copy that still runs says that it never accepted | Not if the value cuts its stream |
 | The floor need only cover watermarks that were heard | The lost outpost showed entries as final on one that nobody heard, and new entries sorted among them | The floor also covers the lowest survivor's watermark |
-| There is only one lineage | After every outpost has been lost twice, backups know of different ones | A recovering outpost gives its own up for a better one, as below |
+| There is only one lineage | After every outpost has been lost twice, backups know of different ones | The closing stops until the operator has chosen one, as below |
 
 Ordering reports by (closings known, life) looked neat, and would have hidden a restored outpost's
 report behind its predecessor's just when it needs to be taught. So reports keep a rank of their own.
@@ -81,55 +76,62 @@ A reading of the finished code found four more, all outside what the model descr
 | A replica that was never heard may run the old release | One dead replica at a restarted survivor held up every restore | An outpost in format 2 says that it reads format 2 |
 | Every rank that a peer goes by came with a note | After a restart it comes from the links' cursor. It was not echoed, so a restore with a slow clock was never heard | It is echoed too |
 
-## Which branch stands
+## A last disk's tail
 
-When backups know of different lineages, one must be given up, with the payments made under it. At first
-the higher random ID stood. So the newer branch lost half the time, even with its payments in a restored backup.
-`TestTheNewerBranchWins` and `TestABranchIsAsNewAsItsLastRestore` reproduce that.
+A disk hears of a commit only after the leader has answered. So the end of its log may have been acknowledged, or may be a deposed
+leader's leftovers, whose ids the other two gave to other payments. The disk is the same in both cases. 3bbeb9b kept that tail in
+the stream and looked for contradictions, which failed in three ways. Each was reproduced in the simulator first.
 
-| Rank a branch by | Verdict |
+| Case | What happened | Test |
+|---|---|---|
+| The disk is restored within a round trip | Reports from before the restore confirmed the tail. No closing could be accepted, and finality stopped everywhere | `TestALastDiskIsRestoredWithinARoundTrip` |
+| The links were dark | Nothing contradicted the tail, so it became final under an acknowledged payment's id | `TestAnUncommittedPaymentNeverTakesALostOnesID` |
+| A peer is backed up in mid-closing, and all are lost again | Its copy of the tail passed for committed, and being longer it displaced the acknowledged payments | `TestABackupMadeInMidClosingDisplacesNoPayment` |
+
+The second has no contradiction to stop at. The wrong assumption was that an entry may keep an id that nobody knows to be its own.
+Only the last option was built.
+
+| Option | Verdict |
 |---|---|
-| Its length, or a counter | Each branch began without knowing of the other, so the counts are unrelated |
-| Its floors, or its newest stamp | Stamps run ahead by the lead and by promises, and a floor dates the backups, not the restore |
-| The time of its first closing | A branch that was abandoned and later resumed would lose to the one in between |
-| The time of its last closing, forced to rise along the lineage | One clock that was years ahead would make ties of all later branches |
-| **The closer's wall clock at its last closing, and then the ID** | It is part of the closing, so all outposts compare the same numbers |
+| Drop the tail | Loses acknowledged payments whenever a dark outpost fails under load |
+| Sync the commit index before answering | A second sync on every payment's path, and the last disk may be the third replica's anyway |
+| Put the Raft term in ids | Every election would change the shape of ids, and links and history would have to carry it |
+| Keep the entries, and let the cut rename them | A new field in closings, so a restore would wait for every outpost's upgrade. And the doubt would have to travel with each copy of the tail |
+| Apply the tail's requests again after the closing | A refusal could turn into a payment, and `allow_duplicate` could pay twice |
+| **Take its entries out of the stream, and make them again in the new incarnation** | Nothing new crosses links, and no copy ever holds an uncommitted entry, as the Spin model had always assumed |
 
-The clock is no input to safety. Only a recovering outpost gives way, a survivor's branch always stands, and no closing
-is decided until all have one lineage. Three more rules were needed.
+What the peers give back was committed, and keeps its id. The rest is made again only if the stream ends exactly where it did on the disk,
+since anything else there proves that the tail was never committed, and may be a retry of it. It waits until the history has caught up, because
+it may spend credits. Its numbers don't change, so its keys come back by undoing their drop. It is made in a step, and never by the
+command that ends one: a backup's restore would otherwise make it with other stamps than the running outpost did, under the same ids.
 
-| Flaw | Rule |
-|---|---|
-| A late note from a dead life made an outpost give up its branch for one that no backup had | It waits until every peer has echoed its rank. That costs a round trip, in this case only |
-| An outpost on a survivor's branch could give way to a backup with a later date | It compares itself only with the best of all peers |
-| With that wait, two outposts that give a branch up in turn could teach it back to each other, as `model/branches.pml` shows | A recovering outpost doesn't learn from a peer whose branch is outranked |
+The price is that an acknowledged payment can change its id, which is why this was rejected the first time. It takes the loss of two
+disks of three, and touches only what came after the last commit index that was written and reached no peer. In 204 random runs,
+30 remade an acknowledged payment. The old id must not say `lost` at home, or a clerk would pay again under a new key.
 
 ## When backups contradict each other
 
-At first only survivors were witnesses. With none left, a last disk's tail and another outpost's copy of what was
-committed in its place were both trusted, and the closing waited for ever. One of 200 random runs that lost every outpost did that.
+3bbeb9b mended every contradiction by itself. Each rule was a guess at which side was right, and dropped acknowledged payments when it was wrong.
 
-| Who gives way | Verdict |
+| Contradiction | Its rule | What that took |
+|---|---|---|
+| Two copies of a stream differ | The worse claim gives way: survivors first, then what the last closing kept, then copies away from the home, then the longer | The loser dropped 16 entries, then 256 and so on, a round trip and their keys each time, since a chain doesn't say where streams part |
+| Backups know of different closings | The branch that was extended last by the wall clock stands. At first the higher random ID did, and the newer branch lost half the time | Three more rules, against late notes and outposts that taught each other back, and a Spin model of their own |
+
+With tails gone, both take a fork by hand or two losses of every outpost. So the closing now stops, the alarm names the
+other side, and the operator restores one side again. The repairs remain only to replay logs of format 2, whose digests
+`TestFormat2sRepairsReplayAsTheyDid` holds. Three rules are left.
+
+| Rule | Without it |
 |---|---|
-| Whoever differs from the proposal | The closer may hold the tail, and acknowledged payments would be dropped for it |
-| The shorter stream | A tail can be the longer |
-| Always the stream's home | An earlier closing may have kept the tail, with acknowledged payments on top. An older backup would undo them |
-| **The worse claim, in one order that all share** | Survivors come first, then those that hold all that the last closing kept, then copies away from the home, then the longer, then the first outpost |
+| A report counts only if it echoes the new life's rank | One that predates the restore confirms a backup that the peer is about to contradict. The echo comes with the promise, so a restore still takes two round trips, but what only the backup has leaves up to a round trip later |
+| A piece that doesn't fit is reported | The shorter side can't compare chains, and would say "gathering" for ever |
+| A closing is learned from a backup only if no other backup knows of a rival | An outpost restored from its peers would take a side, perhaps the one that the operator is giving up |
 
-A copy beats the home's own because an outpost sends only what it has committed. A witness that is still checking its own
-backup may be the wrong one, so its note says so, and nothing is dropped on its word until it is done.
-`TestAnotherOutpostsBackupBeatsAnUncommittedTail` and `TestATailThatAClosingKeptBeatsAnOlderBackup` hold the two sides.
-
-Two cases are left. Each stream is checked once in a life, so a contradiction that turns up later, as when a peer is restored again
-from another backup in mid-closing, can still stop the closing with an alarm. And a backup made in mid-closing can hold a copy
-of a tail, which then counts as committed.
-
-A tail that nobody contradicts is sent out, and late datagrams of the lost life may contradict it then. That used to raise a fork, which
-the alarm hid until the cut lifted it. Now a conflict in a stream that is being closed, or at a recovering outpost, only marks a suspect.
-Ignoring it would be wrong, since the closing that is decided may be an earlier one that doesn't cut that stream. The fork is raised then.
-The entries can also arrive before the ballot does, as one seed in about 4,000 showed. The survivor then raised a fork and turned payments
-away until the cut. Now its promise turns that fork back into a suspicion, so the alarm lasts only until the ballot arrives. Holding the
-entries back until every survivor had promised would have prevented it, at the cost of a round trip before a long backlog could leave.
+Late datagrams of a lost life may contradict a forked copy after it was confirmed. A conflict in a stream that is being closed, or at a
+recovering outpost, only marks a suspect. Ignoring it would be wrong, since the closing that is decided may be an earlier one that doesn't
+cut that stream. The fork is raised then. The entries can also arrive before the ballot does, as one seed in about 4,000 showed,
+so a survivor's promise turns that fork back into a suspicion.
 
 ## An opening that is cut after it was paid
 

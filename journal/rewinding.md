@@ -64,22 +64,20 @@ leader, in whose place the other two committed something else.
 | Option | Outcome |
 |---|---|
 | Drop the tail | Loses acknowledged payments whenever a dark outpost fails under load |
-| Run the tail again under new ids | No id is ever shared, but acknowledged ids would then name nothing, in the common case |
-| **Keep the tail, and drop what survivors contradict** | Chosen. The keys of dropped entries read as unused |
+| Keep the tail, and drop what survivors contradict | Built first, at 3bbeb9b. With no survivor to contradict it, an uncommitted payment kept an acknowledged one's id |
+| **Make the tail again under new ids** | Chosen in the end. [restore.md](restore.md#a-last-disks-tail) has the reasons |
 
 The first guess was that chains would expose a wrong tail. They don't if the other two committed nothing that a
 peer holds unbroken. Three of the first six cases of `sim.TestTheLastDiskHasATailThatWasNeverCommitted` raised a fork at every
 survivor, since the tail extended their chain but was stamped below a watermark that the other two had advertised. So a
-survivor now reports the watermark that it relies on, and the cut falls before any entry that breaks it.
+survivor reports the watermark that it relies on, and the cut falls before any entry that breaks it. A forked copy still needs that.
 
 A backup of an outpost that is serving still stops at the commit index, because the tail is then not the
 last copy of anything.
 
-Two things remain, and both need the last disk to have been cut off from the other two while they carried on.
-If no peer received their entries or watermarks, a payment that was never acknowledged keeps an id that they gave to
-one which is now lost. And a refusal in the tail stays recorded, even if they accepted a retry of it. Leaving
-out the tail's refusals would change what its commands do, and the digests in its steps would then stop every
-replica.
+One thing remains, if the last disk was cut off from the other two while they carried on. A refusal in the tail stays
+recorded, even if they accepted a retry of it. Leaving out the tail's refusals would change what its commands do, and the
+digests in its steps would then stop every replica.
 
 ## Comparing an old copy
 

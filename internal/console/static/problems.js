@@ -15,7 +15,7 @@ const REASONS = {
   halted: "The outpost is being repaired, so it can't take payments or show accounts for now.",
   unknown: "The outpost was interrupted before it could answer.",
   internal: "The outpost had a fault, which its operators can look up.",
-  lost: "It was lost when its outpost was restored after a disaster, so no money moved.",
+  lost: "It was lost when its outpost was restored after a disaster.",
   bad_token: "That token is not for this outpost, or part of it is missing.",
   link_used: "That link has been used, and works only once. Ask an operator for a new one.",
   token_expired: "The token has expired. Ask an operator for a new one.",
