@@ -26,7 +26,7 @@ type restoreBackupCommand struct {
 }
 
 func (*restoreBackupCommand) Help() string {
-	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Any backup of the outpost will do, and the newest loses least. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. The newest backup loses least. If it contradicts another outpost's copy, the restore stops, and its alarm says what to do. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
 
 Examples:
 

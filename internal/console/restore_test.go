@@ -77,4 +77,8 @@ func TestAHolderAfterARestore(t *testing.T) {
 	kept.click("#paid .link")
 	kept.await("#statement .details", "Amount10.00")
 	kept.fitsPhones()
+
+	// As when a restore from a last disk has given the payment another id, or has lost it.
+	kept.intercept(`if (name === "GetPayment") return Response.json({message: "not_found: it names no entry"}, {status: 404});`)
+	kept.await("#paid", "Check your statement.")
 }

@@ -111,6 +111,7 @@ export class PayForm {
       }
     } catch (failure) {
       if (failure.reason === "lost") verdict = { payment: state.payment, stage: "lost", why: explain(failure) };
+      if (failure.reason === "not_found" && state.stage === "paid") verdict = { payment: state.payment, stage: "renamed" };
       if (state.stage === "doubt") update = explain(failure);
     }
     if (state !== this.#state) return;
@@ -138,6 +139,8 @@ export class PayForm {
         return note("bad", "Not sent.", why);
       case "lost":
         return note("bad", "Not paid after all.", `The payment of ${what} had been accepted. ${why}`);
+      case "renamed":
+        return note("warn", "Check your statement.", `The payment of ${what} had been accepted, and its outpost was then restored after a disaster. If the statement has it, it is paid.`);
       case "doubt":
         return [
           note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#update ?? why),
