@@ -169,6 +169,8 @@ func TestCentsThatRunIntoTheMemo(t *testing.T) {
 		"310,50 March salary", "310,5 salary", "310,50March salary", "310,50;March salary", "310,50 - salary", "310,50€ salary", "310,50 三月",
 		"1,250 March salary", "1,250.50 March salary", "1.310,50 March salary",
 		"1,250 Bonus / 900,Wages / 950,Wages", "310,12 boxes / 20.50,3 pipes", "310,50salary",
+		"310,50 March salary / 290,75 March salary", "310,12 pipes / 310,3 Jan", "310,50 salary Ada / 200.00,Salary Bo", "310,00 salary / 200,Rent / 100,Power",
+		"310,12 boxes / 20,Rent", "310,15 March rent / 20,Gas / 30,Power",
 	} {
 		first, _, _ := strings.Cut(ends, " / ")
 		if got, err := sheetOf(ends); got != nil || err == nil || !strings.Contains(err.Error(), "row 2: "+first+" is ambiguous") {

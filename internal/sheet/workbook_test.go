@@ -189,6 +189,7 @@ func TestAWorkbookThatCouldMeanTwoThingsIsRefused(t *testing.T) {
 		`row 6: the amount is shown as "800%"`:                     func(b testBook) { b.format("D6", "0%") },
 		`row 4: the amount 12.345 has more than two`:               func(b testBook) { b.number("D4", "12.345"); b.format("D4", "0.00") },
 		`row 4: the amount "1.250" is ambiguous`:                   func(b testBook) { b.text("D4", "1.250"); b.style("D4", excelize.Style{NumFmt: 43}) },
+		`row 6: the amount "1.250" is ambiguous`:                   func(b testBook) { b.text("D6", "1.250") },
 		`row 4: "-5.00" is not an amount`:                          func(b testBook) { b.number("D4", "-5"); b.format("D4", "0.00;(0.00)") },
 		`row 6: the reference "Mar-27" looks like something`:       func(b testBook) { b.number("A6", "46447"); b.format("A6", "mmm-yy") },
 		`row 4: the amount is shown as "1,251"`:                    func(b testBook) { b.format("D4", "#,##0") },

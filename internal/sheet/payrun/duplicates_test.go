@@ -27,6 +27,7 @@ type desk struct {
 	dir      string // of the record of payers, if it is kept
 	allow    []string
 	last     *Run
+	stuck    error // of the last run
 }
 
 func newDesk(t *testing.T) *desk {
@@ -59,8 +60,8 @@ func (d *desk) pay(name string, lines ...string) string {
 		},
 	}
 	rows := rig.Must(d.last.Prepare(rig.Must(payments, err)(d.t)))(d.t)
-	if err := d.last.Pay(rig.Context(d.t), rows); (err != nil) != (len(having(Unsettled, rows)) > 0) {
-		d.t.Errorf("%s: %d rows are unsettled, and the error is %v", name, len(having(Unsettled, rows)), err)
+	if d.stuck = d.last.Pay(rig.Context(d.t), rows); (d.stuck != nil) != (len(having(Unsettled, rows)) > 0) {
+		d.t.Errorf("%s: %d rows are unsettled, and the error is %v", name, len(having(Unsettled, rows)), d.stuck)
 	}
 	var outcomes []string
 	for _, row := range rows {
@@ -86,7 +87,10 @@ func TestOnlyAnExactRepeatIsADuplicate(t *testing.T) {
 	d.expect("possible_duplicate run_stopped", "first", "x,a:1,a:8,1.00,Daily allowance", "y,a:1,a:8,1.01,Daily allowance")
 	for _, memo := range []string{"Allowance, Olympus camp", "Allowance", "", "2027-03", "Mrz 27"} {
 		d.expect("new new", "for "+memo, staff("a:1", `"`+memo+`"`)...)
+		d.expect("possible_duplicate possible_duplicate", "again for "+memo, staff("a:1", `"`+memo+`"`)...)
 	}
+	d.expect("new", "march", "r,a:1,a:8,3.00,0327")
+	d.expect("possible_duplicate", "march, saved by a spreadsheet", "s,a:1,a:8,3.00,327")
 	d.expect("new new", "another payer", staff("a:2", "Daily allowance")...)
 	d.expect("new new", "another outpost", staff("b:1", "Daily allowance")...)
 
@@ -171,6 +175,9 @@ func TestNoRowIsSentUnchecked(t *testing.T) {
 	d := newDesk(t)
 	d.outposts[1] = meddler{Outpost: d.outposts[1], beforeSearch: func() error { return errLost }}
 	d.expect("new unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
+	if got := fmt.Sprint(d.stuck); !strings.Contains(got, d.net.Name(1)+": looking for duplicates") {
+		t.Errorf("the error is %s", got)
+	}
 }
 
 func TestARowsOwnLatePaymentIsNoDuplicate(t *testing.T) {
