@@ -143,6 +143,10 @@ the tests' 104 workbooks again. The verdict changed only where it had changed th
 
 An amount's format must show the very amount. A rounded one used to be paid as stored, which is a sum that the clerk never saw.
 
+We then tried 28 decorated payrolls, as Excelize writes them and as LibreOffice saves them again: bands, tables, color scales, charts, comments and the like.
+One was wrongly refused, for a logo that reached one pixel into the header. A drawing may now overhang a cell's top or left edge by 3 points, where there is no text.
+Comments' boxes are in a part of their own, which we had not read, and cover cells if they stay open.
+
 Conditional formats are not evaluated, as that needs a whole spreadsheet. A cell is refused if any rule over it could hide it or strike it out.
 
 Programs that write formulas leave the result out, or write 0 and mark the workbook to be calculated on opening. Refusing every formula in such a

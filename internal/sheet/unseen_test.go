@@ -36,6 +36,12 @@ func (b testBook) picture(cell, positioning string, height int) {
 	b.must(b.AddPictureFromBytes(firstSheet, cell, &excelize.Picture{Extension: ".png", File: file.Bytes(), Format: &excelize.GraphicOptions{Positioning: positioning}}))
 }
 
+// comment has its box over D4 and E4.
+func (b testBook) comment(more string) {
+	b.must(b.AddComment(firstSheet, excelize.Comment{Cell: "C4", Text: "Overtime"}))
+	b.edit("<x:Anchor>.*</x:Anchor>", "<x:Anchor>\n 3, 15, 3, 2, 4, 31, 4, 1</x:Anchor>"+more)
+}
+
 func TestACellThatCountsMustBePlainlyVisible(t *testing.T) {
 	whenPaid := excelize.ConditionalFormatOptions{Type: "formula", Criteria: `$G4="paid"`}
 	for want, changes := range map[string][]func(testBook){
@@ -97,7 +103,9 @@ func TestACellThatCountsMustBePlainlyVisible(t *testing.T) {
 				b.must(b.AddShape(firstSheet, &excelize.Shape{Cell: "C4", Type: "line", Width: 200, Height: 5}))
 			},
 		},
-		`row 6: "to" lies under a picture`: {func(b testBook) { b.picture("C5", "oneCell", 30) }},
+		`row 4: "amount" lies under an open comment`: {func(b testBook) { b.comment("<x:Visible/>") }},
+		`row 3: "to" lies under a picture`:           {func(b testBook) { b.picture("C1", "twoCell", 50) }},
+		`row 6: "to" lies under a picture`:           {func(b testBook) { b.picture("C5", "oneCell", 30) }},
 	} {
 		for _, change := range changes {
 			expectRefusal(t, change, want)
@@ -107,16 +115,18 @@ func TestACellThatCountsMustBePlainlyVisible(t *testing.T) {
 
 func TestDecorationHidesNothing(t *testing.T) {
 	for name, change := range map[string]func(testBook){
-		"white headings":      func(b testBook) { b.style("D3", white) },
-		"white on blue":       func(b testBook) { b.style("D4", excelize.Style{Font: white.Font, Fill: filled("4472C4")}) },
-		"grey":                func(b testBook) { b.style("D4", excelize.Style{Font: &excelize.Font{Color: "A6A6A6"}}) },
-		"not struck":          func(b testBook) { b.style("D4", struck); b.edit(`<strike val="1"`, `<strike val="0"`) },
-		"a struck title":      func(b testBook) { b.style("A1", struck) },
-		"a struck empty cell": func(b testBook) { b.style("E6", struck) },
-		"a merged title":      func(b testBook) { b.merge("A1:E2") },
-		"a merged total":      func(b testBook) { b.text("A7", "Total"); b.number("D7", "1258.5"); b.merge("A7:C7") },
-		"a logo":              func(b testBook) { b.must(b.SetRowHeight(firstSheet, 1, 90)); b.picture("C1", "oneCell", 100) },
-		"a picture beside":    func(b testBook) { b.picture("G4", "twoCell", 100) },
+		"white headings":                 func(b testBook) { b.style("D3", white) },
+		"white on blue":                  func(b testBook) { b.style("D4", excelize.Style{Font: white.Font, Fill: filled("4472C4")}) },
+		"grey":                           func(b testBook) { b.style("D4", excelize.Style{Font: &excelize.Font{Color: "A6A6A6"}}) },
+		"not struck":                     func(b testBook) { b.style("D4", struck); b.edit(`<strike val="1"`, `<strike val="0"`) },
+		"a struck title":                 func(b testBook) { b.style("A1", struck) },
+		"a struck empty cell":            func(b testBook) { b.style("E6", struck) },
+		"a merged title":                 func(b testBook) { b.merge("A1:E2") },
+		"a merged total":                 func(b testBook) { b.text("A7", "Total"); b.number("D7", "1258.5"); b.merge("A7:C7") },
+		"a logo":                         func(b testBook) { b.must(b.SetRowHeight(firstSheet, 1, 90)); b.picture("C1", "oneCell", 100) },
+		"a logo that touches the header": func(b testBook) { b.picture("C1", "twoCell", 38); b.picture("A1", "oneCell", 42) },
+		"a closed comment":               func(b testBook) { b.comment("<br>") },
+		"a picture beside":               func(b testBook) { b.picture("G4", "twoCell", 100) },
 		"a hidden helper": func(b testBook) {
 			b.text("F3", "rate")
 			b.number("F4", "7")

@@ -22,9 +22,12 @@ type frame struct {
 	} `xml:"mergeCells>mergeCell"`
 	Conditions []conditions `xml:"conditionalFormatting"`
 	Extended   []conditions `xml:"extLst>ext>conditionalFormattings>conditionalFormatting"`
-	Drawing    *struct {
-		ID string `xml:"id,attr"`
-	} `xml:"drawing"`
+	Drawing    reference    `xml:"drawing"`
+	Comments   reference    `xml:"legacyDrawing"`
+}
+
+type reference struct {
+	ID string `xml:"id,attr"`
 }
 
 type column struct {
@@ -114,62 +117,5 @@ func (w Worksheet) overlays(f *frame) ([]overlay, error) {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b overlay) int { return a.top - b.top })
-	return all, err
-}
-
-// Drawings are measured in English Metric Units.
-const (
-	unitsPerPoint     = 12_700
-	unitsPerCharacter = 7 * 9525
-)
-
-// corner is a place in a cell. Its row and column count from 0.
-type corner struct {
-	Column int     `xml:"col"`
-	Row    int     `xml:"row"`
-	X      float64 `xml:"colOff"`
-	Y      float64 `xml:"rowOff"`
-}
-
-type anchor struct {
-	From     corner  `xml:"from"`
-	To       *corner `xml:"to"`
-	Position struct {
-		X float64 `xml:"x,attr"`
-		Y float64 `xml:"y,attr"`
-	} `xml:"pos"`
-	Size struct {
-		X float64 `xml:"cx,attr"`
-		Y float64 `xml:"cy,attr"`
-	} `xml:"ext"`
-	Choice *anchor `xml:"Choice>twoCellAnchor"`
-}
-
-func (w Worksheet) drawings(f *frame) (all []overlay, _ error) {
-	if f.Drawing == nil {
-		return nil, nil
-	}
-	var drawing struct {
-		Anchors []*anchor `xml:",any"`
-	}
-	part, err := w.book.related(w.part, f.Drawing.ID)
-	if err == nil {
-		err = w.book.decoder(w.book.part(part)).Decode(&drawing)
-	}
-	for _, a := range drawing.Anchors {
-		a = cmp.Or(a.Choice, a)
-		o := overlay{left: max(a.From.Column, 0) + 1, top: a.From.Row + 1, covers: errors.New("lies under a picture, chart or shape")}
-		if to := a.To; to != nil { // one that ends on a cell's edge doesn't reach into it
-			o.right, o.bottom = to.Column+int(min(to.X, 1)), to.Row+int(min(to.Y, 1))
-		} else { // one with only a position is taken to cover all above it and to its left as well
-			o.right, o.bottom, o.reach = o.left-1, o.top-1, (a.From.Y+a.Position.Y+a.Size.Y)/unitsPerPoint
-			for width := a.From.X + a.Position.X + a.Size.X; width > 0 && o.right < excelize.MaxColumns; o.right++ {
-				if c := f.column(o.right + 1); !c.Hidden {
-					width -= *c.Width * unitsPerCharacter
-				}
-			}
-		}
-		all = append(all, o)
-	}
 	return all, err
 }
