@@ -96,6 +96,42 @@ more are given.
 With random keys the new code's mean capacity was 6% lower, which is well inside the spread of either.
 CPU time and `BenchmarkApply` show no loss, so we take it for the host's noise.
 
+## An atomic batch's key
+
+It was scoped to the batch's payer, or to the outpost if there were several. So the scope depended on the very rows that a
+clerk edits: wages that were sent again with a fee row from a second payer were paid twice, and so were those with a payer dropped.
+No payer could look such a batch up.
+
+| Scope | Verdict |
+|---|---|
+| Always the outpost | Any two holders' keys would collide, and one could use up another's. Not built |
+| The first row's payer | Sorting the rows would pay again. Not built |
+| **Every payer** | One rule for all keys: they belong to an account. It costs a record for each payer |
+
+`BenchmarkAtomicBatches`, three alternating runs at a load of about 30 on 32 cores, in ns a row:
+
+| 1,000 rows from | Before | After |
+|---|---|---|
+| One payer | 368 to 437 | 322 to 417 |
+| 1,000 payers | 370 to 412 | 949 to 1,091 |
+
+The second is what rows with keys of their own cost. Ordinary payments are unchanged: in nine runs of `BenchmarkPayments/1000`,
+side by side, the medians were 1,116 ns before and 1,113 after. Five runs that took turns had shown 923 against 1,025, in
+ranges that overlapped.
+
+Records in the outpost's scope can't be moved, since they don't list their payers or count their rows. Ignoring them would leave
+every stored batch open to the fault. Counting them against every batch would tell a stranger that "wages" was paid, and
+openings share that scope. But a batch's entries are consecutive and have one time of acceptance, so reading on from the first
+finds all its payers, and at worst those of neighbours with the same clock reading. A look-up doesn't do this, as it would
+double the cost of every key that is not found.
+
+A refused batch with row keys replayed as `[accepted, refused]` once a row had been paid alone. Replaying every row as refused
+would have looked tidier, but a caller who believed it would pay that row again under a new key. So rows keep their keys'
+answers, and the response has the batch's outcome beside them.
+
+`key_reused` used to say "a new request needs a new key", which is how reordered rows got paid twice. It now gives the first
+answer, in a byte that an `Answer` had spare and in its number. Digests cover both, so it waits for format 3.
+
 ## Where it stands
 
 Load 26 to 46. The last row is from after the change to pacing, and the others from just before.

@@ -37,7 +37,37 @@ An outpost without guards pays one comparison for each batch.
 `allow_duplicate` travels after a batch's rows, because a key's fingerprint is a hash of the rows' bytes. It is left
 out of a format 1 command, which an old replica must be able to read.
 
-Freezes are not guarded. They move no money, and an urgent one must not fail because the account was frozen last week.
+Freezes are not guarded, since an urgent one must not fail because the account was frozen last week. Unfreezes were left
+out with them, because they move no money. That was wrong: the retry of an old one undid a newer freeze. Format 3 guards them.
+
+## Counting the matches
+
+The answer used to name the newest match, and said "it is done, as mars-51". Three payments with the same fields, one
+kept, one lost and one never sent, all got that receipt. What is known is how many entries match and when each was accepted,
+and guards held only the newest.
+
+| Option | Verdict |
+|---|---|
+| Search the payer's entries for each answer | No new state, but a block to decode for each of the payer's entries, and retries come by the thousand. Not built |
+| Link each guard to the next older one | Finding the end of the list, or its length, takes a look-up for each entry. Not built |
+| **A guard for each entry, under its rank among its equals** | Ranks are dense and ordered by age, so the next free one and the count within 60 days are both found by doubling and halving |
+
+`go test ./internal/ledger -run - -bench 'Guards/keyless=[1-9]' -benchtime 1x -cpu 4`, with 10 million entries. Each ran once, side by side on a
+busy host. With 2 million entries, the first two rows were 0.93 and 0.47.
+
+| | Million entries a second | Bytes an entry |
+|---|---|---|
+| The newest only | 0.41 | 14.6 |
+| Ranks, remembered within a command | 0.16 | 18.5 |
+| Ranks, remembered for up to 400,000 series | 0.29 | 18.5 |
+
+We had expected repeats to be too rare to matter, but guards grew by over a quarter, and each step of a search that finds its key
+reads a page from disk. The remembered ranks only say where to start, so replicas need not agree on them.
+
+An outpost that was restored under format 2 builds its guards again when the format rises. A new generation would have been the
+simple way, but that makes refusals give way, and stored keys must replay. So the build skips the guards that exist.
+
+`duplicate_of` stays, as the newest match, because programs test it to recognize the answer.
 
 ## A refusal that was paid after all
 
