@@ -169,6 +169,14 @@ func (s *service) verify(secret string, known revocations) (*token.Claims, *rpc.
 	return claims, nil
 }
 
+// awaitCatchUp notes when the replica has applied all that was committed before it started.
+func (s *service) awaitCatchUp(ctx context.Context) {
+	for !s.caughtUp.Load() && rpc.Pause(ctx, sweepEvery) {
+		_, err := s.node.Inspect(ctx)
+		s.caughtUp.Store(err == nil)
+	}
+}
+
 // recheck verifies a token again before a write, if it was let in while the replica was starting.
 // The replica may not have applied a restore by then, and the ledger itself checks only revocations.
 func (s *service) recheck(ctx context.Context, who *caller) error {
@@ -178,7 +186,6 @@ func (s *service) recheck(ctx context.Context, who *caller) error {
 	if _, err := s.node.Inspect(ctx); err != nil {
 		return replica.ErrNoMajority
 	}
-	s.caughtUp.Store(true)
 	if _, problem := s.verify(who.secret, s.node); problem != nil {
 		return problem
 	}

@@ -146,6 +146,7 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	s.shares.watchConnections(server)
 	go s.sweep(ctx)
+	go s.awaitCatchUp(ctx)
 	server.Protocols.SetHTTP1(true)
 	failed := make(chan error, 1)
 	if network.IsLoopback(r.Self().API) {

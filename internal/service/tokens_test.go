@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
@@ -58,14 +59,22 @@ func TestALinkWorksOnce(t *testing.T) {
 	wantReason(t, err, api.ReasonTokenRevoked)
 }
 
-// restoring is a replica that has started on a backup, and applies the restore only once a majority has it.
+// restoring is a replica that has started on a backup. It gets a majority, and so applies the
+// restore, just after it has let a write in.
 type restoring struct {
 	service.Node
 	applied atomic.Bool
 }
 
-func (n *restoring) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+func (n *restoring) Leader() int {
 	n.applied.Store(true)
+	return n.Node.Leader()
+}
+
+func (n *restoring) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	if !n.applied.Load() {
+		return nil, replica.ErrNoMajority
+	}
 	return n.Node.Inspect(ctx)
 }
 
