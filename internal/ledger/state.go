@@ -24,6 +24,7 @@ type smallState struct {
 	LinkCursor []byte
 	// ContactsVersion stands for the contact plan in digests. Snapshots have the plan apart.
 	ContactsVersion contacts.Version `json:",omitzero"`
+	CommonFormat    Format           `json:",omitzero"`
 }
 
 // smallState collects the parts' state, without the tokens.
@@ -31,6 +32,7 @@ func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
 		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
+		CommonFormat: l.streams.commonFormat,
 	}
 }
 
@@ -38,6 +40,7 @@ func (l *Ledger) smallState() smallState {
 func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard}
 	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
+	l.streams.commonFormat = s.CommonFormat
 	s.membership, s.format = l.membership, l.format
 	*l.recovery = s.recoveryState
 }

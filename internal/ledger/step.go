@@ -75,6 +75,7 @@ func (l *Ledger) tick(next *Step) {
 	if len(next.LinkCursor) > 0 {
 		l.streams.linkCursor = slices.Clone(next.LinkCursor)
 	}
+	l.streams.commonFormat = max(l.streams.commonFormat, min(next.CommonFormat, l.format.get()))
 	if !l.recovery.recovering() {
 		l.followFavor(next)
 		l.order.Advance(l.streams.ownCount())

@@ -36,6 +36,13 @@ type Step struct {
 	// PlannedLead and Promise are what the leader has drawn from the contact plan's favor, or 0.
 	PlannedLead time.Duration
 	Promise     entry.Time
+
+	// The rest is carried from Format3 on.
+
+	// CommonFormat is the newest format that every outpost has reported reading, as far as the leader knows.
+	CommonFormat Format
+	// Advices are the encoded chunks of credit advices that the links have brought (R15).
+	Advices [][]byte
 }
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
@@ -51,6 +58,12 @@ func (s *Step) append(buf []byte, format Format) []byte {
 	buf = wire.Bytes(wire.Int(wire.Uint(buf, s.Limit), s.FileLead), s.LinkCursor)
 	if format >= Format2 {
 		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
+	}
+	if format >= Format3 {
+		buf = wire.Uint(append(buf, byte(s.CommonFormat)), len(s.Advices))
+		for _, chunk := range s.Advices {
+			buf = wire.Bytes(buf, chunk)
+		}
 	}
 	buf = wire.Uint(buf, len(s.Watermarks))
 	for _, m := range s.Watermarks {
@@ -70,6 +83,12 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 	s := &Step{Limit: int(r.Below(1 << 30)), FileLead: time.Duration(r.Int()), LinkCursor: r.Bytes()}
 	if format >= Format2 {
 		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
+	}
+	if format >= Format3 {
+		s.CommonFormat = Format(r.Byte())
+		for range r.Count() {
+			s.Advices = append(s.Advices, r.Bytes())
+		}
 	}
 	for range r.Count() {
 		m := StreamWatermark{Stream: entry.Outpost(r.Below(uint64(outposts)))}

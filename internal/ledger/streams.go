@@ -19,6 +19,8 @@ type streams struct {
 	tip       history.Tip
 	archive   *history.Archive
 	finalizer *history.Finalizer
+	// commonFormat is the newest format that every outpost is known to read. It only rises.
+	commonFormat Format
 	// linkCursor is the links' hint of how far they have sent.
 	linkCursor []byte
 	unreadable []streamstore.Unreadable

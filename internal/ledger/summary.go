@@ -16,10 +16,12 @@ import (
 // changed, and it is all that the links may tell other outposts.
 type Summary struct {
 	// Index is the log index of the last command that the Summary shows.
-	Index   uint64
-	Format  Format
-	Reading entry.Time
-	View    *streamstore.View
+	Index  uint64
+	Format Format
+	// CommonFormat is the newest format that every outpost is known to read. It only rises, and is 0 before Format3.
+	CommonFormat Format
+	Reading      entry.Time
+	View         *streamstore.View
 	// Watermark is the outpost's own. Promise is zero unless one is out.
 	Watermark, Promise entry.Watermark
 	// Usable is the usable watermark of each stream, and Frontier the lowest,
@@ -75,7 +77,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Lineage: st.Lineage, V1Restores: st.V1Restores, Restorations: st.Restorations, Unclaimed: l.recoverer.unclaimed(),
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.catchingUp(), Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
-	s.Contacts, s.Refuted = l.contacts, l.streams.refuted
+	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

@@ -31,6 +31,8 @@ type Holdings struct {
 	Cursor     []byte // the last committed result of Links.Cursor
 	// Contacts is the outpost's contact plan, or nil. It is only a hint.
 	Contacts *contacts.Plan
+	// CommonFormat is the highest Inbound.CommonFormat that was committed, or 0.
+	CommonFormat byte
 }
 
 // Streams is a view of every stream, safe for concurrent use.
@@ -79,4 +81,6 @@ type Inbound struct {
 	Outranked []PeerStatus
 	// Lineage is the ID of the lineage by which the pieces and watermarks were admitted.
 	Lineage uint64
+	// CommonFormat is the newest format that every outpost has reported reading.
+	CommonFormat byte
 }

@@ -67,6 +67,7 @@ type Links struct {
 	warnings                     warnings
 	status                       atomic.Pointer[Status]
 	hint                         atomic.Pointer[cursor]
+	sharedFormat                 atomic.Uint32 // a copy of format
 
 	out         []*sender
 	announcer   *announcer
@@ -158,6 +159,10 @@ func (l *Links) SetLeading(leading bool) {
 func (l *Links) Take(maxBytes int) Inbound {
 	l.inbox.followNames(l.Ledger.Holdings())
 	in, more := l.inbox.take(maxBytes, l.now())
+	in.CommonFormat = byte(l.sharedFormat.Load())
+	if len(l.in) == 1 { // an outpost that is alone hears no reports
+		in.CommonFormat = Format
+	}
 	if more {
 		l.control.Post(l.wake)
 	}

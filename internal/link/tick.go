@@ -78,7 +78,8 @@ func (l *Links) tick() {
 	if round {
 		l.nextRound = now + l.timing.round
 		l.aged, l.aging = l.aging, l.held
-		l.format = l.commonFormat()
+		l.format = max(l.commonFormat(), h.CommonFormat)
+		l.sharedFormat.Store(uint32(l.format))
 		l.inbox.repeatWatermarks()
 		l.wake()
 		l.reportAbandoned()

@@ -164,7 +164,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	}
 	s.hasWork.Store(false)
 	in := s.links.Take(room)
-	step := &ledger.Step{Limit: s.limit, FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage}
+	step := &ledger.Step{Limit: s.limit, FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
