@@ -90,6 +90,7 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 	fs, from, manifest, files := smallStore(t)
 	for _, f := range files {
 		data := readFile(t, fs, f.Name)
+		written := []disk.Written{{Path: fs.PathJoin(testDir, f.Name), Size: f.Size, Sum: disk.Sum(data[:f.Size])}}
 		for bit := range 8 * len(data) {
 			data[bit/8] ^= 1 << (bit % 8)
 			writeFile(t, fs, f.Name, data)
@@ -99,6 +100,10 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 			}
 			if err := scrubAll(fs, manifest); !errors.Is(err, disk.ErrCorrupt) {
 				t.Fatalf("bit %d of %s: reading it all gave %v", bit, f.Name, err)
+			}
+			scrubber := disk.Scrubber{FS: fs, Pace: f.Size, List: func() []disk.Written { return written }}
+			if err := scrubber.Step(); !errors.Is(err, disk.ErrCorrupt) {
+				t.Fatalf("bit %d of %s: the scrub gave %v", bit, f.Name, err)
 			}
 		}
 		writeFile(t, fs, f.Name, data)

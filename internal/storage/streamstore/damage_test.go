@@ -113,10 +113,15 @@ func TestDamageIsAlwaysCaught(t *testing.T) {
 			}
 			return data
 		})
+		written := []disk.Written{{Path: fs.PathJoin(testDir, victim.Name), Size: victim.Size, Sum: disk.Sum(readFile(t, saved.fs, victim.Name)[:victim.Size])}}
+		scrub := func(fs vfs.FS) error {
+			return (&disk.Scrubber{FS: fs, Pace: victim.Size, List: func() []disk.Written { return written }}).Step()
+		}
+		check(t, scrub(saved.fs))
 		store, err := Open(fs, testDir, small, saved.manifest)
-		errs := []error{err}
+		errs := []error{scrub(fs), err}
 		if err == nil {
-			errs = append([]error{scrubAll(store)}, useAll(t, store)...)
+			errs = append([]error{scrub(fs), scrubAll(store)}, useAll(t, store)...)
 		}
 		for _, err := range errs {
 			if !errors.Is(err, disk.ErrCorrupt) {
