@@ -103,7 +103,7 @@ func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
 	const lunch, unfreeze = "pay mars:1 earth:1 4.00 --memo Lunch --key ", "account unfreeze mars:1 --key "
 	older, newer := o.id(lunch+"monday"), o.id(lunch+"tuesday")
 	o.id("account freeze mars:1 --key f1")
-	o.id(unfreeze + "u1")
+	unfrozen := o.id(unfreeze + "u1")
 	o.id("account freeze mars:1 --key f2")
 	o.awaitHealth(8)
 	o.run("fault blackout mars", 0, "")
@@ -143,8 +143,14 @@ func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
 
 	o.run(unfreeze+"u1", 1, "possible_duplicate: 1 entry")
 	o.run("balance mars:1 --json", 0, `"frozen":true`)
-	o.id(unfreeze + "u3 --allow-duplicate")
+	again := o.id(unfreeze + "u3 --allow-duplicate")
 	o.id(lunch + "unsent --allow-duplicate")
+	o.id("account freeze mars:1 --key f3")
+
+	// The unfreeze and the lunch are listed, and the freeze is not.
+	o.awaitHealth(11)
+	o.run("verify", 0, again+" repeats "+unfrozen+"\n")
+	o.run("verify", 0, "POSSIBLE DUPLICATES: 2 later entries")
 }
 
 func TestRestoreFromPeersWithClocksADecadeAhead(t *testing.T) {

@@ -48,7 +48,7 @@ func TestDamageBeforeASnapshotDoesNotSpread(t *testing.T) {
 		batches = append(batches, w.bulk(far, 600))
 		w.wait(w.submit(batches[len(batches)-1]))
 	}
-	for range 10 { // enough keys that the scrubber is busy elsewhere
+	for range 10 { // keys that snapshots have already vouched for
 		pay()
 	}
 	w.sim.Run(300 * ms)
