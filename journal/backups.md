@@ -37,6 +37,11 @@ The first clock reading was rejected as evidence: an honest one can lie an hour 
 What is left: an unmarked folder with no snapshot, from the same outpost of a network founded later or within moments, that has
 had no entry from any link. It passes, and is marked. Networks founded since still shut it out by its lineage.
 
+In a network that 3bbeb9b founded, it does the full harm. Two such networks were founded a second apart, and the rehearsal had replaced
+mars/1 and mars/2. Its mars/3 data, unmarked, was started on a machine with no witness, and both healthy replicas gave up their data at
+its first hello. On the replica's old machine the witness caught it, and with the real network founded a minute later it was refused.
+Refusing all data that proves nothing would close this, but would also refuse a young network's own data at its upgrade.
+
 ## A whole backup
 
 The log's reader drops a bad last record as a torn write, which is right for a replica and wrong for a backup. We
