@@ -23,13 +23,12 @@ func (o *operator) replacePayment(uncommitted, acknowledged []*api.Payment) (dep
 		o.awaitVoters()
 		leader, err := o.lab().Leader(o.t.Context(), mars)
 		o.check(err)
-		c, err := o.lab().Pinned(leader)
-		o.check(err)
-		defer c.Close()
-		_, err = c.GetBalance(o.t.Context(), &api.GetBalanceRequest{Account: "mars:1"}) // so that it is connected
-		o.check(err)
+		// A replica's first write waits for a majority before it is logged. This one is refused, so it makes no entry.
+		if _, err = o.payAt(leader, &api.Payment{Key: "first", From: "mars:1", To: "earth:99", AmountMinor: 1}, time.Minute); err != nil {
+			return false
+		}
 		deposed = leader.Name
-		o.run("fault isolate "+deposed, 0, "")
+		labtest.Fault(o.t, o.lab(), "isolate", deposed, "")
 		_, err = o.payAt(leader, uncommitted[0], 2*time.Second)
 		return err != nil && !strings.Contains(err.Error(), api.ReasonNoMajority)
 	})
