@@ -133,13 +133,13 @@ var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
 
 // takeAccounts decodes payers and payees. Like rankTable.findAll, it works in passes so that
 // cache misses overlap.
-func (d *decoder) takeAccounts(entries []entry.Entry, m *Model) {
+func (d *decoder) takeAccounts(n int, m *Model) {
 	d.literals, d.limits = d.literals[:0], homeLimits{}
-	accounts, regularsAt := d.accounts[:len(entries)], d.regularsAt[:len(entries)]
+	regularsAt := d.regularsAt[:n]
 
-	column := d.columns[payerColumn][:len(entries)]
+	column := d.columns[payerColumn][:n]
 	ranks := d.takeNumbers(&d.numbers, column, rankSpans)
-	if !d.resolve(accounts, column, ranks, m.payers.accounts) {
+	if !d.resolve(d.payers[:n], column, ranks, m.payers.accounts) {
 		return
 	}
 	var at uint32
@@ -147,19 +147,16 @@ func (d *decoder) takeAccounts(entries []entry.Entry, m *Model) {
 		if s != accountSame {
 			at = m.regularsAt[ranks[i]]
 		}
-		entries[i].From, regularsAt[i] = accounts[i], at
+		regularsAt[i] = at
 	}
 
-	column = d.columns[payeeColumn][:len(entries)]
+	column = d.columns[payeeColumn][:n]
 	ranks = d.takeNumbers(&d.numbers, column, rankSpans)
 	for i, s := range column {
 		isRegular := uint64((int64(s) - accountRanked) >> 63)
 		ranks[i] |= uint64(m.regulars[(regularsAt[i]+uint32(s))&uint32(isRegular)]) & isRegular
 	}
-	d.resolve(accounts, column, ranks, m.payees.accounts)
-	for i, a := range accounts {
-		entries[i].To = a
-	}
+	d.resolve(d.payees[:n], column, ranks, m.payees.accounts)
 }
 
 // resolve turns a column and its ranks into accounts.

@@ -70,15 +70,15 @@ func (e *encoder) putAmounts(entries []entry.Entry) {
 	}
 }
 
-func (d *decoder) takeAmounts(entries []entry.Entry) {
+func (d *decoder) takeAmounts(n int) {
 	scale := [2]uint64{1, units[d.take(unitBits)]}
 	var amount uint64
-	column := d.columns[amountColumn][:len(entries)]
+	column := d.columns[amountColumn][:n]
 	numbers := d.takeNumbers(&d.numbers, column, amountSpans)
 	for i, s := range column {
 		if s != amountSame {
 			amount = numbers[i] * scale[s/amountRound]
 		}
-		entries[i].Amount = entry.Amount(amount)
+		numbers[i] = amount
 	}
 }

@@ -91,9 +91,12 @@ type decoder struct {
 	columns [columnCount][Size]byte
 	column  columnDecoder
 
-	numbers [Size]uint64
+	// The fields are decoded side by side, so that write can fill each entry at once. The entries
+	// are seldom in the cache, and a pass over them for each field would wait for memory each time.
+	times          timeFields
+	payers, payees [Size]entry.Account
+	numbers        [Size]uint64 // the last to use them are the amounts
 
-	accounts   [Size]entry.Account
 	regularsAt [Size]uint32
 	literals   []entry.Account
 	limits     homeLimits
@@ -140,17 +143,28 @@ func (d *decoder) decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entr
 	if d.failed {
 		return dst, wire.ErrMalformed
 	}
-	out := slices.Grow(dst, n)[:len(dst)+n]
-	entries := out[len(dst):]
-	for i, kind := range d.columns[kindColumn][:n] {
-		entries[i].Kind, entries[i].Memo = entry.Kind(kind), ""
-	}
-	d.takeTimes(entries)
-	d.takeAccounts(entries, m)
-	d.takeAmounts(entries)
-	d.takeMemos(entries, m, text)
+	d.takeTimes(n)
+	d.takeAccounts(n, m)
+	d.takeAmounts(n)
+	memos := d.takeMemos(n, m, text)
 	if !d.done() {
 		return dst, wire.ErrMalformed
 	}
+	out := slices.Grow(dst, n)[:len(dst)+n]
+	d.write(out[len(dst):], memos)
 	return out, nil
+}
+
+// write fills the entries from the decoded fields.
+func (d *decoder) write(entries []entry.Entry, memos []memoEnd) {
+	entries = entries[:min(len(entries), Size)] // spares the bounds checks
+	for i := range entries {
+		e := &entries[i]
+		e.Stamp, e.AcceptedAt, e.Amount = d.times.stamps[i], entry.Time(d.times.accepted[i]), entry.Amount(d.numbers[i])
+		e.From, e.To, e.Kind, e.Memo = d.payers[i], d.payees[i], entry.Kind(d.columns[kindColumn][i]), ""
+	}
+	all, start := string(d.memos), int32(0)
+	for _, m := range memos {
+		entries[m.entry].Memo, start = all[start:m.end], m.end
+	}
 }

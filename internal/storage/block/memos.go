@@ -133,13 +133,14 @@ func (e *encoder) putMemos(entries []entry.Entry, m *Model) *memoCoding {
 	return c
 }
 
-func (d *decoder) takeMemos(entries []entry.Entry, m *Model, text []byte) {
+// takeMemos joins the memos in d.memos, and says whose they are.
+func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 	verbatim := d.takeBool()
 	fresh := wire.Reader{Rest: text}
 	d.templates = append(d.templates[:0], m.templates...)
 	// First list the entries that have memos, which can be done without an unpredictable
 	// branch.
-	column, count := d.columns[memoColumn][:len(entries)], 0
+	column, count := d.columns[memoColumn][:n], 0
 	for i, s := range column {
 		d.memoEnds[count].entry = int32(i)
 		count += (int(s) + alphabet - 1) / alphabet
@@ -155,7 +156,7 @@ func (d *decoder) takeMemos(entries []entry.Entry, m *Model, text []byte) {
 		}
 		if place >= uint64(len(d.templates)) || len(memos)+len(d.templates[place]) > maxMemoTotal {
 			d.failed = true
-			return
+			return nil
 		}
 		start := len(memos)
 		memos = append(memos, d.templates[place]...)
@@ -172,11 +173,7 @@ func (d *decoder) takeMemos(entries []entry.Entry, m *Model, text []byte) {
 	d.failed = d.failed || fresh.Close() != nil
 	d.memos = memos
 	clear(d.templates) // a pooled decoder must not pin its input
-
-	all, start := string(memos), int32(0)
-	for _, m := range ends {
-		entries[m.entry].Memo, start = all[start:m.end], m.end
-	}
+	return ends
 }
 
 // memoEnd says where in the block's one string an entry's memo ends.

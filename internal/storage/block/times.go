@@ -61,17 +61,22 @@ func (e *encoder) putTimes(entries []entry.Entry) {
 	}
 }
 
-func (d *decoder) takeTimes(entries []entry.Entry) {
+// timeFields are a block's decoded times.
+type timeFields struct {
+	accepted [Size]uint64
+	stamps   [Size]entry.Stamp
+}
+
+func (d *decoder) takeTimes(n int) {
 	unit := timeUnit(d.takeBool())
 	accepted := entry.Time(d.takeWide() * unit)
 
-	gaps := d.takeNumbers(&d.numbers, d.columns[gapColumn][:len(entries)], gapSpans)
-	stamps := d.columns[stampColumn][:len(entries)]
+	d.takeNumbers(&d.times.accepted, d.columns[gapColumn][:n], gapSpans)
 	var lead entry.Stamp
 	stamp := entry.Stamp(accepted) - 1
-	for i := range entries {
-		accepted += entry.Time(gaps[i] * unit)
-		switch s := stamps[i]; s {
+	for i, s := range d.columns[stampColumn][:n] {
+		accepted += entry.Time(d.times.accepted[i] * unit)
+		switch s {
 		case stampExpected:
 			stamp = max(entry.Stamp(accepted)+lead, stamp+1)
 		case stampCounted:
@@ -80,6 +85,6 @@ func (d *decoder) takeTimes(entries []entry.Entry) {
 			lead += entry.Stamp(unzigzag(d.takeNumber(s - stampNewLead)))
 			stamp = entry.Stamp(accepted) + lead
 		}
-		entries[i].AcceptedAt, entries[i].Stamp = accepted, stamp
+		d.times.accepted[i], d.times.stamps[i] = uint64(accepted), stamp
 	}
 }
