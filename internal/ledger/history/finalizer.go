@@ -109,7 +109,7 @@ func (f *Finalizer) settle(items []Item) (fault string) {
 func (f *Finalizer) store() (err error) {
 	p := f.tally.point()
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
-	if gap := p.Position - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.sums.Len()) {
+	if gap := p.Position - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.accounts()) {
 		if f.tip.Balances, err = f.archive.putBalances(p.Position, f.tip.Balances, f.flows.balances()); err != nil {
 			return err
 		}

@@ -2,11 +2,9 @@ package history
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/table"
 )
 
 // Flow is what some entries moved into and out of one account.
@@ -24,47 +22,68 @@ func (f *Flow) Net() entry.Amount { return entry.Amount(f.In.Lo - f.Out.Lo) }
 // Flows sums entries by account. That is done in the background, so that giving
 // a step its effect costs one update for each account, not two for each entry.
 //
-// Most of the time goes on cache misses. So an account's sums take half a cache line, and are
-// updated in a loop that knows every address beforehand, which lets the misses overlap.
+// Most of the time goes on cache misses. So an account's row takes a quarter of a cache line, and
+// rows are loaded in a loop that knows every address beforehand, which lets the misses overlap.
 type Flows struct {
-	// sums also has a row for "no account", which saves a branch for each entry.
-	sums    table.Table[sums]
-	touched []uint64 // a bit for each index in sums
-	list    []Flow
-	moves   [movesAtOnce]move
+	// index also has rows for "no account", which saves a branch for each entry.
+	index rowIndex
+	// These four are by row.
+	sums     []sums
+	remoteIn []entry.Amount
+	// began is what sums.in was after the last Take.
+	began   []uint64
+	touched []uint64 // a bit for each
+	// carries has the high words of the sums that have passed 64 bits since the last Take.
+	carries map[uint32]sums
+
+	list  []Flow
+	moves [movesAtOnce]move
+	// warmed keeps the compiler from dropping the loads in warm.
+	warmed uint64
 }
 
-type sums struct {
-	// in and out are the low 64 bits of the totals. A carry is appended to Flows.list as a flow of
-	// its own.
-	in, out  uint64
-	remoteIn entry.Amount
-	// balance is the sum of all that was ever added. It is the account's real balance only in a
-	// Finalizer, which adds every entry.
-	balance entry.Amount
-}
+// sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
+// in a Finalizer, which adds every entry, in less out is the account's balance.
+type sums struct{ in, out uint64 }
 
 // move is an entry whose accounts have been looked up.
 type move struct {
-	from, to         uint32
-	amount, remoteIn entry.Amount
+	from, to uint32
+	// remote is to if another outpost pays, and otherwise row 0, which belongs to no account.
+	remote uint32
+	// checked says that there is a payer, who must not be overdrawn.
+	checked bool
+	amount  entry.Amount
 }
 
 const movesAtOnce = 256
 
-// Begin sets the accounts' starting balances. Take lists accounts in the order in which they were
-// first seen, so pass them in the order of the table that the flows will update.
+// Begin sets the accounts' starting balances.
 func (fs *Flows) Begin(balances iter.Seq2[entry.Account, entry.Amount]) {
 	for account, balance := range balances {
-		fs.sums.At(account).balance = balance
+		row := fs.row(account)
+		fs.sums[row].in, fs.began[row] = uint64(balance), uint64(balance)
+		fs.index.mark(int(row/pageRows), 1<<(row%pageRows))
 	}
+}
+
+// row gives the account's row, and makes room for it.
+func (fs *Flows) row(a entry.Account) uint32 {
+	row := fs.index.row(a)
+	if more := fs.index.rows() - len(fs.sums); more > 0 {
+		fs.sums = append(fs.sums, make([]sums, more)...)
+		fs.remoteIn = append(fs.remoteIn, make([]entry.Amount, more)...)
+		fs.began = append(fs.began, make([]uint64, more)...)
+		fs.touched = append(fs.touched, make([]uint64, more/pageRows)...)
+	}
+	return row
 }
 
 // Add counts entries.
 func (fs *Flows) Add(entries []entry.Entry) {
 	for part := range slices.Chunk(entries, movesAtOnce) {
 		for i := range part {
-			fs.moves[i] = fs.lookUp(&part[i])
+			fs.lookUp(&fs.moves[i], &part[i])
 		}
 		fs.apply(len(part))
 	}
@@ -74,7 +93,7 @@ func (fs *Flows) Add(entries []entry.Entry) {
 func (fs *Flows) addItems(items []Item) *Item {
 	for part := range slices.Chunk(items, movesAtOnce) {
 		for i := range part {
-			fs.moves[i] = fs.lookUp(part[i].Entry)
+			fs.lookUp(&fs.moves[i], part[i].Entry)
 		}
 		if i := fs.apply(len(part)); i < len(part) {
 			return &part[i]
@@ -83,63 +102,103 @@ func (fs *Flows) addItems(items []Item) *Item {
 	return nil
 }
 
-func (fs *Flows) lookUp(e *entry.Entry) move {
-	from, to := fs.sums.Index(e.From), fs.sums.Index(e.To)
-	m := move{from: uint32(from), to: uint32(to), amount: e.Amount}
-	if !e.From.None() {
-		// The mask is all ones if the homes differ.
-		m.remoteIn = e.Amount & (-entry.Amount(e.From.Home()^e.To.Home()) >> 63)
+func (fs *Flows) lookUp(m *move, e *entry.Entry) {
+	from, to := fs.index.paged(e.From), fs.index.paged(e.To)
+	if from < pageRows || to < pageRows {
+		from, to = fs.row(e.From), fs.row(e.To)
 	}
-	return m
+	m.from, m.to, m.remote, m.checked, m.amount = from, to, 0, !e.From.None(), e.Amount
+	if m.checked {
+		// The mask is all ones if the homes differ.
+		m.remote = to & uint32(-int32(e.From.Home()^e.To.Home())>>31)
+	}
+}
+
+// warm loads the moves' rows. In a loop this tight, many more misses overlap than in apply.
+func (fs *Flows) warm(moves []move) {
+	sum, all, remoteIn := uint64(0), fs.sums, fs.remoteIn
+	for i := range moves {
+		m := &moves[i]
+		sum += all[m.from].in + all[m.to].in + uint64(remoteIn[m.remote])
+	}
+	fs.warmed = sum
 }
 
 // apply makes the first n moves, and gives the first that overdraws an account, or n.
 func (fs *Flows) apply(n int) (overdraft int) {
-	accounts, all := fs.sums.Slices()
-	for len(fs.touched)<<6 < len(all) {
-		fs.touched = append(fs.touched, 0)
-	}
-	overdraft, touched := n, fs.touched
-	for i, m := range fs.moves[:n] {
-		from, to := &all[m.from], &all[m.to]
-		touched[m.from>>6] |= 1 << (m.from & 63)
-		touched[m.to>>6] |= 1 << (m.to & 63)
-		if from.balance -= m.amount; i < overdraft && from.balance < 0 && !accounts[m.from].None() {
-			overdraft = i
+	moves := fs.moves[:n]
+	fs.warm(moves)
+	overdraft = n
+	all, remoteIn, touched := fs.sums, fs.remoteIn, fs.touched
+	for i := range moves {
+		m := &moves[i]
+		from, to, amount := &all[m.from], &all[m.to], uint64(m.amount)
+		touched[m.from/pageRows] |= 1 << (m.from % pageRows)
+		touched[m.to/pageRows] |= 1 << (m.to % pageRows)
+		remoteIn[m.remote] += m.amount
+		if from.out += amount; from.out < amount {
+			fs.carry(m.from, sums{out: 1})
 		}
-		if from.out += uint64(m.amount); from.out < uint64(m.amount) {
-			fs.list = append(fs.list, Flow{Account: accounts[m.from], Out: entry.Total{Hi: 1}})
+		if int64(from.in-from.out) < 0 && m.checked {
+			overdraft = min(overdraft, i)
 		}
-		to.balance += m.amount
-		to.remoteIn += m.remoteIn
-		if to.in += uint64(m.amount); to.in < uint64(m.amount) {
-			fs.list = append(fs.list, Flow{Account: accounts[m.to], In: entry.Total{Hi: 1}})
+		if to.in += amount; to.in < amount {
+			fs.carry(m.to, sums{in: 1})
 		}
 	}
 	return overdraft
 }
 
-// Take gives the flows since the last call. They are valid until the next Add or Take.
+func (fs *Flows) carry(row uint32, more sums) {
+	if fs.carries == nil {
+		fs.carries = map[uint32]sums{}
+	}
+	high := fs.carries[row]
+	fs.carries[row] = sums{high.in + more.in, high.out + more.out}
+}
+
+// Take gives the flows since the last call, one for each account. They are valid until the next Take.
 func (fs *Flows) Take() []Flow {
-	list := fs.list
-	accounts, all := fs.sums.Slices()
-	for word, set := range fs.touched {
-		for ; set != 0; set &= set - 1 {
-			i := word<<6 + bits.TrailingZeros64(set)
-			s := &all[i]
-			list = append(list, Flow{accounts[i], entry.Total{Lo: s.in}, entry.Total{Lo: s.out}, s.remoteIn})
-			*s = sums{balance: s.balance}
+	list := fs.list[:0]
+	for row, account := range fs.index.each(fs.touched) {
+		var high sums
+		if fs.carries != nil {
+			high = fs.carries[uint32(row)]
+		}
+		s := &fs.sums[row]
+		if !account.None() {
+			in := entry.Total{Hi: high.in, Lo: s.in}.Minus(entry.Total{Lo: fs.began[row]})
+			list = append(list, Flow{account, in, entry.Total{Hi: high.out, Lo: s.out}, fs.remoteIn[row]})
+		}
+		*s = sums{in: s.in - s.out}
+		fs.began[row], fs.remoteIn[row] = s.in, 0
+	}
+	fs.markTouched()
+	clear(fs.touched)
+	fs.list, fs.carries = list, nil
+	return list
+}
+
+// accounts counts the rows in use.
+func (fs *Flows) accounts() int {
+	fs.markTouched()
+	return fs.index.used
+}
+
+func (fs *Flows) markTouched() {
+	for page, set := range fs.touched {
+		if set != 0 {
+			fs.index.mark(page, set)
 		}
 	}
-	clear(fs.touched)
-	fs.list = list[:0]
-	return slices.DeleteFunc(list, func(f Flow) bool { return f.Account.None() })
 }
 
 func (fs *Flows) balances() iter.Seq2[entry.Account, entry.Amount] {
 	return func(yield func(entry.Account, entry.Amount) bool) {
-		for account, s := range fs.sums.All() {
-			if !account.None() && !yield(account, s.balance) {
+		fs.markTouched()
+		for row, account := range fs.index.each(fs.index.inUse) {
+			s := fs.sums[row]
+			if !account.None() && !yield(account, entry.Amount(s.in-s.out)) {
 				return
 			}
 		}

@@ -39,6 +39,31 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 	}
 }
 
+func TestSparseAccountsTakeFewRows(t *testing.T) {
+	const accounts = 50_000
+	var fs Flows
+	account := func(i int) entry.Account { return entry.NewAccount(entry.Outpost(i%2), uint32(1+i*1000)) }
+	for range 2 {
+		for i := range accounts {
+			fs.Add([]entry.Entry{{From: account(i), To: account((i + 1) % accounts), Amount: entry.Amount(1 + i)}})
+		}
+		flows := fs.Take()
+		if len(flows) != accounts {
+			t.Fatalf("%d accounts have %d flows", accounts, len(flows))
+		}
+		for _, f := range flows {
+			i := uint64(f.Account.Number() / 1000)
+			in := 1 + (i+accounts-1)%accounts
+			if want := (Flow{account(int(i)), entry.Total{Lo: in}, entry.Total{Lo: 1 + i}, entry.Amount(in)}); f != want {
+				t.Fatalf("got %v, want %v", f, want)
+			}
+		}
+	}
+	if rows := len(fs.sums); rows > spareRows+rowsPerAccount*accounts {
+		t.Errorf("%d accounts take %d rows", accounts, rows)
+	}
+}
+
 func TestOverdraftStopsTheHistory(t *testing.T) {
 	payer, payee := entry.NewAccount(0, 1), entry.NewAccount(0, 2)
 	for amount, faulty := range map[entry.Amount]bool{5: false, 6: true, math.MaxInt64: true, -1: true} {
