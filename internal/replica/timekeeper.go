@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/clock"
 )
@@ -31,6 +32,7 @@ type timekeeper struct {
 	host Host
 	fs   vfs.FS
 	log  *slog.Logger
+	tick time.Duration
 
 	mu    sync.Mutex
 	clock *clock.Clock
@@ -46,7 +48,7 @@ type timekeeper struct {
 
 func newTimekeeper(here place, host Host, fs vfs.FS, log *slog.Logger) *timekeeper {
 	c := clock.New(entry.TimeOf(here.net.Genesis), here.replicas(), here.net.Mission(silentAfter))
-	return &timekeeper{place: here, host: host, fs: fs, log: log, clock: c}
+	return &timekeeper{place: here, host: host, fs: fs, log: log, tick: here.net.Tick(), clock: c}
 }
 
 // with calls f with the clock and the uptime.
@@ -73,7 +75,7 @@ func (t *timekeeper) now() (now entry.Time) {
 // reading is the time to put in a command.
 func (t *timekeeper) reading() (reading entry.Time) {
 	t.with(func(c *clock.Clock, uptime time.Duration) { reading = c.Reading(uptime) })
-	return reading
+	return network.OnTick(reading, t.tick, entry.TimeOf(t.net.Genesis))
 }
 
 func (t *timekeeper) unconfirmed() (is bool) {

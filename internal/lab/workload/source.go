@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 )
 
 // Variant is a kind of traffic. Those other than Reference show whether a
@@ -64,7 +65,7 @@ func (s *Source) Append(dst []entry.Entry, n int) []entry.Entry {
 	return dst
 }
 
-// Stamper turns one stream's payments into entries, as a ledger with no lead does.
+// Stamper turns one stream's payments into entries, as a ledger with no lead and the longest tick does.
 type Stamper struct {
 	accepted entry.Time
 	stamp    entry.Stamp
@@ -72,7 +73,7 @@ type Stamper struct {
 
 // Entry stamps a payment that arrives at the time now.
 func (s *Stamper) Entry(p Payment, now entry.Time) entry.Entry {
-	s.accepted = max(s.accepted, now.Reading())
+	s.accepted = max(s.accepted, network.OnTick(now, network.LongestTick, 0))
 	s.stamp = max(entry.Stamp(s.accepted), s.stamp+1)
 	return entry.Entry{Stamp: s.stamp, AcceptedAt: s.accepted, From: p.From, To: p.To, Amount: p.Amount, Memo: p.Memo}
 }
