@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -25,24 +24,6 @@ func Codecs() []connect.Codec {
 		codec{connect.CodecNameProto, appendBinary, decodeBinary},
 		codec{connect.CodecNameJSON, AppendJSON, decodeJSON},
 	}
-}
-
-var printing = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
-
-// AppendJSON appends a message as the API prints it.
-func AppendJSON(dst []byte, msg proto.Message) ([]byte, error) {
-	return printing.MarshalAppend(dst, msg)
-}
-
-func decodeJSON(data []byte, msg proto.Message) error {
-	if len(data) == 0 {
-		return nil // as curl sends for a call with no fields
-	}
-	_, isBatch := msg.(*api.PayBatchRequest)
-	if err := precheckJSON(data, isBatch); err != nil {
-		return err
-	}
-	return protojson.Unmarshal(data, msg)
 }
 
 type codec struct {

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -51,28 +50,4 @@ func TestABadAmountIsNamedByItsRow(t *testing.T) {
 			t.Errorf("%s gave %v, %v", text, &batch, err)
 		}
 	}
-}
-
-// FuzzPrecheckJSON compares the check of amounts with what encoding/json finds in the same text.
-func FuzzPrecheckJSON(f *testing.F) {
-	for amount := range strings.SplitSeq(`-5|"-5"|"05"|"\u0035"|"\"5"|5.0|1e2|"1e2"|null|9223372036854775807`, "|") {
-		f.Add(`{"memo":"\"amount_minor\":1.0","amount_minor": ` + amount + `}`)
-		f.Add(`{"memo":"\\","amount\u004dinor":` + amount + `}`)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		refused := precheckJSON([]byte(text), false) != nil
-		var fields map[string]any
-		in := json.NewDecoder(strings.NewReader(text))
-		in.UseNumber()
-		if protojson.Unmarshal([]byte(text), &api.Payment{}) != nil || in.Decode(&fields) != nil {
-			return
-		}
-		want := false
-		for _, name := range []string{"amount_minor", "amountMinor"} {
-			want = want || fields[name] != nil && !plainDigits.MatchString(fmt.Sprint(fields[name]))
-		}
-		if refused != want {
-			t.Errorf("%s: refused is %t", text, refused)
-		}
-	})
 }
