@@ -1,6 +1,7 @@
 // Package base is the folder for the types and plumbing that all other folders share.
 //
 //	entry    entries, accounts, amounts, stamps and watermarks, and their canonical encoding
+//	advice   credit advices, as they cross links
 //	network  the network file: outposts, replicas and links, and the names that people use
 //	token    issuing and verifying an outpost's bearer tokens
 //	loop     threads, monotonic time and randomness, either real or simulated

@@ -48,6 +48,9 @@ func (l *Links) accept(p payload, lane frame.Lane) {
 	for _, c := range p.chunks {
 		l.acceptChunk(c)
 	}
+	for _, c := range p.advices {
+		l.acceptAdvice(c)
+	}
 	l.wake()
 }
 

@@ -11,15 +11,12 @@ import (
 // A contact plan spreads from neighbour to neighbour. Every report says which version its outpost
 // has committed. A sender with a newer one sends it in chunks, and repeats them until a report shows
 // that the far end has it. journal/contact-plans.md compares this with other designs.
-const (
-	// chunkBytes is small enough to cross the slowest link in seconds. It is part of the format.
-	chunkBytes = 1024
-	// A copy of the plan takes at most 1/copyShare of the link while it is sent, and the copies
-	// together 1/repeatShare.
-	copyShare, repeatShare = 10, 100
-	// maxStripeChunks bounds what a plan adds to one live stripe, and so the delay of live entries.
-	maxStripeChunks = 64
-)
+
+// chunkBytes is small enough to cross the slowest link in seconds. It is part of the format.
+const chunkBytes = 1024
+
+// contactsShares lets the first copy of a plan cross quickly, and keeps its repeats cheap.
+var contactsShares = chunkShares{round: 10, repeat: 100}
 
 // chunk is a part of an encoded contact plan.
 type chunk struct {
@@ -75,38 +72,24 @@ func readContactsVersion(r *wire.Reader, reports []*report) {
 // contactsCopy is how far one link has come with sending a plan.
 type contactsCopy struct {
 	version contacts.Version
-	next    int           // chunk
-	began   time.Duration // when this copy's first chunk was sent
-	due     time.Duration // when the next chunk may be
+	rotation
 	// farReads is what the report far says, which is kept because decoding a status is slow.
 	far      *report
 	farReads bool
 }
 
-// appendChunks adds the chunks that are due to a live payload, if the far end lacks our plan.
-func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
+// appendContactsChunks adds the chunks that are due to a live payload, if the far end lacks our plan.
+func (s *sender) appendContactsChunks(payload []byte, now time.Duration) []byte {
 	plan, c := s.committedContacts, &s.contactsCopy
 	if plan == nil || !s.farReadsContacts() || !plan.Version().After(s.far().contacts) {
 		return payload
 	}
 	if c.version != plan.Version() {
-		c.version, c.next, c.due = plan.Version(), 0, 0
+		c.version, c.rotation = plan.Version(), rotation{}
 	}
-	count, airtime := chunksIn(len(plan.Encoded())), s.airtime(s.shardsFor(chunkBytes))
-	// The allowance builds up between stripes, but only for as long as they can be apart.
-	c.due = max(c.due, now-busyTicks*s.timing.tick)
-	for sent := 0; c.due <= now && sent < maxStripeChunks; sent++ {
-		if c.next == 0 {
-			c.began = now
-		}
-		payload = appendChunk(payload, plan, c.next)
-		c.due += copyShare * airtime
-		if c.next++; c.next == count {
-			c.next, c.due = 0, c.began+max(s.timing.flood, repeatShare*time.Duration(count)*airtime)
-			break
-		}
-	}
-	return payload
+	return s.rotate(&c.rotation, contactsShares, chunksIn(len(plan.Encoded())), func(dst []byte, i int) []byte {
+		return appendChunk(dst, plan, i)
+	}, payload, now)
 }
 
 // heardContacts collects the chunks of the newest plan that this replica has heard of.

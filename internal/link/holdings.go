@@ -1,6 +1,7 @@
 package link
 
 import (
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/spans"
@@ -31,6 +32,8 @@ type Holdings struct {
 	Cursor     []byte // the last committed result of Links.Cursor
 	// Contacts is the outpost's contact plan, or nil. It is only a hint.
 	Contacts *contacts.Plan
+	// Advices has the chunks of each credit advice that the outpost stands by (R15).
+	Advices [][]advice.Chunk
 	// CommonFormat is the highest Inbound.CommonFormat that was committed, or 0.
 	CommonFormat byte
 }
@@ -76,6 +79,8 @@ type Inbound struct {
 	Pieces     []block.Piece
 	Watermarks []StreamWatermark
 	Statuses   []PeerStatus
+	// Advices is the chunks for this outpost. Each is offered once.
+	Advices []advice.Chunk
 	// Outranked has the statuses whose rank is lower than one heard earlier from the same outpost.
 	// The links can't tell which of the two comes from an incarnation that has ended.
 	Outranked []PeerStatus

@@ -91,6 +91,7 @@ type Links struct {
 
 	committedContacts *contacts.Plan // as of the last tick
 	heardContacts     heardContacts
+	advices           advices
 }
 
 // Start starts the links of a replica, as a follower.
@@ -163,6 +164,7 @@ func (l *Links) Take(maxBytes int) Inbound {
 	if len(l.in) == 1 { // an outpost that is alone hears no reports
 		in.CommonFormat = Format
 	}
+	in.Advices = l.advices.take()
 	if more {
 		l.control.Post(l.wake)
 	}

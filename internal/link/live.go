@@ -84,13 +84,14 @@ func (l *Links) flood(p block.Piece) {
 
 // liveLane is one link's state for sending new entries and announcements.
 type liveLane struct {
-	queue        []block.Piece
-	queuedBytes  int
-	sending      *stripe
-	nextFlush    time.Duration
-	nextFlood    time.Duration
-	nextRelay    time.Duration // of other outposts' reports
-	contactsCopy contactsCopy
+	queue          []block.Piece
+	queuedBytes    int
+	sending        *stripe
+	nextFlush      time.Duration
+	nextFlood      time.Duration
+	nextRelay      time.Duration // of other outposts' reports
+	contactsCopy   contactsCopy
+	adviceRotation rotation
 }
 
 func (s *sender) offerLive(p block.Piece) {

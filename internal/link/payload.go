@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/spans"
@@ -32,11 +33,15 @@ const (
 	tagContactsChunk   byte = 13
 )
 
+// tagAdviceChunk is from format 3.
+const tagAdviceChunk byte = 14
+
 type payload struct {
 	pieces     []block.Piece
 	watermarks []StreamWatermark
 	reports    []*report
 	chunks     []chunk
+	advices    []advice.Chunk
 	rows       []row // these point into the stripe
 	labels
 }
@@ -124,6 +129,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			readContactsVersion(r, p.reports)
 		case tagContactsChunk:
 			p.chunks = append(p.chunks, readChunk(r))
+		case tagAdviceChunk:
+			p.advices = append(p.advices, readAdviceChunk(r, outposts))
 		case tagMeasurements:
 			readMeasurements(r, p.reports)
 		case tagStage:

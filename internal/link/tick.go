@@ -58,6 +58,7 @@ func (l *Links) tick() {
 	l.committed.observe(h.Cursor, now)
 	l.followNames(h)
 	l.followContacts(h, now)
+	l.followAdvices(h)
 	l.schedule = newSchedule(h.Contacts, l.Clock(), now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {

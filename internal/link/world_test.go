@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -59,6 +60,7 @@ type outpost struct {
 	owed       float64
 	watermarks map[int]StreamWatermark
 	statuses   map[entry.Outpost]PeerStatus
+	advices    []advice.Chunk
 	forks      int
 	skew       time.Duration // of its clock
 	stalled    bool          // it takes nothing in
@@ -231,6 +233,7 @@ func (o *outpost) commit(in Inbound) {
 	for _, m := range in.Watermarks {
 		o.watermarks[m.slot()] = m
 	}
+	o.advices = append(o.advices, in.Advices...)
 	for _, n := range in.Statuses {
 		o.statuses[n.From] = n
 	}

@@ -1,0 +1,108 @@
+// Package advice holds the credit advice (R15) in the form in which it crosses links and enters a log.
+//
+// An advice is a prefix of the history, with one number for each account of the outpost that
+// receives it: all that other outposts have paid that account up to a stamp. It travels in
+// chunks. Each has the whole header and its own accounts, so it can be used without the others.
+package advice
+
+import (
+	"math"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// ChunkAccounts is the most accounts in a chunk. It makes a chunk about as large as a datagram.
+const ChunkAccounts = 256
+
+// maxChunks is enough for every account number.
+const maxChunks = entry.MaxAccountNumber/ChunkAccounts + 1
+
+// Header says which prefix of which history an advice sums up. It is never changed.
+type Header struct {
+	Author, Receiver entry.Outpost
+	// Lineage is the ID of the closings that the author knew of.
+	Lineage uint64 `json:",omitempty"`
+	// Through is the stamp at which the prefix ends.
+	Through entry.Stamp
+	// Counts is by stream: its entries up to Through. It is 0 for the receiver's own.
+	Counts []entry.Number
+}
+
+// Credit is all that other outposts have paid to one account.
+type Credit struct {
+	Account entry.Account
+	Total   entry.Total
+}
+
+// Chunk is a part of an advice.
+type Chunk struct {
+	*Header
+	// Index is its place in the advice.
+	Index int
+	// Encoded is the whole chunk, as Read takes it.
+	Encoded []byte
+}
+
+// Cut encodes an advice. The credits must be of the receiver's accounts, in order.
+func Cut(h *Header, credits []Credit) (chunks []Chunk) {
+	for part := range slices.Chunk(credits, ChunkAccounts) {
+		buf := make([]byte, 0, 32+5*len(h.Counts)+5*len(part))
+		buf = wire.Int(wire.Uint(wire.Uint(wire.Uint(buf, h.Author), h.Receiver), h.Lineage), h.Through)
+		for _, count := range h.Counts {
+			buf = wire.Uint(buf, count)
+		}
+		chunks = append(chunks, Chunk{h, len(chunks), appendCredits(wire.Uint(buf, len(chunks)), part)})
+	}
+	return chunks
+}
+
+// appendCredits writes runs of consecutive accounts, so that dense numbers cost nothing. A total
+// that passes 64 bits has a run to itself, which starts with a zero length and its high word.
+func appendCredits(dst []byte, credits []Credit) []byte {
+	for last := uint32(0); len(credits) > 0; {
+		first, n := credits[0], 1
+		dst = wire.Uint(dst, first.Account.Number()-last-1)
+		if first.Total.Hi != 0 {
+			dst = wire.Uint(wire.Uint(dst, 0), first.Total.Hi)
+		} else {
+			for n < len(credits) && credits[n].Account == first.Account+entry.Account(n) && credits[n].Total.Hi == 0 {
+				n++
+			}
+			dst = wire.Uint(dst, n)
+		}
+		for _, c := range credits[:n] {
+			dst = wire.Uint(dst, c.Total.Lo)
+		}
+		last, credits = credits[n-1].Account.Number(), credits[n:]
+	}
+	return dst
+}
+
+// Read decodes a chunk, which keeps data. It is safe on any input.
+func Read(data []byte, outposts int) (Chunk, []Credit, error) {
+	r := wire.Reader{Rest: data}
+	h := &Header{Author: entry.Outpost(r.Below(uint64(outposts))), Receiver: entry.Outpost(r.Below(uint64(outposts)))}
+	h.Lineage, h.Through = r.Uint(), entry.Stamp(r.Int())
+	for range outposts {
+		h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64)))
+	}
+	c, credits := Chunk{h, int(r.Below(maxChunks)), data}, make([]Credit, 0, ChunkAccounts)
+	for last := uint64(0); len(r.Rest) > 0; {
+		last += r.Below(entry.MaxAccountNumber)
+		n, high := r.Below(ChunkAccounts+1), uint64(0)
+		if n == 0 {
+			n, high = 1, r.Uint()
+		}
+		if last+n > entry.MaxAccountNumber || len(credits)+int(n) > ChunkAccounts {
+			r.Fail()
+			break
+		}
+		for range n {
+			last++
+			credits = append(credits, Credit{entry.NewAccount(h.Receiver, uint32(last)), entry.Total{Hi: high, Lo: r.Uint()}})
+		}
+	}
+	return c, credits, r.Err()
+}

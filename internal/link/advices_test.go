@@ -1,0 +1,82 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+// advise has an outpost write an advice that sums up count entries of its own stream.
+func (w *world) advise(author, to entry.Outpost, count entry.Number, accounts int) []advice.Chunk {
+	h := &advice.Header{Author: author, Receiver: to, Through: entry.Stamp(w.now()), Counts: make([]entry.Number, len(w.outposts))}
+	h.Counts[author] = count
+	credits := make([]advice.Credit, accounts)
+	for i := range credits {
+		credits[i] = advice.Credit{Account: entry.NewAccount(to, uint32(i+1)), Total: entry.Total{Lo: 1 << 27}}
+	}
+	chunks := advice.Cut(h, credits)
+	w.outposts[author].holdings.Advices = [][]advice.Chunk{chunks}
+	return chunks
+}
+
+func (w *world) advised(chunks []advice.Chunk) func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(chunks, func(c advice.Chunk) bool {
+			return !slices.ContainsFunc(w.outposts[c.Receiver].advices, func(got advice.Chunk) bool { return slices.Equal(got.Encoded, c.Encoded) })
+		})
+	}
+}
+
+func TestAnAdviceGoesThroughRelaysAndIsOnItsWayWhenALinkReturns(t *testing.T) {
+	w := newWorld(t, nearby(), 1, 1, Options{})
+	w.rate = 4
+	w.run(10 * time.Minute)
+	w.setDark(true, mars, earth1, ceres)
+	w.run(10 * time.Minute)
+	chunks := w.advise(luna, mars, 1<<40, 12_000)
+	w.run(10 * time.Minute)
+	w.setDark(false, mars, ceres)
+	w.until(w.net.LightTime(ceres, mars)+90*time.Second, w.advised(chunks))
+}
+
+func TestAdvicesTakeUnderAHundredthOfALinkAndEndWithTheBacklog(t *testing.T) {
+	const delay, rate = 5 * time.Minute, 2_000_000
+	w, out := newWorld(t, pair(delay, rate), 1, 1, Options{}), network.LinkID{From: earth1, To: earth2}
+	w.rate = 0
+	w.run(3 * delay)
+	idle := w.bytesSent(out, 4*delay)
+	chunks := w.advise(earth1, earth2, 1, 120_000)
+	w.until(3*delay, w.advised(chunks))
+	var bytes int
+	far := w.outposts[earth2]
+	far.advices = nil
+	w.run(4 * delay)
+	for _, c := range far.advices {
+		bytes += len(c.Encoded)
+	}
+	if limit := int(0.0075 * rate / 8 * (4 * delay).Seconds()); bytes > limit || bytes < limit/2 {
+		t.Errorf("advices took %d bytes, where the limit is %d", bytes, limit)
+	}
+	w.rate = 1
+	w.run(delay)
+	w.rate = 0
+	w.run(5 * delay)
+	if after := w.bytesSent(out, 4*delay); after > idle+idle/10 {
+		t.Errorf("an idle link sends %d bytes after an advice, and %d before", after, idle)
+	}
+}
+
+func TestNoAdviceIsSentUntilEveryOutpostReadsFormat3(t *testing.T) {
+	w := newWorld(t, pair(time.Minute, 2_000_000), 1, 1, Options{})
+	w.format = 2
+	chunks := w.advise(earth1, earth2, 1<<40, 10)
+	if w.run(10 * time.Minute); len(w.outposts[earth2].advices) > 0 {
+		t.Fatal("an advice was sent in format 2")
+	}
+	w.format = 3
+	w.until(3*time.Minute, w.advised(chunks))
+}
