@@ -101,7 +101,7 @@ const (
 	// ReasonPossibleDuplicate means that the request has the fields of an entry whose
 	// key was lost. It had no effect. If it is new, send it again with AllowDuplicate.
 	ReasonPossibleDuplicate = "possible_duplicate"
-	// ReasonLost means that the entry with that id was lost, and is in no history.
+	// ReasonLost means that a restore ended that id. Only sending the request again with its key shows whether its payment was kept under another.
 	ReasonLost = "lost"
 )
 

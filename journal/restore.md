@@ -108,6 +108,7 @@ command that ends one: a backup's restore would otherwise make it with other sta
 The price is that an acknowledged payment can change its id, which is why this was rejected the first time. It takes the loss of two
 disks of three, and touches only what came after the last commit index that was written and reached no peer. In 204 random runs,
 30 remade an acknowledged payment. The old id must not say `lost` at home, or a clerk would pay again under a new key.
+Home forgets that too if it is later restored from an older copy, so no message about an ended id says that it moved no money.
 
 ## When backups contradict each other
 

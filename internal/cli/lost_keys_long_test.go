@@ -93,7 +93,7 @@ func TestRetriesAndIDsAfterARestore(t *testing.T) {
 	o.write("kept.csv", "id\n"+keyless[rent]+"\n"+again+"\n")
 	o.run("verify --receipts kept.csv", 0, "2 are final")
 	o.write("lost.csv", "id\n"+lost+"\n")
-	o.run("verify --receipts lost.csv", 1, lost+" was acknowledged, and was lost")
+	o.run("verify --receipts lost.csv", 1, lost+" was acknowledged, and that id was lost")
 }
 
 // Three payments have the same fields: one is kept, one is lost, and one was never sent. An unfreeze comes between two freezes.

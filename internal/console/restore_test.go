@@ -55,7 +55,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 	kept.await("#paid", "Not sent. The outpost is being repaired")
 	labtest.Fault(t, l, "restore", "earth-1", "")
 
-	lost.await("#paid", "Not paid after all.")
+	lost.await("#paid", "Check your statement.")
 	lost.await("#balance", "1,000.00")
 
 	// Its key is gone, and the payment is not.

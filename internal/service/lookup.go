@@ -91,17 +91,15 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 	return nil, malformed("give an id, or else a payer and a key")
 }
 
-// endedID is the error for an id that a restore has ended. Only its home knows whether the payment was made again.
+// endedID is the error for an id that a restore has ended. It never says that no money moved: a
+// restore from a last disk keeps payments under new ids, and a later restore can forget that it did.
 func (s *service) endedID(id entry.ID, err error) error {
-	text, home := s.net.FormatID(id), s.net.Name(id.Stream)
-	switch {
-	case errors.Is(err, ledger.ErrRemade):
-		return rpc.Problemf(api.ReasonNotFound, "%s names no entry since %s was restored from its last disk, and its payment may have been kept under a new id; "+
-			"look it up by its key, or send it again with that key, which pays at most once", text, home)
-	case id.Stream != s.home:
-		return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history, and %[2]s can say whether its payment was kept under a new id", text, home)
+	reason := api.ReasonLost
+	if errors.Is(err, ledger.ErrRemade) {
+		reason = api.ReasonNotFound
 	}
-	return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; it is in no history and moved no money", text, home)
+	return rpc.Problemf(reason, "%s was lost when %s was restored, if it was ever given out; that id is in no history, but its payment may have been kept under a new id; "+
+		"send it again with its key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
 }
 
 // keyScope checks that the caller may look a payer's key up here.

@@ -110,8 +110,7 @@ export class PayForm {
         update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
     } catch (failure) {
-      if (failure.reason === "lost") verdict = { payment: state.payment, stage: "lost", why: explain(failure) };
-      if (failure.reason === "not_found" && state.stage === "paid") verdict = { payment: state.payment, stage: "renamed" };
+      if (["lost", "not_found"].includes(failure.reason) && state.stage === "paid") verdict = { payment: state.payment, stage: "lost" };
       if (state.stage === "doubt") update = explain(failure);
     }
     if (state !== this.#state) return;
@@ -138,9 +137,7 @@ export class PayForm {
       case "unsent":
         return note("bad", "Not sent.", why);
       case "lost":
-        return note("bad", "Not paid after all.", `The payment of ${what} had been accepted. ${why}`);
-      case "renamed":
-        return note("warn", "Check your statement.", `The payment of ${what} had been accepted, and its outpost was then restored after a disaster. If the statement has it, it is paid.`);
+        return note("warn", "Check your statement.", `The payment of ${what} had been accepted, and its outpost was then restored after a disaster. If the statement has it, it is paid. If not, pay again.`);
       case "doubt":
         return [
           note("warn", "Not known whether it was paid.", `${what} may or may not go through. `, this.#update ?? why),

@@ -70,7 +70,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	histories := a.reach(ctx, checker, result)
 	for _, r := range a.Receipts {
 		if checker.Lineage.Lost(r.ID) {
-			checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and was lost when %s was restored", a.Network.FormatID(r.ID), a.Network.Name(r.ID.Stream))
+			checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and that id was lost when %s was restored", a.Network.FormatID(r.ID), a.Network.Name(r.ID.Stream))
 		} else if checker.Lineage.Name(r.ID.Stream, r.Number) == r.ID {
 			checker.Holds(r.ID.Stream, r.Receipt)
 		}
