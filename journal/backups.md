@@ -34,13 +34,28 @@ We first let any restore excuse an own watermark, and a test found that an outpo
 every outpost. We also first stopped at one piece that chained, which missed other balances in another stream.
 The first clock reading was rejected as evidence: an honest one can lie an hour before the genesis, or years after it.
 
-What is left: an unmarked folder with no snapshot, from the same outpost of a network founded later or within moments, that has
-had no entry from any link. It passes, and is marked. Networks founded since still shut it out by its lineage.
+### Data that proves nothing
 
-In a network that 3bbeb9b founded, it does the full harm. Two such networks were founded a second apart, and the rehearsal had replaced
-mars/1 and mars/2. Its mars/3 data, unmarked, was started on a machine with no witness, and both healthy replicas gave up their data at
-its first hello. On the replica's old machine the witness caught it, and with the real network founded a minute later it was refused.
-Refusing all data that proves nothing would close this, but would also refuse a young network's own data at its upgrade.
+At first, data passed if nothing contradicted it. That let through an unmarked folder with no snapshot and no entry from any link, from a network founded
+later or within moments, and in a network that 3bbeb9b founded it did the full harm. The rehearsal had replaced mars/1 and mars/2. Its mars/3 data was started on a
+machine with no witness, and both healthy replicas gave up their data at its first hello. So data is now marked only on proof.
+
+| Option | Verdict |
+|---|---|
+| Distrust a newer membership in a hello | The foreign replica could still win an election, and peers on 3bbeb9b would not distrust it |
+| Ask the peers whether the logs match | Two young logs have the same terms and indexes, so it needs a new message, which 3bbeb9b doesn't answer |
+| Treat such data as damaged, and rejoin | Loses everything if all replicas reboot into the new release, or if there is only one |
+| Proof by content | Kept. A snapshot, or a log with a piece that chains from the openings and a watermark of every other outpost |
+| Proof by the witness | Added. Its tag covers the network's id and the path, and 3bbeb9b wrote it, so a rolling upgrade needs no operator |
+| The operator's word | Added, for a reboot. It is a command and not a flag of `node`, since a flag would stay in the service's file |
+
+The witness must have seen exactly this state, or the write before it. The test that a replica applies to its own disk allows any later state, which
+a busier rehearsal would pass. Damage that only the ledger would find is no excuse either, since the hello goes out before the ledger opens.
+
+A backup is not refused for want of proof, since it may be the last copy. It has a name, a restore starts a new lineage that wipes no peer, and
+the operator is asked anyway. A new backup of unproven data gets no checksum, so that copying proves nothing.
+
+Two networks founded in the same second with the same openings have the same genesis, and no content tells their unmarked data apart.
 
 ## A whole backup
 

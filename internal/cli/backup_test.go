@@ -132,7 +132,7 @@ func (o *operator) requireForeign(from, why string) {
 	o.check(os.Rename(o.path(data), o.path(data+".own")))
 	o.check(os.CopyFS(o.path(data), os.DirFS(o.path(from))))
 	before := o.contentsOf(data)
-	for _, command := range []string{"node", "backup create copy", "backup restore --yes " + data, "backup compare " + data} {
+	for _, command := range []string{"node", "backup create copy", "backup restore --yes " + data, "backup compare " + data, "replica adopt --yes"} {
 		o.run(command+" --dir "+dir, 1, why)
 	}
 	o.requireUnchanged(data, before)
@@ -164,6 +164,18 @@ func TestForeignDataIsRefused(t *testing.T) {
 	o.requireForeign("rehearsal/mars-1/data", "holds the data of the network")
 	o.requireForeign(".meridian/earth-1/data", "holds the data of earth, and this replica is mars/1")
 	o.run("backup restore rehearsed --yes --replica mars/1", 1, "is a backup of the network")
+	for _, given := range []string{"", "--dir .meridian", "--dir .meridian/admin", "--dir .meridian/mars-1"} {
+		o.run("backup verify rehearsed "+given, 1, "is a backup of the network")
+	}
+	o.run("backup verify rehearsed --dir rehearsal/admin", 0, "is whole")
+	o.run("backup verify rejoined --dir .meridian/mars-1", 1, "is a backup of earth")
+	// An earlier release named a backup after the folder around its source.
+	const description = "/rejoined/backup.toml"
+	older := regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(o.contentsOf("rejoined")[description], "")
+	o.write(description, older)
+	o.run("backup verify rejoined", 0, "is whole")
+	o.write(description, strings.Replace(older, "'earth'", "'mars'", 1))
+	o.run("backup verify rejoined", 1, "it is another outpost's")
 
 	// Earlier releases wrote no mark.
 	for _, dir := range []string{"rehearsal/mars-1", ".meridian/earth-2", ".meridian/mars-1"} {

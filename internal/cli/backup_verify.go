@@ -17,7 +17,7 @@ type verifyBackupCommand struct {
 }
 
 func (*verifyBackupCommand) Help() string {
-	return `Reads all of a backup, as a restore does before it changes anything, and fails if any of it is missing or damaged. It writes nothing and needs no network, so run it wherever a backup has been copied to. Given a replica, with --dir or --replica, it also checks that the backup is of that replica's network and outpost.
+	return `Reads all of a backup, as a restore does before it changes anything, and fails if any of it is missing or damaged. It writes nothing and needs no network, so run it wherever a backup has been copied to. Given a network's folder or its admin folder as --dir, it also checks that the backup is of that network. Given a replica's folder, or --replica, it must be of that replica's outpost too.
 
 Examples:
 
@@ -47,6 +47,17 @@ func (c *verifyBackupCommand) replica(ctx context.Context, env *Env) (*folder.Re
 	return r, err
 }
 
+// checkNetwork fails if --dir holds a network, and the backup is not of it.
+func (c *verifyBackupCommand) checkNetwork(env *Env, b *folder.Backup) error {
+	admin, err := folder.LoadAdmin(env.Dir)
+	if errors.Is(err, folder.ErrNoNetwork) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return admin.CheckOwner(c.Backup, b)
+}
+
 func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 	r, err := c.replica(ctx, env)
 	if err != nil {
@@ -58,10 +69,12 @@ func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 	}
 	result := verifiedBackup{Backup: c.Backup, Network: b.NetworkID(), Outpost: b.Outpost, MadeAt: b.Made, Index: b.Index}
 	if r != nil {
-		if err := r.CheckOwner(c.Backup, b); err != nil {
-			return err
-		}
-		result.Replica = r.Name()
+		result.Replica, err = r.Name(), r.CheckOwner(c.Backup, &b)
+	} else {
+		err = c.checkNetwork(env, &b)
+	}
+	if err != nil {
+		return err
 	}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is whole. It holds %s of the network %s as of %s, up to log entry %d.\n",

@@ -64,9 +64,13 @@ func (o *operator) keepPaying() (stop func() int) {
 
 func (o *operator) awaitVoters() {
 	o.t.Helper()
+	o.awaitVotersOf(o.lab())
+}
+
+func (o *operator) awaitVotersOf(l *lab.Lab) {
+	o.t.Helper()
 	labtest.Await(o.t, "all of Mars's replicas to vote", func() bool {
 		// Each replica must say so itself, since for a moment the others still describe the process that it replaced.
-		l := o.lab()
 		return !slices.ContainsFunc(l.ReplicasAt(mars), func(r lab.Replica) bool {
 			s, _ := l.Status(o.t.Context(), r)
 			role := s.GetReplica().GetRole()

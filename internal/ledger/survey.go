@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,7 +22,7 @@ var ErrForeign = errors.New("foreign data")
 
 // GenesisCheck compares stored data with a network's genesis, for data that doesn't name its owner.
 // It fails only on what the outpost's own data can't hold. A snapshot settles the question, since
-// it has the opening entries. A log has only what the links brought, which may settle nothing.
+// it has the opening entries. A log has only what the links brought, which may settle nothing: see Proved.
 type GenesisCheck struct {
 	config Config
 	// genesis holds the opening entries, in memory.
@@ -30,8 +31,12 @@ type GenesisCheck struct {
 	settled bool
 	// chained marks the streams of which a piece has been found to follow the openings.
 	chained [entry.MaxOutposts]bool
-	// heard and restored say that the log has had a watermark, and a Restore of format 1.
-	heard, restored bool
+	// rooted says that one of those streams has openings, so that its hash covers the genesis.
+	rooted bool
+	// heard has a bit for each stream of which the log has had a watermark.
+	heard uint64
+	// restored says that the log has had a Restore of format 1.
+	restored bool
 }
 
 // NewGenesisCheck uses c's FS, Names, Home, Genesis and Openings.
@@ -49,6 +54,12 @@ func NewGenesisCheck(c Config) (*GenesisCheck, error) {
 		g.genesis.Append(entry.Outpost(s), entries)
 	}
 	return g, nil
+}
+
+// Proved reports whether the data so far can only be the outpost's own. A log must show both the
+// network, by a piece that follows from its genesis, and the outpost, by having heard all the others.
+func (g *GenesisCheck) Proved() bool {
+	return g.settled || g.rooted && !g.restored && bits.OnesCount64(g.heard) == len(g.config.Names)-1
 }
 
 func (g *GenesisCheck) storeOptions() streamstore.Options {
@@ -127,15 +138,16 @@ func (g *GenesisCheck) Command(data []byte) error {
 }
 
 func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
+	first := g.heard == 0
 	for _, m := range marks {
 		switch {
 		case m.Stream == g.config.Home && !g.restored: // only a restore of format 1 took in its own
 			return fmt.Errorf("%w: it heard from %s over a link, so it is another outpost's", ErrForeign, g.config.Names[m.Stream])
-		case !g.heard && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
+		case first && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
 			return g.otherGenesis(m.Stream)
 		}
+		g.heard |= 1 << m.Stream
 	}
-	g.heard = g.heard || len(marks) > 0
 	return nil
 }
 
@@ -145,11 +157,13 @@ func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 		if int(p.Stream) >= len(g.config.Names) || g.chained[p.Stream] || p.First > g.genesis.View().Count(p.Stream)+1 {
 			continue
 		}
+		opened := g.genesis.View().Count(p.Stream) > 0
 		result, err := g.genesis.Offer([]block.Piece{p}, block.Size)
 		if err != nil || len(result.Forks) > 0 {
 			return cmp.Or(err, g.otherGenesis(p.Stream))
 		}
 		g.chained[p.Stream] = len(result.Held) > 0
+		g.rooted = g.rooted || opened && g.chained[p.Stream]
 	}
 	return nil
 }

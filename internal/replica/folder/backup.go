@@ -30,10 +30,13 @@ type Backup struct {
 	// Index is the last command of the log that it holds.
 	Index uint64 `toml:"index"`
 	// Checksum covers the fields above. Releases before format 3 wrote none, and copied whatever
-	// data they found, so their backups may not be of the outpost that they name.
+	// data they found, so their backups may not be of the outpost that they name. Nor has a
+	// backup one if nothing proved whose data its source was.
 	Checksum *uint32 `toml:"checksum"`
 	// Data is the folder of the copy itself.
 	Data string `toml:"-"`
+	// Unproven says that the copy fits the outpost, but only the folder that it came from says that it is the outpost's.
+	Unproven bool `toml:"-"`
 }
 
 func (r *Replica) backupAt(data string) Backup {
@@ -111,11 +114,13 @@ func (r *Replica) backUp(to string, export func(*Backup) error) (b Backup, err e
 	}
 	b = r.backupAt(filepath.Join(to, DataFolder))
 	if err = export(&b); err == nil && !marked {
-		err = r.checkGenesis(b.Data) // the copy, since the replica may be changing its own
+		err = r.checkContent(&b) // the copy, since the replica may be changing its own
 	}
 	if err == nil {
 		b.Made = b.Made.UTC().Truncate(time.Second)
-		b.Checksum = new(b.sum())
+		if !b.Unproven {
+			b.Checksum = new(b.sum())
+		}
 		// This comes last, so that a copy that was cut short is never taken for a backup.
 		err = errors.Join(WriteTOML(filepath.Join(to, backupFile), b), makeDir(to))
 	}
@@ -149,11 +154,29 @@ func VerifyBackup(dir string) (b Backup, err error) {
 var errNoBackup = errors.New("not a whole backup")
 
 // CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the replica's outpost.
-func (r *Replica) CheckOwner(dir string, b Backup) error {
+func (r *Replica) CheckOwner(dir string, b *Backup) error {
 	if err := r.owns(dir+" is a backup", owner{b.Network, b.Outpost}); err != nil || b.Checksum != nil {
 		return err
 	}
-	return r.checkGenesis(b.Data)
+	return r.checkContent(b)
+}
+
+func (r *Replica) checkContent(b *Backup) error {
+	proved, err := r.checkGenesis(b.Data)
+	b.Unproven = !proved
+	return err
+}
+
+// CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the outpost that
+// it names in this network.
+func (a *Admin) CheckOwner(dir string, b *Backup) (err error) {
+	r := &Replica{Network: a.Network}
+	// A name that the network lacks leaves the first outpost, whose it then is not.
+	r.Home, _ = a.Network.Outpost(b.Outpost)
+	if r.Openings, err = a.Openings(); err != nil {
+		return err
+	}
+	return r.CheckOwner(dir, b)
 }
 
 // ReadBackup describes the backup in dir, which must be whole and of the replica's outpost.
@@ -161,7 +184,7 @@ func (r *Replica) CheckOwner(dir string, b Backup) error {
 func (r *Replica) ReadBackup(dir string) (Backup, error) {
 	b, err := VerifyBackup(dir)
 	if err == nil {
-		return b, r.CheckOwner(dir, b)
+		err = r.CheckOwner(dir, &b)
 	}
 	if !errors.Is(err, errNoBackup) {
 		return b, err
@@ -182,7 +205,8 @@ func (r *Replica) ReadBackup(dir string) (Backup, error) {
 	if err := r.owns(dir+" is in the folder of a replica", owner{around.Network, around.Outpost}); err != nil {
 		return b, err
 	}
-	return b, r.checkGenesis(data)
+	err = r.checkContent(&b)
+	return b, err
 }
 
 // Restore makes the replica the first of a new Raft group, whose log is the backup's followed by

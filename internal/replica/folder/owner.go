@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // ownerFile is a data folder's mark. Releases before format 3 neither read it nor remove it.
@@ -54,16 +55,17 @@ func (r *Replica) checkMark(data string) (marked bool, err error) {
 	return true, r.owns(data+" holds the data", owner{string(in.Bytes()), string(in.Bytes())})
 }
 
-// checkGenesis fails if the content of a data folder shows that it is another's.
-func (r *Replica) checkGenesis(data string) error {
+// checkGenesis fails if the content of a data folder shows that it is another's. It reports
+// whether the content proves it to be this outpost's, which that of a young folder may not.
+func (r *Replica) checkGenesis(data string) (proved bool, err error) {
 	check, err := ledger.NewGenesisCheck(r.LedgerConfig())
 	if err == nil {
 		err = survey(data, check)
 	}
 	if err != nil {
-		return fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
+		return false, fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
 	}
-	return nil
+	return check.Proved(), nil
 }
 
 // LedgerConfig has what the folder says of the replica's ledger.
@@ -83,18 +85,30 @@ func survey(data string, by surveyor) error {
 		func(_ uint64, command []byte) error { return by.Command(command) })
 }
 
-// ClaimData must come before the replica starts. It fails, and changes nothing, if the data folder
-// is another network's or another outpost's. A folder with no mark is checked by its content, and
-// then marked.
-func (r *Replica) ClaimData() error {
+// ErrUnproven says that nothing shows whose data a folder holds.
+var ErrUnproven = errors.New("nothing proves whose data this is")
+
+// ClaimData must come before the replica starts, since its first hello can make its peers give up
+// their data. It marks a data folder that has no mark, if the folder's content or its witness proves
+// it to be the replica's own. Otherwise it fails, and changes nothing.
+func (r *Replica) ClaimData() error { return r.claim(r.checkWitness) }
+
+// AdoptData is ClaimData with an operator's word in place of the witness. The caller must hold the folder's lock.
+func (r *Replica) AdoptData() error { return r.claim(func() error { return nil }) }
+
+// claim calls unproven if the content neither proves nor disproves that the data is the replica's own.
+func (r *Replica) claim(unproven func() error) error {
 	marked, err := r.checkMark(r.DataDir)
 	if err == nil && !marked {
-		err = r.checkGenesis(r.DataDir)
+		var proved bool
+		if proved, err = r.checkGenesis(r.DataDir); errors.Is(err, disk.ErrCorrupt) || err == nil && !proved {
+			err = unproven()
+		}
 	}
 	switch {
 	case errors.Is(err, ledger.ErrForeign):
 		return fmt.Errorf("%w; move it away, and start %s with its own data or an empty folder", err, r.Name())
-	case marked || err != nil && !errors.Is(err, disk.ErrCorrupt): // an empty or damaged folder is filled from the peers
+	case marked || err != nil:
 		return err
 	}
 	if err = makeDir(r.DataDir); err == nil {
@@ -104,4 +118,29 @@ func (r *Replica) ClaimData() error {
 		return nil
 	}
 	return err
+}
+
+// checkWitness fails unless the data folder is as this replica left it since the machine booted, or
+// has nothing that a replica would use.
+func (r *Replica) checkWitness() error {
+	has, err := raftgroup.StateOf(vfs.Default, r.DataDir, r.Slot, len(r.Peers()))
+	if errors.Is(err, disk.ErrCorrupt) || err == nil && has.LastIndex == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	w, err := witness.Open(r.Network.ID, r.DataDir)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if saw, ok := w.Last(); ok && saw.Matches(has) {
+		return nil
+	}
+	otherwise := "start with an empty folder if a majority of the outpost is serving, or else restore the outpost"
+	if len(r.Peers()) == 1 {
+		otherwise = "restore the outpost"
+	}
+	return fmt.Errorf("%w: %s names no owner, holds too little to compare with the network's genesis, and is not as this machine saw %s leave it since it booted; "+
+		"if it is that replica's own, run `meridian replica adopt --dir %s`; if not, move it away and %s", ErrUnproven, r.DataDir, r.Name(), r.Dir, otherwise)
 }

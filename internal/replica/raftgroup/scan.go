@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // This file reads a replica's folder or a backup where it lies, and changes nothing.
@@ -49,6 +50,25 @@ func LastCommitted(fs vfs.FS, dir string) (index uint64, err error) {
 		return nil
 	})
 	return index, err
+}
+
+// StateOf gives the state of a stopped replica's disk, as its witness would have it. If the error
+// wraps disk.ErrCorrupt, a replica that starts from dir uses none of it, and rejoins.
+func StateOf(fs vfs.FS, dir string, slot, replicas int) (state witness.DiskState, err error) {
+	f := folder{fs, dir}
+	id, err := f.readIdentity(slot, replicas)
+	if err != nil {
+		return state, err
+	}
+	if _, err := f.readSnapshot(f.path(snapshotName)); err != nil {
+		return state, err
+	}
+	log, err := raftlog.Inspect(fs, f.path(logName))
+	if err != nil {
+		return state, err
+	}
+	state = witness.DiskState{Lineage: id.lineage, ID: id.id, Seq: log.Seq(), Term: log.State().Term, Vote: log.State().Vote, LastIndex: log.Last().Index}
+	return state, log.Close()
 }
 
 // Verify reads all of a copy for which Export or Salvage returned index. Unless the copy is whole,

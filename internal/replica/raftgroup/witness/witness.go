@@ -13,6 +13,12 @@ type DiskState struct {
 	Term, Vote, LastIndex uint64
 }
 
+// Matches reports whether a disk in the state has is the one that a witness saw last. A process that
+// was killed during a sync leaves its disk one write ahead.
+func (saw DiskState) Matches(has DiskState) bool {
+	return has == saw || has.Lineage == saw.Lineage && has.ID == saw.ID && has.Seq == saw.Seq+1 && has.Term >= saw.Term
+}
+
 // Memory is the witness of a simulated machine. Its zero value has seen
 // nothing, so a reboot is a new Memory. One goroutine may use it at a time.
 type Memory struct {
