@@ -12,8 +12,13 @@ for each of its files, so the scrub needs to know no format, and covers any file
 walkers were deleted. What the ledger has written since the snapshot is not scrubbed, since a restart writes it again.
 Neither are `owner` and `clock`, which a start does without. The files beside `data/` are not either: no peer could repair them.
 
-The price is that damage shows at the end of its file, and not at its record. And a whole record that takes the place of another of
-the same size leaves the file's CRC-32C as it was, for the reason below. In a stream, the old walker saw that, and now only a read does.
+The price is that damage shows at the end of its file, and not at its record.
+
+Knowing no format at all was a wrong guess. A whole record that takes the place of another of the same size, as after a misdirected write, leaves the file's
+CRC-32C as it was, for the reason below. In the simulator the scrub then missed a stream's record and a point of the history, which the old walkers saw.
+Another polynomial in the snapshot would change a format that replicas of two releases exchange, and a sum learned on the first pass would vouch for earlier damage. So the
+scrub also checks the first eight bytes of each such record as they go by, since those say where it belongs. Pages of keys and sets of past balances
+have no such head, and are held to the checksum alone.
 
 The log keeps a running checksum of each segment, in memory. It is the IEEE polynomial on purpose. Records end in their own CRC-32C, and a
 CRC-32C over such records is the same for any records of the same sizes. A dropped write to a recycled segment leaves just that.

@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
@@ -182,3 +183,5 @@ func (m *machine) send(on bool) {
 	m.sending = on
 	m.setSending(on)
 }
+
+func (m *machine) Layout(file string) disk.Layout { return m.config.Layout(file) }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"os"
@@ -17,8 +18,15 @@ type Written struct {
 	Sum  uint32
 	// Table is the checksum's, if that is not the function Sum.
 	Table *crc32.Table
-	whole bool
+	// Layout, if set, must hold for every record of the file.
+	Layout Layout
+	whole  bool
 }
+
+// Layout gives the size of the record at an offset from its first eight bytes, little-endian, or
+// zero if that record belongs elsewhere. A file's Sum can't tell: it is the same with any sealed
+// record in the place of another of its size.
+type Layout func(offset int64, head uint64) (size int64)
 
 // SealedSum is the checksum of anything that ends in its own checksum.
 var SealedSum = Sum(Seal(nil, 0))
@@ -45,9 +53,23 @@ type summer struct {
 	table *crc32.Table
 	size  int64
 	sum   uint32
+
+	layout Layout
+	// next is the offset of the first record that layout has not seen, and head what has been read of it.
+	next      int64
+	head      [8]byte
+	misplaced bool
 }
 
 func (s *summer) Write(data []byte) (int, error) {
+	for s.layout != nil && !s.misplaced && s.next < s.size+int64(len(data)) {
+		had := max(s.size-s.next, 0)
+		if got := copy(s.head[had:], data[s.next+had-s.size:]); int(had)+got < len(s.head) {
+			break
+		}
+		size := s.layout(s.next, binary.LittleEndian.Uint64(s.head[:]))
+		s.next, s.misplaced = s.next+size, size < int64(len(s.head))
+	}
 	s.size, s.sum = s.size+int64(len(data)), crc32.Update(s.sum, s.table, data)
 	return len(data), nil
 }
@@ -101,11 +123,11 @@ func (s *Scrubber) read() error {
 		from, end, s.seen = 0, info.Size(), summer{}
 	}
 	s.credit -= end - from + alignment
-	s.seen.table = cmp.Or(w.Table, castagnoli)
+	s.seen.table, s.seen.layout = cmp.Or(w.Table, castagnoli), w.Layout
 	if err := CopyUncached(&s.seen, s.FS, w.Path, from, end); err != nil || end < w.Size {
 		return err
 	}
-	if s.seen.sum != w.Sum {
+	if s.seen.sum != w.Sum || s.seen.misplaced {
 		return Corruptf("the disk no longer holds what was written to %s", w.Path)
 	}
 	s.pass, s.seen = s.pass[1:], summer{}

@@ -2,6 +2,7 @@ package disk_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -62,5 +63,34 @@ func TestScrubberFindsDamageToListedFilesOnly(t *testing.T) {
 				t.Errorf("%s, listed %t: got %v", name, stillListed, err)
 			}
 		}
+	}
+}
+
+func TestScrubFindsAMisplacedRecordAtAnyPace(t *testing.T) {
+	const size, records = 13, 1000
+	var data []byte
+	for len(data) < size*records {
+		data = disk.Seal(append(binary.LittleEndian.AppendUint64(data, uint64(len(data))), 0), len(data))
+	}
+	w := disk.Written{Path: filepath.Join(t.TempDir(), "records"), Size: size * records, Sum: disk.Sum(data), Layout: func(offset int64, head uint64) int64 {
+		if head == uint64(offset) {
+			return size
+		}
+		return 0
+	}}
+	for _, want := range []error{nil, disk.ErrCorrupt} {
+		if err := os.WriteFile(w.Path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for pace := int64(5000); pace < 5000+size; pace++ { // so that a step ends at every byte of a record
+			s, err := disk.Scrubber{FS: vfs.Default, Pace: pace, List: func() []disk.Written { return []disk.Written{w} }}, error(nil)
+			for step := 0; step < 30 && err == nil; step++ {
+				err = s.Step()
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("at pace %d: got %v, want %v", pace, err, want)
+			}
+		}
+		copy(data[size*(records-1):], data[:size])
 	}
 }

@@ -1,10 +1,17 @@
 package sim
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
 // No client and no peer reads these bytes, so only the scrub can find the damage.
@@ -12,26 +19,69 @@ func TestScrubFindsDamageInEveryKindOfFile(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"identity", "snapshot", ".log", "streams/", "keys/", "history/points", "history/balances"} {
 		t.Run(kind, func(t *testing.T) {
-			w := calmWorld(t)
-			w.watch()
-			for range 8 {
-				w.wait(w.submit(w.bulk(far, 600)))
-			}
-			w.converge()
-			w.sim.Run(2 * time.Second)
-			_, victim, _ := w.roles(far)
-			victim.kill()
-			w.options.Ledger.SnapshotWork = 1 << 30 // a new snapshot would replace some of the damage
-			victim.start()
-			w.converge()
-			id := victim.replica.Group().Status().ID
-			sizes, paths := victim.sizes(""), victim.files(dataDir)
-			at := slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, kind) && sizes[path] > 0 })
-			w.require(at >= 0, "there is no such file among %v", paths)
-			victim.flipBit(paths[at], 0)
-			w.await(5*time.Second, "the rebuild", func() bool { return victim.replica.Group().Status().ID > id })
-			w.payEverywhere()
-			w.finish()
+			requireScrubFinds(t, kind, func(victim *machine, paths []string) { victim.flipBit(paths[0], 0) })
 		})
 	}
+}
+
+// A file's CRC-32C is the same with any sealed record in the place of another of its size.
+func TestScrubFindsARecordInAnothersPlace(t *testing.T) {
+	t.Parallel()
+	t.Run("streams", func(t *testing.T) {
+		requireScrubFinds(t, "streams/", func(victim *machine, paths []string) {
+			other := &machine{w: victim.w, disk: vfs.NewMem()}
+			_, err := record.Create(other.disk, "", "other")
+			victim.w.must(err)
+			victim.overwriteStart(paths[0], other.contents("other"))
+		})
+	})
+	t.Run("points", func(t *testing.T) {
+		requireScrubFinds(t, "history/points", func(victim *machine, paths []string) {
+			data, size := victim.contents(paths[0]), disk.SumSize+1
+			for disk.Sum(data[:size]) != disk.SealedSum {
+				size++
+			}
+			victim.overwriteStart(paths[0], data[size:2*size])
+		})
+	})
+}
+
+func (m *machine) contents(path string) []byte {
+	f, err := m.disk.Open(path)
+	m.w.must(err)
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	m.w.must(err)
+	return data
+}
+
+func (m *machine) overwriteStart(path string, data []byte) {
+	f, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	m.w.must(err)
+	_, err = f.WriteAt(data, 0)
+	m.w.must(errors.Join(err, f.Close()))
+}
+
+// requireScrubFinds harms a follower's files of one kind, and requires it to be rebuilt.
+func requireScrubFinds(t *testing.T, kind string, harm func(victim *machine, paths []string)) {
+	w := calmWorld(t)
+	w.watch()
+	for range 8 {
+		w.wait(w.submit(w.bulk(far, 600)))
+	}
+	w.converge()
+	w.sim.Run(2 * time.Second)
+	_, victim, _ := w.roles(far)
+	victim.kill()
+	w.options.Ledger.SnapshotWork = 1 << 30 // a new snapshot would replace some of the damage
+	victim.start()
+	w.converge()
+	id := victim.replica.Group().Status().ID
+	sizes := victim.sizes("")
+	paths := slices.DeleteFunc(victim.files(dataDir), func(path string) bool { return !strings.Contains(path, kind) || sizes[path] == 0 })
+	w.require(len(paths) > 0, "there is no such file among %v", victim.files(dataDir))
+	harm(victim, paths)
+	w.await(5*time.Second, "the rebuild", func() bool { return victim.replica.Group().Status().ID > id })
+	w.payEverywhere()
+	w.finish()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,31 @@ type Options struct {
 	// BalancesEvery is the least number of positions between stored sets of balances. It makes the
 	// same trade for queries about past balances.
 	BalancesEvery entry.Position
+}
+
+func (o Options) withDefaults(streams int) Options {
+	if o.PointEvery == 0 {
+		// A point's size grows with the square of the outposts.
+		o.PointEvery = entry.Position(max(1<<14, 256*streams*streams))
+	}
+	if o.BalancesEvery == 0 {
+		o.BalancesEvery = 1 << 21
+	}
+	return o
+}
+
+// Layout is that of the archive's file of a name, or nil if its records don't give their own size.
+func Layout(name string, o Options, streams int) disk.Layout {
+	if !strings.HasPrefix(name, pointsFile) {
+		return nil
+	}
+	size, every := (&Archive{streams: streams}).recordSize(), o.withDefaults(streams).PointEvery
+	return func(offset int64, head uint64) int64 {
+		if entry.Position(head) == entry.Position(offset/size+1)*every {
+			return size
+		}
+		return 0
+	}
 }
 
 // BalanceSet locates a stored set of all final balances. The zero BalanceSet is the
@@ -53,14 +79,7 @@ type Archive struct {
 // It deletes the files of any earlier or later rewind.
 func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	streams := len(tip.Counts)
-	if o.PointEvery == 0 {
-		// A point's size grows with the square of the outposts.
-		o.PointEvery = entry.Position(max(1<<14, 256*streams*streams))
-	}
-	if o.BalancesEvery == 0 {
-		o.BalancesEvery = 1 << 21
-	}
-	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o}
+	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o.withDefaults(streams)}
 	err := disk.MakeDir(fs, dir)
 	if err == nil {
 		err = a.open()

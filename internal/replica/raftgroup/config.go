@@ -65,6 +65,8 @@ type Machine interface {
 	// SetLeading(true) says that this replica is the leader, and has applied every entry of
 	// earlier terms. SetLeading(false) says that it is no longer the leader.
 	SetLeading(leading bool)
+	// Layout tells the scrub that of a snapshot's file, and may give nil. It alone is called on any loop.
+	Layout(file string) disk.Layout
 }
 
 // Lane is a class of traffic. No lane may hold up another.

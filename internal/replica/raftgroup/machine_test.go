@@ -62,6 +62,8 @@ func (m *machine) Close() {
 	m.open = false
 }
 
+func (*machine) Layout(string) disk.Layout { return nil }
+
 func (m *machine) SetLeading(leading bool) {
 	m.c.require(m.open && leading != m.leading, "slot %d: SetLeading(%v) out of turn", m.n.slot, leading)
 	m.leading = leading

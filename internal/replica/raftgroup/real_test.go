@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
@@ -39,6 +40,8 @@ func (c *counter) Open(_ string, snap *raftgroup.Snapshot) (err error) {
 }
 
 func (c *counter) Close()                  {}
+func (*counter) Layout(string) disk.Layout { return nil }
+
 func (c *counter) SetLeading(leading bool) { c.leading.Store(leading) }
 
 func (c *counter) Apply(entries []raftgroup.Committed) error {

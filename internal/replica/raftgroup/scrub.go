@@ -27,7 +27,7 @@ func (r *replica) startScrubbers(generation uint64) {
 	}}
 	r.scrubbers.machine = disk.Scrubber{FS: f.fs, Pace: machineScrubBytes, List: func() (all []disk.Written) {
 		for _, file := range r.files {
-			all = append(all, disk.Written{Path: f.fs.PathJoin(f.state(generation), file.Name), Size: file.Size, Sum: file.Sum})
+			all = append(all, disk.Written{Path: f.fs.PathJoin(f.state(generation), file.Name), Size: file.Size, Sum: file.Sum, Layout: r.g.config.Machine.Layout(file.Name)})
 		}
 		return all
 	}}

@@ -147,6 +147,17 @@ func (f *File) CopyTo(to *File, size int64) error {
 	return nil
 }
 
+// Layout is that of the file of a name.
+func Layout(name string) disk.Layout {
+	f := &File{salt: disk.Sum([]byte(name))}
+	return func(offset int64, head uint64) int64 {
+		if s := (Span{offset, int64(uint32(head))}); head == f.header(s) {
+			return s.Size
+		}
+		return 0
+	}
+}
+
 func (f *File) header(s Span) uint64 {
 	return uint64(f.salt^uint32(s.Offset))<<32 | uint64(uint32(s.Size))
 }

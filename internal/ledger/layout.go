@@ -1,0 +1,20 @@
+package ledger
+
+import (
+	"path"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/ledger/history"
+	"meridian.example/meridian/internal/storage/streamstore/record"
+)
+
+// Layout is that of a file that a snapshot lists, or nil if its records don't say where they belong.
+func (c *Config) Layout(file string) disk.Layout {
+	switch name := path.Base(file); path.Dir(file) {
+	case streamsDir:
+		return record.Layout(name)
+	case historyDir:
+		return history.Layout(name, c.Options.History, len(c.Names))
+	}
+	return nil
+}
