@@ -130,7 +130,7 @@ func BenchmarkModel(b *testing.B) {
 }
 
 func trainOn(entries []entry.Entry) *Model {
-	t := NewTrainer()
+	t := NewestFormat.NewTrainer()
 	t.Add(entries)
 	return t.Model()
 }

@@ -147,9 +147,15 @@ const buckets = 128
 
 // putNumber writes the low bits of v and returns its bucket.
 func (w *bitWriter) putNumber(v uint64) byte {
-	n := uint(bits.Len64(v|2) - 2)
+	bucket, n := bucketOf(v)
 	w.put(v&(1<<n-1), n)
-	return byte(2*uint64(n) + v>>n)
+	return bucket
+}
+
+// bucketOf is the bucket that putNumber returns, and how many low bits it writes.
+func bucketOf(v uint64) (bucket byte, low uint) {
+	n := uint(bits.Len64(v|2) - 2)
+	return byte(2*uint64(n) + v>>n), n
 }
 
 // span is the range of numbers that a symbol stands for: 2^bits of them, starting at first.

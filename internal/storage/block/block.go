@@ -1,5 +1,8 @@
 // Package block turns runs of a stream's entries into bytes and back.
 //
+// Each field of a run is coded by itself, as a column. In version 2, a run whose payments repeat
+// earlier ones is coded by its habits instead: see habitCoder.
+//
 // A run is either plain or coded with a Model. A plain run is self-contained. Models are never
 // sent: both ends derive them from earlier blocks of the stream. Decode gives back exactly the
 // entries that Encode was given.
@@ -24,36 +27,71 @@ const Size = 4096
 // Of is the block that holds entry n.
 func Of(n entry.Number) uint64 { return uint64(n-1) / Size }
 
+// Format is a version of blocks, and of models.
+type Format byte
+
+// The versions. A block of version 2 can use a model of either version.
+const (
+	Format1      Format = 1
+	Format2      Format = 2
+	NewestFormat        = Format2
+)
+
+// check gives disk.ErrVersion unless this release reads f.
+func (f Format) check(what string) error {
+	if f == Format1 {
+		return nil
+	}
+	return disk.CheckVersion(what, byte(f), byte(NewestFormat))
+}
+
 // The first byte of a block has the version in its high half, and flags.
 const (
-	version = 1
-
 	flagModel  = 1 << 0
 	flagText   = 1 << 1
-	flagPacked = 1 << 2
+	flagPacked = 1 << 2 // in version 1
+	flagHabits = 1 << 2 // in version 2
 	flagWhole  = 1 << 3 // Size entries
 )
 
 // Encode appends from 1 to Size entries to dst. The result is plain if m is
 // nil, and also if m no longer fits the traffic. Any field may have any value,
 // but memos must keep to entry.MaxMemoBytes. It is safe for concurrent use.
-func Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
+func (f Format) Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 	if len(entries) == 0 || len(entries) > Size {
 		panic(fmt.Sprintf("block: cannot encode %d entries", len(entries)))
 	}
+	if m == nil {
+		m = noModel
+	}
+	m.prepare()
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	if m == nil {
-		return e.encode(dst, entries, noModel)
-	}
+	e.format = f
 	start := len(dst)
-	dst = e.encode(dst, entries, m)
-	if e.stale(entries) {
-		if e.plain = e.encode(e.plain[:0], entries, noModel); len(e.plain) < len(dst)-start {
-			return append(dst[:start], e.plain...)
+	dst = e.encode(dst, entries, m, nil)
+	if m != noModel && e.stale(entries) {
+		if e.other = e.encode(e.other[:0], entries, noModel, nil); len(e.other) < len(dst)-start {
+			dst = append(dst[:start], e.other...)
+		}
+	}
+	if f == Format1 || !mayHaveHabits(entries, m) {
+		return dst
+	}
+	h := habitCoders.Get().(*habitCoder)
+	defer h.release()
+	if h.encode(entries, m) {
+		// Habits are slower to decode, so they must save a fiftieth.
+		if e.other = e.encode(e.other[:0], entries, m, h); 50*len(e.other) < 49*(len(dst)-start) {
+			dst = append(dst[:start], e.other...)
 		}
 	}
 	return dst
+}
+
+// Encode is Format1.Encode, whose result every release reads.
+func Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
+	return Format1.Encode(dst, entries, m)
 }
 
 // Decode appends the entries in data to dst, or none on an error. They share
@@ -64,7 +102,7 @@ func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 	if len(data) == 0 {
 		return dst, wire.ErrMalformed
 	}
-	if err := disk.CheckVersion("block", Version(data), version); err != nil {
+	if err := FormatOf(data).check("block"); err != nil {
 		return dst, err
 	}
 	d := decoders.Get().(*decoder)
@@ -76,13 +114,12 @@ func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 // It needs no model and reads only the column of kinds, so it works even if a later format
 // gives such entries other fields. It finds none if that column can't be read.
 func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, found bool) {
-	if Version(data) != version {
+	if FormatOf(data).check("block") != nil {
 		return 0, 0, false
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	_, _, n := d.open(data)
-	kinds := d.columns[kindColumn][:n]
+	kinds := d.columns[kindColumn][:d.open(data).count]
 	if d.column.decode(&d.bitReader, kinds); d.failed {
 		return 0, 0, false
 	}
@@ -94,12 +131,12 @@ func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, f
 	return 0, 0, false
 }
 
-// Version is the version of an encoded block, or 0 if data is empty.
-func Version(data []byte) byte {
+// FormatOf is the version of an encoded block, or 0 if data is empty.
+func FormatOf(data []byte) Format {
 	if len(data) == 0 {
 		return 0
 	}
-	return data[0] >> 4
+	return Format(data[0] >> 4)
 }
 
 // NeedsModel reports whether data can be decoded only with its epoch's model.

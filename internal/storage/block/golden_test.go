@@ -20,7 +20,7 @@ var update = flag.Bool("update", false, "write the golden files of a new format 
 
 func golden(t *testing.T, name string, current []byte) []byte {
 	t.Helper()
-	path := filepath.Join("testdata", fmt.Sprint("v", version), name)
+	path := filepath.Join("testdata", "v1", name)
 	if *update {
 		if err := os.WriteFile(path, current, 0o644); err != nil {
 			t.Fatal(err)
@@ -67,7 +67,7 @@ func goldenEntries(n int, accounts uint64) []entry.Entry {
 func TestGoldenTraining(t *testing.T) {
 	var got bytes.Buffer
 	for _, c := range []struct{ entries, accounts int }{{0, 1}, {20_000, 30}, {100_000, 3000}, {300_000, 1_000_000}} {
-		trainer := NewTrainer()
+		trainer := Format1.NewTrainer()
 		// The model must not depend on the cuts, so the golden one was trained without any.
 		cut := 999
 		if *update {

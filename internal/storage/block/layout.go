@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// Each entry has one symbol in each column. Whatever a symbol doesn't determine, such as a
+// As a rule, each entry has one symbol in each column. Whatever a symbol doesn't determine, such as a
 // number's low bits, is stored after the columns as extra bits, field by field.
 const (
 	kindColumn = iota
@@ -19,6 +19,7 @@ const (
 	payeeColumn
 	amountColumn
 	memoColumn
+	runColumn // from version 2 on
 	columnCount
 )
 
@@ -29,10 +30,11 @@ var (
 
 // encoder is scratch space. Nothing in it carries over from one block to the next.
 type encoder struct {
+	format     Format
 	columns    [columnCount][Size]byte
 	column     columnEncoder
 	out, extra bitWriter
-	plain      []byte
+	other      []byte // a second coding, which may be shorter
 
 	accounts [2][Size]entry.Account // payers and payees
 	ranks    [2][Size]rank
@@ -46,44 +48,89 @@ type encoder struct {
 	templates  map[string]int
 	memo, text []byte
 	numbers    []packedNumber
+	words      wordCoder
 }
 
-func (e *encoder) encode(dst []byte, entries []entry.Entry, m *Model) []byte {
-	m.prepare()
+// shape says how long a block's columns are.
+type shape struct {
+	count  int // entries
+	gaps   int // in version 2, only the gaps that are not zero
+	memos  int // with habits, only the memos that those don't give
+	habits bool
+}
+
+func (s shape) lengths(f Format) [columnCount]int {
+	l := [...]int{s.count, s.gaps, s.count, s.count, s.count, s.count, s.memos, s.gaps}
+	if f == Format1 {
+		l[runColumn] = 0
+	}
+	if s.habits {
+		l[payerColumn], l[payeeColumn], l[amountColumn] = 0, 0, 0
+	}
+	return l
+}
+
+// encode writes a block. If h is not nil, it has coded the same entries with the same model.
+func (e *encoder) encode(dst []byte, entries []entry.Entry, m *Model, h *habitCoder) []byte {
 	e.extra.reset()
 	for i := range entries {
 		e.columns[kindColumn][i] = byte(entries[i].Kind)
 	}
-	e.putTimes(entries)
-	e.putAccounts(entries, m)
-	e.putAmounts(entries)
-	memos := e.putMemos(entries, m)
+	s, withMemos := shape{count: len(entries), gaps: e.putTimes(entries), habits: h != nil}, entries
+	if s.habits {
+		withMemos = h.spelled
+	} else {
+		e.putAccounts(entries, m)
+		e.putAmounts(entries)
+	}
+	s.memos = len(withMemos)
+	memos := e.putMemos(withMemos, m)
 
 	head := len(dst)
-	dst = append(dst, version<<4)
+	dst = append(dst, byte(e.format)<<4)
 	if m != noModel {
 		dst[head] |= flagModel
-		dst = append(dst, m.tag[:]...)
+		dst = append(dst, m.tag[:e.format.tagBytes()]...)
 	}
 	if len(memos.text) > 0 {
 		dst[head] |= flagText
 		dst = wire.Bytes(dst, memos.text)
 	}
-	if memos.packed {
+	if e.format == Format1 && memos.packed {
 		dst[head] |= flagPacked
 	}
+	if s.habits {
+		dst[head] |= flagHabits
+		dst = h.appendTo(dst)
+	}
 	e.out.reset()
-	if len(entries) == Size {
+	if s.count == Size {
 		dst[head] |= flagWhole
 	} else {
-		e.out.putSmall(uint64(len(entries) - 1))
+		e.out.putSmall(uint64(s.count - 1))
 	}
-	for c := range e.columns {
-		e.column.encode(&e.out, e.columns[c][:len(entries)])
+	e.column.encode(&e.out, e.columns[kindColumn][:s.count])
+	if e.format >= Format2 {
+		e.out.putBelow(uint64(s.gaps), uint64(s.count))
+		if s.habits {
+			e.out.putBelow(uint64(s.memos), uint64(s.count)+1)
+		}
+		if len(memos.text) > 0 {
+			e.out.putBool(memos.packed)
+			e.out.putBool(memos.worded)
+		}
+	}
+	for c, n := range s.lengths(e.format) {
+		if c != kindColumn && n > 0 {
+			e.column.encode(&e.out, e.columns[c][:n])
+		}
 	}
 	e.out.putAll(&e.extra)
 	return e.out.appendTo(dst)
 }
+
+// tagBytes is how much of its model's tag a block carries.
+func (f Format) tagBytes() int { return 2 * int(f) }
 
 // decoder is scratch space, like encoder.
 type decoder struct {
@@ -104,49 +151,83 @@ type decoder struct {
 	templates   [][]byte
 	text, memos []byte
 	memoEnds    [Size]memoEnd
+	words       wordCoder
 }
 
-// open reads the header before the columns, which needs no model. n is the number of entries.
-func (d *decoder) open(data []byte) (modelTag, text []byte, n int) {
+// header is all that comes before a block's symbols.
+type header struct {
+	shape
+	format              Format
+	modelTag, predicted []byte
+	text                []byte
+	packed, worded      bool
+}
+
+// open reads the header up to the column of kinds, which needs no model.
+func (d *decoder) open(data []byte) header {
 	r := wire.Reader{Rest: data}
 	head := r.Byte()
+	h := header{format: FormatOf(data), shape: shape{count: Size}}
 	if head&flagModel != 0 {
-		modelTag = r.Fixed(len(noModel.tag))
+		h.modelTag = r.Fixed(h.format.tagBytes())
 	}
 	if head&flagText != 0 {
-		text = r.Bytes()
+		h.text = r.Bytes()
+	}
+	if h.format == Format1 {
+		h.packed = head&flagPacked != 0
+	} else if h.habits = head&flagHabits != 0; h.habits {
+		h.predicted = r.Bytes()
 	}
 	d.reset(r.Rest)
-	if head&flagWhole != 0 {
-		return modelTag, text, Size
+	if head&flagWhole == 0 {
+		h.count = 1 + int(d.takeSmall(Size-1))
 	}
-	return modelTag, text, 1 + int(d.takeSmall(Size-1))
+	h.gaps, h.memos = h.count, h.count
+	return h
+}
+
+// takeColumns reads the columns, and the part of the header that follows the first.
+func (d *decoder) takeColumns(h *header) {
+	d.column.decode(&d.bitReader, d.columns[kindColumn][:h.count])
+	if h.format >= Format2 {
+		h.gaps = int(d.takeBelow(uint64(h.count)))
+		if h.habits {
+			h.memos = int(d.takeBelow(uint64(h.count) + 1))
+		}
+		if len(h.text) > 0 {
+			h.packed, h.worded = d.takeBool(), d.takeBool()
+		}
+	}
+	for c, n := range h.lengths(h.format) {
+		if c != kindColumn && n > 0 {
+			d.column.decode(&d.bitReader, d.columns[c][:n])
+		}
+	}
 }
 
 func (d *decoder) decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
-	modelTag, text, n := d.open(data)
+	h := d.open(data)
 	if !NeedsModel(data) {
 		m = noModel
-	} else if m == nil || !bytes.Equal(modelTag, m.tag[:]) {
+	} else if m == nil || !bytes.Equal(h.modelTag, m.tag[:h.format.tagBytes()]) {
 		return dst, ErrModel
 	}
-	if data[0]&flagPacked != 0 {
-		var err error
-		if d.text, err = unpack(d.text, text); err != nil {
-			return dst, wire.ErrMalformed
-		}
-		text = d.text
-	}
-	for c := range d.columns {
-		d.column.decode(&d.bitReader, d.columns[c][:n])
-	}
+	d.takeColumns(&h)
+	text := d.takeText(&h, m)
 	if d.failed {
 		return dst, wire.ErrMalformed
 	}
-	d.takeTimes(n)
-	d.takeAccounts(n, m)
-	d.takeAmounts(n)
-	memos := d.takeMemos(n, m, text)
+	n := h.count
+	d.takeTimes(&h)
+	if !h.habits {
+		d.takeAccounts(n, m)
+		d.takeAmounts(n)
+	}
+	memos := d.takeMemos(h.memos, m, text)
+	if h.habits {
+		memos = d.takeHabits(&h, m, memos)
+	}
 	if !d.done() {
 		return dst, wire.ErrMalformed
 	}

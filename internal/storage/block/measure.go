@@ -17,13 +17,13 @@ func BytesPerEntry(source Source) float64 {
 	var data []byte
 	for range blocks {
 		entries = source.Append(entries[:0], Size)
-		data = Encode(data, entries, m)
+		data = NewestFormat.Encode(data, entries, m)
 	}
 	return float64(len(data)) / (blocks * Size)
 }
 
 func train(source Source, blocks int) *Model {
-	t := NewTrainer()
+	t := NewestFormat.NewTrainer()
 	var entries []entry.Entry
 	for range blocks {
 		entries = source.Append(entries[:0], Size)

@@ -56,11 +56,19 @@ func zero(digits []byte) (number uint64) {
 	return number
 }
 
+// spell undoes zero.
+func spell(digits []byte, number uint64) {
+	for j := len(digits) - 1; j >= 0; j-- {
+		digits[j], number = '0'+byte(number%10), number/10
+	}
+}
+
 // memoCoding is a block's memos, apart from their column.
 type memoCoding struct {
 	extra  bitWriter
 	text   []byte // fresh templates, each behind its length
 	packed bool   // text is compressed
+	worded bool   // text starts with its words, and has only what those leave out
 }
 
 func (c *memoCoding) size() int { return len(c.text) + c.extra.len()/8 }
@@ -105,7 +113,7 @@ func (e *encoder) codeMemos(c *memoCoding, entries []entry.Entry, m *Model, verb
 	if total > maxMemoTotal {
 		panic("block: memos are far longer than an entry allows")
 	}
-	c.text, c.packed = pack(c.text[:0], e.text)
+	e.putText(c, m)
 }
 
 type packedNumber struct {
@@ -137,7 +145,8 @@ func (e *encoder) putMemos(entries []entry.Entry, m *Model) *memoCoding {
 func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 	verbatim := d.takeBool()
 	fresh := wire.Reader{Rest: text}
-	d.templates = append(d.templates[:0], m.templates...)
+	d.templates = d.templates[:0] // the block's own
+	known := uint64(len(m.templates))
 	// First list the entries that have memos, which can be done without an unpredictable
 	// branch.
 	column, count := d.columns[memoColumn][:n], 0
@@ -150,22 +159,23 @@ func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 		s := column[ends[i].entry]
 		place := uint64(s - memoNear)
 		if s == memoFresh {
-			place, d.templates = uint64(len(d.templates)), append(d.templates, fresh.Bytes())
+			place, d.templates = known+uint64(len(d.templates)), append(d.templates, fresh.Bytes())
 		} else if s >= memoFar {
 			place = memoFar - memoNear + d.takeNumber(s-memoFar)
 		}
-		if place >= uint64(len(d.templates)) || len(memos)+len(d.templates[place]) > maxMemoTotal {
+		templates := m.templates
+		if place >= known {
+			templates, place = d.templates, place-known
+		}
+		if place >= uint64(len(templates)) || len(memos)+len(templates[place]) > maxMemoTotal {
 			d.failed = true
 			return nil
 		}
 		start := len(memos)
-		memos = append(memos, d.templates[place]...)
+		memos = append(memos, templates[place]...)
 		if !verbatim {
 			numbersIn(memos[start:], func(digits []byte) {
-				number := d.take(digitBits(len(digits)))
-				for j := len(digits) - 1; j >= 0; j-- {
-					digits[j], number = '0'+byte(number%10), number/10
-				}
+				spell(digits, d.take(digitBits(len(digits))))
 			})
 		}
 		ends[i].end = int32(len(memos))

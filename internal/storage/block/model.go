@@ -16,25 +16,28 @@ import (
 // ErrModel is the error of decoding without the model that encoded.
 var ErrModel = errors.New("block was coded with another model")
 
-const (
-	maxRegulars  = 16 // payees for each payer
-	maxTemplates = 96
-)
+const maxRegulars = 16 // payees for each payer
 
 // Model is what a Trainer learnt of a stream. It is safe for concurrent use.
 type Model struct {
+	format         Format
 	payers, payees rankTable // most used first
 	// The payer of rank r has the payees regulars[regularsAt[r]:regularsAt[r+1]].
 	// Padding lets the decoder read any place of any payer unchecked.
 	regularsAt []uint32
 	regulars   []rank
 	templates  [][]byte
-	tag        [2]byte // from the stored form's checksum; blocks carry it
+	tag        [4]byte // the stored form's checksum; blocks carry it
+
+	// Version 1 leaves these empty.
+	words  [][]byte // of templates, most used first
+	habits habits
 
 	// The search tables are built on first use. Only encoding needs them, and old models are
 	// used only to decode.
 	searchable     sync.Once
 	templatePlaces map[string]int
+	wordPlaces     map[string]int
 }
 
 // noModel is an empty model. Plain blocks are coded with it, so they need no separate code
@@ -44,17 +47,33 @@ var noModel = &Model{
 	payees:     rankTable{accounts: []entry.Account{0}},
 	regularsAt: []uint32{0, 0},
 	regulars:   make([]rank, maxRegulars),
+	habits:     noHabits,
 }
 
 func (m *Model) prepare() {
 	m.searchable.Do(func() {
 		m.payers.index()
 		m.payees.index()
-		m.templatePlaces = make(map[string]int, len(m.templates))
-		for place, template := range m.templates {
-			m.templatePlaces[string(template)] = place
-		}
+		m.templatePlaces, m.wordPlaces = placesOf(m.templates), placesOf(m.words)
+		m.habits.prepare()
 	})
+}
+
+func placesOf(texts [][]byte) map[string]int {
+	places := make(map[string]int, len(texts))
+	for place, text := range texts {
+		places[string(text)] = place
+	}
+	return places
+}
+
+// Bytes is about the memory that m takes for decoding.
+func (m *Model) Bytes() int {
+	size := 8*len(m.payers.accounts) + 4*len(m.payees.accounts) + 2*len(m.regulars) + m.habits.bytes()
+	for _, text := range slices.Concat(m.templates, m.words) {
+		size += 24 + len(text)
+	}
+	return size
 }
 
 // regularList is where one payer's payees are in Model.regulars.
@@ -93,7 +112,7 @@ func (m *Model) MarshalBinary() ([]byte, error) { return m.stored(), nil }
 
 func (m *Model) stored() []byte {
 	data := make([]byte, 0, 1024+5*len(m.payers.accounts)+4*len(m.payees.accounts)+2*len(m.regulars))
-	data = appendAccounts(append(data, version), m.payers.accounts[1:])
+	data = appendAccounts(append(data, byte(m.format)), m.payers.accounts[1:])
 	data = appendAccounts(data, m.payees.accounts[1:])
 	for payer := 1; payer < len(m.payers.accounts); payer++ {
 		list := m.regularsOf(rank(payer))
@@ -103,17 +122,31 @@ func (m *Model) stored() []byte {
 			data = binary.LittleEndian.AppendUint16(data, payee)
 		}
 	}
-	data = wire.Uint(data, len(m.templates))
-	for _, template := range m.templates {
-		data = wire.Bytes(data, template)
+	if data = appendTexts(data, m.templates); m.format >= Format2 {
+		data = m.habits.append(appendTexts(data, m.words))
 	}
 	return data
+}
+
+func appendTexts(dst []byte, texts [][]byte) []byte {
+	dst = wire.Uint(dst, len(texts))
+	for _, text := range texts {
+		dst = wire.Bytes(dst, text)
+	}
+	return dst
+}
+
+func readTexts(r *wire.Reader, most int) (texts [][]byte) {
+	for range r.Below(uint64(most) + 1) {
+		texts = append(texts, slices.Clone(r.Bytes()))
+	}
+	return texts
 }
 
 // finish pads the regulars and tags the model, given its stored form.
 func (m *Model) finish(stored []byte) *Model {
 	m.regulars = slices.Concat(m.regulars, make([]rank, maxRegulars))
-	binary.LittleEndian.PutUint16(m.tag[:], uint16(disk.Sum(stored)))
+	binary.LittleEndian.PutUint32(m.tag[:], disk.Sum(stored))
 	return m
 }
 
@@ -146,10 +179,10 @@ func UnmarshalModel(data []byte) (*Model, error) {
 	if len(data) == 0 {
 		return nil, wire.ErrMalformed
 	}
-	if err := disk.CheckVersion("block model", data[0], version); err != nil {
+	r, m := wire.Reader{Rest: data[1:]}, &Model{format: Format(data[0]), habits: noHabits}
+	if err := m.format.check("block model"); err != nil {
 		return nil, err
 	}
-	r, m := wire.Reader{Rest: data[1:]}, new(Model)
 	m.payers.accounts = readAccounts(&r)
 	m.payees.accounts = readAccounts(&r)
 	m.regularsAt = make([]uint32, 2, len(m.payers.accounts)+1)
@@ -164,8 +197,9 @@ func UnmarshalModel(data []byte) (*Model, error) {
 		}
 		m.regularsAt = append(m.regularsAt, uint32(len(m.regulars)))
 	}
-	for range r.Below(maxTemplates + 1) {
-		m.templates = append(m.templates, slices.Clone(r.Bytes()))
+	if m.templates = readTexts(&r, templateLimits[m.format].kept); m.format >= Format2 {
+		m.words = readTexts(&r, wordLimits.kept)
+		m.habits = readHabits(&r)
 	}
 	if err := r.Close(); err != nil {
 		return nil, err

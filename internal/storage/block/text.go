@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"meridian.example/meridian/internal/base/wire"
 )
 
 const (
@@ -32,16 +34,49 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// pack overwrites buf with text, compressed if that is shorter.
-func pack(buf, text []byte) (_ []byte, packed bool) {
+// putText codes the fresh templates in e.text.
+func (e *encoder) putText(c *memoCoding, m *Model) {
+	text := e.text
+	c.text = c.text[:0]
+	if c.worded = e.format >= Format2 && e.words.encode(text, m); c.worded {
+		c.text, text = e.words.appendTo(c.text), e.words.text
+	}
+	c.text, c.packed = pack(c.text, text)
+}
+
+// takeText gives the fresh templates.
+func (d *decoder) takeText(h *header, m *Model) []byte {
+	r := wire.Reader{Rest: h.text}
+	var words []byte
+	if h.worded {
+		words = r.Bytes()
+	}
+	text := r.Rest
+	if h.packed {
+		var err error
+		if d.text, err = unpack(d.text, text); err != nil {
+			d.failed = true
+		}
+		text = d.text
+	}
+	if h.worded && !d.failed {
+		d.failed = !d.words.decode(words, text, m)
+		text = d.words.text
+	}
+	return text
+}
+
+// pack appends text, compressed if that is shorter.
+func pack(dst, text []byte) (_ []byte, packed bool) {
+	start := len(dst)
 	if len(text) >= minPacked {
 		packer := packers.Get().(*zstd.Encoder)
 		defer packers.Put(packer)
-		if buf = packer.EncodeAll(text, buf[:0]); len(buf) < len(text) {
-			return buf, true
+		if dst = packer.EncodeAll(text, dst); len(dst)-start < len(text) {
+			return dst, true
 		}
 	}
-	return append(buf[:0], text...), false
+	return append(dst[:start], text...), false
 }
 
 // unpack overwrites buf with what pack compressed.

@@ -6,7 +6,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// A time of acceptance is stored as the gap from the previous entry's. A stamp normally
+// A time of acceptance is stored as the gap from the previous entry's. Version 2 lists only the
+// gaps that are not zero, each with the run of entries since the last one. A stamp normally
 // follows from that time and the stream's lead, and then takes no space.
 const (
 	stampExpected = iota // max(accepted+lead, previous+1)
@@ -18,33 +19,46 @@ const millisecond = uint64(time.Millisecond)
 
 var gapSpans = new(spanTable).with(0, buckets, 0)
 
-func timeUnit(whole bool) uint64 {
-	if whole {
-		return millisecond
+// timeUnits are what a block can count its times in. Each is a multiple of the one before.
+// Version 1 has the first two.
+var timeUnits = [...]uint64{1, millisecond, 250 * millisecond, 1000 * millisecond}
+
+// timeUnitBits is the width of a choice among timeUnits.
+func (f Format) timeUnitBits() uint { return uint(f) }
+
+// putTimes gives the length of the column of gaps.
+func (e *encoder) putTimes(entries []entry.Entry) (gaps int) {
+	choice := 1<<e.format.timeUnitBits() - 1
+	for i := range entries {
+		for (i == 0 || entries[i].AcceptedAt != entries[i-1].AcceptedAt) && uint64(entries[i].AcceptedAt)%timeUnits[choice] != 0 {
+			choice--
+		}
 	}
-	return 1
+	unit := timeUnits[choice]
+	accepted := uint64(entries[0].AcceptedAt) / unit
+	e.extra.put(uint64(choice), e.format.timeUnitBits())
+	e.extra.putWide(accepted)
+
+	last := 0
+	for i := range entries {
+		if e.format >= Format2 {
+			if entries[i].AcceptedAt == entries[last].AcceptedAt {
+				continue
+			}
+			e.columns[runColumn][gaps], last = e.extra.putNumber(uint64(i-last-1)), i
+		}
+		// Wraps like the decoder's sum, so a clock that falls is still exact.
+		now := uint64(entries[i].AcceptedAt) / unit
+		e.columns[gapColumn][gaps], accepted = e.extra.putNumber(now-accepted), now
+		gaps++
+	}
+	e.putStamps(entries)
+	return gaps
 }
 
-func (e *encoder) putTimes(entries []entry.Entry) {
-	whole := true
-	for i := range entries {
-		whole = whole && uint64(entries[i].AcceptedAt)%millisecond == 0
-	}
-	accepted := entries[0].AcceptedAt
-	e.extra.putBool(whole)
-	e.extra.putWide(uint64(accepted) / timeUnit(whole))
-
-	gaps, stamps := e.columns[gapColumn][:len(entries)], e.columns[stampColumn][:len(entries)]
-	previous := entry.Stamp(accepted) - 1
-	for i := range entries {
-		gap := uint64(entries[i].AcceptedAt - accepted)
-		if whole {
-			// Wraps like the decoder's product, so a clock that falls is still exact.
-			gap = uint64(entries[i].AcceptedAt)/millisecond - uint64(accepted)/millisecond
-		}
-		gaps[i], accepted = e.extra.putNumber(gap), entries[i].AcceptedAt
-	}
-
+func (e *encoder) putStamps(entries []entry.Entry) {
+	stamps := e.columns[stampColumn][:len(entries)]
+	previous := entry.Stamp(entries[0].AcceptedAt) - 1
 	var lead entry.Stamp
 	for i := range entries {
 		en := &entries[i]
@@ -67,14 +81,32 @@ type timeFields struct {
 	stamps   [Size]entry.Stamp
 }
 
-func (d *decoder) takeTimes(n int) {
-	unit := timeUnit(d.takeBool())
+// takeGaps leaves each entry's gap in d.times.accepted.
+func (d *decoder) takeGaps(h *header) {
+	if h.format == Format1 {
+		d.takeNumbers(&d.times.accepted, d.columns[gapColumn][:h.count], gapSpans)
+		return
+	}
+	gaps := d.times.accepted[:h.count]
+	clear(gaps)
+	var at uint64
+	for i, run := range d.columns[runColumn][:h.gaps] {
+		if at += 1 + d.takeNumber(run); at >= uint64(len(gaps)) {
+			d.failed = true
+			return
+		}
+		gaps[at] = d.takeNumber(d.columns[gapColumn][i])
+	}
+}
+
+func (d *decoder) takeTimes(h *header) {
+	unit := timeUnits[d.take(h.format.timeUnitBits())]
 	accepted := entry.Time(d.takeWide() * unit)
 
-	d.takeNumbers(&d.times.accepted, d.columns[gapColumn][:n], gapSpans)
+	d.takeGaps(h)
 	var lead entry.Stamp
 	stamp := entry.Stamp(accepted) - 1
-	for i, s := range d.columns[stampColumn][:n] {
+	for i, s := range d.columns[stampColumn][:h.count] {
 		accepted += entry.Time(d.times.accepted[i] * unit)
 		switch s {
 		case stampExpected:

@@ -1,8 +1,8 @@
 package block
 
 import (
+	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -12,9 +12,10 @@ import (
 // format. It uses only integer arithmetic, and no sort leaves a tie.
 
 const (
-	maxPayments      = maxTraining * Size
-	maxSeenTemplates = 4096
-	memoSampling     = 7 // one payment in this many is enough to find the common templates
+	maxPayments  = maxTraining * Size
+	memoSampling = 7 // one payment in this many is enough to find the common templates
+	// Version 2 reads all memos of this many payments first, since a young stream has few.
+	unsampled = 8 * Size
 	// A payer's regular payees are those that it pays often enough to list. Listing one must
 	// save at least this much on each payment, in 256ths of a bit.
 	regularMargin = 256
@@ -30,16 +31,24 @@ type Trainer struct {
 	waiting        [2][]entry.Account // payers and payees that are not in a chunk yet
 	chunks         []chunk
 	count          int // payments
-	templates      map[string]int
+	format         Format
+	templates      textTally
 	memo           []byte
+
+	// Version 1 has no use for these.
+	words  textTally
+	habits *habitTrainer // nil once the traffic has shown none
 }
 
 // chunk is a series of payments, with each account given by its rank in the trainer's tables.
 type chunk struct{ payers, payees []rank }
 
 // NewTrainer starts a model.
-func NewTrainer() *Trainer {
-	t := &Trainer{templates: map[string]int{}}
+func (f Format) NewTrainer() *Trainer {
+	t := &Trainer{format: f, templates: newTextTally(templateLimits[f]), words: newTextTally(wordLimits)}
+	if f >= Format2 {
+		t.habits = newHabitTrainer()
+	}
 	t.payers.reset(maxRank)
 	t.payees.reset(maxRank)
 	return t
@@ -57,12 +66,22 @@ func (t *Trainer) Add(entries []entry.Entry) {
 		if t.count++; t.count%Size == 0 {
 			t.rankWaiting()
 		}
-		if t.count%memoSampling == 0 && e.Memo != "" && len(e.Memo) <= entry.MaxMemoBytes {
-			t.memo = append(t.memo[:0], e.Memo...)
-			numbersIn(t.memo, func(digits []byte) { zero(digits) })
-			if len(t.templates) < maxSeenTemplates || t.templates[string(t.memo)] > 0 {
-				t.templates[string(t.memo)]++
-			}
+		if t.habits != nil && !t.habits.add(e) {
+			t.habits = nil
+		}
+		if sampled := t.count%memoSampling == 0 || t.format >= Format2 && t.count <= unsampled; sampled && e.Memo != "" && len(e.Memo) <= entry.MaxMemoBytes {
+			t.addMemo(e.Memo)
+		}
+	}
+}
+
+func (t *Trainer) addMemo(memo string) {
+	t.memo = append(t.memo[:0], memo...)
+	numbersIn(t.memo, func(digits []byte) { zero(digits) })
+	// The model will have a common template whole, so its words are not needed.
+	if t.templates.add(t.memo) <= 2 && t.format >= Format2 {
+		for word := range bytes.SplitSeq(t.memo, space) {
+			t.words.add(word)
 		}
 	}
 }
@@ -84,7 +103,10 @@ func (t *Trainer) Model() *Model {
 			payeeUse[payee]++
 		}
 	}
-	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), templates: t.commonTemplates()}
+	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), format: t.format, templates: t.templates.common(), words: t.words.common(), habits: noHabits}
+	if t.habits != nil {
+		m.habits, t.habits = t.habits.finish(), nil
+	}
 	payerOrder := byUse(t.payers.accounts, payerUse)
 
 	// A payee's rank is used only for payments that no list of regulars covers, so only those
@@ -146,19 +168,6 @@ func byUse(accounts []entry.Account, use []uint32) []rank {
 		return cmp.Or(cmp.Compare(use[b], use[a]), cmp.Compare(accounts[a], accounts[b]))
 	})
 	return order
-}
-
-func (t *Trainer) commonTemplates() [][]byte {
-	seen := slices.SortedFunc(maps.Keys(t.templates), func(a, b string) int {
-		return cmp.Or(cmp.Compare(t.templates[b], t.templates[a]), cmp.Compare(a, b))
-	})
-	var common [][]byte
-	for _, template := range seen[:min(len(seen), maxTemplates)] {
-		if t.templates[template] > 1 {
-			common = append(common, []byte(template))
-		}
-	}
-	return common
 }
 
 // regularChooser picks the payees that a payer favours more than others do.
