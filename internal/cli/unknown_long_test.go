@@ -111,13 +111,13 @@ func TestUnknownDataOnALinkWaitsForAnUpgrade(t *testing.T) {
 	depot := entry.NewAccount(earth, 1)
 	opening := o.earthEntry("earth-1", entry.Entry{Kind: entry.Open, To: depot, Amount: 100000_00, Memo: "Depot"})
 	payment := o.earthEntry(o.id("pay earth:1 mars:1 10.00"), entry.Entry{From: depot, To: entry.NewAccount(mars, 1), Amount: 10_00})
-	good, version2 := lastPiece(opening, payment), lastPiece(opening, payment)
-	version2.Data[0] += 1 << 4
+	good, later := lastPiece(opening, payment), lastPiece(opening, payment)
+	later.Data[0] |= 15 << 4
 	payment.Kind = 9
 	kind9 := lastPiece(opening, payment)
 
 	send := o.sendAsEarth()
-	for what, piece := range map[string]block.Piece{"a block of version 2": version2, "an entry of kind 9": kind9} {
+	for what, piece := range map[string]block.Piece{"a block of version 15": later, "an entry of kind 9": kind9} {
 		o.awaitMars("an alarm about "+what, func() { send(piece) }, func(held uint64, alarms string) bool {
 			if held != 1 {
 				t.Fatalf("after %s, Mars holds %d of Earth's entries", what, held)

@@ -103,7 +103,7 @@ func withKind9(t *testing.T, from *outpost, first entry.Number) block.Piece {
 }
 
 func TestUnreadablePiecesWaitForAnUpgrade(t *testing.T) {
-	for _, name := range []string{"version 2", "version 2 behind a gap", "kind 9", "kind 9 behind a gap"} {
+	for _, name := range []string{"version 15", "version 15 behind a gap", "kind 9", "kind 9 behind a gap"} {
 		t.Run(name, func(t *testing.T) {
 			all := newOutposts(t)
 			e, m := all[earth], all[mars]
@@ -120,7 +120,7 @@ func TestUnreadablePiecesWaitForAnUpgrade(t *testing.T) {
 			if step.Watermarks = m.watermark().Watermarks; what == "kind 9" {
 				step.Pieces[0] = withKind9(t, m, first)
 			} else {
-				step.Pieces[0].Data[0] += 1 << 4
+				step.Pieces[0].Data[0] |= 15 << 4
 			}
 			before := e.balance(account(earth, 1))
 			e.step(step)

@@ -87,6 +87,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
 	l.screen(next)
 	l.streams.store.SetReadable(l.format.get().readable())
+	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
 	s := &step{guarding: l.keys.guardsDue()}
 	s.running.Store(2)
 	done := func() {

@@ -54,7 +54,7 @@ func (s *codedStream) flush() {
 		s.mismatch = s.code()
 	}
 	for ; s.nextEpoch.TrainFrom <= k; s.nextEpoch = block.EpochOf(s.nextEpoch.End) {
-		s.training = append(s.training, training{s.nextEpoch, block.NewTrainer()})
+		s.training = append(s.training, training{s.nextEpoch, block.NewestFormat.NewTrainer()})
 	}
 	for _, t := range s.training {
 		if k < t.TrainTo {
@@ -83,7 +83,7 @@ func (s *codedStream) code() error {
 		model = nil
 	}
 	start := time.Now()
-	s.data = block.Encode(s.data[:0], s.waiting, model)
+	s.data = block.NewestFormat.Encode(s.data[:0], s.waiting, model)
 	s.encoding += time.Since(start)
 	sent := block.Piece{Stream: s.home, First: entry.Number(s.count + 1), Count: len(s.waiting), Data: s.data}
 	s.piece = sent.Append(s.piece[:0])

@@ -61,11 +61,11 @@ func TestCodecUsesEachEpochsModel(t *testing.T) {
 	for _, k := range []uint64{15, 16, 31, 32, last} {
 		var model *block.Model
 		if epoch := block.EpochOf(k); epoch.ID > 0 {
-			trainer := block.NewTrainer()
+			trainer := block.NewestFormat.NewTrainer()
 			trainer.Add(entries[epoch.TrainFrom*block.Size : epoch.TrainTo*block.Size])
 			model = trainer.Model()
 		}
-		data := block.Encode(nil, entries[k*block.Size:][:block.Size], model)
+		data := block.NewestFormat.Encode(nil, entries[k*block.Size:][:block.Size], model)
 		want := len(block.Piece{First: entry.Number(k*block.Size + 1), Count: block.Size, Data: data}.Append(nil))
 		if s.mismatch != nil || s.sizes[k] != want {
 			t.Errorf("block %d took %d bytes, want %d: %v", k, s.sizes[k], want, s.mismatch)

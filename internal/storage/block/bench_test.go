@@ -50,14 +50,14 @@ func benchmarkRuns(b *testing.B, entries []entry.Entry, run int, m *Model) {
 	coded := make([][]byte, len(runs))
 	size, rows := 0, 0
 	for i, r := range runs {
-		coded[i] = Encode(nil, r, m)
+		coded[i] = NewestFormat.Encode(nil, r, m)
 		size += len(coded[i])
 		rows += len(rowsUnderZstd(nil, r))
 	}
 	b.Run("encode", func(b *testing.B) {
 		var data []byte
 		for i := 0; b.Loop(); i++ {
-			data = Encode(data[:0], runs[i%len(runs)], m)
+			data = NewestFormat.Encode(data[:0], runs[i%len(runs)], m)
 		}
 		reportRate(b, run)
 		b.ReportMetric(float64(size)/float64(len(runs)*run), "B/entry")
@@ -129,8 +129,10 @@ func BenchmarkModel(b *testing.B) {
 	}
 }
 
-func trainOn(entries []entry.Entry) *Model {
-	t := NewestFormat.NewTrainer()
+func trainOn(entries []entry.Entry) *Model { return NewestFormat.trainOn(entries) }
+
+func (f Format) trainOn(entries []entry.Entry) *Model {
+	t := f.NewTrainer()
 	t.Add(entries)
 	return t.Model()
 }

@@ -23,9 +23,31 @@ type failer interface {
 }
 
 // roundTrip checks that entries survive, between prefixes that must too, and returns their encoding.
+// It also checks the habits' coding, whether or not the encoder would choose it.
 func roundTrip(t failer, entries []entry.Entry, m *Model) []byte {
 	t.Helper()
-	data := Encode([]byte{7}, entries, m)
+	survives(t, Format1.Encode([]byte{7}, entries, m), entries, m)
+	survives(t, byHabits(t, []byte{7}, entries, m), entries, m)
+	return survives(t, NewestFormat.Encode([]byte{7}, entries, m), entries, m)
+}
+
+func byHabits(t failer, dst []byte, entries []entry.Entry, m *Model) []byte {
+	t.Helper()
+	if m == nil {
+		m = noModel
+	}
+	m.prepare()
+	e, h := encoders.Get().(*encoder), habitCoders.Get().(*habitCoder)
+	defer encoders.Put(e)
+	defer h.release()
+	if e.format = Format2; !h.encode(entries, m) {
+		t.Fatalf("the habits' ways don't work out to the entries")
+	}
+	return e.encode(dst, entries, m, h)
+}
+
+func survives(t failer, data []byte, entries []entry.Entry, m *Model) []byte {
+	t.Helper()
 	earlier := entry.Entry{Memo: "earlier"}
 	dirty := slices.Repeat([]entry.Entry{earlier}, 1+len(entries))
 	got, err := Decode(dirty[:1], data[1:], m)
@@ -44,9 +66,10 @@ func roundTrip(t failer, entries []entry.Entry, m *Model) []byte {
 func anyEntries(t *rapid.T) []entry.Entry {
 	number := rapid.OneOf(rapid.Int64(), rapid.Int64Range(-2, 9), rapid.SampledFrom([]int64{math.MinInt64, math.MaxInt64}))
 	account := rapid.OneOf(rapid.Uint32(), rapid.Uint32Range(0, 6))
-	memo := rapid.OneOf(rapid.Just(""), rapid.StringMatching(`[ab]?[0-9]{0,40} ?[0-9]{0,2}`),
+	memo := rapid.OneOf(rapid.Just(""), rapid.StringMatching(`[ab]?[0-9]{0,40} ?[0-9]{0,2}`), rapid.StringMatching(`[a-c0-2]{2}-[019]{1,3}`),
+		rapid.StringMatching(`((for|the|rent|[a-z]{9})? ){1,20}`),
 		rapid.Map(rapid.SliceOfN(rapid.Byte(), 0, entry.MaxMemoBytes), func(b []byte) string { return string(b) }))
-	tick := rapid.SampledFrom([]int64{1, int64(millisecond)}).Draw(t, "tick")
+	tick := rapid.SampledFrom([]int64{1, int64(millisecond), 250 * int64(millisecond), 1e9}).Draw(t, "tick")
 	unit := int64(rapid.SampledFrom(units[:]).Draw(t, "unit"))
 
 	var e entry.Entry
@@ -155,7 +178,7 @@ func TestStaleModelGivesWayToPlain(t *testing.T) {
 	m := train(source(workload.Reference, 0), 14)
 	hot := source(workload.MovingHotSet, 0)
 	train(hot, 100)
-	if NeedsModel(roundTrip(t, hot.Append(nil, Size), m)) {
+	if NeedsModel(Format1.Encode(nil, hot.Append(nil, Size), m)) {
 		t.Error("a new hot set was coded by the old ranks")
 	}
 }
@@ -209,7 +232,7 @@ func TestModelIsSharedSafely(t *testing.T) {
 	s := source(workload.Reference, 0)
 	m := train(s, 2)
 	entries := s.Append(nil, Size)
-	want := Encode(nil, entries, m)
+	want := NewestFormat.Encode(nil, entries, m)
 	fresh := must(UnmarshalModel(m.stored()))
 	var wg sync.WaitGroup
 	for range 4 {
@@ -219,7 +242,7 @@ func TestModelIsSharedSafely(t *testing.T) {
 			}
 		})
 		wg.Go(func() {
-			if !bytes.Equal(Encode(nil, entries, fresh), want) {
+			if !bytes.Equal(NewestFormat.Encode(nil, entries, fresh), want) {
 				t.Error("encoding differs")
 			}
 		})

@@ -14,8 +14,8 @@ func FuzzDecode(f *testing.F) {
 	for _, v := range workload.Variants {
 		for _, n := range []int{1, 20, 200} {
 			entries := source(v, 0).Append(nil, n)
-			f.Add(Encode(nil, entries, nil))
-			f.Add(Encode(nil, entries, m))
+			f.Add(NewestFormat.Encode(nil, entries, nil))
+			f.Add(NewestFormat.Encode(nil, entries, m))
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -88,7 +88,7 @@ func TestGoldenTraining(t *testing.T) {
 
 func TestGoldenBlocks(t *testing.T) {
 	entries := goldenEntries(2*Size, 500)
-	m, err := UnmarshalModel(golden(t, "model.bin", trainOn(entries[:Size]).stored()))
+	m, err := UnmarshalModel(golden(t, "model.bin", Format1.trainOn(entries[:Size]).stored()))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -196,7 +196,7 @@ func (o *streamOffer) accept(c *candidate) error {
 	o.reportSeen(added, reported)
 	o.Held = append(o.Held, Run{o.id, added.First, reported})
 
-	if len(fresh) == block.Size {
+	if o.beginBlock(block.FormatOf(c.Data)); len(fresh) == block.Size {
 		b := &fullBlock{last: fresh[block.Size-1].Stamp, size: c.size, entries: fresh}
 		if block.NeedsModel(c.Data) {
 			b.entries, b.coded, b.accounts = nil, slices.Clone(c.Data), c.accounts
@@ -205,7 +205,7 @@ func (o *streamOffer) accept(c *candidate) error {
 		}
 		o.full, o.tail, o.count, o.last = append(o.full, b), nil, added.Last, b.last
 	} else {
-		o.extend(fresh)
+		o.extend(fresh, block.FormatOf(c.Data))
 	}
 	if len(o.tail) == 0 {
 		o.full[len(o.full)-1].chain.Store(new(c.chain))

@@ -3,6 +3,7 @@ package streamstore
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -12,16 +13,20 @@ import (
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
-// A manifest keeps the first version until a stream has been rewound.
+// A manifest has the lowest version that will do, so that earlier releases can read it.
 const (
 	manifestVersion = 1
-	rewoundVersion  = 2
+	rewoundVersion  = 2 // a stream has been rewound
+	formatsVersion  = 3 // a stream has blocks of version 2
 )
 
 func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 	out := []byte{manifestVersion, byte(len(s.streams)), byte(s.home), byte(s.layout.runBlocks), byte(s.layout.segmentRuns)}
 	if v.Rewinds() > 0 {
 		out[0] = rewoundVersion
+	}
+	if slices.ContainsFunc(v.streams, func(st *state) bool { return st.formats != formats{} }) {
+		out[0] = formatsVersion
 	}
 	places := map[*record.File]int{}
 	for _, pf := range lists {
@@ -32,8 +37,11 @@ func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 		}
 	}
 	for _, st := range v.streams {
-		if out[0] == rewoundVersion {
+		if out[0] >= rewoundVersion {
 			out = st.appendRewinds(out)
+		}
+		if out[0] >= formatsVersion {
+			out = wire.Uint(out, st.formats.second)
 		}
 		out = st.appendUnsealed(st.sealed.append(out))
 		for _, list := range st.parked {
@@ -51,7 +59,7 @@ func (s *Store) load(manifest []byte) error {
 	}
 	r := &wire.Reader{Rest: body}
 	version := r.Byte()
-	if err := disk.CheckVersion("the store's manifest", version, rewoundVersion); err != nil && version != manifestVersion {
+	if err := disk.CheckVersion("the store's manifest", version, formatsVersion); err != nil && version != manifestVersion && version != rewoundVersion {
 		return err
 	}
 	if streams, home := r.Byte(), r.Byte(); int(streams) != len(s.streams) || entry.Outpost(home) != s.home {
@@ -70,8 +78,11 @@ func (s *Store) load(manifest []byte) error {
 	for i, st := range s.streams {
 		v := st.now.Load() // nobody else can see it yet
 		var rewinds []uint64
-		if version == rewoundVersion {
+		if version >= rewoundVersion {
 			rewinds = st.loadRewinds(r)
+		}
+		if version >= formatsVersion {
+			v.formats.second = entry.Number(r.Uint())
 		}
 		if err := v.loadSealed(r, rewinds); err != nil {
 			return err
@@ -185,20 +196,20 @@ func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 func (v *state) appendUnsealed(out []byte) []byte {
 	s := getScratch()
 	defer s.release()
-	plain := func(entries []entry.Entry) []byte {
-		s.bytes = block.Encode(s.bytes[:0], entries, nil)
+	plain := func(k uint64, entries []entry.Entry) []byte {
+		s.bytes = v.formats.of(k).Encode(s.bytes[:0], entries, nil)
 		return s.bytes
 	}
 	out = wire.Uint(out, len(v.full)+min(len(v.tail), 1))
-	for _, b := range v.full {
+	for i, b := range v.full {
 		if b.coded != nil {
 			out = wire.Bytes(out, b.coded)
 		} else {
-			out = wire.Bytes(out, plain(b.entries))
+			out = wire.Bytes(out, plain(v.sealed.blocks+uint64(i), b.entries))
 		}
 	}
 	if len(v.tail) > 0 {
-		out = wire.Bytes(out, plain(v.tail))
+		out = wire.Bytes(out, plain(v.wholeBlocks(), v.tail))
 	}
 	return wire.Int(out, v.last)
 }
@@ -218,7 +229,7 @@ func (v *state) rebuildMemory(unsealed [][]byte) error {
 		if entries, err = block.Decode(entries[:0], data, m); err != nil {
 			return damaged(err, "the end of stream %d", v.id)
 		}
-		v.extend(entries)
+		v.extend(entries, block.FormatOf(data))
 	}
 	return nil
 }

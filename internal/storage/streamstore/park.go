@@ -72,7 +72,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return true, o.join(i)
+	return true, o.join(i, block.FormatOf(p.Data))
 }
 
 func (o *streamOffer) earlyFull() bool {
@@ -118,7 +118,7 @@ func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error
 // join rewrites early piece i and the pieces that touch it as one piece, once there are many
 // of them or they reach the end of their block. A catch-up therefore ends with about one piece
 // for each block, however small the live lane's pieces were.
-func (o *streamOffer) join(i int) error {
+func (o *streamOffer) join(i int, format block.Format) error {
 	list := o.parked[early]
 	touches := func(i int) bool {
 		return list[i].First <= list[i-1].Last+1 && block.Of(list[i].First) == block.Of(list[i-1].First)
@@ -148,7 +148,7 @@ func (o *streamOffer) join(i int) error {
 	if !rising(false, 0, all) {
 		return o.fork(joined.First, "stamps don't rise")
 	}
-	s.more = block.Encode(s.more[:0], all, nil)
+	s.more = format.Encode(s.more[:0], all, nil)
 	joined.Data = s.more
 	_, err := o.putEarly(joined, all)
 	return err

@@ -58,7 +58,7 @@ func (v *View) Rewinds() (total uint64) {
 // old one, because old views go on reading that, and the entries beyond count will differ.
 func (v *state) prefix(count entry.Number) (_ *stream, err error) {
 	st := &stream{store: v.store, id: v.id, rewinds: v.rewinds + 1}
-	next := &state{stream: st, count: count, sealed: new(sealed)}
+	next := &state{stream: st, count: count, formats: v.formats.upTo(count), sealed: new(sealed)}
 	if blocks := next.wholeBlocks(); blocks > 0 {
 		if next.sealed, err = v.sealedPrefix(blocks, st.rewinds); err != nil {
 			return nil, err

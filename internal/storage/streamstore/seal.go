@@ -110,7 +110,7 @@ func (s *sealed) addBlock(batch *record.Batch, v *state, b *fullBlock, m *block.
 	}
 	accounts := b.accounts
 	if b.coded == nil {
-		space.more = block.Encode(space.more[:0], b.entries, m)
+		space.more = v.formats.of(s.blocks).Encode(space.more[:0], b.entries, m)
 		p.Data, accounts = space.more, index.SetOf(b.entries)
 	}
 	if s.blocks == 0 {

@@ -14,8 +14,9 @@ import (
 // slices, which is safe because they write only beyond the slices' ends.
 type state struct {
 	*stream
-	count entry.Number
-	last  entry.Stamp
+	count   entry.Number
+	last    entry.Stamp
+	formats formats
 
 	sealed *sealed
 	full   []*fullBlock  // whole blocks after the sealed ones
@@ -54,9 +55,10 @@ func (v *state) unsealed(k uint64) *fullBlock {
 	return v.full[k-v.sealed.blocks]
 }
 
-// extend copies entries to the end of an unpublished state.
-func (v *state) extend(entries []entry.Entry) {
+// extend copies entries to the end of an unpublished state. f is the format of any block that they begin.
+func (v *state) extend(entries []entry.Entry, f block.Format) {
 	for len(entries) > 0 {
+		v.beginBlock(f)
 		if v.tail == nil && v.count > 0 {
 			v.tail = make([]entry.Entry, 0, block.Size)
 		}

@@ -35,6 +35,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore/index"
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
@@ -68,6 +69,7 @@ type Store struct {
 	layout   layout
 	caps     caps
 	readable *Readable
+	writable block.Format
 
 	files       *directory
 	streams     []*stream
@@ -181,7 +183,7 @@ func (s *Store) Append(id entry.Outpost, entries []entry.Entry) {
 	if !rising(next.count > 0, next.last, entries) {
 		panic(fmt.Sprintf("store: stamps of stream %d don't rise after entry %d", id, next.count))
 	}
-	next.extend(entries)
+	next.extend(entries, s.writable)
 	st.now.Store(&next)
 }
 

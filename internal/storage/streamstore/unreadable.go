@@ -11,7 +11,7 @@ import (
 // Readable is the newest block version and kind of entry that Offer accepts. The caller
 // chooses it, because replicas of different releases must skip the same pieces (R13).
 type Readable struct {
-	BlockVersion byte
+	BlockVersion block.Format
 	LastKind     entry.Kind
 }
 
@@ -37,7 +37,7 @@ func (r *Readable) check(p block.Piece) error {
 	if r == nil || len(p.Data) == 0 {
 		return nil
 	}
-	if v := block.Version(p.Data); v == 0 || v > r.BlockVersion {
+	if v := block.FormatOf(p.Data); v == 0 || v > r.BlockVersion {
 		return &Unreadable{p.Stream, p.First, fmt.Sprintf("a block of version %d", v)}
 	}
 	if i, kind, found := block.FirstKindAbove(p.Data, r.LastKind); found {

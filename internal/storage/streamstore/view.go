@@ -182,7 +182,7 @@ func (v *View) Piece(s entry.Outpost, first, last entry.Number, plain bool) (blo
 		return block.Piece{}, err
 	}
 	c, err := st.chainAt(r.Last)
-	data := block.Encode(nil, part(entries, firstOf(k), r), nil)
+	data := st.formats.of(k).Encode(nil, part(entries, firstOf(k), r), nil)
 	return block.Piece{Stream: s, First: first, Count: count, Chain: c, Data: data}, err
 }
 
