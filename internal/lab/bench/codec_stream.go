@@ -54,7 +54,7 @@ func (s *codedStream) flush() {
 		s.mismatch = s.code()
 	}
 	for ; s.nextEpoch.TrainFrom <= k; s.nextEpoch = block.EpochOf(s.nextEpoch.End) {
-		s.training = append(s.training, training{s.nextEpoch, block.NewestFormat.NewTrainer()})
+		s.training = append(s.training, training{s.nextEpoch, block.NewestFormat.NewTrainer(s.nextEpoch)})
 	}
 	for _, t := range s.training {
 		if k < t.TrainTo {

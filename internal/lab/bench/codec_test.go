@@ -61,7 +61,7 @@ func TestCodecUsesEachEpochsModel(t *testing.T) {
 	for _, k := range []uint64{15, 16, 31, 32, last} {
 		var model *block.Model
 		if epoch := block.EpochOf(k); epoch.ID > 0 {
-			trainer := block.NewestFormat.NewTrainer()
+			trainer := block.NewestFormat.NewTrainer(epoch)
 			trainer.Add(entries[epoch.TrainFrom*block.Size : epoch.TrainTo*block.Size])
 			model = trainer.Model()
 		}

@@ -132,7 +132,7 @@ func BenchmarkModel(b *testing.B) {
 func trainOn(entries []entry.Entry) *Model { return NewestFormat.trainOn(entries) }
 
 func (f Format) trainOn(entries []entry.Entry) *Model {
-	t := f.NewTrainer()
+	t := f.NewTrainer(Epoch{})
 	t.Add(entries)
 	return t.Model()
 }

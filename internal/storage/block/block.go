@@ -64,26 +64,40 @@ func (f Format) Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 	if m == nil {
 		m = noModel
 	}
-	m.prepare()
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.format = f
+	if f == Format1 || !mayHaveHabits(entries, m) {
+		return e.encodeFields(dst, entries, m)
+	}
+	h := habitCoders.Get().(*habitCoder)
+	defer h.release()
+	if !h.encode(entries, m) {
+		return e.encodeFields(dst, entries, m)
+	}
+	// Only a block that is in between is worth coding both ways.
+	switch repeats := h.repeats(); {
+	case repeats > len(entries)/2 && len(entries) > Size/4:
+		return e.encode(dst, entries, m, h)
+	case repeats < len(entries)/32:
+		return e.encodeFields(dst, entries, m)
+	}
+	start := len(dst)
+	dst = e.encodeFields(dst, entries, m)
+	// Habits are slower to decode, so they must save a fiftieth.
+	if e.other = e.encode(e.other[:0], entries, m, h); 50*len(e.other) < 49*(len(dst)-start) {
+		return append(dst[:start], e.other...)
+	}
+	return dst
+}
+
+// encodeFields writes a block without habits.
+func (e *encoder) encodeFields(dst []byte, entries []entry.Entry, m *Model) []byte {
 	start := len(dst)
 	dst = e.encode(dst, entries, m, nil)
 	if m != noModel && e.stale(entries) {
 		if e.other = e.encode(e.other[:0], entries, noModel, nil); len(e.other) < len(dst)-start {
-			dst = append(dst[:start], e.other...)
-		}
-	}
-	if f == Format1 || !mayHaveHabits(entries, m) {
-		return dst
-	}
-	h := habitCoders.Get().(*habitCoder)
-	defer h.release()
-	if h.encode(entries, m) {
-		// Habits are slower to decode, so they must save a fiftieth.
-		if e.other = e.encode(e.other[:0], entries, m, h); 50*len(e.other) < 49*(len(dst)-start) {
-			dst = append(dst[:start], e.other...)
+			return append(dst[:start], e.other...)
 		}
 	}
 	return dst

@@ -36,7 +36,6 @@ func byHabits(t failer, dst []byte, entries []entry.Entry, m *Model) []byte {
 	if m == nil {
 		m = noModel
 	}
-	m.prepare()
 	e, h := encoders.Get().(*encoder), habitCoders.Get().(*habitCoder)
 	defer encoders.Put(e)
 	defer h.release()

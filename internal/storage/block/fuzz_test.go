@@ -37,7 +37,7 @@ func FuzzDecode(f *testing.F) {
 func FuzzUnmarshalModel(f *testing.F) {
 	entries := goldenEntries(300, 20)
 	f.Add(trainOn(entries).stored())
-	f.Add(NewestFormat.NewTrainer().Model().stored())
+	f.Add(NewestFormat.NewTrainer(Epoch{}).Model().stored())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := UnmarshalModel(data); err == nil {
 			roundTrip(t, entries, m)

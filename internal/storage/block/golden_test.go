@@ -67,7 +67,7 @@ func goldenEntries(n int, accounts uint64) []entry.Entry {
 func TestGoldenTraining(t *testing.T) {
 	var got bytes.Buffer
 	for _, c := range []struct{ entries, accounts int }{{0, 1}, {20_000, 30}, {100_000, 3000}, {300_000, 1_000_000}} {
-		trainer := Format1.NewTrainer()
+		trainer := Format1.NewTrainer(Epoch{})
 		// The model must not depend on the cuts, so the golden one was trained without any.
 		cut := 999
 		if *update {

@@ -64,7 +64,8 @@ var amountWayClasses = [...]context{amountOfPair: 0, 1, 1, 2, 2, 2, 2, 3, 3, 3}
 func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 	r, h := &c.rows[i], &c.model.habits
 	clues.payer, clues.payee = c.partyOf(r, payerSide), c.partyOf(r, payeeSide)
-	pair, payee := h.pairs.at(r.habit), h.payees.at(clues.payee.habit)
+	habit := c.habitOf(r)
+	pair, payee := h.pairs.at(habit), h.payees.at(clues.payee.habit)
 	clues.prices, clues.ofPair, clues.source = h.pricesOf(payee), uint64(pair.amount), 0
 	if clues.unit = uint64(pair.unit); pair.unit == 0 {
 		clues.unit = uint64(payee.unit)
@@ -76,7 +77,7 @@ func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 		if r.earlier == i-1 {
 			in += 4
 		}
-	case r.habit != 0:
+	case habit != 0:
 		in = 8 + min(pair.steady(), 2)
 	case clues.payee.lastAmount != 0:
 		clues.like, clues.source = c.rows[clues.payee.lastAmount].amount, 1

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -26,6 +27,7 @@ type habitCoder struct {
 	memos   []byte // of all rows
 	spelled []entry.Entry
 	edits   editMemory
+	touched uint64
 }
 
 // The two sides of a payment.
@@ -41,7 +43,6 @@ type rowID = uint16
 type row struct {
 	amount     uint64
 	memoEnd    int32
-	habit      uint32 // the model's pair, or 0
 	pair       uint16
 	parties    [2]uint16
 	earlier    rowID // the last row of the same pair
@@ -53,15 +54,18 @@ type row struct {
 // blockPair is a pair that occurs in the block. Each of its accounts has a list of its pairs,
 // with the latest first.
 type blockPair struct {
-	habit        uint32
+	habit        uint32 // its place in the model, 0 if it has none, or notLookedUp
 	parties      [2]uint16
 	newer, older [2]uint16
 	last         rowID
 }
 
+// Most look-ups in the model wait until the pairs are known, and are then made all at once.
+const notLookedUp = math.MaxUint32
+
 // blockParty is a payer or a payee that occurs in the block.
 type blockParty struct {
-	habit uint32 // its place among the model's payers or payees
+	habit uint32 // like a pair's: a payer's rank, or a payee's place in the model's habits
 	pairs uint16 // its latest
 	// Its last row so far in each pass. lastMemo skips rows that have none.
 	last, lastAmount, lastMemo rowID
@@ -112,20 +116,22 @@ func (c *habitCoder) begin(n int, m *Model) {
 		c.rows = make([]row, 1+Size)
 	}
 	c.model, c.rows = m, c.rows[:1+n]
-	c.pairs.reset(2 * n)
-	c.parties[payerSide].reset(2 * n)
-	c.parties[payeeSide].reset(2 * n)
+	c.pairs.reset(n)
+	c.parties[payerSide].reset(n)
+	c.parties[payeeSide].reset(n)
 	c.memos, c.spelled, c.edits = c.memos[:0], c.spelled[:0], editMemory{}
 }
 
 // encode leaves the memos that it has no way to code in c.spelled. It checks that each field works
 // out to the entry's, and reports whether all did.
 func (c *habitCoder) encode(entries []entry.Entry, m *Model) bool {
+	m.prepare()
 	c.startEncoding(habitContexts)
 	c.begin(len(entries), m)
 	c.entries = entries
 	c.search.begin(entries, m)
 	c.codePairs()
+	c.lookUp()
 	c.codeAmounts()
 	c.codeMemos(nil)
 	for i := range entries {
@@ -138,6 +144,43 @@ func (c *habitCoder) encode(entries []entry.Entry, m *Model) bool {
 }
 
 func (c *habitCoder) keyOf(r *row) uint64 { return c.pairs.items[r.pair].key }
+
+// habitOf is the place in the model of a row's pair, or 0.
+func (c *habitCoder) habitOf(r *row) uint32 {
+	p := &c.pairs.items[r.pair]
+	if p.value.habit == notLookedUp {
+		p.value.habit = c.model.habits.pairs.find(p.key)
+	}
+	return p.value.habit
+}
+
+// lookUp finds the block's pairs and payees in the model, and brings what it knows of them into the cache.
+func (c *habitCoder) lookUp() {
+	h, pairs, payees := &c.model.habits, c.pairs.items[1:], c.parties[payeeSide].items[1:]
+	var touched uint64
+	for i := range pairs {
+		touched += h.pairs.touch(pairs[i].key)
+	}
+	for i := range payees {
+		touched += h.payees.touch(payees[i].key)
+	}
+	for i := range pairs {
+		pairs[i].value.habit = h.pairs.find(pairs[i].key)
+	}
+	for i := range payees {
+		payees[i].value.habit = h.payees.find(payees[i].key)
+	}
+	for i := range pairs {
+		touched += uint64(h.text[h.pairs.at(pairs[i].value.habit).memo/memoClasses])
+	}
+	for i := range payees {
+		p := h.payees.at(payees[i].value.habit)
+		if touched += uint64(h.text[p.memo/memoClasses]); len(h.prices) > 0 {
+			touched += uint64(h.prices[min(int(p.prices.start), len(h.prices)-1)])
+		}
+	}
+	c.touched = touched
+}
 
 func (c *habitCoder) partyOf(r *row, side int) *blockParty {
 	return c.parties[side].at(uint32(r.parties[side]))
@@ -157,6 +200,7 @@ func (d *decoder) takeHabits(h *header, m *Model, spelled []memoEnd) []memoEnd {
 	c.startDecoding(habitContexts, h.predicted)
 	c.begin(h.count, m)
 	c.codePairs()
+	c.lookUp()
 	c.codeAmounts()
 	left := spelledMemos{text: d.memos, ends: spelled}
 	if c.codeMemos(&left); !c.finished() || len(left.ends) > 0 {
@@ -173,6 +217,18 @@ func (d *decoder) takeHabits(h *header, m *Model, spelled []memoEnd) []memoEnd {
 	}
 	d.memos, c.memos = c.memos, d.memos
 	return ends
+}
+
+// repeats counts the fields that were coded as repeats of earlier ones.
+func (c *habitCoder) repeats() (count int) {
+	for _, r := range c.rows[1:] {
+		for _, repeat := range [...]bool{r.pairWay >= pairSamePayer, r.amountWay == amountOfPair, r.memoWay >= memoIsSame} {
+			if repeat {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // mayHaveHabits spares most traffic without habits the cost of trying them. Unless the model has
@@ -212,7 +268,10 @@ func (s *habitSearch) begin(entries []entry.Entry, m *Model) {
 	for i := range entries {
 		e := &entries[i]
 		s.accounts[payerSide][i], s.accounts[payeeSide][i] = e.From, e.To
-		s.habits[i] = m.habits.pairs.find(pairKey(e.From, e.To))
+		s.habits[i] = uint32(m.habits.pairs.touch(pairKey(e.From, e.To)))
+	}
+	for i := range entries {
+		s.habits[i] = m.habits.pairs.find(pairKey(entries[i].From, entries[i].To))
 	}
 	for side := range s.ranks {
 		m.ranked(side).findAll(s.ranks[side][:len(entries)], s.accounts[side][:len(entries)])

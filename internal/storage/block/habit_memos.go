@@ -1,6 +1,9 @@
 package block
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -62,7 +65,7 @@ func (c *habitCoder) earlierMemo(i rowID, source int) []byte {
 	switch source {
 	case memoOfPair:
 		if r.earlier == 0 {
-			return h.memo(h.pairs.at(r.habit).memo)
+			return h.memo(h.pairs.at(c.habitOf(r)).memo)
 		}
 		return c.memoOf(r.earlier)
 	case memoOfPayee:
@@ -86,8 +89,8 @@ func (c *habitCoder) memoContext(i rowID) context {
 		return inMemoWay + context(memoWayClasses[before.memoWay])
 	case r.earlier != 0:
 		return inMemoWay + 4 + context(memoWayClasses[c.rows[r.earlier].memoWay])
-	case r.habit != 0:
-		return inMemoWay + 4 + context(h.pairs.at(r.habit).memo.class())
+	case c.habitOf(r) != 0:
+		return inMemoWay + 4 + context(h.pairs.at(c.habitOf(r)).memo.class())
 	case r.parties[payerSide] == before.parties[payerSide]:
 		return inMemoWay + 8 + context(memoWayClasses[before.memoWay])
 	case payee.memoClass != 0:
@@ -192,15 +195,28 @@ func (c *habitCoder) chooseMemo(i rowID, memo string, best *choice) {
 		spelling = 8 * bit
 	}
 	c.offer(best, memoIsSpelled, 0, spelling+digits)
+	var edits [memoSources]price
 	for source := 0; source < memoSources && digits > 0; source++ {
+		if len(old[source]) == 0 {
+			continue
+		}
 		var rest price
 		if source == memoOfRow {
 			rest = c.priceOfNumber(inMemoDistance+1, distance(i, like))
 		}
-		if p := c.priceOfEdit(old[source], memo); p < tooDear {
-			c.offer(best, byte(memoIsEdited+source), distance(i, like), rest+p)
+		edit, retype := byte(memoIsEdited+source), byte(memoIsRetyped+source)
+		if rest+min(c.priceOfSymbol(best.in, edit), c.priceOfSymbol(best.in, retype))+2*bit > best.price {
+			continue
+		}
+		if tried := slices.IndexFunc(old[:source], func(o []byte) bool { return bytes.Equal(o, old[source]) }); tried >= 0 && edits[tried] != 0 {
+			edits[source] = edits[tried]
 		} else {
-			c.offer(best, byte(memoIsRetyped+source), distance(i, like), rest+c.priceOfRetyping(old[source], memo))
+			edits[source] = c.priceOfEdit(old[source], memo)
+		}
+		if edits[source] < tooDear {
+			c.offer(best, edit, distance(i, like), rest+edits[source])
+		} else {
+			c.offer(best, retype, distance(i, like), rest+c.priceOfRetyping(old[source], memo))
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (c *habitCoder) step(i, from rowID, step int) (key uint64, habit uint32) {
 		return c.keyOf(&c.rows[min(c.rows[from].earlier+rowID(1+step-modelSteps), i-1)]), 0
 	}
 	pairs := &c.model.habits.pairs
-	habit = c.rows[from].habit
+	habit = c.habitOf(&c.rows[from])
 	for range 1 + step {
 		habit = pairs.at(habit).next()
 	}
@@ -103,7 +103,14 @@ func (c *habitCoder) partyRole(first int, known uint16, pairWay byte) context {
 }
 
 func (c *habitCoder) pairsOf(payer uint16) (list, context) {
-	l := *c.model.habits.payers.at(c.parties[payerSide].at(uint32(payer)).habit)
+	if c.model.habits.empty() {
+		return list{}, inListed
+	}
+	p := &c.parties[payerSide].items[payer]
+	if p.value.habit == notLookedUp {
+		p.value.habit = uint32(*c.model.payers.slot(entry.Account(p.key)))
+	}
+	l := c.model.habits.pairsOf[p.value.habit]
 	switch {
 	case l.length <= 2:
 		return l, inListed
@@ -149,10 +156,8 @@ func (c *habitCoder) codeParty(i rowID, side int, in context, other uint16, best
 
 func (c *habitCoder) addParty(side int, a entry.Account) uint16 {
 	place, fresh := c.parties[side].add(uint64(a), 2*Size)
-	if fresh && side == payerSide {
-		c.parties[side].at(place).habit = c.model.habits.payers.find(uint64(a))
-	} else if fresh {
-		c.parties[side].at(place).habit = c.model.habits.payees.find(uint64(a))
+	if fresh {
+		c.parties[side].at(place).habit = notLookedUp
 	}
 	return uint16(place)
 }
@@ -163,12 +168,12 @@ func (c *habitCoder) addRow(i rowID, key uint64, habit uint32, way byte) {
 	p, pair := c.pairs.at(place), uint16(place)
 	if fresh {
 		if p.habit = habit; habit == 0 {
-			p.habit = c.model.habits.pairs.find(key)
+			p.habit = notLookedUp
 		}
 		from, to := splitKey(key)
 		p.parties = [2]uint16{c.addParty(payerSide, from), c.addParty(payeeSide, to)}
 	}
-	c.rows[i] = row{habit: p.habit, pair: pair, parties: p.parties, earlier: p.last, pairWay: way}
+	c.rows[i] = row{pair: pair, parties: p.parties, earlier: p.last, pairWay: way}
 	p.last = i
 	for side := range p.parties {
 		party := c.parties[side].at(uint32(p.parties[side]))
@@ -202,6 +207,8 @@ func (c *habitCoder) choosePair(i rowID, best *choice, parties *[2]choice) {
 		way, lead := byte(pairPayerFirst+first), choice{}
 		if known[first] == before.parties[first] {
 			way += pairSamePayer
+		} else if c.priceOfSymbol(best.in, way)+4*bit > best.price {
+			continue
 		} else {
 			lead = c.chooseParty(i, first, inPartyWay+first, known[first], 0, 0)
 		}
@@ -250,7 +257,7 @@ func (c *habitCoder) chooseBatch(i rowID, key uint64, best *choice, known [2]uin
 // findStep gives the step from a row to the pair of row i, or -1.
 func (c *habitCoder) findStep(i, from rowID, key uint64) int {
 	r, wanted := &c.rows[from], c.search.habits[i-1]
-	for step, habit := 0, r.habit; step < modelSteps && habit != 0 && wanted != 0; step++ {
+	for step, habit := 0, c.search.habits[from-1]; step < modelSteps && habit != 0 && wanted != 0; step++ {
 		if habit = c.model.habits.pairs.at(habit).next(); habit == wanted {
 			return step
 		}

@@ -11,6 +11,9 @@ import (
 
 // Like the rest of training, everything in this file is part of the format.
 
+// habitBlocks is how many of the last training blocks teach habits.
+const habitBlocks = 128
+
 // To bound its memory, a habitTrainer counts only the first it meets of each thing.
 const (
 	maxSeenPairs   = 3 << 16
@@ -18,23 +21,24 @@ const (
 	maxSeenPrices  = 1 << 18
 )
 
-// Every checkEvery payments, training stops unless one known pair in habitShare repeated itself.
-// That spares traffic without habits their cost.
-const (
-	checkEvery = 8 * Size
-	habitShare = 32
-)
+// Every checkEvery payments, training stops if enough pairs have come again to tell that there are
+// no habits. That spares such traffic their cost.
+const checkEvery = 8 * Size
 
 // habitTrainer derives a model's habits.
 type habitTrainer struct {
 	pairs   keyed[seenPair]
-	payers  keyed[seenPayer]
+	payers  keyed[sighting] // the last of each
 	payees  keyed[seenPayee]
 	prices  keyed[uint32] // counts, by payee and amount
 	last    sighting
+	lastKey uint64
 	count   uint32 // payments
 	known   uint32 // those whose pair was met before
 	repeats uint32 // those of them that repeated its amount, its memo or what it followed
+	inRuns  uint32 // payments with the payer or the payee of the one before
+	skip    int    // entries
+	touched uint64
 }
 
 // sighting is a pair, and the count of payments when it was met.
@@ -52,15 +56,9 @@ type seenUsual struct {
 
 type seenPair struct {
 	seenUsual
-	when uint32
 	// A batch may be interleaved with other payments. So what follows a pair is looked for among
 	// its payer's payments, among its payee's, and among all.
 	followers [3]follower
-}
-
-type seenPayer struct {
-	last sighting
-	use  uint32 // in pairs that the model keeps
 }
 
 type seenPayee struct {
@@ -75,8 +73,8 @@ type follower struct {
 	close       bool // it came soon after
 }
 
-func newHabitTrainer() *habitTrainer {
-	t := new(habitTrainer)
+func newHabitTrainer(blocks uint64) *habitTrainer {
+	t := &habitTrainer{skip: int(blocks-min(blocks, habitBlocks)) * Size}
 	t.pairs.reset(Size)
 	t.payers.reset(Size)
 	t.payees.reset(Size)
@@ -84,15 +82,43 @@ func newHabitTrainer() *habitTrainer {
 	return t
 }
 
-// add learns from a payment, and reports whether to go on.
-func (t *habitTrainer) add(e *entry.Entry) bool {
+// addAll learns from the next entries, and reports whether to go on.
+func (t *habitTrainer) addAll(entries []entry.Entry) bool {
+	skipped := min(t.skip, len(entries))
+	t.skip -= skipped
+	for some := range slices.Chunk(entries[skipped:], 256) {
+		var touched uint64
+		for i := range some {
+			e := &some[i]
+			touched += t.pairs.touch(pairKey(e.From, e.To)) + t.payers.touch(uint64(e.From)) + t.payees.touch(uint64(e.To)) + t.prices.touch(priceKey(e))
+		}
+		t.touched = touched
+		for i := range some {
+			if some[i].Kind != entry.Payment {
+				continue
+			}
+			if t.add(&some[i]); t.count%checkEvery == 0 && t.known >= Size && !t.hasHabits() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func priceKey(e *entry.Entry) uint64 { return uint64(e.To)<<32 | uint64(uint32(e.Amount)) }
+
+func (t *habitTrainer) add(e *entry.Entry) {
 	t.count++
-	place, fresh := t.pairs.add(pairKey(e.From, e.To), maxSeenPairs)
+	if from, to := splitKey(t.lastKey); from == e.From || to == e.To {
+		t.inRuns++
+	}
+	t.lastKey = pairKey(e.From, e.To)
+	place, fresh := t.pairs.add(t.lastKey, maxSeenPairs)
 	payer, _ := t.payers.add(uint64(e.From), maxSeenParties)
 	payee, _ := t.payees.add(uint64(e.To), maxSeenParties)
 	now := sighting{place, t.count}
 	if payer != 0 {
-		t.follow(&t.payers.at(payer).last, 0, now)
+		t.follow(t.payers.at(payer), 0, now)
 	}
 	if payee != 0 {
 		t.follow(&t.payees.at(payee).last, 1, now)
@@ -107,7 +133,7 @@ func (t *habitTrainer) add(e *entry.Entry) bool {
 	sameAmount := false
 	if place != 0 {
 		p := t.pairs.at(place)
-		sameAmount, p.when = p.amount == amount && amount != 0, t.count
+		sameAmount = p.amount == amount && amount != 0
 		if p.add(amount, &memo); !fresh {
 			t.known++
 			if sameAmount || followed || p.class == memoSame || p.class == memoEdited {
@@ -118,15 +144,17 @@ func (t *habitTrainer) add(e *entry.Entry) bool {
 	if payee != 0 {
 		t.payees.at(payee).add(amount, &memo)
 		if !sameAmount && amount != 0 {
-			if price, _ := t.prices.add(uint64(payee)<<32|uint64(amount), maxSeenPrices); price != 0 {
+			if price, _ := t.prices.add(priceKey(e), maxSeenPrices); price != 0 {
 				*t.prices.at(price)++
 			}
 		}
 	}
-	return t.count%checkEvery != 0 || t.known < Size || t.hasHabits()
 }
 
-func (t *habitTrainer) hasHabits() bool { return t.repeats*habitShare > t.known }
+// hasHabits has limits that are well above what the reference workload reaches by chance.
+func (t *habitTrainer) hasHabits() bool {
+	return 8*t.inRuns > t.count || 32*t.repeats > t.known && 64*t.known > t.count
+}
 
 // follow notes that now came after last, and reports whether that was expected.
 func (t *habitTrainer) follow(last *sighting, kind int, now sighting) (expected bool) {
@@ -218,74 +246,61 @@ func (b *habitBuilder) usual(u *seenUsual, withMemo bool) usual {
 	return out
 }
 
-// placesBy lists the places of the items that keep accepts, in the given order and then by key.
-func placesBy[T any](k *keyed[T], most int, keep func(*T) bool, order func(a, b *T) int) []uint32 {
-	var places []uint32
+// mostFirst lists the places of the items that score above 0, highest first and then as they were met.
+func mostFirst[T any](k *keyed[T], most int, score func(*T) uint32) []uint32 {
+	var sorted []uint64
 	for place := 1; place < len(k.items); place++ {
-		if keep(&k.items[place].value) {
-			places = append(places, uint32(place))
+		if s := score(&k.items[place].value); s > 0 {
+			sorted = append(sorted, uint64(^s)<<32|uint64(place))
 		}
 	}
-	slices.SortFunc(places, func(a, b uint32) int {
-		if c := order(k.at(a), k.at(b)); c != 0 {
-			return c
-		}
-		return cmp.Compare(k.items[a].key, k.items[b].key)
-	})
-	return places[:min(len(places), most)]
+	slices.Sort(sorted)
+	places := make([]uint32, min(len(sorted), most))
+	for i := range places {
+		places[i] = uint32(sorted[i])
+	}
+	return places
 }
 
-func (t *habitTrainer) finish() habits {
-	if t.known >= Size/4 && !t.hasHabits() {
+func (t *habitTrainer) finish(payers *rankTable) habits {
+	if !t.hasHabits() {
 		return noHabits
 	}
+	payers.index()
 	b := &habitBuilder{habits: habits{text: []byte{0}}, memos: map[string]usualMemo{}}
 	payees := t.finishPayees(b)
-	return b.with(t.finishPairs(b), payees)
+	return b.with(t.finishPairs(b, payers), payees, payers)
 }
 
-func (t *habitTrainer) finishPairs(b *habitBuilder) []item[pairHabit] {
-	kept := placesBy(&t.pairs, maxPairs, func(*seenPair) bool { return true }, func(a, b *seenPair) int {
-		return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(b.when, a.when))
-	})
-	type keptPair struct {
-		item[pairHabit]
-		seen, payer, order uint32
-	}
-	all := make([]keptPair, len(kept))
+func (t *habitTrainer) finishPairs(b *habitBuilder, payers *rankTable) []item[pairHabit] {
+	kept := mostFirst(&t.pairs, maxPairs, func(p *seenPair) uint32 { return p.count })
+	usuals, order := make([]usual, len(kept)), make([]uint64, len(kept))
 	for i, place := range kept { // most used first, in case the text runs out
-		p, key := t.pairs.at(place), t.pairs.items[place].key
-		payer := t.payers.find(key >> 32)
-		t.payers.at(payer).use += p.count
-		all[i] = keptPair{item[pairHabit]{key, pairHabit{b.usual(&p.seenUsual, p.class != memoOther), uint32(p.steady)}}, place, payer, uint32(i)}
+		p := &t.pairs.items[place]
+		usuals[i] = b.usual(&p.value.seenUsual, p.value.class != memoOther)
+		order[i] = uint64(*payers.slot(entry.Account(p.key >> 32)))<<32 | uint64(i)
 	}
-	t.payers.at(0).use = 0
-	slices.SortFunc(all, func(x, y keptPair) int {
-		if x.key>>32 == y.key>>32 {
-			return cmp.Compare(x.order, y.order)
-		}
-		return cmp.Or(cmp.Compare(t.payers.at(y.payer).use, t.payers.at(x.payer).use), cmp.Compare(x.key, y.key))
-	})
+	slices.Sort(order)
 	moved := make([]uint32, len(t.pairs.items))
-	for i := range all {
-		moved[all[i].seen] = uint32(i + 1)
+	for i, o := range order {
+		moved[kept[uint32(o)]] = uint32(i + 1)
 	}
-	pairs := make([]item[pairHabit], 1+len(all))
-	for i := range all {
-		pairs[i+1] = all[i].item
-		pairs[i+1].value.packed += moved[t.pairs.at(all[i].seen).next()] * steadyLevels
+	pairs := make([]item[pairHabit], 1+len(kept))
+	for i, place := range kept {
+		p := &t.pairs.items[place]
+		pairs[moved[place]] = item[pairHabit]{p.key, pairHabit{usuals[i], moved[p.value.next()]*steadyLevels + uint32(p.value.steady)}}
 	}
 	return pairs
 }
 
 // finishPayees also finds the prices, and the amounts that are common among all payees.
 func (t *habitTrainer) finishPayees(b *habitBuilder) []item[payeeHabit] {
-	mostFirst := func(a, b *uint32) int { return cmp.Compare(*b, *a) }
-	recurs := func(count *uint32) bool { return *count > 1 }
+	again := func(count *uint32) uint32 { return *count - 1 }
 	lists := make([][]uint32, len(t.payees.items))
-	for _, place := range placesBy(&t.prices, maxPrices, recurs, mostFirst) {
-		if key := t.prices.items[place].key; len(lists[key>>32]) < maxPriceList {
-			lists[key>>32] = append(lists[key>>32], uint32(key))
+	for _, place := range mostFirst(&t.prices, maxPrices, again) {
+		key := t.prices.items[place].key
+		if l := &lists[t.payees.find(key>>32)]; len(*l) < maxPriceList {
+			*l = append(*l, uint32(key))
 		}
 	}
 	var amounts keyed[uint32] // how many payees were paid each
@@ -294,13 +309,12 @@ func (t *habitTrainer) finishPayees(b *habitBuilder) []item[payeeHabit] {
 		place, _ := amounts.add(price.key&math.MaxUint32, maxSeenPrices)
 		*amounts.at(place)++
 	}
-	for _, place := range placesBy(&amounts, maxAmounts, recurs, mostFirst) {
+	for _, place := range mostFirst(&amounts, maxAmounts, again) {
 		b.amounts = append(b.amounts, uint32(amounts.items[place].key))
 	}
 
 	payees := make([]item[payeeHabit], 1)
-	for _, place := range placesBy(&t.payees, maxHabitPayees, func(p *seenPayee) bool { return p.count > 1 },
-		func(a, b *seenPayee) int { return cmp.Compare(b.count, a.count) }) {
+	for _, place := range mostFirst(&t.payees, maxHabitPayees, func(p *seenPayee) uint32 { return p.count - 1 }) {
 		prices := list{uint32(len(b.prices)), uint32(len(lists[place]))}
 		b.prices = append(b.prices, lists[place]...)
 		payees = append(payees, item[payeeHabit]{t.payees.items[place].key, payeeHabit{b.usual(&t.payees.at(place).seenUsual, true), prices}})

@@ -3,7 +3,6 @@ package block
 import (
 	"math"
 	"slices"
-	"unsafe"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
@@ -12,7 +11,6 @@ import (
 // These bound a model's habits to about 7 MB, whatever the traffic.
 const (
 	maxPairs       = 1 << 17
-	maxHabitPayers = 1 << 15
 	maxHabitPayees = 1 << 14
 	maxPrices      = 1 << 17 // of all payees
 	maxPriceList   = 128     // of one payee
@@ -23,8 +21,8 @@ const (
 
 // habits is the part of a model that says what payments tend to repeat.
 type habits struct {
-	pairs   keyed[pairHabit] // those of a payer are together, most used first
-	payers  keyed[list]      // of pairs
+	pairs   keyed[pairHabit] // in order of their payers' ranks, and then most used first
+	pairsOf []list           // by the payer's rank
 	payees  keyed[payeeHabit]
 	prices  []uint32 // those of a payee are together, most paid first
 	amounts []uint32 // that are common among all payees, most paid first
@@ -75,22 +73,22 @@ func splitKey(key uint64) (from, to entry.Account) {
 	return entry.Account(key >> 32), entry.Account(key)
 }
 
-var noHabits = (&habits{text: []byte{0}}).with(make([]item[pairHabit], 1), make([]item[payeeHabit], 1))
+var noHabits = (&habits{text: []byte{0}}).with(make([]item[pairHabit], 1), make([]item[payeeHabit], 1), &rankTable{})
 
-// with completes h, given its lists.
-func (h *habits) with(pairs []item[pairHabit], payees []item[payeeHabit]) habits {
-	h.pairs, h.payees = listOf(pairs), listOf(payees)
-	payers := make([]item[list], 1)
+// with completes h, given its lists. Unless there are no pairs, payers must have been indexed.
+func (h *habits) with(pairs []item[pairHabit], payees []item[payeeHabit], payers *rankTable) habits {
+	h.pairs, h.payees, h.pairsOf = listOf(pairs), listOf(payees), make([]list, len(payers.accounts))
+	var l *list
 	for place := 1; place < len(pairs); place++ {
-		if payer := pairs[place].key >> 32; place == 1 || payer != payers[len(payers)-1].key {
-			if len(payers) > maxHabitPayers {
-				break
-			}
-			payers = append(payers, item[list]{payer, list{start: uint32(place)}})
+		if payer := pairs[place].key >> 32; l == nil || payer != pairs[place-1].key>>32 {
+			l = &h.pairsOf[*payers.slot(entry.Account(payer))]
+			*l = list{start: uint32(place)}
 		}
-		payers[len(payers)-1].value.length++
+		l.length++
 	}
-	h.payers = listOf(payers)
+	if l != nil {
+		h.pairsOf[0] = list{} // payers without a rank
+	}
 	return *h
 }
 
@@ -102,12 +100,6 @@ func (h *habits) prepare() {
 		places[i+1].key = uint64(amount)
 	}
 	h.amountPlaces = listOf(places)
-}
-
-func (k *keyed[T]) bytes() int { return len(k.items)*int(unsafe.Sizeof(k.items[0])) + 4*len(k.slots) }
-
-func (h *habits) bytes() int {
-	return h.pairs.bytes() + h.payers.bytes() + h.payees.bytes() + 4*(len(h.prices)+len(h.amounts)) + len(h.text)
 }
 
 func (h *habits) append(dst []byte) []byte {
@@ -157,7 +149,7 @@ func (h *habits) readUsual(r *wire.Reader) usual {
 	return u
 }
 
-func readHabits(r *wire.Reader) habits {
+func readHabits(r *wire.Reader, payers *rankTable) habits {
 	h := &habits{text: slices.Concat([]byte{0}, r.Bytes())}
 	h.amounts = readAmounts(r, nil, maxAmounts)
 	pairs := make([]item[pairHabit], 1+r.Below(maxPairs+1))
@@ -174,8 +166,9 @@ func readHabits(r *wire.Reader) habits {
 		h.prices = readAmounts(r, h.prices, maxPriceList)
 		p.value.prices = list{uint32(start), uint32(len(h.prices) - start)}
 	}
-	if r.Err() != nil {
+	if r.Err() != nil || len(pairs) == 1 {
 		return noHabits
 	}
-	return h.with(pairs, payees)
+	payers.index()
+	return h.with(pairs, payees, payers)
 }

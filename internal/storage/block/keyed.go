@@ -58,6 +58,10 @@ func (k *keyed[T]) slot(key uint64) *uint32 {
 
 func (k *keyed[T]) find(key uint64) (place uint32) { return *k.slot(key) }
 
+// touch loads what finding a key would. A loop of touches has no branch that depends on memory, so
+// its cache misses overlap, unlike those of find. Use the result, or the compiler may drop the loads.
+func (k *keyed[T]) touch(key uint64) uint64 { return k.items[k.slots[k.hash(key)]].key }
+
 // add finds a key, or adds it if the list has fewer than limit items. Otherwise it gives 0.
 func (k *keyed[T]) add(key uint64, limit int) (place uint32, fresh bool) {
 	s := k.slot(key)

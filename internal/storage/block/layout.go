@@ -72,6 +72,7 @@ func (s shape) lengths(f Format) [columnCount]int {
 
 // encode writes a block. If h is not nil, it has coded the same entries with the same model.
 func (e *encoder) encode(dst []byte, entries []entry.Entry, m *Model, h *habitCoder) []byte {
+	m.prepare()
 	e.extra.reset()
 	for i := range entries {
 		e.columns[kindColumn][i] = byte(entries[i].Kind)

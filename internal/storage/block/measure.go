@@ -23,7 +23,7 @@ func BytesPerEntry(source Source) float64 {
 }
 
 func train(source Source, blocks int) *Model {
-	t := NewestFormat.NewTrainer()
+	t := NewestFormat.NewTrainer(Epoch{TrainTo: uint64(blocks)})
 	var entries []entry.Entry
 	for range blocks {
 		entries = source.Append(entries[:0], Size)

@@ -52,7 +52,9 @@ var noModel = &Model{
 
 func (m *Model) prepare() {
 	m.searchable.Do(func() {
-		m.payers.index()
+		if m.habits.empty() { // or else decoders are using the index already
+			m.payers.index()
+		}
 		m.payees.index()
 		m.templatePlaces, m.wordPlaces = placesOf(m.templates), placesOf(m.words)
 		m.habits.prepare()
@@ -65,15 +67,6 @@ func placesOf(texts [][]byte) map[string]int {
 		places[string(text)] = place
 	}
 	return places
-}
-
-// Bytes is about the memory that m takes for decoding.
-func (m *Model) Bytes() int {
-	size := 8*len(m.payers.accounts) + 4*len(m.payees.accounts) + 2*len(m.regulars) + m.habits.bytes()
-	for _, text := range slices.Concat(m.templates, m.words) {
-		size += 24 + len(text)
-	}
-	return size
 }
 
 // regularList is where one payer's payees are in Model.regulars.
@@ -199,7 +192,7 @@ func UnmarshalModel(data []byte) (*Model, error) {
 	}
 	if m.templates = readTexts(&r, templateLimits[m.format].kept); m.format >= Format2 {
 		m.words = readTexts(&r, wordLimits.kept)
-		m.habits = readHabits(&r)
+		m.habits = readHabits(&r, &m.payers)
 	}
 	if err := r.Close(); err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ var gapSpans = new(spanTable).with(0, buckets, 0)
 
 // timeUnits are what a block can count its times in. Each is a multiple of the one before.
 // Version 1 has the first two.
-var timeUnits = [...]uint64{1, millisecond, 250 * millisecond, 1000 * millisecond}
+var timeUnits = [...]uint64{1, millisecond, 50 * millisecond, 250 * millisecond}
 
 // timeUnitBits is the width of a choice among timeUnits.
 func (f Format) timeUnitBits() uint { return uint(f) }

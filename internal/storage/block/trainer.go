@@ -43,11 +43,11 @@ type Trainer struct {
 // chunk is a series of payments, with each account given by its rank in the trainer's tables.
 type chunk struct{ payers, payees []rank }
 
-// NewTrainer starts a model.
-func (f Format) NewTrainer() *Trainer {
+// NewTrainer starts the model of an epoch.
+func (f Format) NewTrainer(e Epoch) *Trainer {
 	t := &Trainer{format: f, templates: newTextTally(templateLimits[f]), words: newTextTally(wordLimits)}
 	if f >= Format2 {
-		t.habits = newHabitTrainer()
+		t.habits = newHabitTrainer(e.TrainTo - e.TrainFrom)
 	}
 	t.payers.reset(maxRank)
 	t.payees.reset(maxRank)
@@ -57,6 +57,9 @@ func (f Format) NewTrainer() *Trainer {
 // Add learns from the next entries, and keeps no reference to them. The model
 // doesn't depend on how they are cut into calls.
 func (t *Trainer) Add(entries []entry.Entry) {
+	if t.habits != nil && !t.habits.addAll(entries) {
+		t.habits = nil
+	}
 	for i := range entries {
 		e := &entries[i]
 		if e.Kind != entry.Payment || t.count == maxPayments {
@@ -65,9 +68,6 @@ func (t *Trainer) Add(entries []entry.Entry) {
 		t.waiting[0], t.waiting[1] = append(t.waiting[0], e.From), append(t.waiting[1], e.To)
 		if t.count++; t.count%Size == 0 {
 			t.rankWaiting()
-		}
-		if t.habits != nil && !t.habits.add(e) {
-			t.habits = nil
 		}
 		if sampled := t.count%memoSampling == 0 || t.format >= Format2 && t.count <= unsampled; sampled && e.Memo != "" && len(e.Memo) <= entry.MaxMemoBytes {
 			t.addMemo(e.Memo)
@@ -104,9 +104,6 @@ func (t *Trainer) Model() *Model {
 		}
 	}
 	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), format: t.format, templates: t.templates.common(), words: t.words.common(), habits: noHabits}
-	if t.habits != nil {
-		m.habits, t.habits = t.habits.finish(), nil
-	}
 	payerOrder := byUse(t.payers.accounts, payerUse)
 
 	// A payee's rank is used only for payments that no list of regulars covers, so only those
@@ -131,6 +128,9 @@ func (t *Trainer) Model() *Model {
 	}
 	for i, payee := range m.regulars {
 		m.regulars[i] = ranks[payee]
+	}
+	if t.habits != nil {
+		m.habits, t.habits = t.habits.finish(&m.payers), nil
 	}
 	return m.finish(m.stored())
 }

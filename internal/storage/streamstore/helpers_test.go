@@ -87,7 +87,7 @@ func newTruth(id entry.Outpost, entries []entry.Entry) *truth {
 	var m *block.Model
 	for k := range uint64(len(entries) / block.Size) {
 		if e := block.EpochOf(k); e.ID > 0 && k == e.First {
-			trainer := block.Format1.NewTrainer()
+			trainer := block.Format1.NewTrainer(e)
 			for j := e.TrainFrom; j < e.TrainTo; j++ {
 				trainer.Add(s.slice(firstOf(j), lastOf(j)))
 			}

@@ -12,7 +12,7 @@ import (
 // once that model exists, and a model leaves memory only once it is on disk.
 func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	if m.trainer == nil {
-		m.trainer = v.formats.of(e.TrainTo - 1).NewTrainer()
+		m.trainer = v.formats.of(e.TrainTo - 1).NewTrainer(e)
 	}
 	from := e.TrainFrom + m.fed
 	err := v.scan(blockRange(from, min(from+blocks, e.TrainTo)), func(_ uint64, entries []entry.Entry) bool {
