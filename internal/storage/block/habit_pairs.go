@@ -205,11 +205,12 @@ func (c *habitCoder) choosePair(i rowID, best *choice, parties *[2]choice) {
 			break
 		}
 		way, lead := byte(pairPayerFirst+first), choice{}
-		if known[first] == before.parties[first] {
+		switch {
+		case known[first] == before.parties[first]:
 			way += pairSamePayer
-		} else if c.priceOfSymbol(best.in, way)+4*bit > best.price {
+		case c.priceOfSymbol(best.in, way)+4*bit > best.price:
 			continue
-		} else {
+		default:
 			lead = c.chooseParty(i, first, inPartyWay+first, known[first], 0, 0)
 		}
 		second := c.chooseParty(i, 1-first, c.partyRole(first, known[first], way), known[1-first], known[first], pair)
