@@ -70,6 +70,8 @@ type loadFlags struct {
 	Batch    int           `placeholder:"N" help:"Payments in a request (default: 1 in steady and failover, else 4000)."`
 	Clients  int           `placeholder:"N" help:"Requests in flight: for each outpost in an open loop, and in all in a closed one."`
 	Keys     string        `enum:"uuidv7,random" default:"uuidv7" help:"Keys that rise with time (uuidv7), or random ones."`
+	habitFlags
+	RandomMemos float64 `placeholder:"SHARE" help:"The share of payments, from 0 to 1, whose memo is 500 random bytes."`
 }
 
 func (f *networkFlags) options() (o bench.Options, err error) {
@@ -106,7 +108,10 @@ func (f *loadFlags) options() (bench.Options, error) {
 	o, err := f.networkFlags.options()
 	o.Payments, o.Duration, o.Rate, o.Accounts, o.Shares = f.Payments, f.Duration, f.Rate, f.Accounts, f.Shares
 	o.Batch, o.Clients, o.Keys = f.Batch, f.Clients, workload.KeyStyle(f.Keys)
+	o.Habits, o.RandomMemos = f.Habits, f.RandomMemos
 	switch {
+	case !(f.RandomMemos >= 0 && f.RandomMemos <= 1):
+		return o, usagef("--random-memos must be from 0 to 1")
 	case f.Payments < 0 || f.Duration < 0 || !(f.Rate >= 0) || f.Clients < 0 || slices.ContainsFunc(f.Shares, func(s float64) bool { return !(s > 0) }):
 		return o, usagef("--payments, --duration, --rate, --clients and each of --shares must be above 0")
 	case f.Accounts < 0 || f.Accounts == 1 || f.Accounts > entry.MaxAccountNumber:

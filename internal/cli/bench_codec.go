@@ -44,12 +44,12 @@ func (c *codecCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	o.Payments, o.Accounts = c.Payments, c.Accounts
+	o.Payments, o.Accounts, o.Habits = c.Payments, c.Accounts, c.Habits
 	var report *bench.Report
 	if c.Folder != "" {
 		report, err = bench.CodecOfTrace(ctx, o, c.Folder)
 	} else {
-		report, err = bench.CodecOfWorkload(ctx, o, c.Habits)
+		report, err = bench.CodecOfWorkload(ctx, o)
 	}
 	return printReport(env, report, err, func(w io.Writer) { report.WriteText(w) })
 }

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"sync"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/storage/block"
@@ -10,6 +12,8 @@ import (
 // to one outpost: with stamps spaced as at the real peak, and with stamps
 // packed as a fast load in batches packs them.
 func (r *rig) codecBytes(to entry.Outpost, batch int, missionRate float64) (spaced, packed float64) {
+	bytes := make([][2]float64, len(r.sites))
+	var all sync.WaitGroup
 	for home := range r.outposts() {
 		if home == to {
 			continue
@@ -17,9 +21,13 @@ func (r *rig) codecBytes(to entry.Outpost, batch int, missionRate float64) (spac
 		source := func(rate float64) block.Source {
 			return r.population.Source(workload.Reference, home, entry.TimeOf(r.network.Genesis), rate)
 		}
+		all.Go(func() { bytes[home][0] = block.BytesPerEntry(source(workload.PeakRate)) })
+		all.Go(func() { bytes[home][1] = block.BytesPerEntry(&batched{Source: source(missionRate), size: batch}) })
+	}
+	all.Wait()
+	for home := range r.outposts() {
 		weight := r.population.Share(home) / (1 - r.population.Share(to))
-		spaced += weight * block.BytesPerEntry(source(workload.PeakRate))
-		packed += weight * block.BytesPerEntry(&batched{Source: source(missionRate), size: batch})
+		spaced, packed = spaced+weight*bytes[home][0], packed+weight*bytes[home][1]
 	}
 	return spaced, packed
 }

@@ -26,11 +26,11 @@ const codecPayments = 50_000_000
 // codecStart is when the payments begin. It is fixed, so that a run can be repeated to the byte.
 var codecStart = entry.TimeOf(time.Date(2060, 1, 1, 0, 0, 0, 0, time.UTC))
 
-// CodecOfWorkload codes generated payments: the reference workload's, or those with the habits given.
-func CodecOfWorkload(ctx context.Context, o Options, habits []workload.Habit) (*Report, error) {
+// CodecOfWorkload codes generated payments.
+func CodecOfWorkload(ctx context.Context, o Options) (*Report, error) {
 	o.setDefaults()
 	n := o.freshNetwork()
-	population := workload.NewPopulation(workload.Config{Seed: o.Seed, Accounts: o.Accounts, Outposts: len(n.Outposts), Habits: habits})
+	population := workload.NewPopulation(workload.Config{Seed: o.Seed, Accounts: o.Accounts, Outposts: len(n.Outposts), Habits: o.Habits})
 	streams := newCodedStreams(n)
 	var group errgroup.Group
 	for _, s := range streams {

@@ -43,7 +43,7 @@ func (c *conjunction) rate() (bits float64) {
 
 // guessSending is about how much mission time the channel will need to send some payments.
 func (c *conjunction) guessSending(payments uint64) time.Duration {
-	sending := time.Duration(float64(payments) * guessedBytes * 8 / c.rate() * float64(time.Second))
+	sending := time.Duration(float64(payments) * (guessedBytes + c.options.memoBytes()) * 8 / c.rate() * float64(time.Second))
 	if c.Duty > 0 {
 		sending += sending / c.Duty * (missionDay - c.Duty)
 	}

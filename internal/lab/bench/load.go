@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/lab/workload"
 )
 
 // These bound the requests in flight. An open loop needs enough at each outpost to ride out a short
@@ -61,6 +62,9 @@ type site struct {
 	latest   atomic.Pointer[check.Receipt]
 	// incarnation is that of the ids in its answers.
 	incarnation atomic.Uint64
+	// With habits, all requests draw from one generator, since its runs and counts span requests.
+	drawing sync.Mutex
+	habits  *workload.Generator
 }
 
 // id names an entry that this run has had acknowledged.

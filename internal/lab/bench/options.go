@@ -38,15 +38,17 @@ type Options struct {
 	Contacts lab.Contacts
 
 	// The load.
-	Seed     uint64
-	Accounts int
-	Shares   []float64
-	Payments int64
-	Duration time.Duration // wall time
-	Rate     float64       // payments a mission second
-	Batch    int
-	Clients  int
-	Keys     workload.KeyStyle
+	Seed        uint64
+	Accounts    int
+	Shares      []float64
+	Payments    int64
+	Duration    time.Duration // wall time
+	Rate        float64       // payments a mission second
+	Batch       int
+	Clients     int
+	Keys        workload.KeyStyle
+	Habits      []workload.Habit
+	RandomMemos float64 // the share of payments that have one
 
 	// Timeline receives CSV rows of backlog, finality and memory.
 	Timeline io.Writer
@@ -65,6 +67,9 @@ func (o *Options) setDefaults() {
 		o.Progress = io.Discard
 	}
 }
+
+// memoBytes is what random memos add to the mean payment.
+func (o *Options) memoBytes() float64 { return o.RandomMemos * workload.RandomMemoBytes }
 
 // freshNetwork is the network to start, still without addresses.
 func (o *Options) freshNetwork() *network.Network {

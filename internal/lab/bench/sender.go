@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -91,8 +92,8 @@ func (s *sender) send(t ticket) error {
 	return s.record(t, answers, final)
 }
 
-// compose fills in the next call. Each call has a generator of its own, so a
-// seed gives the same payments whichever sender takes which ticket.
+// compose fills in the next call. Without habits, each call has a generator of its
+// own, so a seed gives the same payments whichever sender takes which ticket.
 func (s *sender) compose(t ticket) {
 	s.requests = append(s.requests[:0], s.again[t.home]...)
 	s.again[t.home] = s.again[t.home][:0]
@@ -103,9 +104,7 @@ func (s *sender) compose(t ticket) {
 		for range t.payments {
 			s.keys = generator.AppendKey(s.keys, s.rig.options.Keys, now)
 		}
-		for keys := string(s.keys); keys != ""; keys = keys[workload.KeyBytes:] {
-			s.requests = append(s.requests, request{Payment: generator.Next(), key: keys[:workload.KeyBytes]})
-		}
+		s.draw(&s.rig.sites[t.home], generator)
 	}
 	if len(s.requests) > len(s.messages) {
 		s.messages = make([]api.Payment, len(s.requests)+len(s.requests)/16)
@@ -116,6 +115,19 @@ func (s *sender) compose(t ticket) {
 		m.Key, m.From, m.To = r.key, s.rig.names.of(r.From), s.rig.names.of(r.To)
 		m.AmountMinor, m.Memo = int64(r.Amount), r.Memo
 		s.pointers = append(s.pointers, m)
+	}
+}
+
+// draw adds a payment for each of s.keys.
+func (s *sender) draw(at *site, generator *workload.Generator) {
+	if len(s.rig.options.Habits) > 0 {
+		at.drawing.Lock()
+		defer at.drawing.Unlock()
+		at.habits = cmp.Or(at.habits, generator)
+		generator = at.habits
+	}
+	for keys := string(s.keys); keys != ""; keys = keys[workload.KeyBytes:] {
+		s.requests = append(s.requests, request{Payment: generator.Next(), key: keys[:workload.KeyBytes]})
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *rig) open(s scenario) (err error) {
 	}
 	// Live traffic goes on for as long as a scenario takes, so funds go well beyond what it plans.
 	r.population = workload.NewPopulation(workload.Config{
-		Seed: o.Seed, Accounts: o.Accounts, Outposts: outposts, Shares: o.Shares,
+		Seed: o.Seed, Accounts: o.Accounts, Outposts: outposts, Shares: o.Shares, Habits: o.Habits, RandomMemos: o.RandomMemos,
 		Payments: payments + workload.ConjunctionPayments,
 	})
 	r.names, r.accountsAt, r.checker = r.nameAccounts(), r.population.Accounts, check.New(r.network)
@@ -268,7 +268,7 @@ func (r *rig) connect() error {
 }
 
 func (r *rig) diskNeed(home entry.Outpost, payments int64) int64 {
-	return replicaBytes + int64(float64(payments)*(historyBytes+keyBytes*r.population.Share(home)))
+	return replicaBytes + int64(float64(payments)*(historyBytes+r.options.memoBytes()+keyBytes*r.population.Share(home)))
 }
 
 func checkRoom(where string, need, free int64) error {

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -49,6 +50,26 @@ func scrambled(seed1, seed2 uint64) *rand.Rand {
 
 // Next draws a payment.
 func (g *Generator) Next() Payment {
+	p := g.next()
+	if share := g.population.config.RandomMemos; share > 0 && g.rng.Float64() < share {
+		p.Memo = g.randomMemo()
+	}
+	return p
+}
+
+// RandomMemoBytes is the length of a random memo. It is 125 characters of four bytes, each of which
+// has 20 random bits.
+const RandomMemoBytes = 500
+
+func (g *Generator) randomMemo() string {
+	var memo strings.Builder
+	for memo.Grow(RandomMemoBytes); memo.Len() < RandomMemoBytes; {
+		memo.WriteRune(1<<16 + rune(g.rng.Uint32()>>12))
+	}
+	return memo.String()
+}
+
+func (g *Generator) next() Payment {
 	if g.habits != nil {
 		p := g.habits.next()
 		p.Twice = g.rng.Float64() < twiceShare

@@ -68,3 +68,24 @@ func TestASuppliersInvoiceNumbersRise(t *testing.T) {
 		t.Errorf("%d of %d numbers didn't rise", fell, n)
 	}
 }
+
+func TestOpeningsFundHabitsWithRandomMemos(t *testing.T) {
+	const payments = 20_000
+	p := NewPopulation(Config{Seed: 1, Accounts: 200, Payments: payments, Habits: Habits, RandomMemos: 0.6})
+	left := map[entry.Account]entry.Amount{}
+	for _, o := range p.Openings() {
+		left[o.Account] = o.Balance
+	}
+	random, stream := 0, p.Stream(1, int(payments*p.Share(1)), 0, PeakRate)
+	for _, e := range stream {
+		if left[e.From] -= e.Amount; left[e.From] < 0 || !entry.ValidText(e.Memo) {
+			t.Fatalf("%+v would be refused", e)
+		}
+		if len(e.Memo) == RandomMemoBytes {
+			random++
+		}
+	}
+	if share := float64(random) / float64(len(stream)); share < 0.57 || share > 0.63 {
+		t.Errorf("%.2f of the memos are random", share)
+	}
+}

@@ -35,6 +35,9 @@ const (
 	twiceShare    = 0.01
 
 	leastBalance = 1000_00
+	// With habits, an account's spending is not known in advance. So each is funded as if it made
+	// every payment of its outpost, at this amount.
+	habitAmount = 1e6
 )
 
 var referenceShares = [...]float64{35, 30, 15, 15, 5}
@@ -49,8 +52,10 @@ type Config struct {
 	// Payments is how many payments, over all outposts, the opening balances
 	// must last for. The default is a full conjunction.
 	Payments int64
-	// Habits, if set, replace the reference payments, in equal shares. Openings doesn't fund them.
+	// Habits, if set, replace the reference payments, in equal shares.
 	Habits []Habit
+	// RandomMemos is the share of payments whose memo is replaced by RandomMemoBytes of random text.
+	RandomMemos float64
 }
 
 // Population is the accounts of a network, how busy each is, and whom each pays.
@@ -178,6 +183,9 @@ func (p *Population) Openings() []network.Opening {
 		for rank, weight := range zipfWeights(len(c.accounts)) {
 			account := c.accounts[rank]
 			spending := weight * c.share * float64(p.config.Payments) * meanAmount
+			if len(p.config.Habits) > 0 {
+				spending = min(c.share*float64(p.config.Payments)*habitAmount, float64(entry.MaxAmount)/4/float64(len(c.accounts)))
+			}
 			openings[account.Number()-1] = network.Opening{
 				Account: account,
 				Name:    fmt.Sprintf("Holder %d", account.Number()),
