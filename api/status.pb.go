@@ -422,6 +422,13 @@ type ReplicaStatus struct {
 	// that it has applied. Of a waiting replica, this tells when its disk was last written.
 	FinalPosition uint64                 `protobuf:"varint,16,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	AppliedAt     *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	// What is wrong with a replica that is alive but makes others wait. Empty if nothing is.
+	Sick string `protobuf:"bytes,18,opt,name=sick,proto3" json:"sick,omitempty"`
+	// How long it made others wait in the last second, in wall time, by cause: "log_writes", "applying",
+	// "unscheduled", "round_trip" and "loss". Empty if it is unreachable, or of a release that doesn't say.
+	Waits map[string]*durationpb.Duration `protobuf:"bytes,19,rep,name=waits,proto3" json:"waits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How far its clock is ahead of a majority's, in mission time. Set only if it is far off.
+	WrongClock    *durationpb.Duration `protobuf:"bytes,20,opt,name=wrong_clock,json=wrongClock,proto3" json:"wrong_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +578,27 @@ func (x *ReplicaStatus) GetFinalPosition() uint64 {
 func (x *ReplicaStatus) GetAppliedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.AppliedAt
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetSick() string {
+	if x != nil {
+		return x.Sick
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetWaits() map[string]*durationpb.Duration {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetWrongClock() *durationpb.Duration {
+	if x != nil {
+		return x.WrongClock
 	}
 	return nil
 }
@@ -1155,7 +1183,7 @@ type OutpostStatus_Stream struct {
 
 func (x *OutpostStatus_Stream) Reset() {
 	*x = OutpostStatus_Stream{}
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1195,7 @@ func (x *OutpostStatus_Stream) String() string {
 func (*OutpostStatus_Stream) ProtoMessage() {}
 
 func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[10]
+	mi := &file_meridian_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1241,7 @@ func (x *OutpostStatus_Stream) GetBehind() bool {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed" or "receiver".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "receiver" or "slow_replica".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1223,7 +1251,7 @@ type OutpostStatus_Alarm struct {
 
 func (x *OutpostStatus_Alarm) Reset() {
 	*x = OutpostStatus_Alarm{}
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1263,7 @@ func (x *OutpostStatus_Alarm) String() string {
 func (*OutpostStatus_Alarm) ProtoMessage() {}
 
 func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1328,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xbe\x04\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xa0\x06\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1320,7 +1348,15 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05clock\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\x10 \x01(\x04R\rfinalPosition\x129\n" +
 	"\n" +
-	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\"\xb7\t\n" +
+	"applied_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tappliedAt\x12\x12\n" +
+	"\x04sick\x18\x12 \x01(\tR\x04sick\x12;\n" +
+	"\x05waits\x18\x13 \x03(\v2%.meridian.v1.ReplicaStatus.WaitsEntryR\x05waits\x12:\n" +
+	"\vwrong_clock\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"wrongClock\x1aS\n" +
+	"\n" +
+	"WaitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xb7\t\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1402,7 +1438,7 @@ func file_meridian_v1_status_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_status_proto_rawDescData
 }
 
-var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_meridian_v1_status_proto_goTypes = []any{
 	(*LocateRequest)(nil),         // 0: meridian.v1.LocateRequest
 	(*Location)(nil),              // 1: meridian.v1.Location
@@ -1414,11 +1450,12 @@ var file_meridian_v1_status_proto_goTypes = []any{
 	(*Restoration)(nil),           // 7: meridian.v1.Restoration
 	(*LinkStatus)(nil),            // 8: meridian.v1.LinkStatus
 	(*Location_Site)(nil),         // 9: meridian.v1.Location.Site
-	(*OutpostStatus_Stream)(nil),  // 10: meridian.v1.OutpostStatus.Stream
-	(*OutpostStatus_Alarm)(nil),   // 11: meridian.v1.OutpostStatus.Alarm
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*Plan)(nil),                  // 14: meridian.v1.Plan
+	nil,                           // 10: meridian.v1.ReplicaStatus.WaitsEntry
+	(*OutpostStatus_Stream)(nil),  // 11: meridian.v1.OutpostStatus.Stream
+	(*OutpostStatus_Alarm)(nil),   // 12: meridian.v1.OutpostStatus.Alarm
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Plan)(nil),                  // 15: meridian.v1.Plan
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
@@ -1427,35 +1464,38 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	5,  // 3: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
 	6,  // 4: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
 	8,  // 5: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	12, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	13, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
 	4,  // 7: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	12, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	13, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	12, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	12, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	12, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	12, // 13: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	13, // 14: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	12, // 15: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	10, // 16: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	13, // 17: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	14, // 18: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	11, // 19: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	12, // 20: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 21: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	13, // 22: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	12, // 23: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	12, // 24: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	12, // 25: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	13, // 26: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	13, // 27: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	13, // 28: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	12, // 29: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	14, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	13, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	13, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	13, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	10, // 13: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	14, // 14: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	13, // 15: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	14, // 16: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	13, // 17: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	11, // 18: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	14, // 19: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	15, // 20: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	12, // 21: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	13, // 22: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 23: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	14, // 24: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	13, // 25: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	13, // 26: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	13, // 27: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	14, // 28: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	14, // 29: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	14, // 30: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	14, // 31: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	13, // 32: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1471,7 +1511,7 @@ func file_meridian_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_status_proto_rawDesc), len(file_meridian_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,9 +15,9 @@ import (
 const (
 	surveyGap     = 25 * time.Millisecond
 	surveyTimeout = time.Second
-	// For this long after a replica fails, the client doesn't return to it just because another names it
-	// as leader. The others may not have noticed yet, or may reach it where the client can't.
-	shunFor = 250 * time.Millisecond
+	// A replica that has failed is probed this often while others name it as leader. The client returns only
+	// once it answers, since the others may not have noticed yet, or may reach it where the client can't.
+	probeGap = 250 * time.Millisecond
 	// A leader from a later term outranks one from an earlier term for this long only,
 	// since terms start again when an outpost is restored.
 	termMemory  = 10 * time.Second
@@ -26,12 +26,18 @@ const (
 
 type replica struct {
 	*rpc.Peer
+	// prober has a connection of its own, so that a probe never waits behind calls.
+	prober *rpc.Peer
 	// Guarded by router.mu.
 	failedAt time.Time
 	asking   bool
-	names    string // the leader that it named, when asked at namedAt
-	namedAt  time.Time
+	// The last probe was sent at askedAt, and the last that it answered at answeredAt. One was last given up at silentAt.
+	askedAt, answeredAt, silentAt time.Time
+	names                         string // the leader that it named
 }
+
+// usable is false from when the replica fails until it answers a probe.
+func (p *replica) usable() bool { return !p.failedAt.After(p.answeredAt) }
 
 // router decides which replica gets the next attempt.
 type router struct {
@@ -73,7 +79,7 @@ func (r *router) find(address string) *replica {
 }
 
 func (r *router) add(e rpc.Endpoint) *replica {
-	p := &replica{Peer: rpc.NewPeer(e, r.config.TLS)}
+	p := &replica{Peer: rpc.NewPeer(e, r.config.TLS), prober: rpc.NewPeer(e, r.config.TLS)}
 	r.replicas = append(r.replicas, p)
 	r.count.Add(1)
 	return p
@@ -107,34 +113,35 @@ func (r *router) leave(failed *replica) bool {
 	return r.current.Load() != failed
 }
 
-// follow turns to the replica that a write was forwarded to.
+// follow turns to the replica that a write was forwarded to, or else probes it in the background.
 func (r *router) follow(address string) {
 	if r.config.Pinned {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.turnTo(address)
-}
-
-func (r *router) turnTo(address string) *replica {
-	p := r.learn(address)
-	if p == nil || time.Since(p.failedAt) < shunFor {
-		return nil
+	switch p, now := r.learn(address), time.Now(); {
+	case p == nil:
+	case p.usable():
+		r.current.Store(p)
+	case now.Sub(p.askedAt) >= probeGap:
+		r.probe(p, now)
 	}
-	r.current.Store(p)
-	return p
 }
 
-// outdated reports whether a replica other than an attempt's target has been named as leader since
-// the attempt began. If the target names that leader too, it is forwarding the call, and is left to finish.
+// outdated reports whether an attempt would do better at another replica, by what was learned since it began. That is so
+// if its target is silent while another replica answers, or if another has been named as leader. If the target
+// names that leader too, it is forwarding the call, and is left to finish.
 func (r *router) outdated(target *replica, began time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.leader == nil || r.leader == target || !r.leaderAt.After(began) {
+	switch {
+	case r.leader == nil || !r.leaderAt.After(began):
 		return false
+	case target.silentAt.After(began) && !target.usable():
+		return true
 	}
-	return target.names != r.leader.Address || r.leaderAt.Sub(target.namedAt) > stallAfter
+	return r.leader != target && (target.names != r.leader.Address || r.leaderAt.Sub(target.answeredAt) > stallAfter)
 }
 
 // survey asks every replica who leads, and doesn't wait. A paused leader keeps
@@ -148,16 +155,21 @@ func (r *router) survey() {
 	}
 	r.surveyedAt = now
 	for _, p := range r.replicas {
-		if !p.asking {
-			p.asking = true
-			go r.ask(p, now)
-		}
+		r.probe(p, now)
+	}
+}
+
+// probe asks one replica who leads, unless it is being asked already.
+func (r *router) probe(p *replica, now time.Time) {
+	if !p.asking {
+		p.asking, p.askedAt = true, now
+		go r.ask(p, now)
 	}
 }
 
 func (r *router) ask(p *replica, at time.Time) {
 	var location api.Location
-	_, problem := p.Do(r.ctx, &rpc.Call{
+	_, problem := p.prober.Do(r.ctx, &rpc.Call{
 		Procedure: apiconnect.LedgerLocateProcedure, Token: r.config.Token,
 		Request: &api.LocateRequest{}, Response: &location, Deadline: at.Add(surveyTimeout),
 	})
@@ -166,10 +178,14 @@ func (r *router) ask(p *replica, at time.Time) {
 	defer r.mu.Unlock()
 	p.asking = false
 	if problem != nil {
+		if problem.Reason == api.ReasonUnreachable || problem.Reason == api.ReasonUnknown {
+			p.silentAt = time.Now()
+			p.failedAt = p.silentAt
+		}
 		return
 	}
 	r.located.Store(true)
-	p.names, p.namedAt = location.Leader, at
+	p.names, p.answeredAt = location.Leader, at
 	for _, site := range location.Outposts {
 		if site.Name == location.Outpost {
 			for _, address := range site.Replicas {
@@ -178,7 +194,10 @@ func (r *router) ask(p *replica, at time.Time) {
 		}
 	}
 	if location.Leader != "" && (location.Term >= r.term || at.Sub(r.leaderAt) > termMemory) {
-		r.leader, r.leaderAt, r.term = r.turnTo(location.Leader), at, location.Term
+		r.leader, r.leaderAt, r.term = r.learn(location.Leader), at, location.Term
+		if r.leader != nil && r.leader.usable() {
+			r.current.Store(r.leader)
+		}
 	}
 }
 
@@ -187,5 +206,6 @@ func (r *router) close() {
 	defer r.mu.Unlock()
 	for _, p := range r.replicas {
 		p.Close()
+		p.prober.Close()
 	}
 }

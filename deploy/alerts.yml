@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "The receiver of {{ $labels.outpost }} is down, so its links depend on its leader's machine"
 
+      - alert: MeridianSlowReplica
+        expr: max by (outpost, replica) (meridian_replica_sick) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is alive but makes others wait; `meridian status` says why"
+
       - alert: MeridianOutpostClock
         expr: max by (outpost) (meridian_alarm{kind="clock"}) == 1
         for: 1m

@@ -142,6 +142,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	ctx, cancel := withTimeout(ctx, parsed)
 	defer cancel()
 	parsed.BindTo(ctx, (*context.Context)(nil))
+	defer env.flushLog()
 	err = parsed.Run(env)
 	env.close()
 	return env.finish(err)

@@ -10,9 +10,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/logqueue"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
@@ -38,6 +40,7 @@ type Env struct {
 	Stderr io.Writer
 
 	dirGiven bool // --dir is on the command line
+	logQueue *logqueue.Queue
 	printed  bool
 	clients  []*client.Client
 	location *api.Location
@@ -63,13 +66,22 @@ func (env *Env) Print(result any, text func(w io.Writer)) error {
 	return err
 }
 
-// Logger returns the logger for long-running commands, such as node.
-func (env *Env) Logger() *slog.Logger {
+// Logger returns the logger for long-running commands, such as node. From then on, nothing waits for stderr to be read.
+func (env *Env) Logger() (log *slog.Logger) {
+	env.logQueue = logqueue.New(env.Stderr, func(lines int) { log.Warn("log lines were dropped, since stderr was not read", "lines", lines) })
+	env.Stderr = env.logQueue
 	if env.JSON {
 		env.printed = true
 		return slog.New(slog.NewJSONHandler(env.Stderr, nil))
 	}
 	return slog.New(slog.NewTextHandler(env.Stderr, nil))
+}
+
+// flushLog gives the last lines of the log a while to be read.
+func (env *Env) flushLog() {
+	if env.logQueue != nil {
+		env.logQueue.Flush(2 * time.Second)
+	}
 }
 
 // Lab opens the network in --dir.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"meridian.example/meridian/internal/base/logqueue"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
@@ -37,16 +38,17 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	log := env.Logger().With("replica", local.Name())
-	return c.claim(ctx, local.Dir, func(ctx context.Context) error { return runNode(ctx, local, log) })
+	return c.claim(ctx, local.Dir, func(ctx context.Context) error { return runNode(ctx, local, log, env.logQueue) })
 }
 
-func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger) error {
+func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
 	go replica.GovernMemory(ctx)
 	go rpc.ExpectConnections(4096)
 	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err
 	}
+	node.Watch("stderr", stderr)
 	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
 	listener, err := net.Listen("tcp", network.ListenAddress(local.Self().API))
 	if err != nil {

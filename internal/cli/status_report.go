@@ -117,6 +117,10 @@ type replicaReport struct {
 	// FinalPosition and AppliedAt say how far the replica's own data reaches.
 	FinalPosition uint64    `json:"final_position"`
 	AppliedAt     time.Time `json:"applied_at,omitzero"`
+	Sick          string    `json:"sick,omitempty"`
+	// Wait is how long it made others wait in the last second, in wall milliseconds.
+	Wait       float64 `json:"wait_ms"`
+	WrongClock float64 `json:"wrong_clock_s,omitempty"`
 
 	reach string
 }
@@ -175,8 +179,12 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			out.takeAnnouncement(all, i)
 		}
 		for slot, r := range out.Replicas {
-			if a := answers[r.API]; a != nil && a.err != nil && (a.refused() || r.Role == roleUnreachable) {
+			switch a := answers[r.API]; {
+			case a == nil || a.err == nil:
+			case a.refused() || r.Role == roleUnreachable:
 				out.Replicas[slot].Why = a.err.Error()
+			case out.Reached && !slices.ContainsFunc(said[o.Name], func(s *api.Status) bool { return s.GetReplica().GetApi() == r.API }):
+				out.Replicas[slot].Why = "its peers hear it, but it doesn't answer here: " + a.err.Error()
 			}
 		}
 		report.Outposts = append(report.Outposts, out)
@@ -228,6 +236,12 @@ func (o *outpostReport) takeReplicas(best *api.Status, answers []*api.Status) {
 			r.Role, r.Why, r.PID, r.Version, r.Term, r.Applied = d.Role, d.Why, int(d.Pid), d.Version, d.Term, d.Applied
 			r.RSSBytes, r.HistoryBytes, r.KeyBytes = d.RssBytes, d.HistoryBytes, d.KeyBytes
 			r.FinalPosition, r.AppliedAt = d.FinalPosition, optionalTime(d.AppliedAt)
+			// A sick replica can't always tell that it is.
+			r.Sick, r.WrongClock = cmp.Or(d.Sick, r.Sick), cmp.Or(d.WrongClock.AsDuration().Seconds(), r.WrongClock)
+			r.Wait = 0
+			for _, wait := range d.Waits {
+				r.Wait += 1000 * wait.AsDuration().Seconds()
+			}
 			if d.Role == roleWaiting {
 				r.reach = describeDisk(d)
 			}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,6 +110,12 @@ func (r *statusReport) warnings() (warnings []string) {
 			if p.Why != "" {
 				warnings = append(warnings, p.Name+": "+p.Why)
 			}
+			if p.Sick != "" && !slices.ContainsFunc(o.Alarms, func(a alarmReport) bool { return strings.HasPrefix(a.Detail, p.Name+" ") }) {
+				warnings = append(warnings, p.Name+" is sick: "+p.Sick)
+			}
+			if p.WrongClock != 0 {
+				warnings = append(warnings, p.Name+": "+describeWrongClock(p.WrongClock))
+			}
 			if p.reach != "" {
 				warnings = append(warnings, p.Name+": "+p.reach)
 			}
@@ -127,6 +134,14 @@ func (r *statusReport) warnings() (warnings []string) {
 		warnings = append(warnings, "Emulated faults: "+strings.Join(e.faults, ", "))
 	}
 	return warnings
+}
+
+func describeWrongClock(ahead float64) string {
+	way := "ahead of"
+	if ahead < 0 {
+		ahead, way = -ahead, "behind"
+	}
+	return fmt.Sprintf("its clock is %s %s the other replicas'; that holds up nothing, but set it before a second one goes wrong", roughSeconds(ahead), way)
 }
 
 // describeDisk says how far a waiting replica's disk reaches, which tells a current one from an old copy.

@@ -21,7 +21,7 @@ type Host interface {
 	// Uptime is monotonic mission time. It carries on across restarts for as long as Boot stays the same.
 	Uptime() time.Duration
 	Boot() string
-	// Describe fills in the version, pid, memory, free disk and certificate expiry.
+	// Describe fills in the version, pid, memory, CPU, free disk and certificate expiry. It has one caller at a time, and may block.
 	Describe(*MemberStatus)
 }
 

@@ -25,7 +25,8 @@
 //	announcer   gives the links this outpost's watermarks and status
 //	auditor     checks other outposts' statuses against this one's history
 //	closer      plays this outpost's part in a restore
-//	gossip      trades wall clocks and health with the outpost's other replicas
+//	gossip      trades wall clocks and descriptions with the outpost's other replicas
+//	sickness    says what is wrong with a sick replica, and sends its callers elsewhere
 //	timekeeper  keeps the outpost's clock, whose readings the ledger turns into stamps
 //	diskspace   says which replicas are short of disk
 package replica

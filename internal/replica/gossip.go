@@ -3,7 +3,9 @@ package replica
 import (
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -12,17 +14,10 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// These are in wall time. A replica counts as unreachable after ten missed rounds.
-const (
-	gossipEvery = 200 * time.Millisecond
-	silentAfter = 2 * time.Second
-)
-
 // roleUnreachable is the role of a replica that has not been heard lately.
 const roleUnreachable = "unreachable"
 
-// gossip is what the outpost's replicas tell each other outside Raft: their
-// wall clocks, their free disk and their health.
+// gossip is what the outpost's replicas say of themselves in their heartbeats, such as their wall clocks and their free disk.
 type gossip struct {
 	place
 	state       *state
@@ -30,20 +25,15 @@ type gossip struct {
 	now         func() time.Duration
 	log         *slog.Logger
 	groupStatus func() raftgroup.Status
-	// send goes to all the other replicas.
-	send func([]byte)
 	// onWall and onReplicas are called whenever a replica has described itself, this one included.
 	onWall     func(slot int, wall entry.Time)
 	onReplicas func([]MemberStatus)
-	// onLogPaused is called regularly while this replica's log is paused.
-	onLogPaused func()
 
-	// certTrouble is the last certificate error that was logged. It belongs to the chores loop.
-	certTrouble string
+	// surveyed is the part of this replica's description that takes I/O to find out.
+	surveyed atomic.Pointer[MemberStatus]
 
-	mu      sync.Mutex
-	latest  []MemberStatus
-	heardAt []time.Duration
+	mu     sync.Mutex
+	latest []MemberStatus
 	// first is the replica's size when first known, to tell how fast it grows.
 	first struct {
 		bytes int64
@@ -53,38 +43,43 @@ type gossip struct {
 
 // newGossip completes g, whose dependencies are set.
 func newGossip(g *gossip) *gossip {
-	g.latest, g.heardAt = make([]MemberStatus, g.replicas()), make([]time.Duration, g.replicas())
+	g.latest = make([]MemberStatus, g.replicas())
+	g.surveyed.Store(&MemberStatus{})
+	g.survey()
 	return g
 }
 
-// self describes this replica.
-func (g *gossip) self() MemberStatus {
-	raft := g.groupStatus()
-	s := MemberStatus{Slot: g.slot, Role: string(raft.Role), Why: raft.Why, Term: raft.Term, Commit: raft.Commit, Applied: raft.Applied, ReadsFormat: link.Format}
+// survey looks at the machine and the ledger's files, and may block.
+func (g *gossip) survey() *MemberStatus {
+	s := &MemberStatus{Slot: g.slot, ReadsFormat: link.Format}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
+	}
+	g.host.Describe(s)
+	if was := g.surveyed.Swap(s); s.CertTrouble != was.CertTrouble && s.CertTrouble != "" {
+		g.log.Error("the certificate file can't be used, so the last good certificate stays", "err", s.CertTrouble)
+	}
+	return s
+}
+
+// self describes this replica, and never blocks.
+func (g *gossip) self() MemberStatus {
+	s, raft := *g.surveyed.Load(), g.groupStatus()
+	s.Role, s.Why, s.Term, s.Commit, s.Applied = string(raft.Role), raft.Why, raft.Term, raft.Commit, raft.Applied
+	if l := g.state.ledger.Load(); l != nil {
 		summary := l.Summary()
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
-	g.host.Describe(&s)
 	s.Wall = g.host.Wall()
 	return s
 }
 
-// tell describes this replica to the others, and to its own parts.
-func (g *gossip) tell() {
+// tell describes this replica to its own parts, and gives the description for the others.
+func (g *gossip) tell() []byte {
 	s := g.self()
-	if s.CertTrouble != g.certTrouble && s.CertTrouble != "" {
-		g.log.Error("the certificate file can't be used, so the last good certificate stays", "err", s.CertTrouble)
-	}
-	g.certTrouble = s.CertTrouble
 	g.record(s)
-	if data, err := json.Marshal(s); err == nil {
-		g.send(data)
-	}
-	if g.groupStatus().LogPaused {
-		g.onLogPaused() // the ledger will not change, so waiting calls should fail and go elsewhere
-	}
+	data, _ := json.Marshal(s) // with none, the others keep the last
+	return data
 }
 
 func (g *gossip) hear(slot int, data []byte) {
@@ -96,11 +91,11 @@ func (g *gossip) hear(slot int, data []byte) {
 
 func (g *gossip) record(s MemberStatus) {
 	g.onWall(s.Slot, s.Wall)
-	now := g.now()
+	s.wallAhead = s.Wall.Sub(g.host.Wall())
 	g.mu.Lock()
-	g.latest[s.Slot], g.heardAt[s.Slot] = s, now
+	g.latest[s.Slot] = s
 	if s.Slot == g.slot && g.first.bytes == 0 && s.Applied >= s.Commit {
-		g.first.bytes, g.first.at = s.HistoryBytes+s.KeyBytes, now
+		g.first.bytes, g.first.at = s.HistoryBytes+s.KeyBytes, g.now()
 	}
 	g.mu.Unlock()
 	g.onReplicas(g.all())
@@ -108,17 +103,38 @@ func (g *gossip) record(s MemberStatus) {
 
 // all lists the replicas by slot.
 func (g *gossip) all() []MemberStatus {
-	now := g.now()
+	up := g.groupStatus().Up
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	all := make([]MemberStatus, len(g.latest))
 	for slot, s := range g.latest {
-		if s.Role == "" || now-g.heardAt[slot] > silentAfter {
+		if s.Role == "" || slot != g.slot && !up[slot] {
 			s = MemberStatus{Slot: slot, Role: roleUnreachable, Version: s.Version, ReadsFormat: s.ReadsFormat}
 		}
 		all[slot] = s
 	}
 	return all
+}
+
+// wrongClockBy is how far, in mission time, a replica's clock must be from the others' to be named.
+const wrongClockBy = time.Minute
+
+// addWrongClocks says which replicas' wall clocks are far from a majority's.
+func (g *gossip) addWrongClocks(replicas []MemberStatus) {
+	limit := max(wrongClockBy, g.net.Mission(wallLasts)) // a heartbeat's delay is part of what is measured
+	heard := slices.DeleteFunc(slices.Clone(replicas), func(s MemberStatus) bool { return s.Wall == 0 })
+	for _, s := range heard {
+		agreeing := slices.DeleteFunc(slices.Clone(heard), func(o MemberStatus) bool { return (o.wallAhead - s.wallAhead).Abs() > limit/2 })
+		if len(agreeing) <= len(replicas)/2 {
+			continue
+		}
+		for _, o := range heard {
+			if off := o.wallAhead - s.wallAhead; off.Abs() > limit {
+				replicas[o.Slot].WrongClock = off
+			}
+		}
+		return
+	}
 }
 
 // readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.
@@ -137,7 +153,7 @@ func (g *gossip) diskDays(spare int64) float64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	self := g.latest[g.slot]
-	grown, span := self.HistoryBytes+self.KeyBytes-g.first.bytes, g.net.Mission(g.heardAt[g.slot]-g.first.at)
+	grown, span := self.HistoryBytes+self.KeyBytes-g.first.bytes, g.net.Mission(g.now()-g.first.at)
 	if g.first.bytes == 0 || grown <= 0 || span < time.Minute {
 		return -1
 	}

@@ -27,6 +27,7 @@ type host struct {
 	uptime  time.Duration // of the machine, at started
 	faults  atomic.Pointer[folder.Faults]
 	socket  *udp.Socket
+	cpu     cpuMeter
 }
 
 func newHost(f *folder.Replica, version string) (*host, error) {
@@ -64,7 +65,7 @@ func (h *host) Describe(s *MemberStatus) {
 	if err != nil {
 		s.CertTrouble = err.Error()
 	}
-	s.ReceiverSilent = h.socket.ReceiverSilent()
+	s.ReceiverSilent, s.CPU = h.socket.ReceiverSilent(), h.cpu.read()
 	if self, err := procfs.Self(); err == nil { // on Linux only
 		if memory, err := self.Statm(); err == nil {
 			s.RSSBytes = int64(memory.Resident) * int64(os.Getpagesize())

@@ -162,22 +162,30 @@ func (n *Node) release() (err error) {
 	return err
 }
 
-// await makes a call and blocks until its callback runs. If ctx ends or the
-// replica stops first, it returns the error given as unsettled.
+// await makes a call and blocks until its callback runs. If ctx ends, or the
+// replica stops or gives up first, it returns the error given as unsettled.
 func await[T any](ctx context.Context, n *Node, unsettled error, call func(done func(T, error))) (T, error) {
 	type result struct {
 		value T
 		err   error
 	}
+	var zero T
+	givenUp := n.givingUp.raised()
+	select {
+	case <-givenUp:
+		return zero, unsettled
+	default:
+	}
 	results := make(chan result, 1)
 	call(func(value T, err error) { results <- result{value, err} })
-	var zero T
 	select {
 	case r := <-results:
 		return r.value, r.err
 	case <-ctx.Done():
 		return zero, errors.Join(unsettled, ctx.Err())
 	case <-n.ended:
+		return zero, unsettled
+	case <-givenUp:
 		return zero, unsettled
 	}
 }

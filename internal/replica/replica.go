@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/clock"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -19,6 +20,10 @@ type Replica struct {
 	state
 	onFatal func(error)
 	changed broadcast
+	// givingUp is on while calls that wait for this replica should be sent to another.
+	givingUp latch
+	monitor  *health.Monitor
+	signs    []linkSign
 
 	group      groupRef
 	links      *link.Links

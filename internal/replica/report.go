@@ -21,18 +21,21 @@ const unclaimedListed = 20
 
 // Status describes the replica, its outpost and what it has heard of the others.
 func (r *Replica) Status() Status {
-	links := r.links.Status()
+	links, g := r.links.Status(), r.group.status()
 	s := Status{
-		Network: links.Network, Home: r.home, Self: r.gossip.self(), Replicas: r.gossip.all(),
-		HasMajority: r.Group().Status().HasMajority, Outposts: r.outposts(),
+		Network: links.Network, Home: r.home, Replicas: r.gossip.all(),
+		HasMajority: g.HasMajority, Outposts: r.outposts(),
 	}
-	s.Replicas[r.slot] = s.Self
+	s.Replicas[r.slot] = r.gossip.self()
+	r.addHealth(s.Replicas, &g)
+	r.gossip.addWrongClocks(s.Replicas)
+	s.Self = s.Replicas[r.slot]
 	// No majority can confirm a waiting replica's state, so its last published summary is stale.
 	if l := r.ledger.Load(); l != nil && s.Self.Role == string(raftgroup.RoleWaiting) {
 		s.Outposts[r.home] = r.ownStatus(l.Summary())
 	}
 	explainProgress(s.Network, s.Outposts)
-	if r.leading.Load() {
+	if r.leading.Load() && g.Role == raftgroup.RoleLeader {
 		for _, l := range links.Links {
 			s.Links = append(s.Links, describeLink(s.Network, s.Outposts, l))
 		}
@@ -56,7 +59,7 @@ func (r *Replica) outposts() []OutpostStatus {
 
 // ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
 func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
-	g, replicas := r.Group().Status(), r.gossip.all()
+	g, replicas := r.group.status(), r.gossip.all()
 	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.diskDays(r.space.spare())}
 	replicas[r.slot].Role = string(g.Role)
 	o.ReadsFormat = link.Format
@@ -118,7 +121,11 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if slices.ContainsFunc(replicas, func(s MemberStatus) bool { return s.CertsExpiring }) {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
-	for _, replica := range replicas {
+	r.addHealth(replicas, &g)
+	for slot, replica := range replicas {
+		if replica.Sick != "" {
+			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), replica.Sick)
+		}
 		if replica.CertTrouble != "" {
 			alarm(AlarmCertificates, "replica %d keeps its last good certificate, and can't use the new one: %s", replica.Slot+1, replica.CertTrouble)
 		}

@@ -38,14 +38,19 @@ func (s *state) format() ledger.Format {
 type proposeFunc func(command []byte, tag any, failed func(error))
 
 // groupRef stands for the Raft group while the parts are wired. The group can
-// start only after them, because it calls them. No method may be called before it is set.
+// start only after them, because it calls them. Only status and leader may be called before it is set.
 type groupRef struct {
 	atomic.Pointer[raftgroup.Group]
 }
 
-func (g *groupRef) status() raftgroup.Status         { return g.Load().Status() }
+func (g *groupRef) status() raftgroup.Status {
+	if group := g.Load(); group != nil {
+		return group.Status()
+	}
+	return raftgroup.Status{Role: raftgroup.RoleWaiting, Leader: -1}
+}
+
 func (g *groupRef) leader() int                      { return g.status().Leader }
-func (g *groupRef) gossip(data []byte)               { g.Load().Gossip(data) }
 func (g *groupRef) forwardToLeader(payload []byte)   { g.Load().ForwardToLeader(payload) }
 func (g *groupRef) sendDigest(slot int, data []byte) { g.Load().SendDigest(slot, data) }
 func (g *groupRef) rebuild(cause error)              { g.Load().Damaged(cause) }

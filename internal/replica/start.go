@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -21,20 +22,25 @@ func Start(c Config) (*Replica, error) {
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
-	r := &Replica{place: here, onFatal: c.OnFatal, stepper: new(stepper)}
+	r := &Replica{place: here, onFatal: c.OnFatal, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
+	r.givingUp.set(false)
 	state, group, now := &r.state, &r.group, c.Runtime.Now
 
 	// Proposals have a loop to themselves, so that nothing slow delays them.
 	// So do closings, since rehearsing one can take minutes.
 	proposing, chores, closings := c.Runtime.NewLoop("propose"), c.Runtime.NewLoop("chores"), c.Runtime.NewLoop("closing")
+	loops := ledger.NewLoops(c.Runtime)
+	r.monitor.Watch("propose", proposing, health.Payments)
+	r.Watch("chores", chores)
+	r.Watch("ingest", loops.Ingest)
+	r.Watch("final", loops.Final)
 	wakeStepper := loop.Trigger(proposing, r.stepper.step)
 
 	r.time = newTimekeeper(here, c.Host, c.FS, c.Log)
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, send: group.gossip,
-		onWall: r.time.heard, onReplicas: r.space.update, onLogPaused: r.changed.wake,
+		groupStatus: group.status, onWall: r.time.heard, onReplicas: r.space.update,
 	})
 	r.digests = &digests{
 		place: here, leading: state.leading.Load, log: c.Log,
@@ -67,13 +73,13 @@ func Start(c Config) (*Replica, error) {
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
-		Runtime: c.Runtime, Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
+		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) }, ReadsFormat: r.formatRead,
 		Log: c.Log, Options: c.Options.Link,
 	})
-	r.stepper.links = r.links
+	r.stepper.links, r.signs = r.links, r.linkSigns()
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
@@ -81,7 +87,7 @@ func Start(c Config) (*Replica, error) {
 		state: state, apply: apply, log: c.Log,
 		config: ledger.Config{
 			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
-			Loops: ledger.NewLoops(c.Runtime), Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
+			Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer,
 		saveSnapshot: group.saveSnapshot, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
@@ -93,7 +99,8 @@ func Start(c Config) (*Replica, error) {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
 		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
-		OnGossip: r.gossip.hear, OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, OnFatal: c.OnFatal,
+		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
+		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, OnFatal: c.OnFatal,
 		Log: c.Log, Options: c.Options.Group,
 	})
 	if err != nil {
@@ -103,8 +110,9 @@ func Start(c Config) (*Replica, error) {
 	group.Store(g)
 	apply.resume()
 
-	chores.Post(r.gossip.tell)
-	loop.Every(chores, gossipEvery, r.gossip.tell)
+	signs := signCounter{net: c.Network, signs: r.signs, at: now()}
+	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(signs.count(now()), r.gossip.survey().CPU) })
+	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()

@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/health"
 )
 
 // Status is what one replica knows of itself, its outpost and the network. It
@@ -49,6 +50,15 @@ type MemberStatus struct {
 	AppliedAt     entry.Time
 	// Wall is the replica's own wall clock.
 	Wall entry.Time
+	// CPU reaches the others as a part of Health.
+	CPU health.CPU `json:"-"`
+
+	// The rest is as the replica that reports sees it. Health is nil if it is unknown, and Sick says what is wrong, if anything is.
+	Health *health.Figures `json:"-"`
+	Sick   string          `json:"-"`
+	// WrongClock is how far Wall is ahead of a majority's, if it is far from that.
+	WrongClock time.Duration `json:"-"`
+	wallAhead  time.Duration // of the reporting replica's
 }
 
 // OutpostStatus is the newest status that an outpost has announced.
@@ -109,10 +119,11 @@ const (
 	AlarmUpgrade      AlarmKind = "upgrade_needed"
 	AlarmUnclaimed    AlarmKind = "unclaimed"
 	AlarmReceiver     AlarmKind = "receiver"
+	AlarmSlowReplica  AlarmKind = "slow_replica"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

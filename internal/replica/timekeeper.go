@@ -26,6 +26,9 @@ const (
 	clockSlack = time.Minute
 )
 
+// wallLasts is the wall time for which a silent replica's last wall clock still counts.
+const wallLasts = 2 * time.Second
+
 // timekeeper makes the outpost's clock safe to share, and keeps it across restarts.
 type timekeeper struct {
 	place
@@ -37,7 +40,7 @@ type timekeeper struct {
 	mu    sync.Mutex
 	clock *clock.Clock
 	// lastNow and lastMajority are the clock and the majority's wall time as of the
-	// last update. Gossip brings an update at least every gossipEvery.
+	// last update. Heartbeats bring an update several times a second.
 	lastNow, lastMajority runningTime
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
@@ -47,7 +50,7 @@ type timekeeper struct {
 }
 
 func newTimekeeper(here place, host Host, fs vfs.FS, log *slog.Logger) *timekeeper {
-	c := clock.New(entry.TimeOf(here.net.Genesis), here.replicas(), here.net.Mission(silentAfter))
+	c := clock.New(entry.TimeOf(here.net.Genesis), here.replicas(), here.net.Mission(wallLasts))
 	return &timekeeper{place: here, host: host, fs: fs, log: log, tick: here.net.Tick(), clock: c}
 }
 

@@ -24,6 +24,9 @@ const (
 
 // notReady says why this replica can't answer calls, or is "" if it can.
 func (s *service) notReady() string {
+	if stuck := s.node.Blocked(); stuck != "" {
+		return "this replica's " + stuck + " loop is stuck"
+	}
 	status := s.node.Status()
 	if role := status.Self.Role; !status.HasMajority || role != "leader" && role != "follower" {
 		return "this replica is not part of a majority; its role is " + role
@@ -40,17 +43,17 @@ func (s *service) ready(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
-// health is gRPC's standard health service. It says what /readyz does.
-type health struct {
+// healthService is gRPC's standard health service. It says what /readyz does.
+type healthService struct {
 	s       *service
 	watches atomic.Int64
 }
 
 func (s *service) healthHandler() (path string, _ http.Handler) {
-	return grpchealth.NewHandler(&health{s: s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
+	return grpchealth.NewHandler(&healthService{s: s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
 }
 
-func (h *health) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if in.Service != "" && in.Service != apiconnect.LedgerName {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the only service is %s", apiconnect.LedgerName))
 	}
@@ -60,7 +63,7 @@ func (h *health) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchea
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 }
 
-func (h *health) Watch(ctx context.Context, _ *grpchealth.CheckRequest, mayHaveChanged func()) (stop func(), _ error) {
+func (h *healthService) Watch(ctx context.Context, _ *grpchealth.CheckRequest, mayHaveChanged func()) (stop func(), _ error) {
 	if h.watches.Add(1) > maxHealthWatches {
 		h.watches.Add(-1)
 		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many are watching; call Check"))

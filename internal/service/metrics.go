@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/health"
 )
 
 // metrics counts calls. The rest is read from the node's status at each scrape.
@@ -119,6 +120,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		raised := slices.ContainsFunc(here.Alarms, func(a replica.Alarm) bool { return a.Kind == kind })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))
 	}
+	c.health(g, &status)
 	c.finality(g, &status, now)
 	c.gaps(g, &status, now)
 	for _, l := range status.Links {
@@ -135,6 +137,19 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("link_file_rate_bits_per_second", "Its rate in the network file.", float64(l.FileRate), "to", to)
 		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", to)
 		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", to)
+	}
+}
+
+// health reports on every replica of the outpost, since a sick one may not be able to answer a scrape.
+func (c statusCollector) health(g gauges, status *replica.Status) {
+	for _, r := range status.Replicas {
+		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net.ReplicaName(c.s.home, r.Slot))
+	}
+	if own := status.Self.Health; own != nil {
+		g.set("stalled_seconds", "Wall time for which one of this replica's loops has been at one task.", own.Stalled.Seconds())
+		for cause, wait := range own.Waits {
+			g.set("wait_seconds", "Wall time that this replica made others wait, on average over the last second.", wait.Seconds(), "cause", health.Cause(cause).String())
+		}
 	}
 }
 

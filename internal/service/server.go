@@ -54,6 +54,8 @@ type Node interface {
 	TokenLife() entry.Incarnation
 	Overloaded() bool
 	LogPaused() bool
+	CutOff() bool
+	Blocked() string
 	Leader() int
 	Now() entry.Time
 	TokenTime() time.Time

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/health"
 )
 
 func (s *service) Locate(context.Context, *api.LocateRequest) (*api.Location, error) {
@@ -51,13 +52,23 @@ func (s *service) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status
 }
 
 func (s *service) replicaStatus(r *replica.MemberStatus) *api.ReplicaStatus {
-	return &api.ReplicaStatus{
+	out := &api.ReplicaStatus{
 		Number: uint32(r.Slot + 1), Api: s.peer(r.Slot).Address, Pid: int32(r.PID), Role: r.Role, Why: r.Why, Version: r.Version,
 		Term: r.Term, Commit: r.Commit, Applied: r.Applied,
 		RssBytes: r.RSSBytes, HistoryBytes: r.HistoryBytes, KeyBytes: r.KeyBytes, DiskFreeBytes: r.DiskFreeBytes,
 		CertificatesExpireAt: wallStamp(r.CertsExpire), Clock: stamp(r.Wall),
-		FinalPosition: uint64(r.FinalPosition), AppliedAt: stamp(r.AppliedAt),
+		FinalPosition: uint64(r.FinalPosition), AppliedAt: stamp(r.AppliedAt), Sick: r.Sick,
 	}
+	if r.Health != nil {
+		out.Waits = map[string]*durationpb.Duration{}
+		for cause, wait := range r.Health.Waits {
+			out.Waits[health.Cause(cause).String()] = durationpb.New(wait)
+		}
+	}
+	if r.WrongClock != 0 {
+		out.WrongClock = durationpb.New(r.WrongClock)
+	}
+	return out
 }
 
 func (s *service) outpostStatus(outpost entry.Outpost, o *replica.OutpostStatus) *api.OutpostStatus {

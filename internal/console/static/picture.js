@@ -25,6 +25,7 @@ const ALARMS = {
   upgrade_needed: "It has been sent data that only a newer release can read.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
+  slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",
 };
 
 // Why an outpost with one of these alarms holds its own finality back.

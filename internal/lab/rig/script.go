@@ -52,6 +52,8 @@ type scripted struct {
 
 func (n *scripted) Revoked(ledger.TokenID) bool { return false }
 func (n *scripted) LogPaused() bool             { return false }
+func (n *scripted) CutOff() bool                { return false }
+func (n *scripted) Blocked() string             { return "" }
 func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
 
 func (n *scripted) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }

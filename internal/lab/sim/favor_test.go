@@ -109,7 +109,10 @@ func TestAPassThatDoesNotComeIsAnOutage(t *testing.T) {
 	}
 	tr := w.follow(near)
 	tr.isFinal(p.start(2).Add(farAway), noticing, near).blames(far, near)
-	w.require(w.missed() < 30*time.Second && w.gapsAtNear().Outposts[far].Missed < time.Minute, "the outage outlasts the next pass's start")
+	// Far's status is sent less often than its watermark, so it can come a moment after the payment is final.
+	w.await(w.net.Wall(p.start(2).Add(farAway+noticing).Sub(w.missionTime())), "the outage to end with the next pass's start", func() bool {
+		return w.missed() < 30*time.Second && w.gapsAtNear().Outposts[far].Missed < time.Minute
+	})
 	w.finish()
 }
 

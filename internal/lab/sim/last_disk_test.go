@@ -63,6 +63,9 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			common := w.count[far]
 			w.blackout(far, c.dark)
 			tail := w.bulk(far, c.tail)
+			for i := range tail.Requests {
+				tail.Requests[i].Memo = tail.Requests[i].Key // or it could by chance repeat a payment whose key is lost
+			}
 			deposed := w.depose(tail)
 			if c.unheard > 0 {
 				w.blackout(far, true)

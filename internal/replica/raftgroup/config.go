@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -74,7 +75,7 @@ type Lane uint8
 
 // The lanes.
 const (
-	LaneControl Lane = iota // heartbeats, votes, acknowledgements and gossip
+	LaneControl Lane = iota // heartbeats, votes and acknowledgements
 	LaneLog                 // entries
 	LaneBulk                // snapshots, and data forwarded to the leader
 	Lanes       = iota
@@ -105,8 +106,14 @@ type Config struct {
 	Machine        Machine
 	ApplyLoop      loop.Loop
 	Log            *slog.Logger
-	// OnGossip, if set, gets what another replica of the group passed to Gossip. It runs in Deliver.
-	OnGossip func(slot int, data []byte)
+	// Monitor may already watch other loops of the process. The group adds its own and ApplyLoop. If it is nil, the group makes one.
+	Monitor *health.Monitor
+	// About, if set, gives what the heartbeats should tell the other replicas' OnAbout, whatever state the group is in.
+	// Neither may block.
+	About   func() []byte
+	OnAbout func(slot int, data []byte)
+	// OnDeposed, if set, is called as soon as this replica is no longer the leader, even if ApplyLoop is stuck. It must not block.
+	OnDeposed func()
 	// OnForward, if set, gets what another replica of the group passed to ForwardToLeader. It must not block.
 	OnForward func(data []byte)
 	// Space, if set, says how much room the replica in a slot has. It is called often, and must not block.

@@ -6,12 +6,6 @@ func (g *Group) Deliver(from int, msg []byte) {
 		return
 	}
 	e, err := openEnvelope(msg)
-	if err == nil && e.kind == kindGossip {
-		if g.config.OnGossip != nil {
-			g.config.OnGossip(from, e.body)
-		}
-		return
-	}
 	if err == nil && e.kind == kindDigest {
 		g.receiveDigest(from, e)
 		return
@@ -36,6 +30,10 @@ func (g *Group) Deliver(from int, msg []byte) {
 func (g *Group) receive(from int, e envelope) error {
 	r := g.replica
 	switch {
+	case e.kind == kindHeartbeat:
+		return g.onHeartbeat(from, e)
+	case e.kind == kindAbout:
+		g.onAbout(from, e.body)
 	case e.kind == kindHello:
 		return g.onHello(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
@@ -53,17 +51,6 @@ func (g *Group) receive(from int, e envelope) error {
 
 func (g *Group) isPeer(slot int) bool {
 	return slot >= 0 && slot < g.config.Replicas && slot != g.config.Slot
-}
-
-// Gossip sends data to the outpost's other replicas, at most once and whatever state the group is
-// in.
-func (g *Group) Gossip(data []byte) {
-	msg := append(newEnvelope(kindGossip, 0, len(data)), data...)
-	for slot := range g.config.Replicas {
-		if g.isPeer(slot) {
-			g.config.Transport.Send(slot, LaneControl, msg)
-		}
-	}
 }
 
 // ForwardToLeader sends data to the leader outside the log, if that is another replica. It may be lost.

@@ -27,6 +27,9 @@ const (
 	maxReplayBytes = 32 << 20
 	// handOverTicks is how long a leader waits for its successor to take over.
 	handOverTicks = 20
+	// sickTicks is how long a sick replica leaves the others to elect a leader. It may not wait
+	// for ever, since it may have the longest log.
+	sickTicks = 10
 )
 
 type election struct {
@@ -70,10 +73,12 @@ func (r *replica) awaitVotes() {
 	e.backoff = min(e.backoff+1, maxBackoff)
 }
 
-func (r *replica) onRoleChange() {
+func (r *replica) onRoleChange(wasLeading bool) {
 	e := &r.election
 	r.reader.sent = false
-	r.diskTimer.restart()
+	if wasLeading {
+		r.g.onDeposed()
+	}
 	switch {
 	case r.soft.Lead != raft.None:
 		e.leader, e.backoff = slotOf(r.soft.Lead), 0
@@ -128,5 +133,6 @@ func (r *replica) campaignSoon(turns int) {
 func (r *replica) mayCampaign() bool {
 	g := r.g
 	return g.trust.current && !r.writing && g.ticks >= r.election.handOverUntil && !r.standsAside(g.config.Slot) &&
+		(!g.verdicts[g.config.Slot].Sick() || g.ticks-g.leaderSeenAt >= sickTicks) &&
 		r.log.Bytes(g.applied.Load(), r.state.Commit) <= maxReplayBytes
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/health"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	// maxInbound bounds the bytes that have been delivered and not yet handled.
 	maxInbound = 32 << 20
 )
+
+// LoopName names the loop that runs Raft. While it is stuck, Status is out of date.
+const LoopName = "raft"
 
 // Group is one replica of a Raft group.
 type Group struct {
@@ -49,6 +53,13 @@ type Group struct {
 	hellos       uint64
 	ticks        int
 	leaderSeenAt int // the last tick at which there was a leader
+	majorityAt   int // and at which there was a majority
+
+	// figures is this replica's health, and verdicts is everyone's by slot, as of the last round.
+	figures  *health.Figures
+	verdicts []health.Verdict
+	judge    *health.Judge
+	yielding yielding
 }
 
 // Start starts a replica. A folder that is missing, damaged or out of date is
@@ -61,12 +72,19 @@ func Start(c Config) (*Group, error) {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
+	if c.Monitor == nil {
+		c.Monitor = health.NewMonitor(c.Runtime)
+	}
 	g := &Group{
 		config: c, log: c.Log, folder: folder{c.FS, c.Dir},
-		raftLoop: c.Runtime.NewLoop("raft"), logLoop: c.Runtime.NewLoop("raft-log"),
+		raftLoop: c.Runtime.NewLoop(LoopName), logLoop: c.Runtime.NewLoop("raft-log"),
 		filesLoop: c.Runtime.NewLoop("raft-files"), spareLoop: c.Runtime.NewLoop("raft-spare"),
-		peers: make([]peer, c.Replicas), run: c.Runtime.Uint64() | 1,
+		peers: make([]peer, c.Replicas), run: newRun(c.Runtime.Uint64()),
+		figures: &health.Figures{}, verdicts: make([]health.Verdict, c.Replicas), judge: health.NewJudge(c.Replicas),
 	}
+	c.Monitor.Watch(LoopName, g.raftLoop, health.Payments)
+	c.Monitor.Watch("raft-log", g.logLoop, health.Payments)
+	c.Monitor.Watch("apply", c.ApplyLoop, health.Applies)
 	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "starting"})
 	r, snap, err := g.load()
 	if err != nil && (!errors.Is(err, disk.ErrCorrupt) || c.Replicas == 1) {
@@ -110,8 +128,8 @@ func (g *Group) do(task func()) {
 func (g *Group) onTick() {
 	g.after(tick, g.onTick)
 	g.ticks++
-	if g.ticks%helloTicks == 1 {
-		g.sendHellos()
+	if g.ticks%heartbeatTicks == 1 {
+		g.beat()
 	}
 	if r := g.replica; r != nil && r.node != nil {
 		r.onTick()

@@ -2,44 +2,88 @@ package raftgroup
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"meridian.example/meridian/internal/replica/health"
 )
 
-// successor is the slot that is best placed to become the leader, or -1. It chooses among the
-// voters whose disks are current: first by free space, then by the length of the log.
+// Leading may itself be what makes a replica sick, and then no hand-over helps. So after one, a replica that is not stuck
+// waits firstBackoffTicks before the next. The wait grows fourfold each time, up to maxBackoffTicks, and
+// starts again once twice that has passed.
+const (
+	firstBackoffTicks = int(30 * time.Second / tick)
+	maxBackoffTicks   = 16 * firstBackoffTicks
+)
+
+// yielding paces a replica's hand-overs for sickness.
+type yielding struct {
+	// triedUntil is the tick at which the last attempt is given up.
+	triedUntil int
+	// The last one that succeeded was at the tick lastAt, and no other is tried for backoff ticks.
+	lastAt, backoff int
+}
+
+// successor is the slot that is best placed to become the leader, or -1. It chooses among the voters whose disks are
+// current and that are not stuck: first by free space, then by health, then by the length of the log.
 func (r *replica) successor() int {
 	g, best, progress := r.g, -1, r.progress()
 	for slot, m := range r.members() {
 		h := &g.peers[slot].hello
-		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
-			(best < 0 || cmp.Or(cmp.Compare(g.space(best), g.space(slot)), cmp.Compare(progress[slot].Match, progress[best].Match)) > 0) {
+		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != standingCurrent || g.verdicts[slot].Stuck() {
+			continue
+		}
+		if best < 0 || cmp.Or(
+			cmp.Compare(g.space(slot), g.space(best)), health.Compare(&g.verdicts[slot], &g.verdicts[best]), cmp.Compare(progress[best].Match, progress[slot].Match),
+		) < 0 {
 			best = slot
 		}
 	}
 	return best
 }
 
-// transferLeadership asks Raft to hand over to the successor, and reports whether there is one.
-func (r *replica) transferLeadership() bool {
-	slot := r.successor()
-	if slot >= 0 {
-		r.node.TransferLeader(r.members()[slot].id)
-	}
-	return slot >= 0
+// transferLeadership asks Raft to hand over to the replica in slot.
+func (r *replica) transferLeadership(slot int) {
+	r.election.handOverUntil = r.g.ticks + handOverTicks
+	r.node.TransferLeader(r.members()[slot].id)
 }
 
-// yieldLeadership hands over leadership, but only if the successor has caught up and its level of
-// space is no worse than least. Proposals wait during a hand-over, so handing over to a replica
-// that is behind would stall the group.
-func (r *replica) yieldLeadership(least Space, why string) bool {
-	g, slot := r.g, r.successor()
-	if g.ticks < r.election.handOverUntil || slot < 0 || g.space(slot) > least || r.progress()[slot].Match < r.earlierCommit {
-		return false
+// readySuccessor is the successor if that has caught up and no hand-over is under way, or else -1.
+// Proposals wait during a hand-over, so handing over to a replica that is behind would stall the group.
+func (r *replica) readySuccessor() int {
+	if slot := r.successor(); slot >= 0 && r.g.ticks >= r.election.handOverUntil && r.progress()[slot].Match >= r.earlierCommit {
+		return slot
 	}
-	g.log.Warn(why + "; handing over leadership")
-	r.election.handOverUntil = g.ticks + handOverTicks
-	return r.transferLeadership()
+	return -1
+}
+
+// yieldIfSick hands over to a healthier replica (R19).
+func (r *replica) yieldIfSick() {
+	g, y := r.g, &r.g.yielding
+	own := &g.verdicts[g.config.Slot]
+	if !own.Sick() || !own.Stuck() && g.ticks < y.lastAt+y.backoff {
+		return
+	}
+	slot := r.readySuccessor()
+	if slot < 0 || !own.YieldsTo(&g.verdicts[slot]) || !own.Stuck() && g.space(slot) > g.space(g.config.Slot) {
+		return
+	}
+	g.log.Warn("this replica is sick; handing over leadership", "to_slot", slot, "stuck", own.Figures.Stuck, "links_out_of_touch", len(own.OutOfTouch), "wait", own.Figures.Waits.Total())
+	r.transferLeadership(slot)
+	y.triedUntil = r.election.handOverUntil
+}
+
+func (g *Group) onDeposed() {
+	if y := &g.yielding; g.ticks < y.triedUntil {
+		if g.ticks-y.lastAt > 2*maxBackoffTicks {
+			y.backoff = 0
+		}
+		*y = yielding{lastAt: g.ticks, backoff: min(max(4*y.backoff, firstBackoffTicks), maxBackoffTicks)}
+	}
+	if g.config.OnDeposed != nil {
+		g.config.OnDeposed()
+	}
 }
 
 // HandOver passes leadership to another replica, ahead of a planned stop. It calls done once that
@@ -51,12 +95,12 @@ func (g *Group) HandOver(done func()) {
 	}
 	g.post(func() {
 		r := g.replica
-		if r == nil || !r.leading() || !r.transferLeadership() {
+		if r == nil || !r.leading() || r.successor() < 0 {
 			done()
 			return
 		}
 		r.election.handOver = append(r.election.handOver, done)
-		r.election.handOverUntil = g.ticks + handOverTicks
+		r.transferLeadership(r.successor())
 	})
 }
 

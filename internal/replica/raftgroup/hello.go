@@ -4,11 +4,11 @@ import (
 	"errors"
 
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
 const (
-	helloTicks = 2
 	// upTicks is how long a peer counts as up after its last hello. It spans several hellos, so
 	// that one lost message doesn't make a peer look down.
 	upTicks = 12
@@ -27,8 +27,7 @@ const (
 	standings
 )
 
-// hello is the message that replicas send each other every helloTicks, outside Raft. It shows that
-// the sender is up, and how far its disk has got.
+// hello is the part of a heartbeat that shows how far the sender's disk has got.
 type hello struct {
 	// run is a random id of the sender's process, and serial counts its hellos.
 	run, serial uint64
@@ -79,23 +78,17 @@ type peer struct {
 	echo uint64
 	// refusal is why the peer's last message was refused.
 	refusal string
+	// figures is nil if its current run has sent none.
+	figures *health.Figures
+	path    health.Path
 }
 
 func (g *Group) isUp(slot int) bool { return g.ticks < g.peers[slot].upUntil }
 
-func (g *Group) sendHellos() {
-	for slot := range g.peers {
-		if g.isPeer(slot) {
-			g.sendHello(slot)
-		}
-	}
-}
-
-func (g *Group) sendHello(slot int) {
-	p := &g.peers[slot]
+// helloTo makes the next hello. There is none between two replicas, while the disk is neither open nor given up.
+func (g *Group) helloTo(p *peer) (h hello, lineage uint64, ok bool) {
 	g.hellos++
-	h := hello{run: g.run, serial: g.hellos, echo: p.echo}
-	var lineage uint64
+	h = hello{run: g.run, serial: g.hellos, echo: p.echo}
 	switch r := g.replica; {
 	case r != nil:
 		h.standing = standingUnsure
@@ -110,10 +103,9 @@ func (g *Group) sendHello(slot int) {
 			h.replaces = p.hello.members[g.config.Slot].id
 		}
 	default:
-		return // between two replicas, with a disk that is neither open nor given up
+		return h, 0, false
 	}
-	const helloSize = 160
-	g.config.Transport.Send(slot, LaneControl, h.append(newEnvelope(kindHello, lineage, helloSize)))
+	return h, lineage, true
 }
 
 func (g *Group) onHello(from int, e envelope) error {
@@ -134,13 +126,13 @@ func (g *Group) onHello(from int, e envelope) error {
 	}
 	isNew := h.run != p.hello.run
 	if isNew {
-		p.since = g.ticks
+		p.since, p.figures = g.ticks, nil
 	}
 	p.hello, p.upUntil, p.refusal = h, g.ticks+upTicks, ""
 	switch {
 	case g.rejoin != nil:
 		if isNew {
-			g.sendHello(from)
+			g.sendHeartbeat(from, nil)
 		}
 		g.seekAdmission(e.lineage, h.members)
 	case r == nil:
@@ -174,6 +166,6 @@ func (r *replica) echo(slot int) {
 	r.flush()
 	r.queued.then = append(r.queued.then, func() {
 		r.echoing[slot], p.echo = false, run
-		r.g.sendHello(slot)
+		r.g.sendHeartbeat(slot, nil)
 	})
 }

@@ -14,11 +14,12 @@ type kind byte
 const (
 	kindRaft kind = iota
 	kindHello
-	kindGossip
+	kindAbout
 	kindAsk
 	kindChunk
 	kindForward
 	kindDigest
+	kindHeartbeat
 	kinds
 )
 

@@ -43,7 +43,7 @@ func (g *Group) Read(done func(error)) {
 func (g *Group) takeReads() {
 	batch, r := g.reads.take(), g.replica
 	switch {
-	case r == nil || r.node == nil || r.logPaused(g.config.Slot):
+	case r == nil || r.node == nil || r.logPaused(g.config.Slot) || g.cutOff():
 		failReads(batch, ErrNoMajority)
 	case len(r.reader.queued)+len(r.reader.confirmed) > maxReads:
 		failReads(batch, ErrOverloaded)

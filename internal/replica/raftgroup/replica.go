@@ -61,7 +61,6 @@ type replica struct {
 	pending    []proposal
 	reader     reader
 	election   election
-	diskTimer  diskTimer
 	snapshots
 }
 
@@ -180,10 +179,7 @@ func (r *replica) onReady(ready raft.Ready) {
 	}
 	r.releaseReads()
 	if r.soft != was {
-		r.onRoleChange()
-	}
-	if r.leading() {
-		r.timeEntries(len(ready.Entries) > 0)
+		r.onRoleChange(was.RaftState == raft.StateLeader)
 	}
 }
 
@@ -262,7 +258,7 @@ func (r *replica) onTick() {
 			r.offerSnapshot(slot, progress)
 			r.promote(slot, progress)
 		}
-		r.watchOwnDisk()
+		r.yieldIfSick()
 		r.yieldIfShortOfSpace()
 		r.earlierCommit = r.state.Commit
 	} else {

@@ -102,8 +102,8 @@ func (r *replica) rejoinIfDamaged() {
 	}
 	if ready > len(g.peers)/2 && r.members().voters() == len(g.peers) {
 		g.fail(r.snapshotDamage)
-	} else if r.leading() && g.ticks%stalledTicks == 0 {
-		r.transferLeadership()
+	} else if r.leading() && g.ticks%handOverTicks == 0 && r.successor() >= 0 {
+		r.node.TransferLeader(r.members()[r.successor()].id)
 	}
 }
 

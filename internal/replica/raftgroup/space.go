@@ -73,7 +73,11 @@ func (r *replica) dropsWhilePaused(m *pb.Message) bool {
 }
 
 func (r *replica) yieldIfShortOfSpace() {
-	if r.standsAside(r.g.config.Slot) {
-		r.yieldLeadership(SpaceEnough, "the disk is nearly full")
+	if !r.standsAside(r.g.config.Slot) {
+		return
+	}
+	if slot := r.readySuccessor(); slot >= 0 && r.g.space(slot) == SpaceEnough {
+		r.g.log.Warn("the disk is nearly full; handing over leadership")
+		r.transferLeadership(slot)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+
+	"meridian.example/meridian/internal/replica/health"
 )
 
 // electionTicks is how long an election may last before it counts as a lost majority.
@@ -34,6 +36,12 @@ type Status struct {
 	Leader int
 	// HasMajority stays true through a prompt election.
 	HasMajority bool
+	// CutOff says that there has been no majority for longer than an election takes, so that nothing is gained by waiting for one.
+	CutOff bool
+	// Up says, by slot, whose heartbeats are heard.
+	Up [maxReplicas]bool
+	// Health is by slot, and read-only. It is empty until the replica has started.
+	Health []health.Verdict
 	// LogPaused says that the replica takes no entries, for lack of space.
 	LogPaused bool
 	// ID is the Raft id, which changes when the replica rejoins.
@@ -70,6 +78,8 @@ func (g *Group) hasMajority() bool {
 	return up > len(g.peers)/2 && (r.leading() || g.ticks-g.leaderSeenAt < electionTicks)
 }
 
+func (g *Group) cutOff() bool { return g.ticks-g.majorityAt > electionTicks }
+
 func (g *Group) publish() {
 	s := &Status{Role: RoleWaiting, Leader: -1}
 	if r := g.replica; r != nil {
@@ -81,9 +91,13 @@ func (g *Group) publish() {
 	if s.Leader >= 0 {
 		g.leaderSeenAt = g.ticks
 	}
-	s.HasMajority = g.hasMajority()
+	if s.HasMajority = g.hasMajority(); s.HasMajority {
+		g.majorityAt = g.ticks
+	}
+	s.CutOff, s.Health = g.cutOff(), g.verdicts
 	s.Why = g.why(s)
 	for slot := range g.peers {
+		s.Up[slot] = !g.isPeer(slot) || g.isUp(slot)
 		if p := &g.peers[slot]; g.isPeer(slot) && p.refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.refusal), "; ")
 		}

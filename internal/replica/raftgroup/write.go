@@ -55,7 +55,7 @@ func (r *replica) startWrite() {
 	after := r.diskState()
 	after.Seq++
 	after.Term, after.Vote, after.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
-	current := r.g.trust.current
+	current, began := r.g.trust.current, r.g.config.Runtime.Now()
 	r.writing = true
 	r.g.logLoop.Post(func() {
 		if r.stopped.Load() {
@@ -69,10 +69,10 @@ func (r *replica) startWrite() {
 			r.g.logFailed(err)
 			return
 		}
+		r.g.config.Monitor.Wrote(began)
 		r.post(func() {
 			r.log.Publish(record)
 			r.writing = false
-			r.diskTimer.written(r.log.Last().Index, r.g.config.Runtime.Now())
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.updateTrust()

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -25,6 +26,7 @@ type sender struct {
 	slot      int
 	lane      raftgroup.Lane
 	wake      chan struct{}
+	socket    atomic.Pointer[net.TCPConn]
 
 	mu      sync.Mutex
 	address string
@@ -104,6 +106,7 @@ func (s *sender) run() {
 func (s *sender) write(ctx context.Context, conn *tls.Conn) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	s.socket.Store(conn.NetConn().(*net.TCPConn))
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	s.transport.running.Go(func() { fail(awaitKeepAlives(conn)) })
 

@@ -1,0 +1,99 @@
+package health
+
+import (
+	"math"
+	"time"
+
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// Round is the wall time between heartbeats, and between a Judge's looks at them.
+const Round = 100 * time.Millisecond
+
+// Cause is one of the things that all replicas do alike, and that a payment waits for at the leader.
+type Cause int
+
+// The causes.
+const (
+	LogWrites Cause = iota
+	Applying
+	// Unscheduled is time in which the process had work and did not run.
+	Unscheduled
+	// RoundTrip and Loss are on the way to the nearest majority.
+	RoundTrip
+	Loss
+	Causes
+)
+
+func (c Cause) String() string {
+	return [...]string{"log_writes", "applying", "unscheduled", "round_trip", "loss"}[c]
+}
+
+// Waits is how long a replica made others wait in the last second, on average and by cause.
+type Waits [Causes]time.Duration
+
+// Total is the wait for all causes.
+func (w Waits) Total() (total time.Duration) {
+	for _, d := range w {
+		total += d
+	}
+	return total
+}
+
+// CPU is a process's share of its machine lately, in percent.
+type CPU struct {
+	// Wanted is the time for which its threads ran or were ready to, of all that its cores offer.
+	Wanted uint8
+	// Withheld is the part of that time for which they were kept waiting.
+	Withheld uint8
+}
+
+// Figures is what a replica says of its own health.
+type Figures struct {
+	// Stuck names a loop that has stopped making progress, if one has.
+	Stuck string
+	// Stalled is how long that loop has been at its task. If none is stuck, it is the longest such time of any loop.
+	Stalled time.Duration
+	// Links has a counter for each way of being in touch with another outpost, in an order that all replicas
+	// share. It rises whenever there is a sign of being in touch. Only its changes matter.
+	Links []uint64
+	Waits Waits
+	CPU   CPU
+}
+
+// Append encodes f.
+func (f *Figures) Append(dst []byte) []byte {
+	dst = appendDuration(wire.Bytes(dst, f.Stuck), f.Stalled)
+	dst = wire.Uint(dst, len(f.Links))
+	for _, count := range f.Links {
+		dst = wire.Uint(dst, count)
+	}
+	for _, d := range f.Waits {
+		dst = appendDuration(dst, d)
+	}
+	return append(dst, f.CPU.Wanted, f.CPU.Withheld)
+}
+
+// ReadFigures decodes what Append wrote.
+func ReadFigures(r *wire.Reader) *Figures {
+	f := &Figures{Stuck: string(r.Bytes()), Stalled: readDuration(r)}
+	for range r.Count() {
+		f.Links = append(f.Links, r.Uint())
+	}
+	for c := range f.Waits {
+		f.Waits[c] = readDuration(r)
+	}
+	f.CPU = CPU{r.Byte(), r.Byte()}
+	return f
+}
+
+// maxMicros, which is 100 days, keeps sums of durations from overflowing.
+const maxMicros = math.MaxInt64 >> 20
+
+func appendDuration(dst []byte, d time.Duration) []byte {
+	return wire.Uint(dst, uint64(min(max(d.Microseconds(), 0), maxMicros)))
+}
+
+func readDuration(r *wire.Reader) time.Duration {
+	return time.Duration(r.Below(maxMicros+1)) * time.Microsecond
+}

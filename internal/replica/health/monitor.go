@@ -1,0 +1,185 @@
+package health
+
+import (
+	"sync"
+	"time"
+
+	"meridian.example/meridian/internal/base/loop"
+)
+
+// Duty says who waits for a loop, and so how long one of its tasks may take.
+type Duty int
+
+// The duties.
+const (
+	// Background work, which finality waits for, comes in tasks of up to a second or so.
+	Background Duty = iota
+	// Payments wait for the other loops, whose tasks take milliseconds.
+	Payments
+	// Applies is such a loop with the same work at every replica, so that its waits can be compared.
+	Applies
+)
+
+// These trade how long a hang costs against handing over for a hiccup.
+const (
+	paymentsStuckAfter   = 800 * time.Millisecond
+	backgroundStuckAfter = 5 * time.Second
+)
+
+func (d Duty) stuckAfter() time.Duration {
+	if d == Background {
+		return backgroundStuckAfter
+	}
+	return paymentsStuckAfter
+}
+
+// Poster is a loop, or anything else that runs tasks in order with its own work.
+type Poster interface{ Post(task func()) }
+
+// Monitor measures one process. It keeps an empty task queued on each loop, and sees how long that waits.
+// Its methods are safe for concurrent use.
+type Monitor struct {
+	runtime loop.Runtime
+	loop    loop.Loop
+
+	mu    sync.Mutex
+	loops []*watched
+	// ran is the sum of the monitor's own pauses. Unlike the time, it stands still while the whole process does.
+	ran   time.Duration
+	waits [Causes]window
+	links []uint64
+	cpu   CPU
+}
+
+type watched struct {
+	name string
+	loop Poster
+	duty Duty
+	// waiting says that a probe is queued. It was posted when the monitor's ran was since.
+	waiting bool
+	since   time.Duration
+}
+
+// NewMonitor starts a monitor, on a loop of its own.
+func NewMonitor(rt loop.Runtime) *Monitor {
+	m := &Monitor{runtime: rt, loop: rt.NewLoop("monitor")}
+	m.sleep()
+	return m
+}
+
+// Watch adds a loop. Leave out those whose tasks may rightly take minutes: whatever waits for one is stuck in its turn.
+func (m *Monitor) Watch(name string, l Poster, duty Duty) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.loops = append(m.loops, &watched{name: name, loop: l, duty: duty})
+}
+
+// Watching gives a runtime all of whose loops are watched.
+func (m *Monitor) Watching(duty Duty) loop.Runtime { return watching{m.runtime, m, duty} }
+
+type watching struct {
+	loop.Runtime
+	monitor *Monitor
+	duty    Duty
+}
+
+func (w watching) NewLoop(name string) loop.Loop {
+	l := w.Runtime.NewLoop(name)
+	w.monitor.Watch(name, l, w.duty)
+	return l
+}
+
+// Observe takes the figures that the monitor can't measure itself. It keeps links.
+func (m *Monitor) Observe(links []uint64, cpu CPU) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.links, m.cpu = links, cpu
+}
+
+// sleep is for a Round on average, and uneven so that it can't fall into step with a fault, as with a CPU quota's period.
+func (m *Monitor) sleep() {
+	pause := Round/2 + time.Duration(m.runtime.Uint64()%uint64(Round))
+	due := m.runtime.Now() + pause
+	m.loop.After(pause, func() {
+		for _, w := range m.wake(pause, due) {
+			m.probe(w)
+		}
+		m.sleep()
+	})
+}
+
+// wake gives the loops that are due a probe.
+func (m *Monitor) wake(pause, due time.Duration) (idle []*watched) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := m.runtime.Now()
+	m.ran += pause
+	m.waits[Unscheduled].addWait(now, now-due)
+	for _, w := range m.loops {
+		if !w.waiting && (w.duty != Background || m.ran-w.since >= span) {
+			w.waiting, w.since = true, m.ran
+			idle = append(idle, w)
+		}
+	}
+	return idle
+}
+
+func (m *Monitor) probe(w *watched) {
+	posted := m.runtime.Now()
+	w.loop.Post(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		w.waiting = false
+		if w.duty == Applies {
+			now := m.runtime.Now()
+			m.waits[Applying].addWait(now, now-posted)
+		}
+	})
+}
+
+// Wrote takes the time at which a write of the log began that has just ended. The longer a write, the more payments wait for it.
+func (m *Monitor) Wrote(began time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := m.runtime.Now()
+	m.waits[LogWrites].add(now, float64(now-began), float64(now-began))
+}
+
+// Figures gives all but the waits on the way to peers.
+func (m *Monitor) Figures() *Figures {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f, now := &Figures{Links: m.links, CPU: m.cpu}, m.runtime.Now()
+	for c := range m.waits {
+		mean, _ := m.waits[c].mean(now)
+		f.Waits[c] = time.Duration(mean)
+	}
+	for _, w := range m.loops {
+		switch stalled := m.stalled(w); {
+		case stalled >= w.duty.stuckAfter() && (f.Stuck == "" || stalled > f.Stalled):
+			f.Stuck, f.Stalled = w.name, stalled
+		case f.Stuck == "":
+			f.Stalled = max(f.Stalled, stalled)
+		}
+	}
+	return f
+}
+
+// Blocking names a stuck loop that payments and reads wait for, if there is one.
+func (m *Monitor) Blocking() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, w := range m.loops {
+		if w.duty != Background && m.stalled(w) >= paymentsStuckAfter {
+			return w.name
+		}
+	}
+	return ""
+}
+
+func (m *Monitor) stalled(w *watched) time.Duration {
+	if !w.waiting {
+		return 0
+	}
+	return m.ran - w.since
+}

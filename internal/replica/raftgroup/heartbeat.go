@@ -1,0 +1,112 @@
+package raftgroup
+
+import (
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/health"
+)
+
+// A replica sends each peer one heartbeat a round, outside Raft. It alone says who is up. It has three
+// parts: what the caller has to say (Config.About), a hello, and the replica's health.
+//
+// Releases up to format 2 take the first two as separate messages, and refuse a heartbeat. Their runs are odd, so
+// a process shows by an even run that it reads heartbeats.
+const (
+	heartbeatTicks = int(health.Round / tick)
+	// aboutTicks is how often heartbeats carry the caller's part.
+	aboutTicks = int(AboutEvery / tick)
+	// AboutEvery is the wall time between calls of Config.About.
+	AboutEvery = 2 * health.Round
+)
+
+func newRun(random uint64) uint64 { return random&^1 | 2 }
+
+func (p *peer) readsHeartbeats() bool { return p.hello.run != 0 && p.hello.run%2 == 0 }
+
+// beat runs once a round.
+func (g *Group) beat() {
+	now := g.config.Runtime.Now()
+	var paths []*health.Path
+	figures := make([]*health.Figures, len(g.peers))
+	for slot := range g.peers {
+		if !g.isPeer(slot) {
+			continue
+		}
+		p := &g.peers[slot]
+		if counter, ok := g.config.Transport.(PacketCounter); ok {
+			p.path.Count(now, counter.Packets(slot))
+		}
+		if paths = append(paths, &p.path); g.isUp(slot) {
+			figures[slot] = p.figures
+		}
+	}
+	g.figures = g.config.Monitor.Figures()
+	g.figures.AddPaths(now, paths)
+	figures[g.config.Slot] = g.figures
+	g.verdicts = g.judge.Look(figures)
+
+	var about []byte
+	if g.ticks%aboutTicks == 1 && g.config.About != nil {
+		about = g.config.About()
+	}
+	g.sendHeartbeats(about)
+}
+
+// sendHellos sends heartbeats out of turn, when there is news in the hello.
+func (g *Group) sendHellos() { g.sendHeartbeats(nil) }
+
+func (g *Group) sendHeartbeats(about []byte) {
+	for slot := range g.peers {
+		if g.isPeer(slot) {
+			g.sendHeartbeat(slot, about)
+		}
+	}
+}
+
+func (g *Group) sendHeartbeat(slot int, about []byte) {
+	const size = 200
+	p := &g.peers[slot]
+	send := func(msg []byte) { g.config.Transport.Send(slot, LaneControl, msg) }
+	h, lineage, ok := g.helloTo(p)
+	if ok && p.readsHeartbeats() {
+		msg := wire.Bytes(newEnvelope(kindHeartbeat, lineage, size+len(about)), about)
+		send(h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg))))
+		return
+	}
+	if about != nil {
+		send(append(newEnvelope(kindAbout, 0, len(about)), about...))
+	}
+	if ok {
+		send(h.append(newEnvelope(kindHello, lineage, size)))
+	}
+}
+
+func (g *Group) onAbout(from int, about []byte) {
+	if len(about) > 0 && g.config.OnAbout != nil {
+		g.config.OnAbout(from, about)
+	}
+}
+
+func (g *Group) onHeartbeat(from int, e envelope) error {
+	in := wire.Reader{Rest: e.body}
+	about, figures, timing := in.Bytes(), health.ReadFigures(&in), health.ReadTiming(&in)
+	if err := in.Err(); err != nil {
+		return err
+	}
+	g.onAbout(from, about)
+	p := &g.peers[from]
+	was := p.hello
+	e.body = in.Rest
+	if err := g.onHello(from, e); err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
+		return err
+	}
+	if p.figures = figures; p.hello.echo == g.run {
+		p.path.Hear(g.config.Runtime.Now(), timing)
+	}
+	return nil
+}
+
+// PacketCounter is a Transport that knows how many of its packets are lost, though it sends them again.
+type PacketCounter interface {
+	// Packets must not block.
+	Packets(to int) health.Packets
+}
