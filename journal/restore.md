@@ -109,6 +109,7 @@ The price is that an acknowledged payment can change its id, which is why this w
 disks of three, and touches only what came after the last commit index that was written and reached no peer. In 204 random runs,
 30 remade an acknowledged payment. The old id must not say `lost` at home, or a clerk would pay again under a new key.
 Home forgets that too if it is later restored from an older copy, so no message about an ended id says that it moved no money.
+The checker at first excused any remade id after a salvage. It now fails one that a survivor held.
 
 ## When backups contradict each other
 

@@ -218,9 +218,16 @@ func (lr *lossReview) lastChance(s *suspect) (last *Life) {
 }
 
 // remade reports whether a salvaged disk kept an acknowledged entry in its place, under a new id, with no retry having paid it.
+// An entry that a survivor held must keep its id.
 func (lr *lossReview) remade(s *suspect) bool {
 	kept := s.firstKept()
-	return kept != nil && kept.ID.Number == s.id.Number && (kept.Replayed || kept.Invalid) && lr.salvagedAfter(s.by)
+	if kept == nil || kept.ID.Number != s.id.Number || !kept.Replayed && !kept.Invalid {
+		return false
+	}
+	return slices.ContainsFunc(lr.later(s.by), func(next *Life) bool {
+		l := lr.lives[next.home][next.index-1]
+		return next.backup.Salvaged && (l.overruled || lr.atSurvivors(l) < s.id.Number)
+	})
 }
 
 // checkLosses requires an excuse for each acknowledged entry that is gone.

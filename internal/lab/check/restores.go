@@ -196,6 +196,11 @@ func (r *Restores) safe(l *Life) (count entry.Number) {
 	if next := r.later(l)[0]; next.served != never && !next.overruled {
 		count = next.backup.Count
 	}
+	return max(count, r.atSurvivors(l))
+}
+
+// atSurvivors is how many entries a peer held at the end of l, that survived the recovery.
+func (r *Restores) atSurvivors(l *Life) (count entry.Number) {
 	for _, c := range l.copies {
 		if c.Holder.ended >= r.recovered(l) && !c.Holder.overruled {
 			count = max(count, c.Count)

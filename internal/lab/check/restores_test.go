@@ -150,6 +150,11 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 			r.ask("new", Reply{ID: firstID(4), Final: 4, Replayed: true})
 			r.keep("new")
 		}, RuleUniqueID, "to key lost and to key new"},
+		"the id of an entry that a peer held, by remaking it": {4, func(r *lossRun) {
+			r.Life(0).backup.Salvaged = true
+			r.ask("lost", Reply{ID: laterID(4), Final: 4, Replayed: true})
+			r.keep("lost")
+		}, RuleLoss, "first 4 entries were safe"},
 		"a second payment": {3, func(r *lossRun) {
 			r.ask("sent", Reply{ID: laterID(4), Final: 4})
 			r.keep("sent")

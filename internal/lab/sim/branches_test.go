@@ -112,3 +112,67 @@ func TestABranchDoesNotGiveWayToOutpostsThatAreGone(t *testing.T) {
 	}
 	w.requireOneLedger()
 }
+
+// Both branches follow one restore. The payments made between that and their parting are on both.
+// Neither length nor the clocks may settle which stands, and choosing one costs none of the shared keys.
+func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		older, newer int
+		olderAhead   time.Duration
+	}{
+		"of one length":                       {1, 1, 0},
+		"the older is longer":                 {3, 1, 0},
+		"the newer is longer":                 {1, 3, 0},
+		"the older had its clocks days ahead": {1, 1, 48 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			shared := w.newBranch(w.backUpAll())
+			grow := func(restores int, ahead time.Duration) branch {
+				for _, m := range w.machines() {
+					m.clockOffset = ahead
+				}
+				b := shared
+				for range restores {
+					b = w.newBranch(b.backups)
+				}
+				return b
+			}
+			older := grow(c.older, c.olderAhead)
+			newer := grow(c.newer, 0)
+			w.restoreAll([]*vfs.MemFS{near: older.backups[near], far: newer.backups[far], third: older.backups[third]})
+			w.requireStopped(far, diverged+"earth-1, luna;")
+			w.requireStopped(near, diverged+"earth-2;")
+			w.restoreAgain(near, shared.backups[near])
+			w.restoreAgain(third, shared.backups[third])
+			w.carryOn()
+			w.requireKept(newer, far)
+			for home := range entry.Outpost(len(shared.backups)) {
+				w.requireKept(shared, home)
+			}
+		})
+	}
+}
+
+func TestARefusalOnAnAbandonedBranchNeverAnswersForAPayment(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	before, payer := w.backUpAll(), entry.NewAccount(far, 1)
+	request := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}}
+	w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
+	paid := w.payUnchecked(far, request)
+	w.converge()
+	after := w.backUpAll()
+
+	w.rebuildAll(before)
+	w.require(paid.Outcome == ledger.Accepted && w.payUnchecked(far, request).Outcome == ledger.Refused, "the branches don't differ")
+	abandoned := w.backUp(far)
+	w.rebuildAll(after)
+	w.restoreAgain(far, abandoned)
+	w.requireStopped(far, diverged)
+	w.rebuildFar(before[far])
+	again := w.payUnchecked(far, request)
+	w.require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
+}
