@@ -47,31 +47,33 @@ func (r *HistoryReader) follow(p past) error {
 		return err
 	}
 	r.position, r.at = start.Position, p.moment
-	r.merge, err = history.NewMerge(p.view, start.Counts, r.queries.streams.parallel)
+	r.merge, err = history.NewMerge(p.view, start.Counts, r.queries.streams.spare)
 	return err
 }
 
 // Rows gives up to limit further entries as rows.
 func (r *HistoryReader) Rows(limit int) (HistoryPage, error) {
-	return r.next(limit, func(items []history.Item) {
+	return r.next(limit, func(frontier entry.Stamp, limit int) (int, error) {
+		items, err := r.merge.Items(frontier, limit)
 		for i, it := range items {
 			row := r.at.row(it.Outpost, it.Number, *it.Entry)
 			row.Position = r.position + entry.Position(i+1)
 			r.page.Rows = append(r.page.Rows, row)
 		}
+		return len(items), err
 	})
 }
 
 // Packed gives up to limit further entries in their canonical encoding, or fewer if their memos are long.
 func (r *HistoryReader) Packed(limit int) (HistoryPage, error) {
-	return r.next(limit, func(items []history.Item) {
-		for _, it := range items {
-			r.page.Packed = it.AppendCanonical(r.page.Packed, it.Outpost)
-		}
+	return r.next(limit, func(frontier entry.Stamp, limit int) (n int, err error) {
+		r.page.Packed, n, err = r.merge.Append(r.page.Packed, frontier, limit)
+		return n, err
 	})
 }
 
-func (r *HistoryReader) next(limit int, add func([]history.Item)) (HistoryPage, error) {
+// next fills a page by calls of add, which takes entries from the merge and counts them.
+func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int) (int, error)) (HistoryPage, error) {
 	if r.queries.Closed() {
 		return HistoryPage{}, ErrClosed
 	}
@@ -89,19 +91,18 @@ func (r *HistoryReader) next(limit int, add func([]history.Item)) (HistoryPage, 
 		end = max(min(end, last.Position), r.position)
 	}
 	for r.page.Count < limit && len(r.page.Packed) < maxPackedBytes {
-		items, err := r.merge.Next(frontier, min(uint64(end-r.position), uint64(limit-r.page.Count), block.Size))
+		n, err := add(frontier, int(min(uint64(end-r.position), uint64(limit-r.page.Count), block.Size)))
 		if err != nil {
 			return r.page, err
 		}
-		if len(items) == 0 {
+		if n == 0 {
 			if ends {
 				r.page.Done, err = p.final(last)
 			}
 			return r.page, err
 		}
-		add(items)
-		r.position += entry.Position(len(items))
-		r.page.Count += len(items)
+		r.position += entry.Position(n)
+		r.page.Count += n
 	}
 	return r.page, nil
 }

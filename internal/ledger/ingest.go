@@ -26,7 +26,7 @@ type ingestResult struct {
 	// flows sums the entries that were seen. openings are those of other outposts that are now held.
 	flows     []history.Flow
 	seen      int
-	openings  []*entry.Entry
+	openings  []entry.Entry
 	heard     []order.Heard
 	conflicts []conflict
 	err       error
@@ -47,8 +47,8 @@ func (ig *ingester) ingest(next *Step, known []order.Heard) (in ingestResult) {
 		return in
 	}
 	for _, run := range in.Seen {
-		ig.arrivals.Add(run.Entries)
-		in.seen += len(run.Entries)
+		ig.arrivals.AddPacked(run.Entries)
+		in.seen += run.Count
 	}
 	in.flows = ig.arrivals.Take()
 	report := func(s entry.Outpost, n entry.Number, againstHeld bool, format string, args ...any) {
@@ -59,12 +59,11 @@ func (ig *ingester) ingest(next *Step, known []order.Heard) (in ingestResult) {
 	}
 	in.heard = slices.Clone(known)
 	for _, run := range in.Held {
-		for i := range run.Entries {
-			if e := &run.Entries[i]; e.Kind == entry.Open && run.Stream != ig.home {
-				in.openings = append(in.openings, e)
-			}
+		if run.Opens && run.Stream != ig.home {
+			others := func(e entry.Entry) bool { return e.Kind != entry.Open }
+			in.openings = append(in.openings, slices.DeleteFunc(run.Entries.Unpack(nil), others)...)
 		}
-		if run.Entries[0].Stamp <= known[run.Stream].Usable {
+		if run.Entries.First().Stamp() <= known[run.Stream].Usable {
 			report(run.Stream, run.First, true, " stamped entry %d below a watermark that it had advertised", run.First)
 			if m := &in.heard[run.Stream]; ig.format.get() >= Format2 {
 				m.Broken = cmp.Or(m.Broken, entry.Watermark{Count: run.First - 1, Time: m.Usable})

@@ -113,10 +113,11 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
 		order: new(order.State), accounts: money.New(c.Home), tokens: table,
 		recovery: &recoveryState{membership: m, format: format},
-		streams:  &streams{membership: m, parallel: c.Runtime.Parallel},
+		streams:  &streams{membership: m},
 		ingester: &ingester{membership: m, format: format},
 		upkeep:   upkeep{onError: c.OnError},
 	}
+	l.streams.spare = l.spare
 	stamps := &l.order.Stamps
 	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, streams: l.streams, recovery: l.recovery, work: &l.work}
 	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}

@@ -143,15 +143,15 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 	defer l.mu.Unlock()
 	l.accounts.PendAll(in.flows)
 	l.work += in.seen
-	for _, e := range in.openings {
-		l.accounts.Open(e)
+	for i := range in.openings {
+		l.accounts.Open(&in.openings[i])
 	}
 	for _, run := range in.Held {
 		l.recovery.setUnchecked(run.Stream, 0) // a piece that extends a backup's chain confirms it
 		if run.Stream == l.home {              // it has come back after a restore
-			l.keys.cameBack(run.First, len(run.Entries))
-			for i := range run.Entries {
-				l.own.book(&run.Entries[i])
+			l.keys.cameBack(run.First, run.Count)
+			for _, e := range run.Entries.Unpack(nil) {
+				l.own.book(&e)
 			}
 		}
 	}

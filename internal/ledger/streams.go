@@ -11,7 +11,7 @@ import (
 // streams is the entries that the outpost holds, and the final history that it has made of them.
 type streams struct {
 	membership
-	parallel func(n int, f func(i int))
+	spare history.Spare
 
 	store *streamstore.Store
 	// view and tip are what readers see. The store and the finalizer run ahead of them during a step.
@@ -58,5 +58,5 @@ func (ss *streams) moment(lineage closing.Lineage) moment {
 
 // startFinalizer begins again at the tip, and forgets whatever the last finalizer had read ahead.
 func (ss *streams) startFinalizer(accounts *money.Accounts) {
-	ss.finalizer = history.NewFinalizer(ss.archive, ss.tip, accounts.FinalBalances, ss.parallel)
+	ss.finalizer = history.NewFinalizer(ss.archive, ss.tip, accounts.FinalBalances, ss.spare)
 }

@@ -68,6 +68,16 @@ func (u *upkeep) guarded(task func() error) {
 	}
 }
 
+// spare runs f on a spare thread, unless the ledger is closed first.
+func (l *Ledger) spare(f func()) bool {
+	return l.config.Runtime.Spare(func() {
+		l.upkeep.guarded(func() error {
+			f()
+			return nil
+		})
+	})
+}
+
 func (u *upkeep) background(on loop.Loop, task func() error) {
 	on.Post(func() { u.guarded(task) })
 }

@@ -3,7 +3,6 @@
 package entry
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"time"
@@ -98,30 +97,6 @@ type Entry struct {
 	From, To   Account
 	Kind       Kind
 	Memo       string
-}
-
-// CanonicalHeader is the size of an entry's canonical encoding before its memo.
-const CanonicalHeader = 36
-
-// AppendCanonical appends the encoding that hashes are computed over. All
-// integers are little-endian:
-//
-//	stamp:8 accepted_at:8 amount:8 from:4 to:4 outpost:1 kind:1 memo_bytes:2 memo
-func (e *Entry) AppendCanonical(dst []byte, stream Outpost) []byte {
-	n := len(dst)
-	dst = append(dst, make([]byte, CanonicalHeader)...)
-	b := (*[CanonicalHeader]byte)(dst[n:])
-	binary.LittleEndian.PutUint64(b[0:], uint64(e.Stamp))
-	binary.LittleEndian.PutUint64(b[8:], uint64(e.AcceptedAt))
-	binary.LittleEndian.PutUint64(b[16:], uint64(e.Amount))
-	binary.LittleEndian.PutUint32(b[24:], uint32(e.From))
-	binary.LittleEndian.PutUint32(b[28:], uint32(e.To))
-	b[32], b[33] = byte(stream), byte(e.Kind)
-	binary.LittleEndian.PutUint16(b[34:], uint16(len(e.Memo)))
-	if e.Memo == "" {
-		return dst
-	}
-	return append(dst, e.Memo...)
 }
 
 // ValidText reports whether s can be a memo, a name or a label.

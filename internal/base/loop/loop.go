@@ -35,6 +35,9 @@ type Runtime interface {
 	Uint64() uint64
 	// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
 	Parallel(n int, f func(i int))
+	// Spare runs f on a thread that has nothing else to do, and reports whether there was one. It
+	// is for work that is otherwise done when needed, so f may also never run.
+	Spare(f func()) bool
 }
 
 // Every runs task on l again and again, with a pause of d before each run.

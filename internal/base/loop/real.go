@@ -17,7 +17,7 @@ type Real struct {
 	stopped chan struct{}
 	stop    sync.Once
 	loops   sync.WaitGroup
-	// helpers has a place for each goroutine that Parallel may have running.
+	// helpers has a place for each goroutine that Parallel and Spare may have running.
 	helpers chan struct{}
 }
 
@@ -69,6 +69,20 @@ func (r *Real) Parallel(n int, f func(i int)) {
 	}
 	work()
 	helpers.Wait()
+}
+
+// Spare implements Runtime.
+func (r *Real) Spare(f func()) bool {
+	select {
+	case r.helpers <- struct{}{}:
+		go func() {
+			f()
+			<-r.helpers
+		}()
+		return true
+	default:
+		return false
+	}
 }
 
 // NewLoop implements Runtime.

@@ -91,6 +91,9 @@ func (p *Process) Parallel(n int, f func(i int)) {
 	}
 }
 
+// Spare implements Runtime. The one thread is never spare.
+func (p *Process) Spare(func()) bool { return false }
+
 // NewLoop implements Runtime.
 func (p *Process) NewLoop(name string) Loop {
 	l := &simLoop{process: p, name: name}

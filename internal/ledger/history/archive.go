@@ -252,11 +252,13 @@ func replay(streams Streams, from Point, frontier entry.Stamp, last entry.Positi
 	if err != nil {
 		return Point{}, err
 	}
+	var entries entry.Packed
 	for t := from.tally(); ; {
-		items, err := merge.Next(frontier, uint64(last-t.at.Position))
-		if err != nil || len(items) == 0 {
+		entries, _, err = merge.Append(entries[:0], frontier, int(min(last-t.at.Position, finalAtOnce)))
+		if err != nil || len(entries) == 0 {
 			return t.point(), err
 		}
-		t.add(items)
+		t.count(entries)
+		t.hasher.Write(entries)
 	}
 }

@@ -28,22 +28,27 @@ type Step struct {
 	Fault string
 }
 
-// minParallelEntries is the least number of entries that repays the cost of waking other threads.
-const minParallelEntries = 2048
+// finalAtOnce is how many entries are merged, summed and hashed at a time. They stay in the
+// first-level cache, and the processor can fetch all of their accounts' rows while it hashes.
+const finalAtOnce = 32
 
 // Finalizer extends the final history, one step at a time.
+//
+// One thread merges, sums and hashes, so the accounts' rows stay in its cache for a whole step.
+// Spare threads decode ahead of it, also between steps.
 type Finalizer struct {
-	archive  *Archive
-	parallel Parallel
-	tip      Tip
-	tally    *tally
-	merge    *Merge
-	flows    Flows
+	archive *Archive
+	spare   Spare
+	tip     Tip
+	tally   *tally
+	merge   *Merge
+	flows   Flows
+	merged  entry.Packed
 }
 
 // NewFinalizer resumes at tip, given the balances there.
-func NewFinalizer(archive *Archive, tip Tip, balances iter.Seq2[entry.Account, entry.Amount], parallel Parallel) *Finalizer {
-	f := &Finalizer{archive: archive, parallel: parallel, tip: tip, tally: tip.tally()}
+func NewFinalizer(archive *Archive, tip Tip, balances iter.Seq2[entry.Account, entry.Amount], spare Spare) *Finalizer {
+	f := &Finalizer{archive: archive, spare: spare, tip: tip, tally: tip.tally()}
 	f.flows.Begin(balances)
 	return f
 }
@@ -52,58 +57,61 @@ func NewFinalizer(archive *Archive, tip Tip, balances iter.Seq2[entry.Account, e
 func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (Step, error) {
 	var err error
 	if f.merge == nil {
-		f.merge, err = NewMerge(streams, f.tip.Counts, f.parallel)
+		f.merge, err = NewMerge(streams, f.tip.Counts, f.spare)
 	} else {
 		err = f.merge.Follow(streams)
 	}
 	if err != nil {
 		return Step{}, err
 	}
-	before := f.tip
+	before, at := f.tip, &f.tally.at.Position
 	every, end := f.archive.options.PointEvery, f.tip.Position+entry.Position(limit)
-	var items []Item
-	var fault string
-	merged := f.tip.Position
-	// Merging runs one chunk ahead of hashing and moving money. The three share nothing that they change.
-	merge := func() {
-		items, err = f.merge.Next(frontier, uint64(min(end, (merged/every+1)*every)-merged))
-		merged += entry.Position(len(items))
-	}
-	for merge(); err == nil && len(items) > 0; {
-		taken, run := items, f.parallel
-		if len(taken) < minParallelEntries {
-			run = sequentially
+	for point := (*at/every + 1) * every; ; {
+		if f.merged, _, err = f.merge.Append(f.merged[:0], frontier, int(min(end-*at, point-*at, finalAtOnce))); err != nil {
+			return Step{}, err
+		} else if len(f.merged) == 0 {
+			break
 		}
-		jobs := [...]func(){merge, func() { f.tally.add(taken) }, func() { fault = f.settle(taken) }}
-		if run(len(jobs), func(i int) { jobs[i]() }); fault != "" {
+		if fault := f.add(f.merged); fault != "" {
 			return Step{Tip: before, Fault: fault}, nil
 		}
-		if f.tally.at.Position%every == 0 {
+		if *at == point {
 			if err := f.store(); err != nil {
 				return Step{}, err
 			}
+			point += every
 		}
 	}
-	if err != nil {
-		return Step{}, err
-	}
-	if f.tally.at.Position != f.tip.Position {
+	if *at != f.tip.Position {
 		f.tip.Point = f.tally.point()
 	}
 	return Step{Tip: f.tip, Flows: f.flows.Take(), More: f.merge.Head() <= frontier}, nil
 }
 
-// settle moves the items' money, and stops at the first one that is unsound.
-func (f *Finalizer) settle(items []Item) (fault string) {
-	for _, it := range items {
-		if it.Amount < 0 || int(it.To.Home()) >= len(f.tip.Counts) || !it.From.None() && it.From.Home() != it.Outpost {
-			return fmt.Sprintf("entry %d of stream %d is one that its outpost may not make", it.Number, it.Outpost)
-		}
+// add extends the history by up to finalAtOnce entries, unless one of them is unsound.
+func (f *Finalizer) add(entries entry.Packed) (fault string) {
+	if i := f.tally.count(entries); i >= 0 {
+		return f.name(entries, i) + " is one that its outpost may not make"
 	}
-	if it := f.flows.addItems(items); it != nil {
-		return fmt.Sprintf("entry %d of stream %d would overdraw its account", it.Number, it.Outpost)
+	f.flows.prepare(entries)
+	f.tally.hasher.Write(entries)
+	if i := f.flows.apply(); i >= 0 {
+		return f.name(entries, i) + " would overdraw its account"
 	}
 	return ""
+}
+
+// name names one of the entries that were counted last.
+func (f *Finalizer) name(entries entry.Packed, i int) string {
+	_, rest := entries.Cut(i)
+	s := rest.First().Stream()
+	number := f.tally.at.Counts[s] + 1
+	for h := range rest.Headers() {
+		if h.Stream() == s {
+			number--
+		}
+	}
+	return fmt.Sprintf("entry %d of stream %d", number, s)
 }
 
 func (f *Finalizer) store() (err error) {

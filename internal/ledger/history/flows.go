@@ -23,7 +23,7 @@ func (f *Flow) Net() entry.Amount { return entry.Amount(f.In.Lo - f.Out.Lo) }
 // a step its effect costs one update for each account, not two for each entry.
 //
 // Most of the time goes on cache misses. So an account's row takes a quarter of a cache line, and
-// rows are loaded in a loop that knows every address beforehand, which lets the misses overlap.
+// the rows of many entries are fetched before any is used, which lets the misses overlap.
 type Flows struct {
 	// index also has rows for "no account", which saves a branch for each entry.
 	index rowIndex
@@ -36,10 +36,11 @@ type Flows struct {
 	// carries has the high words of the sums that have passed 64 bits since the last Take.
 	carries map[uint32]sums
 
-	list  []Flow
-	moves [movesAtOnce]move
-	// warmed keeps the compiler from dropping the loads in warm.
-	warmed uint64
+	list []Flow
+	// The first prepared moves wait for apply.
+	moves    [movesAtOnce]move
+	prepared int
+	packed   entry.Packed
 }
 
 // sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
@@ -82,53 +83,46 @@ func (fs *Flows) row(a entry.Account) uint32 {
 // Add counts entries.
 func (fs *Flows) Add(entries []entry.Entry) {
 	for part := range slices.Chunk(entries, movesAtOnce) {
-		for i := range part {
-			fs.lookUp(&fs.moves[i], &part[i])
+		fs.packed = fs.packed[:0].Append(0, part)
+		fs.AddPacked(fs.packed)
+	}
+}
+
+// AddPacked counts entries.
+func (fs *Flows) AddPacked(entries entry.Packed) {
+	for len(entries) > 0 {
+		entries = fs.prepare(entries)
+		fs.apply()
+	}
+}
+
+// prepare turns up to movesAtOnce entries into moves, starts to fetch their rows, and gives the entries that are left.
+func (fs *Flows) prepare(entries entry.Packed) (rest entry.Packed) {
+	n, at := 0, 0
+	for ; n < movesAtOnce && at < len(entries); n++ {
+		h := entries[at:].First()
+		at += h.Size()
+		payer, payee := h.From(), h.To()
+		from, to := fs.index.paged(payer), fs.index.paged(payee)
+		if from < pageRows || to < pageRows {
+			from, to = fs.row(payer), fs.row(payee)
 		}
-		fs.apply(len(part))
-	}
-}
-
-// addItems is Add, and gives the first item that leaves its payer's balance negative, or nil.
-func (fs *Flows) addItems(items []Item) *Item {
-	for part := range slices.Chunk(items, movesAtOnce) {
-		for i := range part {
-			fs.lookUp(&fs.moves[i], part[i].Entry)
-		}
-		if i := fs.apply(len(part)); i < len(part) {
-			return &part[i]
+		m := &fs.moves[n]
+		m.from, m.to, m.remote, m.checked, m.amount = from, to, 0, !payer.None(), h.Amount()
+		if m.checked {
+			// The mask is all ones if the homes differ.
+			m.remote = to & uint32(-int32(payer.Home()^payee.Home())>>31)
 		}
 	}
-	return nil
+	fs.prepared = n
+	fetch(fs.moves[:n], fs.sums, fs.remoteIn)
+	return entries[at:]
 }
 
-func (fs *Flows) lookUp(m *move, e *entry.Entry) {
-	from, to := fs.index.paged(e.From), fs.index.paged(e.To)
-	if from < pageRows || to < pageRows {
-		from, to = fs.row(e.From), fs.row(e.To)
-	}
-	m.from, m.to, m.remote, m.checked, m.amount = from, to, 0, !e.From.None(), e.Amount
-	if m.checked {
-		// The mask is all ones if the homes differ.
-		m.remote = to & uint32(-int32(e.From.Home()^e.To.Home())>>31)
-	}
-}
-
-// warm loads the moves' rows. In a loop this tight, many more misses overlap than in apply.
-func (fs *Flows) warm(moves []move) {
-	sum, all, remoteIn := uint64(0), fs.sums, fs.remoteIn
-	for i := range moves {
-		m := &moves[i]
-		sum += all[m.from].in + all[m.to].in + uint64(remoteIn[m.remote])
-	}
-	fs.warmed = sum
-}
-
-// apply makes the first n moves, and gives the first that overdraws an account, or n.
-func (fs *Flows) apply(n int) (overdraft int) {
-	moves := fs.moves[:n]
-	fs.warm(moves)
-	overdraft = n
+// apply makes the prepared moves, and gives the first that overdraws an account, or -1.
+func (fs *Flows) apply() (overdraft int) {
+	moves := fs.moves[:fs.prepared]
+	overdraft = -1
 	all, remoteIn, touched := fs.sums, fs.remoteIn, fs.touched
 	for i := range moves {
 		m := &moves[i]
@@ -139,8 +133,8 @@ func (fs *Flows) apply(n int) (overdraft int) {
 		if from.out += amount; from.out < amount {
 			fs.carry(m.from, sums{out: 1})
 		}
-		if int64(from.in-from.out) < 0 && m.checked {
-			overdraft = min(overdraft, i)
+		if int64(from.in-from.out) < 0 && m.checked && overdraft < 0 {
+			overdraft = i
 		}
 		if to.in += amount; to.in < amount {
 			fs.carry(m.to, sums{in: 1})

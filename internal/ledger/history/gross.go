@@ -26,18 +26,13 @@ func (a *Archive) GrossAt(streams Streams, tip Point, s entry.Outpost, count ent
 		}
 		entries = entries[:min(entry.Number(len(entries)), count-next+1)]
 		for i := range entries {
-			addPayment(gross, &entries[i])
+			if e := &entries[i]; e.Kind == entry.Payment && int(e.To.Home()) < len(gross) {
+				gross[e.To.Home()].Add(e.Amount)
+			}
 		}
 		next += entry.Number(len(entries))
 	}
 	return gross, nil
-}
-
-// addPayment counts an entry in its stream's sums by the payee's outpost.
-func addPayment(gross []entry.Total, e *entry.Entry) {
-	if to := int(e.To.Home()); e.Kind == entry.Payment && to < len(gross) {
-		gross[to].Add(e.Amount)
-	}
 }
 
 // lastBefore gives the last stored point, up to tip, for which tooLate is false.

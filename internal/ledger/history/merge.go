@@ -1,28 +1,19 @@
 package history
 
 import (
-	"errors"
 	"math"
 	"slices"
-	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/storage/block"
 )
 
-// Streams gives a run of a stream's entries, from first to the end of its block. Runs are never changed.
+// Streams gives a stream's entries, which are never changed.
 type Streams interface {
 	Count(s entry.Outpost) entry.Number
+	// Read gives the entries from first to the end of its block, and none if first is beyond Count.
 	Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error)
-	// ReadBlock gives a whole block, which it may decode into space.
-	ReadBlock(s entry.Outpost, k uint64, space []entry.Entry) ([]entry.Entry, error)
-}
-
-// Item is an entry in the merge.
-type Item struct {
-	*entry.Entry
-	Outpost entry.Outpost
-	Number  entry.Number
+	// PackedBlock gives a whole block. If it has to pack the block, it overwrites *space.
+	PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error)
 }
 
 // Endless is a frontier above every stamp.
@@ -31,64 +22,42 @@ const Endless entry.Stamp = math.MaxInt64 - 1
 // exhausted is the head of a stream with nothing more to give.
 const exhausted entry.Stamp = math.MaxInt64
 
-// chunk is the most items that a merge hands out at once.
-const chunk = 1 << 14
-
-// readAhead is how many blocks of a stream a merge decodes at once, when it has that far to go.
-const readAhead = 4
-
-// Parallel calls f(0) to f(n-1), perhaps at once, and waits for them all.
-type Parallel func(n int, f func(i int))
-
-func sequentially(n int, f func(i int)) {
-	for i := range n {
-		f(i)
-	}
-}
-
 // Merge walks the streams in final order.
 type Merge struct {
-	streams  Streams
-	counts   []entry.Number
-	runs     [][]entry.Entry
-	ahead    [][]aheadBlock // by stream: the current run, if it was read ahead, and those after it
-	heads    []entry.Stamp
-	parallel Parallel
-	results  [2]result // of the last two calls of Next
-}
+	streams Streams
+	spare   Spare
+	cursors []cursor
+	heads   []entry.Stamp // of each stream's next entry
 
-// aheadBlock is a block that was read ahead into pooled space. Without the pool, a long merge
-// would allocate gigabytes a second, and push everything else out of the streams' cache.
-type aheadBlock struct {
+	// These are the space of Items.
+	packed  entry.Packed
 	entries []entry.Entry
-	space   *space
+	items   []Item
 }
 
-type space = [block.Size]entry.Entry
-
-var spaces = sync.Pool{New: func() any { return new(space) }}
-
-// result is what one call of Next returned, and the spaces that can be reused once those items are
-// no longer needed.
-type result struct {
-	items []Item
-	spent []*space
+// cursor is a merge's place in one stream.
+type cursor struct {
+	run   entry.Packed
+	at    int          // in run
+	count entry.Number // of the entries that have been merged
+	source
 }
 
 // NewMerge starts a merge after the given count of each stream. With a
-// Parallel it reads ahead, which pays for a long merge only.
-func NewMerge(streams Streams, counts []entry.Number, parallel Parallel) (*Merge, error) {
-	n := len(counts)
-	m := &Merge{streams: streams, counts: slices.Clone(counts), runs: make([][]entry.Entry, n), heads: make([]entry.Stamp, n)}
-	m.ahead, m.parallel = make([][]aheadBlock, n), parallel
+// Spare it reads ahead, which pays for a long merge only.
+func NewMerge(streams Streams, counts []entry.Number, spare Spare) (*Merge, error) {
+	m := &Merge{spare: spare, cursors: make([]cursor, len(counts)), heads: make([]entry.Stamp, len(counts))}
+	for s, count := range counts {
+		m.cursors[s].count = count
+	}
 	return m, m.Follow(streams)
 }
 
 // Follow carries the merge over to a later view of the same streams.
 func (m *Merge) Follow(streams Streams) error {
 	m.streams = streams
-	for s, run := range m.runs {
-		if len(run) == 0 {
+	for s := range m.cursors {
+		if c := &m.cursors[s]; c.at == len(c.run) {
 			if err := m.load(s); err != nil {
 				return err
 			}
@@ -99,57 +68,27 @@ func (m *Merge) Follow(streams Streams) error {
 
 // load moves a stream on to its next run.
 func (m *Merge) load(s int) (err error) {
-	stream, first := entry.Outpost(s), m.counts[s]+1
-	if len(m.ahead[s]) > 0 {
-		m.results[1].spent = append(m.results[1].spent, m.ahead[s][0].space)
-		m.ahead[s] = slices.Delete(m.ahead[s], 0, 1)
-	}
-	if len(m.ahead[s]) == 0 && m.parallel != nil && first%block.Size == 1 && m.streams.Count(stream) >= first+readAhead*block.Size {
-		m.ahead[s], err = m.loadAhead(stream, block.Of(first))
-	}
-	switch m.runs[s], m.heads[s] = nil, exhausted; {
-	case err != nil:
-	case len(m.ahead[s]) > 0:
-		m.runs[s] = m.ahead[s][0].entries
-	case first <= m.streams.Count(stream):
-		m.runs[s], err = m.streams.Read(stream, first)
-	}
-	if len(m.runs[s]) > 0 {
-		m.heads[s] = m.runs[s][0].Stamp
+	c := &m.cursors[s]
+	c.at, m.heads[s] = 0, exhausted
+	if c.run, err = m.read(entry.Outpost(s), c.count+1); len(c.run) > 0 {
+		m.heads[s] = c.run.First().Stamp()
 	}
 	return err
 }
 
-// loadAhead reads ahead from block k.
-func (m *Merge) loadAhead(s entry.Outpost, k uint64) ([]aheadBlock, error) {
-	blocks, errs := make([]aheadBlock, readAhead), make([]error, readAhead)
-	m.parallel(readAhead, func(i int) {
-		b := &blocks[i]
-		b.space = spaces.Get().(*space)
-		b.entries, errs[i] = m.streams.ReadBlock(s, k+uint64(i), b.space[:])
-	})
-	if err := errors.Join(errs...); err != nil {
-		return nil, err
-	}
-	return blocks, nil
-}
-
-// Head is the stamp of the next item. It is above Endless if there is none.
+// Head is the stamp of the next entry. It is above Endless if there is none.
 func (m *Merge) Head() entry.Stamp { return slices.Min(m.heads) }
 
-// Next gives up to limit further items whose stamps are at or below frontier,
-// and none only if there are no more. They and their entries are good until the call after the next.
-func (m *Merge) Next(frontier entry.Stamp, limit uint64) ([]Item, error) {
-	old := m.results[0]
-	for _, s := range old.spent {
-		spaces.Put(s)
-	}
-	clear(old.spent)
-	m.results = [2]result{m.results[1], {spent: old.spent[:0]}}
-	items, want := old.items[:0], int(min(limit, chunk))
-	for len(items) < want {
-		s, head := 0, m.heads[0]
-		for i, h := range m.heads {
+// shortEntry is the size up to which an entry is copied by a few fixed moves, along with whatever follows it.
+const shortEntry = 64
+
+// Append appends up to limit further entries whose stamps are at or below frontier, and counts
+// them. It stops short of the limit only if there are no more.
+func (m *Merge) Append(dst entry.Packed, frontier entry.Stamp, limit int) (_ entry.Packed, n int, err error) {
+	heads := m.heads
+	for ; n < limit; n++ {
+		s, head := 0, heads[0]
+		for i, h := range heads {
 			if h < head { // strictly, so that the lower outpost wins a tie
 				s, head = i, h
 			}
@@ -157,15 +96,49 @@ func (m *Merge) Next(frontier entry.Stamp, limit uint64) ([]Item, error) {
 		if head > frontier {
 			break
 		}
-		run := m.runs[s]
-		m.counts[s]++
-		items = append(items, Item{&run[0], entry.Outpost(s), m.counts[s]})
-		if len(run) > 1 {
-			m.runs[s], m.heads[s] = run[1:], run[1].Stamp
+		c := &m.cursors[s]
+		rest := c.run[c.at:]
+		size := rest.First().Size()
+		if size <= shortEntry && len(rest) >= shortEntry && cap(dst)-len(dst) >= shortEntry {
+			to, from := (*[shortEntry]byte)(dst[len(dst):len(dst)+shortEntry]), (*[shortEntry]byte)(rest)
+			*(*[16]byte)(to[0:]) = [16]byte(from[0:])
+			*(*[16]byte)(to[16:]) = [16]byte(from[16:])
+			*(*[16]byte)(to[32:]) = [16]byte(from[32:])
+			*(*[16]byte)(to[48:]) = [16]byte(from[48:])
+			dst = dst[:len(dst)+size]
+		} else {
+			dst = append(dst, rest[:size]...)
+		}
+		c.at, c.count = c.at+size, c.count+1
+		if size < len(rest) {
+			heads[s] = rest[size:].First().Stamp()
 		} else if err := m.load(s); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	m.results[1].items = items
-	return items, nil
+	return dst, n, nil
+}
+
+// Item is an entry in the merge.
+type Item struct {
+	*entry.Entry
+	Outpost entry.Outpost
+	Number  entry.Number
+}
+
+// Items is Append for a caller that wants the entries unpacked. They are good until the next call.
+func (m *Merge) Items(frontier entry.Stamp, limit int) (_ []Item, err error) {
+	numbers := make([]entry.Number, len(m.cursors))
+	for s := range numbers {
+		numbers[s] = m.cursors[s].count
+	}
+	if m.packed, _, err = m.Append(m.packed[:0], frontier, limit); err != nil {
+		return nil, err
+	}
+	m.entries, m.items = m.packed.Unpack(m.entries[:0]), m.items[:0]
+	for h := range m.packed.Headers() {
+		numbers[h.Stream()]++
+		m.items = append(m.items, Item{&m.entries[len(m.items)], h.Stream(), numbers[h.Stream()]})
+	}
+	return m.items, nil
 }

@@ -70,7 +70,6 @@ func readPoint(src []byte, streams int) Point {
 type tally struct {
 	at     Point
 	hasher hash.Hash
-	buf    []byte
 }
 
 func (p Point) tally() *tally {
@@ -78,20 +77,24 @@ func (p Point) tally() *tally {
 	return &tally{at: p, hasher: p.hasher()}
 }
 
-func (t *tally) add(items []Item) {
-	streams := len(t.at.Counts)
-	// Hashing a little at a time keeps the encodings in the first-level cache.
-	for part := range slices.Chunk(items, 256) {
-		buf := t.buf[:0]
-		for _, it := range part {
-			buf = it.AppendCanonical(buf, it.Outpost)
-			t.at.Counts[it.Outpost] = it.Number
-			addPayment(t.at.Gross[int(it.Outpost)*streams:][:streams], it.Entry)
+// count adds entries to all but the hash. It gives the index of the first one that its outpost may
+// not make, or -1.
+func (t *tally) count(entries entry.Packed) (unsound int) {
+	counts, gross, n, last := t.at.Counts, t.at.Gross, 0, t.at.Stamp
+	unsound = -1
+	for h := range entries.Headers() {
+		s, from, to, amount := h.Stream(), h.From(), int(h.To().Home()), h.Amount()
+		if (amount < 0 || to >= len(counts) || from.Home() != s && !from.None()) && unsound < 0 {
+			unsound = n
 		}
-		t.hasher.Write(buf)
-		t.at.Position += entry.Position(len(part))
-		t.at.Stamp, t.buf = part[len(part)-1].Stamp, buf
+		if h.Kind() == entry.Payment && to < len(counts) {
+			gross[int(s)*len(counts)+to].Add(amount)
+		}
+		counts[s]++
+		n, last = n+1, h.Stamp()
 	}
+	t.at.Position, t.at.Stamp = t.at.Position+entry.Position(n), last
+	return unsound
 }
 
 func (t *tally) point() Point {

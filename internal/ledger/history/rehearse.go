@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // Rehearse finds how much of the lost streams can be kept. It plays the history forward from a
@@ -25,13 +26,13 @@ func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, ent
 		a := accounts.At(id)
 		a.money, a.open = balance, true
 	}
-	merge, err := NewMerge(streams, from.Counts, sequentially)
+	merge, err := NewMerge(streams, from.Counts, func(func()) bool { return false })
 	if err != nil {
 		return nil, err
 	}
 	counts = slices.Clone(counts)
-	for slices.ContainsFunc(lost, func(s entry.Outpost) bool { return merge.counts[s] < counts[s] }) {
-		items, err := merge.Next(Endless, chunk)
+	for slices.ContainsFunc(lost, func(s entry.Outpost) bool { return merge.cursors[s].count < counts[s] }) {
+		items, err := merge.Items(Endless, block.Size)
 		if err != nil || len(items) == 0 {
 			return counts, err
 		}

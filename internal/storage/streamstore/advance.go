@@ -87,10 +87,13 @@ type candidate struct {
 	block.Piece
 	from *[]parked // the parked list that it came from, or nil if it is incoming
 
-	hash     hash.Hash // ready for the first entry that is not held
-	skip     int       // how many of its entries are already held
-	entries  []entry.Entry
-	size     int // of the entries that are not held
+	hash     hash.Hash     // ready for the first entry that is not held
+	skip     int           // how many of its entries are already held
+	entries  []entry.Entry // nil if it is coded with a model, and so is sealed as it came
+	packed   entry.Packed  // the entries that are not held, as are run, last and size
+	run      Run
+	last     entry.Stamp
+	size     int
 	accounts index.Set
 	chain    chain // as computed
 	err      error
@@ -159,7 +162,7 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 			if c.from != nil {
 				pop(c.from)
 			}
-			c.entries, batch = nil, batch[1:]
+			c.entries, c.packed, batch = nil, nil, batch[1:]
 		}
 		if o.count > o.start && o.unsealedBytes() > decodedAtOnce {
 			if err := o.flush(); err != nil {
@@ -176,36 +179,35 @@ func (o *streamOffer) accept(c *candidate) error {
 	} else if c.err != nil {
 		return c.err
 	}
-	fresh, added := c.entries[c.skip:], entry.Range{First: o.count + 1, Last: c.Last()}
+	added := entry.Range{First: o.count + 1, Last: c.Last()}
 	if err := o.compare(c.First, c.entries[:c.skip], o.tail[len(o.tail)-c.skip:]); err != nil {
 		return againstHeld(err)
 	}
-	if !rising(o.count > 0, o.last, fresh[:1]) {
+	if o.count > 0 && c.packed.First().Stamp() <= o.last {
 		return againstHeld(o.fork(added.First, "stamps don't rise"))
 	}
 	if c.chain != c.Chain {
 		return againstHeld(o.fork(c.Last(), "the entries don't give the chain that came with them"))
 	}
 	// An early piece was compared with the others when it was parked.
-	if c.from != &o.parked[early] {
-		if err := o.compareEarly(added, fresh); err != nil {
+	if i, j := overlapping(o.parked[early], added); i < j && c.from != &o.parked[early] {
+		if err := o.compareEarly(added, c.packed.Unpack(nil)); err != nil {
 			return err
 		}
 	}
-	reported := withoutLongMemos(fresh, c.size)
-	o.reportSeen(added, reported)
-	o.Held = append(o.Held, Run{o.id, added.First, reported})
+	o.reportSeen(c.run)
+	o.Held = append(o.Held, c.run)
 
-	if o.beginBlock(block.FormatOf(c.Data)); len(fresh) == block.Size {
-		b := &fullBlock{last: fresh[block.Size-1].Stamp, size: c.size, entries: fresh}
-		if block.NeedsModel(c.Data) {
-			b.entries, b.coded, b.accounts = nil, slices.Clone(c.Data), c.accounts
+	if o.beginBlock(block.FormatOf(c.Data)); c.run.Count == block.Size {
+		b := &fullBlock{last: c.last, size: c.size, entries: c.entries}
+		if c.entries == nil {
+			b.coded, b.accounts = slices.Clone(c.Data), c.accounts
 			b.size = len(b.coded) + 4*len(b.accounts)
-			o.store.decoded.put(o.key(o.wholeBlocks()), fresh)
+			o.store.decoded.put(o.key(o.wholeBlocks()), decoded{packed: c.packed})
 		}
 		o.full, o.tail, o.count, o.last = append(o.full, b), nil, added.Last, b.last
 	} else {
-		o.extend(fresh, block.FormatOf(c.Data))
+		o.extend(c.entries[c.skip:], block.FormatOf(c.Data))
 	}
 	if len(o.tail) == 0 {
 		o.full[len(o.full)-1].chain.Store(new(c.chain))
@@ -215,10 +217,9 @@ func (o *streamOffer) accept(c *candidate) error {
 	return nil
 }
 
-// reportSeen adds the entries numbered r to Seen, except those that were already reported as
-// early.
-func (o *streamOffer) reportSeen(r entry.Range, entries []entry.Entry) {
-	for _, gap := range uncovered(o.parked[early], r) {
-		o.Seen = append(o.Seen, Run{o.id, gap.First, part(entries, r.First, gap)})
+// reportSeen adds a run to Seen, except the entries that were already reported as early.
+func (o *streamOffer) reportSeen(run Run) {
+	for _, gap := range uncovered(o.parked[early], entry.Range{First: run.First, Last: run.First + entry.Number(run.Count) - 1}) {
+		o.Seen = append(o.Seen, run.part(gap))
 	}
 }

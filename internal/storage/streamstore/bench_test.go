@@ -209,7 +209,7 @@ func (s *benchStore) catchUp(b *testing.B, gap int) {
 				more, took = in.More, append(took, time.Since(start))
 				total += time.Since(start)
 				for _, r := range in.Held {
-					held += len(r.Entries)
+					held += r.Count
 				}
 				select {
 				case wake <- struct{}{}:

@@ -54,8 +54,9 @@ func (c *cache[T]) put(key cacheKey, value T) {
 	size := c.sizeOf(value)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.find(key) >= 0 {
-		return
+	if i := c.find(key); i >= 0 {
+		c.size -= c.items[i].size
+		c.items = slices.Delete(c.items, i, i+1)
 	}
 	c.items = append(c.items, cached[T]{key, value, size})
 	for c.size += size; c.size > c.limit && len(c.items) > 1; {

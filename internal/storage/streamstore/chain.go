@@ -3,6 +3,7 @@ package streamstore
 import (
 	"crypto/sha256"
 	"hash"
+	"slices"
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -23,18 +24,14 @@ func startHash(before chain) hash.Hash {
 
 // hashEntries feeds h and gives the chain after the entries.
 func hashEntries(h hash.Hash, id entry.Outpost, entries []entry.Entry) chain {
-	const flushAt = 16 << 10 // stays in the first-level cache
+	const atOnce = 256 // entries, which stay in the first-level cache
 	s := getScratch()
 	defer s.release()
-	buf := s.bytes[:0]
-	for i := range entries {
-		if buf = entries[i].AppendCanonical(buf, id); len(buf) >= flushAt {
-			h.Write(buf)
-			buf = buf[:0]
-		}
+	for part := range slices.Chunk(entries, atOnce) {
+		s.packed = s.packed[:0].Append(id, part)
+		h.Write(s.packed)
 	}
-	h.Write(buf)
-	s.bytes = h.Sum(buf[:0])
+	s.bytes = h.Sum(s.bytes[:0])
 	return chain(s.bytes)
 }
 

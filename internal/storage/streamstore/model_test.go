@@ -57,12 +57,12 @@ func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in Off
 		t.Fatalf("honest pieces fork: %v", in.Forks)
 	}
 	for _, r := range slices.Concat(in.Seen, in.Held) {
-		if len(r.Entries) == 0 || !slices.Equal(r.Entries, streams[r.Stream].entries[r.First-1:][:len(r.Entries)]) {
+		if r.Count == 0 || !slices.Equal(r.Entries.Unpack(nil), streams[r.Stream].entries[r.First-1:][:r.Count]) {
 			t.Fatalf("stream %d has a wrong run at %d", r.Stream, r.First)
 		}
 	}
 	for _, r := range in.Seen {
-		for i := range r.Entries {
+		for i := range r.Count {
 			seen := &streams[r.Stream].seen[int(r.First)+i]
 			if *seen {
 				t.Fatalf("entry %d of stream %d is seen twice", int(r.First)+i, r.Stream)
@@ -73,11 +73,11 @@ func absorb(t failer, streams []*naive, pieces []block.Piece, budget int, in Off
 	taken := 0
 	for _, r := range in.Held {
 		m := streams[r.Stream]
-		if r.First != m.held+1 || slices.Contains(m.seen[r.First:][:len(r.Entries)], false) {
+		if r.First != m.held+1 || slices.Contains(m.seen[r.First:][:r.Count], false) {
 			t.Fatalf("stream %d holds %d, and gains a run at %d that is out of order or unseen", r.Stream, m.held, r.First)
 		}
-		m.held += entry.Number(len(r.Entries))
-		taken += len(r.Entries)
+		m.held += entry.Number(r.Count)
+		taken += r.Count
 	}
 	for _, p := range pieces {
 		for n := p.First; n <= p.Last(); n++ {

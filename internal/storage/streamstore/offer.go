@@ -32,7 +32,20 @@ type OfferResult struct {
 type Run struct {
 	Stream  entry.Outpost
 	First   entry.Number
-	Entries []entry.Entry
+	Count   int
+	Entries entry.Packed
+	// Opens is false if no entry is an opening.
+	Opens bool
+}
+
+// part cuts the numbers r out of the run.
+func (run Run) part(r entry.Range) Run {
+	if count := int(r.Last - r.First + 1); count < run.Count {
+		_, run.Entries = run.Entries.Cut(int(r.First - run.First))
+		run.Entries, _ = run.Entries.Cut(count)
+		run.First, run.Count = r.First, count
+	}
+	return run
 }
 
 // Fork is a piece that can't belong to the stream as it is held (R5).

@@ -56,7 +56,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if !repeat && o.earlyFull() {
 		return false, nil
 	}
-	entries, err := decodeOffered(p, nil)
+	entries, err := decodeOffered(nil, p, nil)
 	if err != nil {
 		return false, err
 	}
@@ -67,7 +67,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if err := o.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
 	}
-	o.reportSeen(r, withoutLongMemos(entries[held:], sizeOf(entries[held:])))
+	o.reportSeen(runOf(o.id, r.First, entries[held:], entry.Packed{}.Append(o.id, entries[held:])))
 	i, err := o.putEarly(p, entries)
 	if err != nil {
 		return false, err

@@ -46,7 +46,7 @@ func TestPiecesBeyondTheCapsAreDroppedUnseen(t *testing.T) {
 	seen := 0
 	count := func(in OfferResult) {
 		for _, r := range in.Seen {
-			seen += len(r.Entries)
+			seen += r.Count
 		}
 	}
 	// A plain block that can't be early still waits as a block.

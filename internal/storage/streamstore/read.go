@@ -10,16 +10,20 @@ import (
 	"meridian.example/meridian/internal/storage/block"
 )
 
+// decoded is a block in one form or the other. It is packed if it came from Offer, since the
+// history's merge will want it so.
+type decoded struct {
+	entries []entry.Entry
+	packed  entry.Packed
+}
+
+func (d decoded) size() int { return sizeOf(d.entries) + cap(d.packed) }
+
 // entries gives block k, or the tail, in a slice that the caller may keep. It fills the cache.
 func (v *state) entries(k uint64) ([]entry.Entry, error) {
-	if entries := v.inMemory(k); entries != nil {
-		return entries, nil
-	}
-	s := getScratch()
-	defer s.release()
-	entries, err := v.decodeBlock(nil, k, &s.bytes)
-	if err == nil {
-		v.store.decoded.put(v.key(k), entries)
+	entries, shared, err := v.read(k, nil)
+	if err == nil && !shared {
+		v.store.decoded.put(v.key(k), decoded{entries: entries})
 	}
 	return entries, err
 }
@@ -27,23 +31,38 @@ func (v *state) entries(k uint64) ([]entry.Entry, error) {
 // readInto gives block k, or the tail, in a slice that is valid until s is used again. It
 // doesn't fill the cache, since a scan would evict the blocks that the history's merge is
 // about to read.
-func (v *state) readInto(k uint64, s *scratch) (entries []entry.Entry, err error) {
-	if entries = v.inMemory(k); entries != nil {
-		return entries, nil
+func (v *state) readInto(k uint64, s *scratch) ([]entry.Entry, error) {
+	entries, shared, err := v.read(k, s.entries)
+	if !shared {
+		s.entries = entries
 	}
-	s.entries, err = v.decodeBlock(s.entries, k, &s.bytes)
-	return s.entries, err
+	return entries, err
 }
 
-func (v *state) inMemory(k uint64) []entry.Entry {
+// read gives block k, or the tail. Unless the entries are shared, they overwrite space, or new
+// memory if that is too small.
+func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared bool, err error) {
+	switch d := v.inMemory(k); {
+	case d.entries != nil:
+		return d.entries, true, nil
+	case d.packed != nil:
+		return d.packed.Unpack(slices.Grow(space[:0], block.Size)), false, nil
+	}
+	s := getScratch()
+	defer s.release()
+	space, err = v.decodeBlock(space, k, &s.bytes)
+	return space, false, err
+}
+
+func (v *state) inMemory(k uint64) decoded {
 	if k == v.wholeBlocks() {
-		return slices.Clip(v.tail)
+		return decoded{entries: slices.Clip(v.tail)}
 	}
 	if b := v.unsealed(k); b != nil && b.entries != nil {
-		return b.entries
+		return decoded{entries: b.entries}
 	}
-	entries, _ := v.store.decoded.get(v.key(k))
-	return entries
+	d, _ := v.store.decoded.get(v.key(k))
+	return d
 }
 
 // coded gives whole block k in its stored encoding. The piece's Data is nil if the block has

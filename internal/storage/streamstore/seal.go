@@ -89,7 +89,7 @@ func (st *stream) seal() error {
 
 	for i, b := range v.full[:n] {
 		if b.entries != nil {
-			st.store.decoded.put(st.key(k+uint64(i)), b.entries)
+			st.store.decoded.put(st.key(k+uint64(i)), decoded{entries: b.entries})
 		}
 	}
 	st.updating.Lock()

@@ -1,8 +1,6 @@
 package streamstore
 
 import (
-	"slices"
-	"strings"
 	"unsafe"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -28,21 +26,23 @@ func sizeOf(entries []entry.Entry) int {
 	return size
 }
 
-// withoutLongMemos gives entries that are cheap to keep for a whole ledger step. If memos are
-// most of the entries' size, it gives a copy in which only openings keep theirs.
-func withoutLongMemos(entries []entry.Entry, size int) []entry.Entry {
-	if size <= 2*len(entries)*entryBytes {
-		return entries
-	}
-	entries = slices.Clone(entries)
+// runOf gives a run that is cheap to keep for a whole ledger step, given its entries in both forms.
+// If memos are most of their size, it packs them again, and only openings keep theirs.
+func runOf(s entry.Outpost, first entry.Number, entries []entry.Entry, packed entry.Packed) Run {
+	run := Run{Stream: s, First: first, Count: len(entries), Entries: packed}
 	for i := range entries {
-		if e := &entries[i]; e.Kind == entry.Open {
-			e.Memo = strings.Clone(e.Memo)
-		} else {
-			e.Memo = ""
+		run.Opens = run.Opens || entries[i].Kind == entry.Open
+	}
+	if len(packed) > 3*len(entries)*entry.CanonicalHeader {
+		run.Entries = make(entry.Packed, 0, len(entries)*entry.CanonicalHeader)
+		for _, e := range entries {
+			if e.Kind != entry.Open {
+				e.Memo = ""
+			}
+			run.Entries = e.AppendCanonical(run.Entries, s)
 		}
 	}
-	return entries
+	return run
 }
 
 // unsealedBytes is the memory of the full blocks that wait to be sealed.

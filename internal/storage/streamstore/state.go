@@ -96,6 +96,7 @@ func rising(hasLast bool, last entry.Stamp, entries []entry.Entry) bool {
 type scratch struct {
 	bytes, more []byte
 	entries     []entry.Entry
+	packed      entry.Packed
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}

@@ -80,7 +80,7 @@ type Store struct {
 	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
 	retired []*record.File
 
-	decoded     *cache[[]entry.Entry]
+	decoded     *cache[decoded]
 	oldModels   *cache[*model]
 	training    sync.Mutex   // lets only one on-demand trainer exist, since each is large
 	trainingJob *trainingJob // only Maintain uses it
@@ -152,7 +152,7 @@ func newStore(files *directory, o Options) *Store {
 		},
 		caps:      productionCaps,
 		files:     files,
-		decoded:   newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, sizeOf),
+		decoded:   newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, decoded.size),
 		oldModels: newCache(o.Streams+2, func(*model) int { return 1 }),
 	}
 	if s.parallel == nil {

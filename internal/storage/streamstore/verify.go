@@ -1,6 +1,7 @@
 package streamstore
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -47,18 +48,31 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 			return
 		}
 	}
-	if c.entries, c.err = decodeOffered(c.Piece, m); c.err != nil {
-		return
-	}
-	c.chain, c.size = hashEntries(c.hash, c.Stream, c.entries[c.skip:]), sizeOf(c.entries[c.skip:])
+	// All passes over the entries are made here, while they are in the processor's cache.
+	s := getScratch()
+	defer s.release()
+	var entries []entry.Entry
 	if c.skip == 0 && block.NeedsModel(c.Data) {
-		c.accounts = index.SetOf(c.entries)
+		if entries, c.err = decodeOffered(s.entries, c.Piece, m); c.err != nil {
+			return
+		}
+		s.entries, c.accounts = entries, index.SetOf(entries)
+	} else {
+		if c.entries, c.err = decodeOffered(nil, c.Piece, m); c.err != nil {
+			return
+		}
+		entries = c.entries[c.skip:]
 	}
+	s.packed = s.packed[:0].Append(c.Stream, entries)
+	c.hash.Write(s.packed)
+	c.chain, c.packed = chain(c.hash.Sum(s.bytes[:0])), slices.Clone(s.packed)
+	c.run, c.last = runOf(c.Stream, c.First+entry.Number(c.skip), entries, c.packed), entries[len(entries)-1].Stamp
+	c.size = len(c.packed) + len(entries)*(entryBytes-entry.CanonicalHeader)
 }
 
 // decodeOffered decodes a piece from outside. Its error is a Fork.
-func decodeOffered(p block.Piece, m *block.Model) ([]entry.Entry, error) {
-	entries, err := decode(nil, p, m)
+func decodeOffered(space []entry.Entry, p block.Piece, m *block.Model) ([]entry.Entry, error) {
+	entries, err := decode(space, p, m)
 	if err != nil {
 		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
 	}

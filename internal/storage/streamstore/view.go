@@ -107,12 +107,24 @@ func (v *View) ReadBlock(s entry.Outpost, k uint64, space []entry.Entry) ([]entr
 	if err := st.mustHold(lastOf(k)); err != nil {
 		return nil, err
 	}
-	if entries := st.inMemory(k); entries != nil {
-		return entries, nil
+	entries, _, err := st.read(k, space)
+	return entries, err
+}
+
+// PackedBlock is ReadBlock for the packed form. Unless that is in memory, it overwrites *space.
+func (v *View) PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error) {
+	st := v.streams[s]
+	if err := st.mustHold(lastOf(k)); err != nil {
+		return nil, err
 	}
-	buf := getScratch()
-	defer buf.release()
-	return st.decodeBlock(space, k, &buf.bytes)
+	if packed := st.inMemory(k).packed; packed != nil {
+		return packed, nil
+	}
+	scratch := getScratch()
+	defer scratch.release()
+	entries, err := st.readInto(k, scratch)
+	*space = (*space)[:0].Append(s, entries)
+	return *space, err
 }
 
 // Scan visits the held entries numbered r, in order and a block at a time. It

@@ -1,0 +1,109 @@
+package history
+
+import (
+	"sync"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// Spare is loop.Runtime's Spare. The streams must stay open while f runs.
+type Spare func(f func()) bool
+
+// A batch has several blocks of one stream, since the first must bring the stream's model into the
+// processor's cache (journal/finalizing.md). A merge holds two batches for each stream, so with
+// many streams they are shorter.
+const (
+	batchBlocks   = 8
+	blocksInAll   = 5 * batchBlocks
+	bytesPerBlock = 192 << 10 // a batch of long memos ends early
+)
+
+// source is where a stream's runs come from.
+type source struct {
+	// current is being merged, and next follows it.
+	current, next *batch
+	// space has a run that is part of no batch.
+	space entry.Packed
+}
+
+// batch is consecutive whole blocks of a stream.
+type batch struct {
+	// decode fills the batch, or waits for the thread that is doing so.
+	decode func() error
+	// begun says that a spare thread has taken the batch.
+	begun  bool
+	blocks []entry.Packed
+	spaces []*entry.Packed
+}
+
+// spaces spare a long merge from allocating a gigabyte a second.
+var spaces = sync.Pool{New: func() any { return new(entry.Packed) }}
+
+// read gives the stream's run that begins at first, which follows the last one. It is good until
+// the next call for that stream, and empty if there is nothing more.
+func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) {
+	src := &m.cursors[s].source
+	if b := src.current; b != nil && len(b.blocks) == 0 {
+		for _, space := range b.spaces {
+			spaces.Put(space)
+		}
+		src.current = nil
+	}
+	if src.current == nil {
+		if src.next == nil {
+			src.next = m.plan(s, first)
+		}
+		if src.next == nil {
+			entries, err := m.streams.Read(s, first)
+			src.space = src.space[:0].Append(s, entries)
+			return src.space, err
+		}
+		if err := src.next.decode(); err != nil {
+			return nil, err
+		}
+		src.current, src.next = src.next, nil
+	}
+	run := src.current.blocks[0]
+	if src.next == nil {
+		src.next = m.plan(s, first+entry.Number(len(src.current.blocks)*block.Size))
+	}
+	src.current.blocks = src.current.blocks[1:]
+	m.readAhead()
+	return run, nil
+}
+
+// plan gives the batch that begins at first, or nil if no whole block does.
+func (m *Merge) plan(s entry.Outpost, first entry.Number) *batch {
+	streams, from := m.streams, block.Of(first)
+	most := min(max(blocksInAll/len(m.cursors), 1), batchBlocks)
+	end := min(from+uint64(most), uint64(streams.Count(s)/block.Size))
+	if m.spare == nil || first%block.Size != 1 || from >= end {
+		return nil
+	}
+	b := new(batch)
+	b.decode = sync.OnceValue(func() error {
+		for k, size := from, 0; k < end && size < most*bytesPerBlock; k++ {
+			space := spaces.Get().(*entry.Packed)
+			packed, err := streams.PackedBlock(s, k, space)
+			if err != nil {
+				return err
+			}
+			b.blocks, b.spaces, size = append(b.blocks, packed), append(b.spaces, space), size+len(packed)
+		}
+		return nil
+	})
+	return b
+}
+
+// readAhead offers the planned batches to spare threads.
+func (m *Merge) readAhead() {
+	for s := range m.cursors {
+		if b := m.cursors[s].next; b != nil && !b.begun {
+			// The merge gets any error from its own call.
+			if b.begun = m.spare(func() { _ = b.decode() }); !b.begun {
+				return
+			}
+		}
+	}
+}
