@@ -16,14 +16,14 @@ const CanonicalHeader = 36
 //	stamp:8 accepted_at:8 amount:8 from:4 to:4 outpost:1 kind:1 memo_bytes:2 memo
 type Header [CanonicalHeader]byte
 
-func (h *Header) set(e *Entry, stream Outpost) {
-	binary.LittleEndian.PutUint64(h[0:], uint64(e.Stamp))
-	binary.LittleEndian.PutUint64(h[8:], uint64(e.AcceptedAt))
-	binary.LittleEndian.PutUint64(h[16:], uint64(e.Amount))
-	binary.LittleEndian.PutUint32(h[24:], uint32(e.From))
-	binary.LittleEndian.PutUint32(h[28:], uint32(e.To))
-	h[32], h[33] = byte(stream), byte(e.Kind)
-	binary.LittleEndian.PutUint16(h[34:], uint16(len(e.Memo)))
+// Set fills the header.
+func (h *Header) Set(stamp Stamp, acceptedAt Time, amount Amount, from, to Account, stream Outpost, kind Kind, memoBytes int) {
+	binary.LittleEndian.PutUint64(h[0:], uint64(stamp))
+	binary.LittleEndian.PutUint64(h[8:], uint64(acceptedAt))
+	binary.LittleEndian.PutUint64(h[16:], uint64(amount))
+	binary.LittleEndian.PutUint32(h[24:], uint32(from))
+	binary.LittleEndian.PutUint32(h[28:], uint32(to))
+	binary.LittleEndian.PutUint32(h[32:], uint32(stream)|uint32(kind)<<8|uint32(memoBytes)<<16)
 }
 
 // Stamp is the entry's stamp.
@@ -54,7 +54,7 @@ func (h *Header) Size() int { return CanonicalHeader + int(binary.LittleEndian.U
 func (e *Entry) AppendCanonical(dst []byte, stream Outpost) []byte {
 	n := len(dst)
 	dst = append(dst, make([]byte, CanonicalHeader)...)
-	(*Header)(dst[n:]).set(e, stream)
+	(*Header)(dst[n:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(e.Memo))
 	return append(dst, e.Memo...)
 }
 
@@ -71,7 +71,7 @@ func (p Packed) Append(stream Outpost, entries []Entry) Packed {
 	p = p[:cap(p)]
 	for i := range entries {
 		e := &entries[i]
-		(*Header)(p[at:]).set(e, stream)
+		(*Header)(p[at:]).Set(e.Stamp, e.AcceptedAt, e.Amount, e.From, e.To, stream, e.Kind, len(e.Memo))
 		if at += CanonicalHeader; e.Memo != "" {
 			p = append(p[:at], e.Memo...)
 			at = len(p)

@@ -135,47 +135,55 @@ var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
 // cache misses overlap.
 func (d *decoder) takeAccounts(n int, m *Model) {
 	d.literals, d.limits = d.literals[:0], homeLimits{}
-	regularsAt := d.regularsAt[:n]
-
-	column := d.columns[payerColumn][:n]
-	ranks := d.takeNumbers(&d.numbers, column, rankSpans)
-	if !d.resolve(d.payers[:n], column, ranks, m.payers.accounts) {
+	column, regularsAt := d.columns[payerColumn][:n], d.regularsAt[:n]
+	ranks := d.takeNumbers(&d.numbers, column, rankSpans)[:n]
+	if !lookUp(d.payers[:n], ranks, m.payers.accounts) || !lookUp(regularsAt, ranks, m.regularsAt) {
+		d.failed = true
 		return
 	}
-	var at uint32
-	for i, s := range column {
-		if s != accountSame {
-			at = m.regularsAt[ranks[i]]
+	for _, i := range d.takeAllUnranked(d.payers[:n], column) {
+		if column[i] == accountSame && i > 0 {
+			regularsAt[i] = regularsAt[i-1]
 		}
-		regularsAt[i] = at
 	}
 
 	column = d.columns[payeeColumn][:n]
-	ranks = d.takeNumbers(&d.numbers, column, rankSpans)
+	ranks = d.takeNumbers(&d.numbers, column, rankSpans)[:n]
+	regulars := m.regulars
 	for i, s := range column {
 		isRegular := uint64((int64(s) - accountRanked) >> 63)
-		ranks[i] |= uint64(m.regulars[(regularsAt[i]+uint32(s))&uint32(isRegular)]) & isRegular
+		ranks[i] |= uint64(regulars[(regularsAt[i]+uint32(s))&uint32(isRegular)]) & isRegular
 	}
-	d.resolve(d.payees[:n], column, ranks, m.payees.accounts)
+	if !lookUp(d.payees[:n], ranks, m.payees.accounts) {
+		d.failed = true
+		return
+	}
+	d.takeAllUnranked(d.payees[:n], column)
 }
 
-// resolve turns a column and its ranks into accounts.
-func (d *decoder) resolve(accounts []entry.Account, column []byte, ranks []uint64, byRank []entry.Account) (ok bool) {
+// lookUp gives each rank's value, unless one is out of range.
+func lookUp[T ~uint32](values []T, ranks []uint64, byRank []T) (ok bool) {
+	values = values[:len(ranks)]
 	for i, r := range ranks {
 		if r >= uint64(len(byRank)) {
-			d.failed = true
 			return false
 		}
-		accounts[i] = byRank[r]
-	}
-	var last entry.Account
-	for i, s := range column {
-		if s >= accountSame {
-			accounts[i] = d.takeUnranked(s, last)
-		}
-		last = accounts[i]
+		values[i] = byRank[r]
 	}
 	return true
+}
+
+// takeAllUnranked fills in the accounts that a column doesn't give by rank, and lists their places.
+func (d *decoder) takeAllUnranked(accounts []entry.Account, column []byte) []uint16 {
+	places := placesFrom(&d.places, column, accountSame)
+	for _, i := range places {
+		var last entry.Account
+		if i > 0 {
+			last = accounts[i-1]
+		}
+		accounts[i] = d.takeUnranked(column[i], last)
+	}
+	return places
 }
 
 func (d *decoder) takeUnranked(symbol byte, last entry.Account) entry.Account {

@@ -190,8 +190,9 @@ func (r *bitReader) takeNumber(bucket byte) uint64 {
 // takeNumbers reads the number for each symbol of a column, with no branch
 // that depends on the data. A symbol without a span gives zero.
 func (r *bitReader) takeNumbers(numbers *[Size]uint64, column []byte, spans *spanTable) []uint64 {
-	out, padded, size, at := numbers[:len(column)], r.padded, r.size, r.at
-	for i, symbol := range column {
+	done := r.numbersQuickly(numbers, column, spans)
+	out, padded, size, at := numbers[done:len(column)], r.padded, r.size, r.at
+	for i, symbol := range column[done:] {
 		s := &spans[symbol]
 		if s.bits <= shortBits && at>>3 < size {
 			out[i] = s.first + binary.LittleEndian.Uint64(padded[at>>3:at>>3+8])>>(at&7)&s.mask
@@ -202,7 +203,7 @@ func (r *bitReader) takeNumbers(numbers *[Size]uint64, column []byte, spans *spa
 		at += s.bits
 	}
 	r.at = at
-	return out
+	return numbers[:len(column)]
 }
 
 func zigzag(v int64) uint64   { return uint64(v<<1 ^ v>>63) }

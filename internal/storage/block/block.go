@@ -14,10 +14,10 @@ package block
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/wire"
 )
 
 // Size is the number of entries in a whole block. Block k, from 0, holds the
@@ -113,15 +113,26 @@ func Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 // that is kept for long. The model is ignored unless NeedsModel(data). It is
 // safe for concurrent use.
 func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
-	if len(data) == 0 {
-		return dst, wire.ErrMalformed
-	}
-	if err := FormatOf(data).check("block"); err != nil {
-		return dst, err
-	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	return d.decode(dst, data, m)
+	n, memos, err := d.decode(data, m)
+	if err != nil {
+		return dst, err
+	}
+	out := slices.Grow(dst, n)[:len(dst)+n]
+	d.write(out[len(dst):], memos)
+	return out, nil
+}
+
+// DecodePacked is Decode for a caller that wants a stream's entries packed. It also counts them.
+func DecodePacked(dst entry.Packed, stream entry.Outpost, data []byte, m *Model) (_ entry.Packed, n int, _ error) {
+	d := decoders.Get().(*decoder)
+	defer decoders.Put(d)
+	n, memos, err := d.decode(data, m)
+	if err != nil {
+		return dst, 0, err
+	}
+	return d.pack(dst, stream, n, memos), n, nil
 }
 
 // FirstKindAbove finds the first entry in data whose kind is above last, and gives its index.

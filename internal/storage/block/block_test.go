@@ -53,6 +53,10 @@ func survives(t failer, data []byte, entries []entry.Entry, m *Model) []byte {
 	if err != nil || data[0] != 7 || len(got) != 1+len(entries) || got[0] != earlier {
 		t.Fatalf("%d entries came back as %d: %v", len(entries), len(got)-1, err)
 	}
+	packed, n, err := DecodePacked(entry.Packed{7}, 3, data[1:], m)
+	if err != nil || n != len(entries) || !bytes.Equal(packed, entry.Packed{7}.Append(3, entries)) {
+		t.Fatalf("%d entries came back packed as %d others: %v", len(entries), n, err)
+	}
 	for i, want := range entries {
 		if got[1+i] != want {
 			t.Fatalf("entry %d is %+v, want %+v", i, got[1+i], want)
@@ -132,6 +136,14 @@ func TestLongestMemosSurvive(t *testing.T) {
 		entries[i].Memo = strings.Repeat(entries[i%1000].Memo, 20)[:entry.MaxMemoBytes]
 	}
 	roundTrip(t, entries, nil)
+}
+
+// No outpost makes such a memo, but a faulty one could send it.
+func TestMemoThatNoHeaderFitsIsRefused(t *testing.T) {
+	data := Format1.Encode(nil, []entry.Entry{{Memo: strings.Repeat("x", 1<<16)}, {}}, nil)
+	if packed, _, err := DecodePacked(nil, 0, data, nil); err == nil {
+		t.Fatalf("it was packed in %d bytes", len(packed))
+	}
 }
 
 func TestNoWorseThanRowsUnderZstd(t *testing.T) {

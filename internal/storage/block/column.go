@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/binary"
 	"math/bits"
 )
 
@@ -86,16 +87,31 @@ func waysFor(n int) int {
 // transition is what a decoder does in one state: it gives a symbol, and reads bits that it
 // adds to the next state. It is packed into one word, because the compiler would load a
 // struct's fields one by one.
-type transition uint64
-
-func newTransition(symbol byte, next uint16, n uint) transition {
-	return transition(uint64(n) | uint64(symbol)<<8 | uint64(next)<<16 | (1<<n-1)<<32)
-}
+type transition uint32
 
 func (t transition) bits() uint   { return uint(t) & 63 }
 func (t transition) symbol() byte { return byte(t >> 8) }
 
-func (t transition) next(word uint64) uint64 { return uint64(uint32(t)>>16) + word&uint64(t>>32) }
+func (t transition) next(word uint64) uint64 { return uint64(t>>16) + word&lowBits[t&15] }
+
+var lowBits = func() (masks [16]uint64) {
+	for n := range masks {
+		masks[n] = 1<<n - 1
+	}
+	return masks
+}()
+
+// transitions has all of a transition but its symbol, by the table's log and then by how far the
+// symbol's count of states has got. That count runs from its share to twice its share.
+var transitions = func() (all [maxTableLog + 1][2 << maxTableLog]transition) {
+	for log := range all {
+		for state := 1; state < 2<<log; state++ {
+			n := log + 1 - bits.Len(uint(state))
+			all[log][state] = transition(n | (state<<n-1<<log)<<16)
+		}
+	}
+	return all
+}()
 
 type columnDecoder struct {
 	histogram
@@ -115,12 +131,11 @@ func (c *columnDecoder) decode(r *bitReader, column []byte) {
 		return
 	}
 	log := c.assignStates(len(column))
-	size := uint16(1) << log
-	for i, s := range c.spread[:size] {
+	known := &transitions[log]
+	for i, s := range c.spread[:1<<log] {
 		state := c.shares[s]
-		c.shares[s]++
-		n := (log + 1 - uint(bits.Len16(state))) & 15
-		c.table[i] = newTransition(s, state<<n-size, n)
+		c.shares[s] = state + 1
+		c.table[i] = known[state%(2<<maxTableLog)] | transition(s)<<8
 	}
 
 	ways := waysFor(len(column))
@@ -131,7 +146,7 @@ func (c *columnDecoder) decode(r *bitReader, column []byte) {
 	i := 0
 	if ways == maxWays {
 		i = (len(column) - ways) &^ (round - 1)
-		c.decodeRounds(r, column[:i], &turns)
+		c.decodeRounds(r, column[c.roundsQuickly(r, column[:i], &turns):i], &turns)
 	}
 	for ; i < len(column); i++ {
 		t := &turns[i&(ways-1)%maxWays]
@@ -158,4 +173,28 @@ func (c *columnDecoder) decodeRounds(r *bitReader, column []byte, turns *[maxWay
 		even, odd = table[even.next(word)], table[odd.next(word>>even.bits())]
 	}
 	turns[0], turns[1] = even, odd
+}
+
+// placesFrom lists where a column has symbols from least on. least is from 1 to 128. Such symbols
+// are few as a rule, so it looks at 64 at a time.
+func placesFrom(space *[Size]uint16, column []byte, least byte) []uint16 {
+	const each, tops = 0x0101_0101_0101_0101, 0x8080_8080_8080_8080
+	places, i, bias := space[:0], 0, uint64(128-least)*each
+	for ; i+64 <= len(column); i += 64 {
+		var found uint64
+		for j, some := 0, (*[64]byte)(column[i:]); j < 64; j += 8 {
+			eight := binary.LittleEndian.Uint64(some[j&56:])
+			// The product gathers the top bit of each byte.
+			found = found>>8 | (eight&^tops+bias|eight)&tops*0x0002_0408_1020_4081&(255<<56)
+		}
+		for ; found != 0; found &= found - 1 {
+			places = append(places, uint16(i+bits.TrailingZeros64(found)))
+		}
+	}
+	for ; i < len(column); i++ {
+		if column[i] >= least {
+			places = append(places, uint16(i))
+		}
+	}
+	return places
 }

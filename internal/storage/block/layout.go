@@ -145,6 +145,7 @@ type decoder struct {
 	payers, payees [Size]entry.Account
 	numbers        [Size]uint64 // the last to use them are the amounts
 
+	places     [Size]uint16
 	regularsAt [Size]uint32
 	literals   []entry.Account
 	limits     homeLimits
@@ -152,6 +153,7 @@ type decoder struct {
 	templates   [][]byte
 	text, memos []byte
 	memoEnds    [Size]memoEnd
+	memoSizes   [Size]uint32
 	words       wordCoder
 }
 
@@ -207,34 +209,39 @@ func (d *decoder) takeColumns(h *header) {
 	}
 }
 
-func (d *decoder) decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
+// decode leaves the fields of n entries in d.
+func (d *decoder) decode(data []byte, m *Model) (n int, memos []memoEnd, err error) {
+	if len(data) == 0 {
+		return 0, nil, wire.ErrMalformed
+	}
+	if err := FormatOf(data).check("block"); err != nil {
+		return 0, nil, err
+	}
 	h := d.open(data)
 	if !NeedsModel(data) {
 		m = noModel
 	} else if m == nil || !bytes.Equal(h.modelTag, m.tag[:h.format.tagBytes()]) {
-		return dst, ErrModel
+		return 0, nil, ErrModel
 	}
 	d.takeColumns(&h)
 	text := d.takeText(&h, m)
 	if d.failed {
-		return dst, wire.ErrMalformed
+		return 0, nil, wire.ErrMalformed
 	}
-	n := h.count
+	n = h.count
 	d.takeTimes(&h)
 	if !h.habits {
 		d.takeAccounts(n, m)
 		d.takeAmounts(n)
 	}
-	memos := d.takeMemos(h.memos, m, text)
+	memos = d.takeMemos(h.memos, m, text)
 	if h.habits {
 		memos = d.takeHabits(&h, m, memos)
 	}
-	if !d.done() {
-		return dst, wire.ErrMalformed
+	if !d.done() || !fitHeaders(memos) {
+		return 0, nil, wire.ErrMalformed
 	}
-	out := slices.Grow(dst, n)[:len(dst)+n]
-	d.write(out[len(dst):], memos)
-	return out, nil
+	return n, memos, nil
 }
 
 // write fills the entries from the decoded fields.
@@ -249,4 +256,23 @@ func (d *decoder) write(entries []entry.Entry, memos []memoEnd) {
 	for _, m := range memos {
 		entries[m.entry].Memo, start = all[start:m.end], m.end
 	}
+}
+
+// pack appends n entries from the decoded fields.
+func (d *decoder) pack(dst entry.Packed, stream entry.Outpost, n int, memos []memoEnd) entry.Packed {
+	at, size := len(dst), n*entry.CanonicalHeader+len(d.memos)
+	dst = slices.Grow(dst, size)[:at+size]
+	// Place the memos first, so that the loop over all entries has no branch to mispredict.
+	sizes, start := d.memoSizes[:n], 0
+	clear(sizes)
+	for _, m := range memos {
+		copy(dst[at+int(m.entry+1)*entry.CanonicalHeader+start:], d.memos[start:m.end])
+		sizes[m.entry], start = uint32(int(m.end)-start), int(m.end)
+	}
+	for i, memo := range sizes {
+		h := (*entry.Header)(dst[at : at+entry.CanonicalHeader])
+		h.Set(d.times.stamps[i], entry.Time(d.times.accepted[i]), entry.Amount(d.numbers[i]), d.payers[i], d.payees[i], stream, entry.Kind(d.columns[kindColumn][i]), int(memo))
+		at += entry.CanonicalHeader + int(memo)
+	}
+	return dst
 }

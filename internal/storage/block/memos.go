@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"math/bits"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -147,16 +148,11 @@ func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 	fresh := wire.Reader{Rest: text}
 	d.templates = d.templates[:0] // the block's own
 	known := uint64(len(m.templates))
-	// First list the entries that have memos, which can be done without an unpredictable
-	// branch.
-	column, count := d.columns[memoColumn][:n], 0
-	for i, s := range column {
-		d.memoEnds[count].entry = int32(i)
-		count += (int(s) + alphabet - 1) / alphabet
-	}
-	memos, ends := d.memos[:0], d.memoEnds[:count]
-	for i := range ends {
-		s := column[ends[i].entry]
+	column := d.columns[memoColumn][:n]
+	places := placesFrom(&d.places, column, memoNone+1)
+	memos, ends := d.memos[:0], d.memoEnds[:len(places)]
+	for i, at := range places {
+		s := column[at]
 		place := uint64(s - memoNear)
 		if s == memoFresh {
 			place, d.templates = known+uint64(len(d.templates)), append(d.templates, fresh.Bytes())
@@ -178,7 +174,7 @@ func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 				spell(digits, d.take(digitBits(len(digits))))
 			})
 		}
-		ends[i].end = int32(len(memos))
+		ends[i] = memoEnd{int32(at), int32(len(memos))}
 	}
 	d.failed = d.failed || fresh.Close() != nil
 	d.memos = memos
@@ -188,3 +184,15 @@ func (d *decoder) takeMemos(n int, m *Model, text []byte) []memoEnd {
 
 // memoEnd says where in the block's one string an entry's memo ends.
 type memoEnd struct{ entry, end int32 }
+
+// fitHeaders reports whether the canonical encoding can give every memo's length.
+func fitHeaders(memos []memoEnd) bool {
+	start := int32(0)
+	for _, m := range memos {
+		if m.end-start > math.MaxUint16 {
+			return false
+		}
+		start = m.end
+	}
+	return true
+}

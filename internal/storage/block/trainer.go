@@ -27,7 +27,7 @@ const (
 // Trainer derives a model from blocks. To bound its memory, it counts only the first maxRank
 // payers and payees that it meets. That loses little, since a busy account shows up early.
 type Trainer struct {
-	payers, payees rankTable
+	payers, payees ranker
 	waiting        [2][]entry.Account // payers and payees that are not in a chunk yet
 	chunks         []chunk
 	count          int // payments
@@ -87,7 +87,7 @@ func (t *Trainer) addMemo(memo string) {
 }
 
 func (t *Trainer) rankWaiting() {
-	t.chunks = append(t.chunks, chunk{t.payers.addAll(t.waiting[0]), t.payees.addAll(t.waiting[1])})
+	t.chunks = append(t.chunks, chunk{t.payers.rankAll(t.waiting[0]), t.payees.rankAll(t.waiting[1])})
 	t.waiting[0], t.waiting[1] = t.waiting[0][:0], t.waiting[1][:0]
 }
 
@@ -104,7 +104,7 @@ func (t *Trainer) Model() *Model {
 		}
 	}
 	m := &Model{regularsAt: make([]uint32, 2, len(paid)+1), format: t.format, templates: t.templates.common(), words: t.words.common(), habits: noHabits}
-	payerOrder := byUse(t.payers.accounts, payerUse)
+	payerOrder := t.payers.byUse(payerUse)
 
 	// A payee's rank is used only for payments that no list of regulars covers, so only those
 	// count towards it.
@@ -122,7 +122,7 @@ func (t *Trainer) Model() *Model {
 
 	ranks := make([]rank, len(payeeUse))
 	m.payees.accounts = make([]entry.Account, 1, len(payeeUse))
-	for i, payee := range byUse(t.payees.accounts, otherUse) {
+	for i, payee := range t.payees.byUse(otherUse) {
 		ranks[payee] = rank(i + 1)
 		m.payees.accounts = append(m.payees.accounts, t.payees.accounts[payee])
 	}
@@ -158,18 +158,6 @@ func (t *Trainer) groupByPayer() [][]rank {
 	return paid
 }
 
-// byUse orders a rankTable's ranks, most used first and then by account.
-func byUse(accounts []entry.Account, use []uint32) []rank {
-	order := make([]rank, len(accounts)-1)
-	for i := range order {
-		order[i] = rank(i + 1)
-	}
-	slices.SortFunc(order, func(a, b rank) int {
-		return cmp.Or(cmp.Compare(use[b], use[a]), cmp.Compare(accounts[a], accounts[b]))
-	})
-	return order
-}
-
 // regularChooser picks the payees that a payer favours more than others do.
 type regularChooser struct {
 	use        []uint32 // payments to each payee
@@ -189,11 +177,18 @@ func (c *regularChooser) choose(payees []rank) []candidate {
 	for _, payee := range payees {
 		c.tally[payee]++
 	}
-	found := c.candidates[:0]
+	// List the payees that are paid often enough, with no branch to mispredict.
+	tally, least := c.tally, int32(max(2, (len(payees)+regularShare-1)/regularShare))
+	often, n := slices.Grow(c.candidates[:0], regularShare+1)[:regularShare+1], 0
 	for _, payee := range payees {
-		count := c.tally[payee]
-		c.tally[payee] = 0
-		if payee == 0 || count < 2 || int(count)*regularShare < len(payees) {
+		count := tally[payee]
+		tally[payee], often[n].payee, often[n].count = 0, payee, count
+		n += int(uint32(least-1-int32(count)) >> 31)
+	}
+	found := often[:0]
+	for _, o := range often[:n] {
+		payee, count := o.payee, o.count
+		if payee == 0 {
 			continue
 		}
 		byRank := log2(uint64(c.total)) - log2(uint64(c.use[payee]))

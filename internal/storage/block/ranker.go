@@ -1,0 +1,85 @@
+package block
+
+import (
+	"math"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// ranker is a trainer's rankTable. It also keeps the ranks of low account numbers in plain arrays,
+// where a look-up takes one load and no branch that depends on the account.
+type ranker struct {
+	rankTable
+	low [entry.MaxOutposts][]rank // by home and number
+	// These are scratch space for the accounts that low lacks.
+	others []entry.Account
+	places []int
+}
+
+const lowNumbers = 1 << 16
+
+// rankAll is addAll.
+func (r *ranker) rankAll(accounts []entry.Account) []rank {
+	ranks := make([]rank, len(accounts))
+	for i, a := range accounts {
+		if low := r.low[a.Home()]; int(a.Number()) < len(low) {
+			ranks[i] = low[a.Number()]
+		}
+	}
+	r.others, r.places = r.others[:0], r.places[:0]
+	for i, found := range ranks {
+		if found == 0 {
+			r.others, r.places = append(r.others, accounts[i]), append(r.places, i)
+		}
+	}
+	for i, found := range r.addAll(r.others) {
+		ranks[r.places[i]] = found
+		if a := r.others[i]; a.Number() < lowNumbers {
+			low := &r.low[a.Home()]
+			*low = append(*low, make([]rank, max(int(a.Number())+1-len(*low), 0))...)
+			(*low)[a.Number()] = found
+		}
+	}
+	return ranks
+}
+
+// byUse orders the ranks, most used first and then by account.
+func (r *ranker) byUse(use []uint32) []rank {
+	keys := make([]uint64, len(r.accounts)-1)
+	for i := range keys {
+		keys[i] = uint64(math.MaxUint32-use[i+1])<<32 | uint64(r.accounts[i+1])
+	}
+	accounts := make([]entry.Account, len(keys))
+	for i, key := range radixSorted(keys) {
+		accounts[i] = entry.Account(key)
+	}
+	return r.rankAll(accounts)
+}
+
+// radixSorted sorts keys a byte at a time, several times as fast as slices.Sort. It overwrites them.
+func radixSorted(keys []uint64) []uint64 {
+	var differing uint64
+	for _, key := range keys {
+		differing |= key ^ keys[0]
+	}
+	spare := make([]uint64, len(keys))
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var next [256]int
+		for _, key := range keys {
+			next[byte(key>>shift)]++
+		}
+		start := 0
+		for digit, n := range next {
+			next[digit], start = start, start+n
+		}
+		for _, key := range keys {
+			spare[next[byte(key>>shift)]] = key
+			next[byte(key>>shift)]++
+		}
+		keys, spare = spare, keys
+	}
+	return keys
+}
