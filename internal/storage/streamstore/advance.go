@@ -90,10 +90,9 @@ type candidate struct {
 	hash     hash.Hash     // ready for the first entry that is not held
 	skip     int           // how many of its entries are already held
 	entries  []entry.Entry // nil if it is coded with a model, and so is sealed as it came
-	packed   entry.Packed  // the entries that are not held, as are run, last and size
-	run      Run
+	run      Run           // the entries that are not held
 	last     entry.Stamp
-	size     int
+	size     int // of run, unpacked
 	accounts index.Set
 	chain    chain // as computed
 	err      error
@@ -162,7 +161,7 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 			if c.from != nil {
 				pop(c.from)
 			}
-			c.entries, c.packed, batch = nil, nil, batch[1:]
+			c.entries, c.run.Entries, batch = nil, nil, batch[1:]
 		}
 		if o.count > o.start && o.unsealedBytes() > decodedAtOnce {
 			if err := o.flush(); err != nil {
@@ -183,7 +182,7 @@ func (o *streamOffer) accept(c *candidate) error {
 	if err := o.compare(c.First, c.entries[:c.skip], o.tail[len(o.tail)-c.skip:]); err != nil {
 		return againstHeld(err)
 	}
-	if o.count > 0 && c.packed.First().Stamp() <= o.last {
+	if o.count > 0 && c.run.Entries.First().Stamp() <= o.last {
 		return againstHeld(o.fork(added.First, "stamps don't rise"))
 	}
 	if c.chain != c.Chain {
@@ -191,19 +190,20 @@ func (o *streamOffer) accept(c *candidate) error {
 	}
 	// An early piece was compared with the others when it was parked.
 	if i, j := overlapping(o.parked[early], added); i < j && c.from != &o.parked[early] {
-		if err := o.compareEarly(added, c.packed.Unpack(nil)); err != nil {
+		if err := o.compareEarly(added, c.run.Entries.Unpack(nil)); err != nil {
 			return err
 		}
 	}
-	o.reportSeen(c.run)
-	o.Held = append(o.Held, c.run)
+	reported := c.run.withoutLongMemos()
+	o.reportSeen(reported)
+	o.Held = append(o.Held, reported)
 
 	if o.beginBlock(block.FormatOf(c.Data)); c.run.Count == block.Size {
 		b := &fullBlock{last: c.last, size: c.size, entries: c.entries}
 		if c.entries == nil {
 			b.coded, b.accounts = slices.Clone(c.Data), c.accounts
 			b.size = len(b.coded) + 4*len(b.accounts)
-			o.store.decoded.put(o.key(o.wholeBlocks()), decoded{packed: c.packed})
+			o.store.decoded.put(o.key(o.wholeBlocks()), decoded{packed: c.run.Entries})
 		}
 		o.full, o.tail, o.count, o.last = append(o.full, b), nil, added.Last, b.last
 	} else {

@@ -56,10 +56,14 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if !repeat && o.earlyFull() {
 		return false, nil
 	}
-	entries, err := decodeOffered(nil, p, nil)
+	s := getScratch()
+	defer s.release()
+	run, _, err := decodeOffered(p, nil, s)
 	if err != nil {
 		return false, err
 	}
+	s.entries, run.Entries = run.Entries.Unpack(s.entries[:0]), slices.Clone(run.Entries)
+	entries := s.entries
 	held := int(r.First - p.First)
 	if err := o.compare(p.First, entries[:held], o.tail[len(o.tail)-held:]); err != nil {
 		return false, againstHeld(err)
@@ -67,7 +71,7 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 	if err := o.compareEarly(r, entries[held:]); err != nil || repeat {
 		return repeat, err
 	}
-	o.reportSeen(runOf(o.id, r.First, entries[held:], entry.Packed{}.Append(o.id, entries[held:])))
+	o.reportSeen(run.part(r).withoutLongMemos())
 	i, err := o.putEarly(p, entries)
 	if err != nil {
 		return false, err

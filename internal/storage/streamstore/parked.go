@@ -79,7 +79,7 @@ func (v *state) parkedPiece(p parked, buf *[]byte) (block.Piece, error) {
 func (v *state) earlyEntries(p parked, s *scratch) ([]entry.Entry, chain, error) {
 	piece, err := v.parkedPiece(p, &s.bytes)
 	if err == nil {
-		s.entries, err = v.decodeStored(s.entries, piece)
+		s.entries, err = decodeStored(v, decode, s.entries, piece)
 	}
 	return s.entries, piece.Chain, err
 }

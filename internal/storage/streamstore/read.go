@@ -54,6 +54,24 @@ func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared boo
 	return space, false, err
 }
 
+// readPacked gives whole block k. Unless that is in memory packed, it overwrites *space.
+func (v *state) readPacked(k uint64, space *entry.Packed) (entry.Packed, error) {
+	switch d := v.inMemory(k); {
+	case d.packed != nil:
+		return d.packed, nil
+	case d.entries != nil:
+		*space = (*space)[:0].Append(v.id, d.entries)
+		return *space, nil
+	}
+	s := getScratch()
+	defer s.release()
+	p, err := v.coded(k, &s.bytes)
+	if err == nil {
+		*space, err = decodeStored(v, decodePacked, *space, p)
+	}
+	return *space, err
+}
+
 func (v *state) inMemory(k uint64) decoded {
 	if k == v.wholeBlocks() {
 		return decoded{entries: slices.Clip(v.tail)}
@@ -81,18 +99,18 @@ func (v *state) decodeBlock(space []entry.Entry, k uint64, buf *[]byte) ([]entry
 	if err != nil {
 		return nil, err
 	}
-	return v.decodeStored(space, p)
+	return decodeStored(v, decode, space, p)
 }
 
 // decodeStored decodes a piece that has been decoded before, so a failure means damage.
-func (v *state) decodeStored(space []entry.Entry, p block.Piece) ([]entry.Entry, error) {
+func decodeStored[E any](v *state, decode func(E, block.Piece, *block.Model) (E, error), space E, p block.Piece) (none E, _ error) {
 	m, err := v.modelFor(p)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	entries, err := decode(space, p, m)
 	if err != nil {
-		return nil, damaged(err, "entries %d to %d of stream %d", p.First, p.Last(), v.id)
+		return none, damaged(err, "entries %d to %d of stream %d", p.First, p.Last(), v.id)
 	}
 	return entries, nil
 }
@@ -112,10 +130,21 @@ func decode(space []entry.Entry, p block.Piece, m *block.Model) ([]entry.Entry, 
 		space = make([]entry.Entry, 0, p.Count)
 	}
 	entries, err := block.Decode(space[:0], p.Data, m)
-	if err == nil && len(entries) != p.Count {
-		err = fmt.Errorf("it has %d entries and claims %d", len(entries), p.Count)
+	return entries, checkCount(p, len(entries), err)
+}
+
+// decodePacked overwrites space.
+func decodePacked(space entry.Packed, p block.Piece, m *block.Model) (entry.Packed, error) {
+	packed, n, err := block.DecodePacked(space[:0], p.Stream, p.Data, m)
+	return packed, checkCount(p, n, err)
+}
+
+// checkCount gives the error of a decoding that found n entries.
+func checkCount(p block.Piece, n int, err error) error {
+	if err == nil && n != p.Count {
+		return fmt.Errorf("it has %d entries and claims %d", n, p.Count)
 	}
-	return entries, err
+	return err
 }
 
 // scanWidth is how many blocks of one stream are decoded at once.

@@ -26,21 +26,17 @@ func sizeOf(entries []entry.Entry) int {
 	return size
 }
 
-// runOf gives a run that is cheap to keep for a whole ledger step, given its entries in both forms.
-// If memos are most of their size, it packs them again, and only openings keep theirs.
-func runOf(s entry.Outpost, first entry.Number, entries []entry.Entry, packed entry.Packed) Run {
-	run := Run{Stream: s, First: first, Count: len(entries), Entries: packed}
-	for i := range entries {
-		run.Opens = run.Opens || entries[i].Kind == entry.Open
-	}
-	if len(packed) > 3*len(entries)*entry.CanonicalHeader {
-		run.Entries = make(entry.Packed, 0, len(entries)*entry.CanonicalHeader)
-		for _, e := range entries {
-			if e.Kind != entry.Open {
-				e.Memo = ""
+// withoutLongMemos gives a run that is cheap to keep for a whole ledger step. If memos are
+// most of the entries' size, it gives a copy in which only openings keep theirs.
+func (run Run) withoutLongMemos() Run {
+	if len(run.Entries) > 3*run.Count*entry.CanonicalHeader {
+		entries := run.Entries.Unpack(make([]entry.Entry, 0, run.Count))
+		for i := range entries {
+			if entries[i].Kind != entry.Open {
+				entries[i].Memo = ""
 			}
-			run.Entries = e.AppendCanonical(run.Entries, s)
 		}
+		run.Entries = entry.Packed{}.Append(run.Stream, entries)
 	}
 	return run
 }

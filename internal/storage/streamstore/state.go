@@ -97,6 +97,7 @@ type scratch struct {
 	bytes, more []byte
 	entries     []entry.Entry
 	packed      entry.Packed
+	accounts    []entry.Account
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}

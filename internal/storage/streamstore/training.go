@@ -14,17 +14,21 @@ func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	if m.trainer == nil {
 		m.trainer = v.formats.of(e.TrainTo - 1).NewTrainer(e)
 	}
-	from := e.TrainFrom + m.fed
-	err := v.scan(blockRange(from, min(from+blocks, e.TrainTo)), func(_ uint64, entries []entry.Entry) bool {
+	// One thread decodes and learns, so each block is still in its cache.
+	s := getScratch()
+	defer s.release()
+	for end := min(e.TrainFrom+m.fed+blocks, e.TrainTo); e.TrainFrom+m.fed < end && bytes > 0; m.fed++ {
+		entries, err := v.readInto(e.TrainFrom+m.fed, s)
+		if err != nil {
+			return err
+		}
 		m.trainer.Add(entries)
-		m.fed++
 		bytes -= sizeOf(entries)
-		return bytes > 0 || (e.TrainFrom+m.fed-from)%scanWidth != 0 // use all that has been decoded
-	})
+	}
 	if e.TrainFrom+m.fed == e.TrainTo {
 		m.ready, m.trainer = m.trainer.Model(), nil
 	}
-	return err
+	return nil
 }
 
 // trainBatch is how many blocks one Maintain feeds a trainer. Training a whole model at once

@@ -51,35 +51,38 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 	// All passes over the entries are made here, while they are in the processor's cache.
 	s := getScratch()
 	defer s.release()
-	var entries []entry.Entry
-	if c.skip == 0 && block.NeedsModel(c.Data) {
-		if entries, c.err = decodeOffered(s.entries, c.Piece, m); c.err != nil {
-			return
-		}
-		s.entries, c.accounts = entries, index.SetOf(entries)
-	} else {
-		if c.entries, c.err = decodeOffered(nil, c.Piece, m); c.err != nil {
-			return
-		}
-		entries = c.entries[c.skip:]
+	var whole Run
+	if whole, c.last, c.err = decodeOffered(c.Piece, m, s); c.err != nil {
+		return
 	}
-	s.packed = s.packed[:0].Append(c.Stream, entries)
-	c.hash.Write(s.packed)
-	c.chain, c.packed = chain(c.hash.Sum(s.bytes[:0])), slices.Clone(s.packed)
-	c.run, c.last = runOf(c.Stream, c.First+entry.Number(c.skip), entries, c.packed), entries[len(entries)-1].Stamp
-	c.size = len(c.packed) + len(entries)*(entryBytes-entry.CanonicalHeader)
+	if c.skip == 0 && block.NeedsModel(c.Data) {
+		c.accounts = index.Distinct(s.accounts)
+	} else {
+		c.entries = whole.Entries.Unpack(make([]entry.Entry, 0, c.Count))
+	}
+	c.run = whole.part(entry.Range{First: c.First + entry.Number(c.skip), Last: c.Last()})
+	c.hash.Write(c.run.Entries)
+	c.chain = chain(c.hash.Sum(s.bytes[:0]))
+	c.size = len(c.run.Entries) + c.run.Count*(entryBytes-entry.CanonicalHeader)
+	c.run.Entries = slices.Clone(c.run.Entries)
 }
 
-// decodeOffered decodes a piece from outside. Its error is a Fork.
-func decodeOffered(space []entry.Entry, p block.Piece, m *block.Model) ([]entry.Entry, error) {
-	entries, err := decode(space, p, m)
-	if err != nil {
-		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
+// decodeOffered decodes a piece from outside into s.packed, and lists its payers and payees in
+// s.accounts. It also gives the last stamp. Its error is a Fork.
+func decodeOffered(p block.Piece, m *block.Model, s *scratch) (run Run, last entry.Stamp, err error) {
+	if s.packed, err = decodePacked(s.packed, p, m); err != nil {
+		return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "a piece can't be decoded: " + err.Error()}
 	}
-	if !rising(false, 0, entries) {
-		return nil, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
+	s.accounts = slices.Grow(s.accounts[:0], 2*p.Count)[:2*p.Count]
+	accounts, i, opens := s.accounts, 0, false
+	for h := range s.packed.Headers() {
+		if h.Stamp() <= last && i > 0 {
+			return run, 0, &Fork{Stream: p.Stream, Number: p.First, Why: "stamps don't rise"}
+		}
+		accounts[i], accounts[i+1] = h.From(), h.To()
+		i, last, opens = i+2, h.Stamp(), opens || h.Kind() == entry.Open
 	}
-	return entries, nil
+	return Run{Stream: p.Stream, First: p.First, Count: p.Count, Entries: s.packed, Opens: opens}, last, nil
 }
 
 // compare checks two copies of the entries from number first on.

@@ -117,14 +117,7 @@ func (v *View) PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entr
 	if err := st.mustHold(lastOf(k)); err != nil {
 		return nil, err
 	}
-	if packed := st.inMemory(k).packed; packed != nil {
-		return packed, nil
-	}
-	scratch := getScratch()
-	defer scratch.release()
-	entries, err := st.readInto(k, scratch)
-	*space = (*space)[:0].Append(s, entries)
-	return *space, err
+	return st.readPacked(k, space)
 }
 
 // Scan visits the held entries numbered r, in order and a block at a time. It

@@ -23,62 +23,69 @@ func (s Set) Has(a entry.Account) bool {
 	return found
 }
 
-// maxKeyBits bounds the bitmap that SetOf sorts with, at 2 MiB.
+// maxKeyBits bounds the bitmap that Distinct sorts with, at 2 MiB.
 const maxKeyBits = 24
 
-// bitmap is all zeros between uses. Each bit of coarse says whether one word of fine has any
-// bit set.
-type bitmap struct{ fine, coarse []uint64 }
+// groupWords is how many words of a bitmap share a flag.
+const groupWords = 8
+
+// bitmap is all zeros between uses. Each flag of used says whether a group of words has any bit set.
+type bitmap struct {
+	groups [][groupWords]uint64
+	used   []bool
+}
 
 var bitmaps = sync.Pool{New: func() any { return new(bitmap) }}
 
-// SetOf gives the accounts that the entries name. Every entry passes through it, so it sorts
-// with a bitmap, which beat a radix sort (journal/storage.md). Accounts are numbered densely,
-// so the bitmap is nearly always small enough.
+// SetOf gives the accounts that the entries name.
 func SetOf(entries []entry.Entry) Set {
-	var all entry.Account
+	accounts := make([]entry.Account, 2*len(entries))
 	for i := range entries {
-		all |= entries[i].From | entries[i].To
+		accounts[2*i], accounts[2*i+1] = entries[i].From, entries[i].To
+	}
+	return Distinct(accounts)
+}
+
+// Distinct gives the set of the accounts, and overwrites them. Every entry passes through it, so it
+// sorts with a bitmap, which beat a radix sort (journal/storage.md). Accounts are numbered densely,
+// so the bitmap is nearly always small enough.
+func Distinct(accounts []entry.Account) Set {
+	var all entry.Account
+	for _, a := range accounts {
+		all |= a
 	}
 	shift := bits.Len32(all.Number()) & 31
 	keyBits := shift + bits.Len8(uint8(all.Home()))
 	if keyBits > maxKeyBits {
-		return sparseSetOf(entries)
+		slices.Sort(accounts)
+		return slices.Clone(slices.Compact(accounts))
 	}
+	const groupBits = 64 * groupWords
 	b := bitmaps.Get().(*bitmap)
 	defer bitmaps.Put(b)
-	words := 1<<keyBits/64 + 1
-	if len(b.fine) < words {
-		b.fine, b.coarse = make([]uint64, words), make([]uint64, words/64+1)
+	size := 1<<keyBits/groupBits + 1
+	if len(b.used) < size {
+		b.groups, b.used = make([][groupWords]uint64, size), make([]bool, size)
 	}
-	fine, coarse, n := b.fine, b.coarse[:words/64+1], 0
-	for i := range entries {
-		for _, a := range [...]entry.Account{entries[i].From, entries[i].To} {
-			key := uint32(a.Home())<<shift | a.Number()
-			n += int(^fine[key/64] >> (key % 64) & 1)
-			fine[key/64] |= 1 << (key % 64)
-			coarse[key/(64*64)] |= 1 << (key / 64 % 64)
+	groups, used := b.groups[:size], b.used[:size]
+	for _, a := range accounts {
+		key := uint32(a.Home())<<shift | a.Number()
+		groups[key/groupBits][key/64%groupWords] |= 1 << (key % 64)
+		used[key/groupBits] = true
+	}
+	n := 0
+	for g, some := range used {
+		if !some {
+			continue
 		}
-	}
-	set := make(Set, 0, n)
-	for i, some := range coarse {
-		for coarse[i] = 0; some != 0; some &= some - 1 {
-			w := i*64 + bits.TrailingZeros64(some)
-			word := fine[w]
-			for fine[w] = 0; word != 0; word &= word - 1 {
-				key := uint32(w*64 + bits.TrailingZeros64(word))
-				set = append(set, entry.NewAccount(entry.Outpost(key>>shift), key&(1<<shift-1)))
+		for w, word := range &groups[g] {
+			for first := uint32(g*groupBits + w*64); word != 0; word &= word - 1 {
+				key := first + uint32(bits.TrailingZeros64(word))
+				accounts[n] = entry.NewAccount(entry.Outpost(key>>shift), key&(1<<shift-1))
+				n++
 			}
 		}
+		groups[g], used[g] = [groupWords]uint64{}, false
 	}
-	return set
-}
-
-func sparseSetOf(entries []entry.Entry) Set {
-	set := make(Set, 0, 2*len(entries))
-	for i := range entries {
-		set = append(set, entries[i].From, entries[i].To)
-	}
-	slices.Sort(set)
-	return slices.Clone(slices.Compact(set))
+	return slices.Clone(accounts[:n])
 }
