@@ -2,6 +2,7 @@ package block
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -83,6 +84,23 @@ func BenchmarkBlocks(b *testing.B) {
 	}
 }
 
+func BenchmarkHabits(b *testing.B) {
+	mixes := map[string][]workload.Habit{"all": workload.Habits}
+	for _, h := range workload.Habits {
+		mixes[string(h)] = []workload.Habit{h}
+	}
+	for _, name := range slices.Sorted(maps.Keys(mixes)) {
+		b.Run(name, func(b *testing.B) {
+			p := workload.NewPopulation(workload.Config{Seed: 1, Habits: mixes[name]})
+			entries := p.Stream(0, (habitBlocks+64)*Size, genesis, workload.PeakRate)
+			past := entries[:habitBlocks*Size]
+			m := trainOn(past)
+			benchmarkRuns(b, entries[len(past):], Size, m)
+			benchmarkModel(b, past)
+		})
+	}
+}
+
 func BenchmarkPlain(b *testing.B) {
 	entries := source(workload.Reference, 0).Append(nil, 16*Size)
 	for _, run := range []int{1, 10, 100, 300, Size} {
@@ -111,28 +129,31 @@ func BenchmarkBytes(b *testing.B) {
 func BenchmarkModel(b *testing.B) {
 	for _, accounts := range []int{workload.ReferenceAccounts, 600_000} {
 		p := workload.NewPopulation(workload.Config{Seed: 1, Accounts: accounts})
-		entries := p.Stream(0, maxTraining*Size, genesis, workload.PeakRate)
-		stored := trainOn(entries).stored()
-		b.Run(fmt.Sprint(accounts, "/train"), func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				trainOn(entries)
-			}
-			b.ReportMetric(float64(len(stored)), "stored-B")
-		})
-		b.Run(fmt.Sprint(accounts, "/load"), func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				must(UnmarshalModel(stored))
-			}
-		})
+		b.Run(fmt.Sprint(accounts), func(b *testing.B) { benchmarkModel(b, p.Stream(0, maxTraining*Size, genesis, workload.PeakRate)) })
 	}
+}
+
+func benchmarkModel(b *testing.B, entries []entry.Entry) {
+	stored := trainOn(entries).stored()
+	b.Run("train", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			trainOn(entries)
+		}
+		b.ReportMetric(float64(len(stored)), "stored-B")
+	})
+	b.Run("load", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			must(UnmarshalModel(stored))
+		}
+	})
 }
 
 func trainOn(entries []entry.Entry) *Model { return NewestFormat.trainOn(entries) }
 
 func (f Format) trainOn(entries []entry.Entry) *Model {
-	t := f.NewTrainer(Epoch{})
+	t := f.NewTrainer(Epoch{TrainTo: uint64(len(entries) / Size)})
 	t.Add(entries)
 	return t.Model()
 }

@@ -175,12 +175,12 @@ func TestNoWorseThanRowsUnderZstd(t *testing.T) {
 	}
 }
 
-func TestReferenceTakesUnderFiveBytes(t *testing.T) {
+func TestReferenceIsNearItsEntropy(t *testing.T) {
 	mean := 0.0
 	for home := range entry.Outpost(population.Outposts()) {
 		mean += population.Share(home) * BytesPerEntry(source(workload.Reference, home))
 	}
-	if mean > 5 {
+	if mean > 4.23 {
 		t.Errorf("%.3f bytes a payment", mean)
 	}
 }

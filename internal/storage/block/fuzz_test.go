@@ -10,12 +10,19 @@ import (
 )
 
 func FuzzDecode(f *testing.F) {
-	m := train(source(workload.Reference, 0), 1)
+	habitual := goldenHabits(3 * Size)
+	m := trainOn(habitual[:2*Size])
+	seeds := [][]entry.Entry{habitual[2*Size:]}
 	for _, v := range workload.Variants {
+		seeds = append(seeds, source(v, 0).Append(nil, 200))
+	}
+	for _, entries := range seeds {
 		for _, n := range []int{1, 20, 200} {
-			entries := source(v, 0).Append(nil, n)
-			f.Add(NewestFormat.Encode(nil, entries, nil))
-			f.Add(NewestFormat.Encode(nil, entries, m))
+			for _, m := range []*Model{nil, m} {
+				f.Add(Format1.Encode(nil, entries[:n], m))
+				f.Add(Format2.Encode(nil, entries[:n], m))
+				f.Add(byHabits(f, nil, entries[:n], m))
+			}
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -34,8 +41,41 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// FuzzHabitWays changes symbols after they are decoded. A changed byte of a block garbles every
+// column after it, so FuzzDecode seldom gets a wrong way past the entropy coder.
+func FuzzHabitWays(f *testing.F) {
+	entries := goldenHabits(2*Size + 300)
+	m := trainOn(entries[:2*Size])
+	entries = entries[2*Size:]
+	f.Add([]byte{inPairWay, 0, pairSamePayee, inAmountWay + 13, 0, amountPrice}, true)
+	f.Add([]byte{inMemoWay + 15, 0, memoIsEdited + memoOfRow, inEdit, 3, 255}, false)
+	f.Fuzz(func(t *testing.T, changes []byte, withModel bool) {
+		m := m
+		if !withModel {
+			m = noModel
+		}
+		e, h := encoders.Get().(*encoder), habitCoders.Get().(*habitCoder)
+		defer encoders.Put(e)
+		defer h.release()
+		h.encode(entries, m)
+		for ; len(changes) >= 3; changes = changes[3:] {
+			col := &h.columns[int(changes[0])%habitContexts]
+			if at := int(changes[1]); at < len(col.symbols) {
+				col.symbols[at] = changes[2]
+			} else {
+				col.symbols = append(col.symbols, changes[2])
+			}
+		}
+		e.format = Format2
+		if got, err := Decode(nil, e.encode(nil, entries, m, h), m); err == nil {
+			roundTrip(t, got, m)
+		}
+	})
+}
+
 func FuzzUnmarshalModel(f *testing.F) {
-	entries := goldenEntries(300, 20)
+	entries := goldenHabits(300)
+	f.Add(Format1.trainOn(entries).stored())
 	f.Add(trainOn(entries).stored())
 	f.Add(NewestFormat.NewTrainer(Epoch{}).Model().stored())
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -18,10 +18,10 @@ import (
 // test here fails, the change needs a new format version, not new files.
 var update = flag.Bool("update", false, "write the golden files of a new format version")
 
-func golden(t *testing.T, name string, current []byte) []byte {
+func (f Format) golden(t *testing.T, name string, current []byte) []byte {
 	t.Helper()
-	path := filepath.Join("testdata", "v1", name)
-	if *update {
+	path := filepath.Join("testdata", fmt.Sprint("v", f), name)
+	if *update && f == NewestFormat {
 		if err := os.WriteFile(path, current, 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -69,11 +69,7 @@ func TestGoldenTraining(t *testing.T) {
 	for _, c := range []struct{ entries, accounts int }{{0, 1}, {20_000, 30}, {100_000, 3000}, {300_000, 1_000_000}} {
 		trainer := Format1.NewTrainer(Epoch{})
 		// The model must not depend on the cuts, so the golden one was trained without any.
-		cut := 999
-		if *update {
-			cut = c.entries + 1
-		}
-		for part := range slices.Chunk(goldenEntries(c.entries, uint64(c.accounts)), cut) {
+		for part := range slices.Chunk(goldenEntries(c.entries, uint64(c.accounts)), 999) {
 			trainer.Add(part)
 		}
 		fmt.Fprintf(&got, "model of %+v: %x\n", c, sha256.Sum256(trainer.Model().stored()))
@@ -81,14 +77,14 @@ func TestGoldenTraining(t *testing.T) {
 	for e := EpochOf(0); e.ID < 11; e = EpochOf(e.End) {
 		fmt.Fprintf(&got, "%+v\n", e)
 	}
-	if want := golden(t, "training.txt", got.Bytes()); !bytes.Equal(got.Bytes(), want) {
+	if want := Format1.golden(t, "training.txt", got.Bytes()); !bytes.Equal(got.Bytes(), want) {
 		t.Errorf("got\n%swant\n%s", got.Bytes(), want)
 	}
 }
 
 func TestGoldenBlocks(t *testing.T) {
 	entries := goldenEntries(2*Size, 500)
-	m, err := UnmarshalModel(golden(t, "model.bin", Format1.trainOn(entries[:Size]).stored()))
+	m, err := UnmarshalModel(Format1.golden(t, "model.bin", Format1.trainOn(entries[:Size]).stored()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -106,7 +102,7 @@ func TestGoldenBlocks(t *testing.T) {
 		"modeled.bin": {entries[Size:], m},
 	} {
 		data := Encode(nil, c.entries, c.model)
-		stored := golden(t, name, data)
+		stored := Format1.golden(t, name, data)
 		got, err := Decode(nil, stored, c.model)
 		if err != nil || !slices.Equal(got, c.entries) || NeedsModel(stored) != (c.model != nil) {
 			t.Errorf("%s no longer decodes to its entries: %v", name, err)

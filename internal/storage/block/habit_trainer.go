@@ -16,7 +16,7 @@ const habitBlocks = 128
 
 // To bound its memory, a habitTrainer counts only the first it meets of each thing.
 const (
-	maxSeenPairs   = 3 << 16
+	maxSeenPairs   = 1 << 17
 	maxSeenParties = 1 << 16
 	maxSeenPrices  = 1 << 18
 )

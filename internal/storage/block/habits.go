@@ -8,11 +8,11 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// These bound a model's habits to about 7 MB, whatever the traffic.
+// These bound a model's habits to about 4 MB, whatever the traffic.
 const (
-	maxPairs       = 1 << 17
+	maxPairs       = 1 << 16
 	maxHabitPayees = 1 << 14
-	maxPrices      = 1 << 17 // of all payees
+	maxPrices      = 1 << 16 // of all payees
 	maxPriceList   = 128     // of one payee
 	maxAmounts     = 1 << 12
 	maxHabitText   = 1 << 20

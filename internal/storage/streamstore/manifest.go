@@ -192,24 +192,24 @@ func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 }
 
 // appendUnsealed appends the full blocks and the tail. Blocks that arrived coded stay so, and
-// the rest are encoded plain.
+// the rest are encoded plain, in version 1, which is the quickest to write.
 func (v *state) appendUnsealed(out []byte) []byte {
 	s := getScratch()
 	defer s.release()
-	plain := func(k uint64, entries []entry.Entry) []byte {
-		s.bytes = v.formats.of(k).Encode(s.bytes[:0], entries, nil)
+	plain := func(entries []entry.Entry) []byte {
+		s.bytes = block.Encode(s.bytes[:0], entries, nil)
 		return s.bytes
 	}
 	out = wire.Uint(out, len(v.full)+min(len(v.tail), 1))
-	for i, b := range v.full {
+	for _, b := range v.full {
 		if b.coded != nil {
 			out = wire.Bytes(out, b.coded)
 		} else {
-			out = wire.Bytes(out, plain(v.sealed.blocks+uint64(i), b.entries))
+			out = wire.Bytes(out, plain(b.entries))
 		}
 	}
 	if len(v.tail) > 0 {
-		out = wire.Bytes(out, plain(v.wholeBlocks(), v.tail))
+		out = wire.Bytes(out, plain(v.tail))
 	}
 	return wire.Int(out, v.last)
 }
