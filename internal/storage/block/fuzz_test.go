@@ -47,7 +47,7 @@ func FuzzHabitWays(f *testing.F) {
 	entries := goldenHabits(2*Size + 300)
 	m := trainOn(entries[:2*Size])
 	entries = entries[2*Size:]
-	f.Add([]byte{inPairWay, 0, pairSamePayee, inAmountWay + 13, 0, amountPrice}, true)
+	f.Add([]byte{inPairWay, 0, pairSamePayee, inAmountWay + 11, 0, amountPrice}, true)
 	f.Add([]byte{inMemoWay + 15, 0, memoIsEdited + memoOfRow, inEdit, 3, 255}, false)
 	f.Fuzz(func(t *testing.T, changes []byte, withModel bool) {
 		m := m

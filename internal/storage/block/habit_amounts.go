@@ -7,16 +7,14 @@ import (
 
 // The ways to code an amount.
 const (
-	amountOfPair = iota // as the pair's last payment
-	amountOfRowBefore
-	amountOfPayer
-	amountRecent     // a place among the payee's different amounts in the block, latest first
-	amountPrice      // a place among the payee's prices in the model
-	amountCommon     // a place among the model's common amounts
-	amountOfRow      // as an earlier row
-	amountMultiple   // so many units more or less than the amount that it is like
-	amountDifference // the same with a unit of 1
-	amountSpelled    // its roundness, its size beside the amount that it is like, and low bits
+	amountOfPair     = iota // as the pair's last payment
+	amountRecent            // a place among the payee's different amounts in the block, latest first
+	amountPrice             // a place among the payee's prices in the model
+	amountCommon            // a place among the model's common amounts
+	amountOfRow             // as an earlier row
+	amountMultiple          // so many units more or less than the amount that it is like
+	amountDifference        // the same with a unit of 1
+	amountSpelled           // its roundness, its size beside the amount that it is like, and low bits
 )
 
 // roundUnits are the degrees of roundness. Each is 5 or 2 times the one before.
@@ -55,15 +53,15 @@ type amountClues struct {
 	source       int    // of like
 	unit         uint64
 	prices       []uint32
-	payer, payee *blockParty
+	payee        *blockParty
 }
 
-var amountWayClasses = [...]context{amountOfPair: 0, 1, 1, 2, 2, 2, 2, 3, 3, 3}
+var amountWayClasses = [...]context{amountOfPair: 0, 1, 1, 1, 1, 2, 2, 2}
 
 // amountContext finds the clues, and gives the context of the way.
 func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 	r, h := &c.rows[i], &c.model.habits
-	clues.payer, clues.payee = c.partyOf(r, payerSide), c.partyOf(r, payeeSide)
+	clues.payee = c.partyOf(r, payeeSide)
 	habit := c.habitOf(r)
 	pair, payee := h.pairs.at(habit), h.payees.at(clues.payee.habit)
 	clues.prices, clues.ofPair, clues.source = h.pricesOf(payee), uint64(pair.amount), 0
@@ -75,19 +73,19 @@ func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 	case r.earlier != 0:
 		clues.ofPair, in = earlier.amount, amountWayClasses[earlier.amountWay]
 		if r.earlier == i-1 {
-			in += 4
+			in += 3
 		}
 	case habit != 0:
-		in = 8 + min(pair.steady(), 2)
+		in = 6 + min(pair.steady(), 2)
 	case clues.payee.lastAmount != 0:
 		clues.like, clues.source = c.rows[clues.payee.lastAmount].amount, 1
-		return inAmountWay + 11 + amountWayClasses[c.rows[clues.payee.lastAmount].amountWay]/3
+		return inAmountWay + 9 + amountWayClasses[c.rows[clues.payee.lastAmount].amountWay]/2
 	case clues.payee.habit != 0:
 		clues.like, clues.source = uint64(payee.amount), 1
-		return inAmountWay + 13
+		return inAmountWay + 11
 	default:
 		clues.like, clues.source = 1<<14, 2
-		return inAmountWay + 13
+		return inAmountWay + 11
 	}
 	clues.like = clues.ofPair
 	return inAmountWay + in
@@ -95,7 +93,6 @@ func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 
 func (clues *amountClues) priceContext() context { return inPrice + min(len(clues.prices)/16, 1) }
 
-// spelling gives the context of an amount's roundness.
 func (clues *amountClues) roundnessContext() context {
 	switch {
 	case clues.like%5 != 0 || clues.source == 2:
@@ -130,10 +127,6 @@ func (c *habitCoder) codeAmounts() {
 		switch r.amountWay = c.symbol(best.in, best.way); r.amountWay {
 		case amountOfPair:
 			r.amount = clues.ofPair
-		case amountOfRowBefore:
-			r.amount = c.rows[i-1].amount
-		case amountOfPayer:
-			r.amount = c.rows[clues.payer.lastAmount].amount
 		case amountRecent:
 			at := clues.payee.lastAmount
 			for range c.index(c.number(inRecentAmount, best.number), maxWalk) {
@@ -183,7 +176,7 @@ func (c *habitCoder) spellAmount(clues *amountClues, amount uint64) uint64 {
 // next few places, since a longer walk would cost more time than it saves bits.
 func (c *habitCoder) noteAmount(i rowID, clues *amountClues) {
 	r := &c.rows[i]
-	r.nextAmount, clues.payee.lastAmount, clues.payer.lastAmount = clues.payee.lastAmount, i, i
+	r.nextAmount, clues.payee.lastAmount = clues.payee.lastAmount, i
 	walk := 2
 	if r.amountWay == amountRecent || r.amountWay == amountOfPair {
 		walk = maxWalk
@@ -207,11 +200,6 @@ func (c *habitCoder) chooseAmount(i rowID, clues *amountClues, best *choice) {
 		return
 	}
 	if last != 0 && c.rows[last].amount == amount {
-		if last == i-1 {
-			c.offer(best, amountOfRowBefore, 0, 0)
-		} else if c.rows[clues.payer.lastAmount].amount == amount {
-			c.offer(best, amountOfPayer, 0, 0)
-		}
 		for at, walked := clues.payee.lastAmount, uint64(0); at != 0 && walked < maxWalk; at, walked = c.rows[at].nextAmount, walked+1 {
 			if c.rows[at].amount == amount {
 				c.offerNumber(best, amountRecent, inRecentAmount, walked)

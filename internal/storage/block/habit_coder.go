@@ -76,8 +76,8 @@ type blockParty struct {
 const (
 	inPairWay       = 0 // by the way before
 	inBatchDistance = inPairWay + 5
-	inPartyWay      = inBatchDistance + 1 // by partyRole
-	inPartner       = inPartyWay + 7      // by side
+	inPartyWay      = inBatchDistance + 1 // by the account's role
+	inPartner       = inPartyWay + 5      // by side
 	inListed        = inPartner + 2       // by the list's length
 	inRank          = inListed + 3        // by side
 	inPartyDistance = inRank + 2          // by side
@@ -85,7 +85,7 @@ const (
 	inAccount       = inHome + 2
 
 	inAmountWay      = inAccount + 1 // by amountContext
-	inRecentAmount   = inAmountWay + 14
+	inRecentAmount   = inAmountWay + 12
 	inPrice          = inRecentAmount + 1 // by the list's length
 	inCommonAmount   = inPrice + 2
 	inAmountDistance = inCommonAmount + 1

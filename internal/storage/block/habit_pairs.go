@@ -8,9 +8,8 @@ import (
 
 // The ways to code a pair of accounts.
 const (
-	pairPayerFirst = iota // the payer, and then the payee given that payer
-	pairPayeeFirst
-	pairSamePayer // as the row before; the payee follows
+	pairFresh     = iota // the payer, and then the payee given that payer
+	pairSamePayer        // as the row before; the payee follows
 	pairSamePayee
 	pairSame
 	pairFollows                       // plus a step: the batch of the row before goes on
@@ -36,6 +35,15 @@ const (
 	partyLiteral
 )
 
+// The roles of an account, each with a context for its way.
+const (
+	asPayer = inPartyWay + iota
+	asPayerOfSamePayee
+	asPayeeOfSamePayer
+	asPayeeOfNewPayer // of one that is new to the block
+	asPayee
+)
+
 // maxWalk bounds how far down a list of the block's pairs or amounts a way can reach.
 const maxWalk = 24
 
@@ -45,28 +53,25 @@ func (c *habitCoder) codePairs() {
 	for i := rowID(1); int(i) < len(c.rows); i++ {
 		before := &c.rows[i-1]
 		best := choice{in: inPairWay + pairWayContexts[before.pairWay], price: tooDear}
-		var parties [2]choice // in the order in which they are coded
+		var parties [2]choice
 		if !c.decoding {
 			c.choosePair(i, &best, &parties)
 		}
 		way := byte(c.index(uint64(c.symbol(best.in, best.way)), pairWays))
-		var key uint64
-		var habit uint32
-		switch {
-		case way < pairSame:
-			first := int(way % 2)
-			var accounts [2]entry.Account
-			known := before.parties[first]
-			if way < pairSamePayer {
-				accounts[first], _ = c.codeParty(i, first, inPartyWay+first, 0, parties[0])
-				known = c.addParty(first, accounts[first])
-			} else {
-				accounts[first] = entry.Account(c.parties[first].items[known].key)
-			}
-			accounts[1-first], habit = c.codeParty(i, 1-first, c.partyRole(first, known, way), known, parties[1])
-			key = pairKey(accounts[payerSide], accounts[payeeSide])
+		key, habit := c.keyOf(before), uint32(0)
+		switch from, to := splitKey(key); {
+		case way == pairFresh:
+			from, _ = c.codeParty(i, payerSide, asPayer, 0, parties[payerSide])
+			payer := c.addParty(payerSide, from)
+			to, habit = c.codeParty(i, payeeSide, c.payeeRole(payer), payer, parties[payeeSide])
+			key = pairKey(from, to)
+		case way == pairSamePayer:
+			to, habit = c.codeParty(i, payeeSide, asPayeeOfSamePayer, before.parties[payerSide], parties[payeeSide])
+			key = pairKey(from, to)
+		case way == pairSamePayee:
+			from, _ = c.codeParty(i, payerSide, asPayerOfSamePayee, before.parties[payeeSide], parties[payerSide])
+			key = pairKey(from, to)
 		case way == pairSame:
-			key = c.keyOf(before)
 		case way < pairResumes:
 			key, habit = c.step(i, i-1, int(way-pairFollows))
 		default:
@@ -89,19 +94,14 @@ func (c *habitCoder) step(i, from rowID, step int) (key uint64, habit uint32) {
 	return pairs.items[habit].key, habit
 }
 
-// partyRole is the context of the way of a pair's second account.
-func (c *habitCoder) partyRole(first int, known uint16, pairWay byte) context {
-	switch {
-	case pairWay >= pairSamePayer:
-		return inPartyWay + 2 + first
-	case first == payeeSide:
-		return inPartyWay + 4
-	case c.parties[payerSide].at(uint32(known)).pairs == 0:
-		return inPartyWay + 5
+func (c *habitCoder) payeeRole(payer uint16) context {
+	if c.parties[payerSide].at(uint32(payer)).pairs == 0 {
+		return asPayeeOfNewPayer
 	}
-	return inPartyWay + 6
+	return asPayee
 }
 
+// pairsOf gives a payer's pairs in the model, and the context of a place among them.
 func (c *habitCoder) pairsOf(payer uint16) (list, context) {
 	if c.model.habits.empty() {
 		return list{}, inListed
@@ -200,22 +200,21 @@ func (c *habitCoder) choosePair(i rowID, best *choice, parties *[2]choice) {
 	pair := uint16(c.pairs.find(key))
 	known := [2]uint16{c.addParty(payerSide, from), uint16(c.parties[payeeSide].find(uint64(to)))}
 	batch := c.chooseBatch(i, key, best, known)
-	for first := range known {
-		if best.price < 2*bit || known[first] == 0 {
-			break
-		}
-		way, lead := byte(pairPayerFirst+first), choice{}
-		switch {
-		case known[first] == before.parties[first]:
-			way += pairSamePayer
-		case c.priceOfSymbol(best.in, way)+4*bit > best.price:
-			continue
-		default:
-			lead = c.chooseParty(i, first, inPartyWay+first, known[first], 0, 0)
-		}
-		second := c.chooseParty(i, 1-first, c.partyRole(first, known[first], way), known[1-first], known[first], pair)
-		if c.offer(best, way, 0, lead.price+second.price); best.way == way {
-			*parties = [2]choice{lead, second}
+	payer, payee := known[payerSide], known[payeeSide]
+	switch {
+	case best.price < 2*bit:
+	case payer == before.parties[payerSide]:
+		parties[payeeSide] = c.chooseParty(i, payeeSide, asPayeeOfSamePayer, payee, payer, pair)
+		c.offer(best, pairSamePayer, 0, parties[payeeSide].price)
+	default:
+		parties[payerSide] = c.chooseParty(i, payerSide, asPayer, payer, 0, 0)
+		parties[payeeSide] = c.chooseParty(i, payeeSide, c.payeeRole(payer), payee, payer, pair)
+		c.offer(best, pairFresh, 0, parties[payerSide].price+parties[payeeSide].price)
+		if payee != 0 && payee == before.parties[payeeSide] {
+			only := c.chooseParty(i, payerSide, asPayerOfSamePayee, payer, payee, pair)
+			if c.offer(best, pairSamePayee, 0, only.price); best.way == pairSamePayee {
+				parties[payerSide] = only
+			}
 		}
 	}
 	if best.way >= pairFollows {

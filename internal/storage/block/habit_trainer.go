@@ -56,10 +56,16 @@ type seenUsual struct {
 
 type seenPair struct {
 	seenUsual
-	// A batch may be interleaved with other payments. So what follows a pair is looked for among
-	// its payer's payments, among its payee's, and among all.
-	followers [3]follower
+	followers [amongAll + 1]follower
 }
+
+// A batch may be interleaved with other payments. So what follows a pair is looked for among
+// its payer's payments, among its payee's, and among all.
+const (
+	amongPayers = iota
+	amongPayees
+	amongAll
+)
 
 type seenPayee struct {
 	seenUsual
@@ -118,12 +124,12 @@ func (t *habitTrainer) add(e *entry.Entry) {
 	payee, _ := t.payees.add(uint64(e.To), maxSeenParties)
 	now := sighting{place, t.count}
 	if payer != 0 {
-		t.follow(t.payers.at(payer), 0, now)
+		t.follow(t.payers.at(payer), amongPayers, now)
 	}
 	if payee != 0 {
-		t.follow(&t.payees.at(payee).last, 1, now)
+		t.follow(&t.payees.at(payee).last, amongPayees, now)
 	}
-	followed := t.follow(&t.last, 2, now)
+	followed := t.follow(&t.last, amongAll, now)
 
 	var amount uint32
 	if uint64(e.Amount) <= math.MaxUint32 {
@@ -177,6 +183,9 @@ func (t *habitTrainer) follow(last *sighting, kind int, now sighting) (expected 
 // next is the pair that tends to follow p, or 0.
 func (p *seenPair) next() uint32 {
 	best := slices.MaxFunc(p.followers[:], func(a, b follower) int { return cmp.Compare(a.hits, b.hits) })
+	if adjacent := p.followers[amongAll]; 2*int(adjacent.hits) >= int(best.hits) {
+		best = adjacent // when all payments come in one order, the others are right too, but far away
+	}
 	if best.hits > 0 && (uint32(best.hits)*8 >= p.count || best.hits == math.MaxUint8) {
 		return best.pair
 	}

@@ -103,7 +103,7 @@ func TestGoldenBlocksOfVersion2(t *testing.T) {
 	}{
 		"one.bin":          {habitual[:1], nil, false},
 		"fields.bin":       {scattered[Size:], older, false},
-		"plain-habits.bin": {habitual[:1000], nil, true},
+		"plain-habits.bin": {habitual[:2000], nil, true},
 		"habits.bin":       {habitual[Size:], m, true},
 	} {
 		data := Format2.Encode(nil, c.entries, c.model)
@@ -121,10 +121,11 @@ func TestGoldenBlocksOfVersion2(t *testing.T) {
 	}
 }
 
-func TestTheGoldenBlockUsesEveryWay(t *testing.T) {
+func TestTheGoldenBlocksUseEveryWay(t *testing.T) {
 	entries := goldenHabits(2 * Size)
-	m, h := trainOn(entries[:Size]), new(habitCoder)
+	m, h, plain := trainOn(entries[:Size]), new(habitCoder), new(habitCoder)
 	h.encode(entries[Size:], m)
+	plain.encode(entries[:2000], noModel)
 	for name, c := range map[string]struct{ from, to, ways int }{
 		"pair":   {inPairWay, inBatchDistance, pairWays},
 		"party":  {inPartyWay, inPartner, partyLiteral + 1},
@@ -132,7 +133,7 @@ func TestTheGoldenBlockUsesEveryWay(t *testing.T) {
 		"memo":   {inMemoWay, inMemoDistance, memoIsRetyped + 1},
 	} {
 		for way := range c.ways {
-			if !slices.ContainsFunc(h.columns[c.from:c.to], func(col contextColumn) bool { return col.counts[way] > 0 }) {
+			if !slices.ContainsFunc(slices.Concat(h.columns[c.from:c.to], plain.columns[c.from:c.to]), func(col contextColumn) bool { return col.counts[way] > 0 }) {
 				t.Errorf("no %s has the way %d", name, way)
 			}
 		}
