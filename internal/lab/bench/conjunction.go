@@ -106,6 +106,9 @@ func (c *conjunction) choosePaths(n *network.Network) error {
 }
 
 func (c *conjunction) drive() error {
+	if err := c.awaitFormats(); err != nil {
+		return err
+	}
 	samples := newSampler(c.payments)
 	if err := c.goDark(samples); err != nil {
 		return err
@@ -136,6 +139,30 @@ func (c *conjunction) drive() error {
 		return c.reportFinality(samples.samples)
 	}
 	return nil
+}
+
+// awaitFormats waits until every outpost has heard which format each other one reads, as in a network
+// that has run for an hour. Until then they all send the first format, and would for the whole blackout.
+func (c *conjunction) awaitFormats() error {
+	c.enter("greeting", "waiting for the outposts to hear from each other")
+	reads := func(at, of entry.Outpost) (format uint32) {
+		for _, p := range c.replicas[at] {
+			if outposts := p.status.Load().GetOutposts(); len(outposts) > int(of) {
+				format = max(format, outposts[of].ReadsFormat)
+			}
+		}
+		return format
+	}
+	return c.await("the outposts to hear from each other", func() (bool, error) {
+		for at := range c.outposts() {
+			for of := range c.outposts() {
+				if heard := reads(at, of); heard == 0 || heard < reads(of, of) {
+					return false, nil
+				}
+			}
+		}
+		return true, nil
+	})
 }
 
 // drainTime is how long a plan's promise outlasts the blackout. The others stop
