@@ -2,9 +2,10 @@ package udp
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -77,15 +78,18 @@ func (r *Resolver) refresh(name string, known *resolved) {
 // resolve gives an address of a host:port that this machine has a route to. IPv4 comes first, as it does
 // for a listener. Dialing UDP sends nothing.
 func (r *Resolver) resolve(name string) (netip.AddrPort, error) {
-	var failures []any
+	var causes []string
 	for _, protocol := range []string{"udp4", "udp6"} {
 		conn, err := r.dialer.Dial(protocol, name)
 		if err == nil {
 			return plainAddress(conn.RemoteAddr().(*net.UDPAddr)), conn.Close()
 		}
-		failures = append(failures, err)
+		if op, ok := errors.AsType[*net.OpError](err); ok {
+			err = op.Err // without the protocol, so that a name that doesn't resolve is reported once
+		}
+		causes = append(causes, err.Error())
 	}
-	return netip.AddrPort{}, fmt.Errorf("%w; %w", failures...)
+	return netip.AddrPort{}, errors.New(strings.Join(slices.Compact(causes), "; "))
 }
 
 // plainAddress gives an IPv4 address in its own form, not mapped into IPv6.
