@@ -152,15 +152,20 @@ func (r *Replica) Check(err error) error {
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
 		r.fail(err)
+	} else if raftgroup.UnreadableFile(err) != "" {
+		r.Group().ReadFailed(err, false)
 	}
 	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 }
 
-// fail rebuilds the replica if its data is damaged, and ends it otherwise.
+// fail rebuilds the replica if its data is damaged or stays unreadable, and ends it otherwise.
 func (r *Replica) fail(err error) {
-	if errors.Is(err, disk.ErrCorrupt) {
+	switch {
+	case errors.Is(err, disk.ErrCorrupt):
 		r.group.rebuild(err)
-	} else {
+	case raftgroup.UnreadableFile(err) != "":
+		r.Group().ReadFailed(err, true)
+	default:
 		r.onFatal(err)
 	}
 }

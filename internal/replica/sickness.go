@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -72,11 +71,7 @@ func describeSickness(v *health.Verdict, signs []linkSign) string {
 		}
 	}
 	if v.Slow {
-		cause := health.Cause(slices.Index(v.Waited[:], slices.Max(v.Waited[:])))
-		if cause == health.RoundTrip && 3*v.Waited[health.Unscheduled] > v.Waited[cause] {
-			cause = health.Unscheduled // which holds up both the sending and the hearing of a heartbeat
-		}
-		reasons = append(reasons, fmt.Sprintf("it makes others wait %v, as %s", v.Waited.Total().Round(time.Millisecond), waitsFor[cause]))
+		reasons = append(reasons, fmt.Sprintf("it makes others wait %v, as %s", v.Waited.Total().Round(time.Millisecond), waitsFor[v.Cause()]))
 	}
 	return strings.Join(reasons, "; ")
 }

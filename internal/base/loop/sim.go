@@ -78,6 +78,21 @@ func (p *Process) Resume() {
 	}
 }
 
+// Hold keeps the named loop from its tasks, as a call that doesn't return would.
+func (p *Process) Hold(name string) {
+	for _, l := range p.loops {
+		l.held = l.held || l.name == name
+	}
+}
+
+// Release undoes every Hold.
+func (p *Process) Release() {
+	for _, l := range p.loops {
+		l.held = false
+		l.schedule()
+	}
+}
+
 // Now implements Runtime.
 func (p *Process) Now() time.Duration { return p.sim.now }
 
@@ -107,6 +122,7 @@ type simLoop struct {
 	name      string
 	queue     []func()
 	scheduled bool
+	held      bool
 	runNext   func()
 }
 
@@ -122,7 +138,7 @@ func (l *simLoop) After(d time.Duration, task func()) {
 }
 
 func (l *simLoop) schedule() {
-	if l.scheduled || len(l.queue) == 0 || l.process.paused {
+	if l.scheduled || len(l.queue) == 0 || l.process.paused || l.held {
 		return
 	}
 	l.scheduled = true
@@ -131,7 +147,7 @@ func (l *simLoop) schedule() {
 
 // next runs what was queued when the loop woke, as a goroutine would.
 func (l *simLoop) next() {
-	for n := len(l.queue); n > 0 && !l.process.dead && !l.process.paused; n-- {
+	for n := len(l.queue); n > 0 && !l.process.dead && !l.process.paused && !l.held; n-- {
 		task := l.queue[0]
 		l.queue[0] = nil
 		l.queue = l.queue[1:]

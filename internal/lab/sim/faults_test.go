@@ -86,6 +86,9 @@ func (w *world) failing(part string, share float64, errno syscall.Errno) func(er
 		if !strings.Contains(op.Path, part) || w.rand.Float64() >= share {
 			return nil
 		}
+		if errno == syscall.EIO && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			return readError(op.Path)
+		}
 		return errors.Join(errno, errorfs.ErrInjected)
 	}
 }
@@ -152,6 +155,7 @@ func (w *world) blackout(home entry.Outpost, dark bool) {
 func (w *world) revive(home entry.Outpost) {
 	for _, m := range w.outposts[home] {
 		m.onWrite, m.onRead, m.diskDelay, m.diskFree = nil, nil, 0, roomy
+		m.cure()
 		m.isolate(false)
 		m.pause(false)
 		m.start()

@@ -38,7 +38,7 @@ func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
 
 func (m *machine) tell(peer *machine, arrive func(*raftgroup.Group)) {
 	if !m.mute && !peer.deaf {
-		peer.receive(100*time.Microsecond+m.w.upTo(20*time.Microsecond), func(r *replica.Replica) { arrive(r.Group()) })
+		peer.receive(m.sendDelay+100*time.Microsecond+m.w.upTo(20*time.Microsecond), func(r *replica.Replica) { arrive(r.Group()) })
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 	"meridian.example/meridian/internal/storage/keys"
@@ -94,6 +95,10 @@ type machine struct {
 	clockOffset time.Duration
 	frozenAt    entry.Time
 	deaf, mute  bool
+	// sendDelay holds up what it sends to its peers, and stutters pauses it again and again.
+	sendDelay time.Duration
+	stutters  bool
+	cpu       health.CPU
 	// It misses the datagrams that arrive before missesUntil, though its outpost's other replicas receive them.
 	missesUntil time.Duration
 
@@ -249,7 +254,7 @@ func (m *machine) Uptime() time.Duration { return m.w.net.Mission(m.w.sim.Now())
 func (m *machine) Boot() string { return fmt.Sprint(m.boots) }
 
 // Describe implements replica.Host.
-func (m *machine) Describe(s *replica.MemberStatus) { s.DiskFreeBytes = m.diskFree }
+func (m *machine) Describe(s *replica.MemberStatus) { s.DiskFreeBytes, s.CPU = m.diskFree, m.cpu }
 
 // runtime names a process's loops after its machine, so that one disk can be slow.
 type runtime struct {

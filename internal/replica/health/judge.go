@@ -8,14 +8,15 @@ import (
 
 const (
 	// A replica is slow in a round if its wait is slowFactor times that of a majority of the others, and slowMargin
-	// more. Equal machines differ by a factor of two or three, and a hand-over costs about the margin.
-	slowFactor = 4
+	// more. Equal machines differ by a factor of two, and a hand-over costs about the margin.
+	slowFactor = 3
 	slowMargin = 10 * time.Millisecond
 	// It is sick once its slow rounds outnumber the others by sickRounds, and well once they no longer outnumber
 	// them. A stall shows for a span, so it takes three stalls in a row.
 	sickRounds = 25
 	// The others' waits count for usualRounds, so that on machines which all stall now and then, none is sick for its turn.
-	usualRounds = 100
+	// The first settlingRounds after a start or a cut are left out, since a replica catches up in them.
+	usualRounds, settlingRounds = 100, 30
 	// A replica that wants busyPercent of its cores makes itself wait, as any other would with its load. That counts
 	// only if it is refused withheldPercent more of what it wants than the others are.
 	busyPercent, withheldPercent = 60, 30
@@ -30,7 +31,7 @@ type Verdict struct {
 	Figures *Figures
 	// OutOfTouch lists the indexes in Figures.Links at which peers are in touch and it is not.
 	OutOfTouch []int
-	// Slow says that it has kept making others wait far longer than a majority does. Waited is from its last slow round.
+	// Slow says that it has kept making others wait far longer than a majority does. Waited is a running mean of its slow rounds.
 	Slow   bool
 	Waited Waits
 	// usual is the greater of its wait now and its mean wait over usualRounds.
@@ -42,6 +43,17 @@ func (v *Verdict) Stuck() bool { return v.Figures != nil && v.Figures.Stuck != "
 
 // Sick reports whether anything is known to be wrong with it.
 func (v *Verdict) Sick() bool { return v.Stuck() || len(v.OutOfTouch) > 0 || v.Slow }
+
+// Cause is the root of a slow replica's waits. A process that doesn't run is late with everything else too, and
+// by a few times as much, since a write or a round trip needs it to run more than once.
+func (v *Verdict) Cause() Cause {
+	const knockOn, starvedPercent = 6, 50
+	longest := slices.Max(v.Waited[:])
+	if knockOn*v.Waited[Unscheduled] > longest || v.Figures.CPU.Withheld > starvedPercent {
+		return Unscheduled
+	}
+	return Cause(slices.Index(v.Waited[:], longest))
+}
 
 // Compare ranks replicas, the healthiest first. Missing figures are worse than all but being stuck.
 func Compare(a, b *Verdict) int {
@@ -83,8 +95,10 @@ type Judge struct {
 type record struct {
 	Verdict
 	waits []time.Duration // of up to usualRounds
-	score int
-	links []touch
+	// inTouch counts the rounds in a row in which it has had figures and a round trip.
+	inTouch int
+	score   int
+	links   []touch
 }
 
 // touch is what a Judge remembers of one of a replica's link counters.
@@ -117,11 +131,13 @@ func (j *Judge) Look(figures []*Figures) []Verdict {
 
 func (r *record) take(f *Figures) {
 	if r.Figures = f; f == nil {
-		r.waits, r.links = nil, nil
+		r.waits, r.links, r.inTouch = nil, nil, 0
 		return
 	}
-	// A replica that has just started or was cut off has no round trip, which says nothing of its usual waits.
-	if r.usual = f.Waits.Total(); f.Waits[RoundTrip] < span {
+	if r.inTouch++; f.Waits[RoundTrip] >= span {
+		r.inTouch = 0
+	}
+	if r.usual = f.Waits.Total(); r.inTouch > settlingRounds {
 		r.waits = append(r.waits[max(len(r.waits)-usualRounds+1, 0):], min(r.usual, span))
 		var sum time.Duration
 		for _, d := range r.waits {
@@ -164,7 +180,10 @@ func (j *Judge) compareWaits(r *record) {
 		}
 	}
 	if quicker > len(j.replicas)/2 {
-		r.score, r.Waited = min(r.score+1, sickRounds), r.Figures.Waits
+		r.score = min(r.score+1, sickRounds)
+		for c, wait := range r.Figures.Waits {
+			r.Waited[c] += (wait - r.Waited[c]) / time.Duration(r.score)
+		}
 	} else {
 		r.score = max(r.score-1, 0)
 	}

@@ -12,14 +12,19 @@ import (
 // and a payment needs about five to get through, counting those of its client.
 const lossCost = time.Second
 
+// leastPackets is how many packets a share of losses is taken from. An idle path takes ten seconds to carry them.
+const leastPackets = 100
+
 // Path measures the way to one peer and back, by the Timing that their heartbeats carry. The zero value is ready for use.
 type Path struct {
 	// heard is the peer's last Timing, which came at heardAt.
 	heard   Timing
 	heardAt time.Duration
 	trips   window
-	losses  window
+	// packets is the transport's last counters, and recent the counts of each round, for a span and leastPackets at least.
 	packets Packets
+	recent  []Packets
+	loss    time.Duration
 }
 
 // Packets counts what a transport has sent to a peer, and how much of that it had to send again.
@@ -44,19 +49,25 @@ func ReadTiming(r *wire.Reader) Timing {
 	return Timing{time.Duration(r.Int()), time.Duration(r.Int()), readDuration(r), readDuration(r)}
 }
 
-// Count takes the transport's counters, which start again with each connection.
-func (p *Path) Count(now time.Duration, packets Packets) {
-	if was := p.packets; packets.Sent > was.Sent && packets.Resent >= was.Resent {
-		sent := float64(packets.Sent - was.Sent)
-		p.losses.add(now, float64(lossCost)*float64(packets.Resent-was.Resent)/sent, sent)
+// Count takes the transport's counters once a Round. They start again with each connection.
+func (p *Path) Count(packets Packets) {
+	was := p.packets
+	if p.packets = packets; packets.Sent <= was.Sent || packets.Resent < was.Resent {
+		return
 	}
-	p.packets = packets
+	p.recent = append(p.recent, Packets{packets.Sent - was.Sent, packets.Resent - was.Resent})
+	var sum Packets
+	first := len(p.recent)
+	for first > 0 && (sum.Sent < leastPackets || len(p.recent)-first < int(span/Round)) {
+		first--
+		sum.Sent, sum.Resent = sum.Sent+p.recent[first].Sent, sum.Resent+p.recent[first].Resent
+	}
+	p.recent, p.loss = p.recent[first:], time.Duration(float64(lossCost)*float64(sum.Resent)/float64(max(sum.Sent, leastPackets)))
 }
 
 // Timing is for a heartbeat that is sent now.
 func (p *Path) Timing(now time.Duration) Timing {
-	loss, _ := p.losses.mean(now)
-	return Timing{sent: now, echo: p.heard.sent, held: now - p.heardAt, loss: time.Duration(loss)}
+	return Timing{sent: now, echo: p.heard.sent, held: now - p.heardAt, loss: p.loss}
 }
 
 // Hear takes the Timing of a heartbeat that was made for this process.
@@ -74,7 +85,7 @@ func (p *Path) waits(now time.Duration) (w Waits) {
 		w[RoundTrip] = span
 		return w
 	}
-	w[RoundTrip], w[Loss] = time.Duration(trip), max(p.Timing(now).loss, p.heard.loss)
+	w[RoundTrip], w[Loss] = time.Duration(trip), max(p.loss, p.heard.loss)
 	return w
 }
 

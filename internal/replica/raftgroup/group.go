@@ -47,6 +47,7 @@ type Group struct {
 
 	replica      *replica // nil while rejoining, or while the folder is being changed
 	rejoin       *rejoin
+	unreadable   error // while the folder is closed for it
 	trust        trust
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones
@@ -87,7 +88,7 @@ func Start(c Config) (*Group, error) {
 	c.Monitor.Watch("apply", c.ApplyLoop, health.Applies)
 	g.status.Store(&Status{Role: RoleWaiting, Leader: -1, Why: "starting"})
 	r, snap, err := g.load()
-	if err != nil && (!errors.Is(err, disk.ErrCorrupt) || c.Replicas == 1) {
+	if err != nil && (!errors.Is(err, disk.ErrCorrupt) && UnreadableFile(err) == "" || c.Replicas == 1) {
 		return nil, g.explain(err)
 	}
 	g.post(func() {

@@ -33,7 +33,7 @@ func (g *Group) beat() {
 		}
 		p := &g.peers[slot]
 		if counter, ok := g.config.Transport.(PacketCounter); ok {
-			p.path.Count(now, counter.Packets(slot))
+			p.path.Count(counter.Packets(slot))
 		}
 		if paths = append(paths, &p.path); g.isUp(slot) {
 			figures[slot] = p.figures

@@ -110,11 +110,15 @@ func (g *Group) reopen(change func() error) {
 	})
 }
 
-// fail rejoins after damage, and halts after any other error. A failed sync in
+// fail rejoins after damage, looks into a failed read, and halts after any other error. A failed sync in
 // particular is never retried: the kernel may have dropped the pages.
 func (g *Group) fail(err error) {
 	if errors.Is(err, disk.ErrCorrupt) && g.config.Replicas > 1 {
 		g.startRejoin(err)
+		return
+	}
+	if UnreadableFile(err) != "" && g.config.Replicas > 1 {
+		g.awaitReadable(err)
 		return
 	}
 	err = g.explain(err)

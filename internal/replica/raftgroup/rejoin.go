@@ -16,6 +16,7 @@ type rejoin struct {
 // without it.
 func (g *Group) startRejoin(cause error) {
 	g.log.Warn("rejoining the group", "cause", cause)
+	g.unreadable = nil
 	g.rejoin, g.trust = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}
 	g.closeReplica(func() {})
 	g.sendHellos()
@@ -30,7 +31,11 @@ func (g *Group) seekAdmission(lineage uint64, ms members) {
 	g.rejoin.admitted = true
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
 	g.log.Info("admitted as a learner", "id", id.id)
+	cause := g.rejoin.cause
 	g.reopen(func() error {
+		if err := g.folder.setAside(cause); err != nil {
+			return err
+		}
 		if err := g.folder.clear(); err != nil {
 			return err
 		}

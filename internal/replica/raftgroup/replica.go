@@ -35,6 +35,8 @@ type replica struct {
 	stopped atomic.Bool
 	// broken says that the machine has failed, and must be given nothing more.
 	broken atomic.Bool
+	// rereading says that a file which could not be read is being tried again.
+	rereading atomic.Bool
 	// machineIsLeader belongs to the apply loop.
 	machineIsLeader bool
 

@@ -124,6 +124,8 @@ func (g *Group) why(s *Status) string {
 	switch r := g.replica; {
 	case g.rejoin != nil:
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
+	case g.unreadable != nil:
+		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if all the other replicas are well", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
 	case r.node == nil:

@@ -1,0 +1,97 @@
+package health
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/wire"
+)
+
+const ms = time.Millisecond
+
+// look shows a judge of three replicas their figures for d, and gives the time at which the first was first found slow, or 0.
+func look(d time.Duration, figures func(at time.Duration, slot int) *Figures) time.Duration {
+	j := NewJudge(3)
+	for at := Round; at <= d; at += Round {
+		if j.Look([]*Figures{figures(at, 0), figures(at, 1), figures(at, 2)})[0].Slow {
+			return at
+		}
+	}
+	return 0
+}
+
+func TestWhoIsSlow(t *testing.T) {
+	waiting := func(wait time.Duration, cpu CPU) *Figures { return &Figures{Waits: Waits{Applying: wait}, CPU: cpu} }
+	during := func(at, from, length time.Duration) time.Duration {
+		if at >= from && at < from+length {
+			return 200 * ms
+		}
+		return ms
+	}
+	beside := func(first, others *Figures) func(time.Duration, int) *Figures {
+		return func(_ time.Duration, slot int) *Figures { return []*Figures{first, others, others}[slot] }
+	}
+	for name, c := range map[string]struct {
+		figures func(at time.Duration, slot int) *Figures
+		want    time.Duration
+	}{
+		"far slower":                         {beside(waiting(50*ms, CPU{}), waiting(8*ms, CPU{})), 2500 * ms},
+		"slower by less than the margin":     {beside(waiting(9*ms, CPU{}), waiting(0, CPU{})), 0},
+		"beside peers of an older release":   {beside(waiting(time.Second, CPU{}), nil), 0},
+		"overloaded":                         {beside(waiting(80*ms, CPU{100, 10}), waiting(ms, CPU{30, 5})), 0},
+		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 70}), waiting(ms, CPU{50, 65})), 0},
+		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 90}), waiting(ms, CPU{30, 5})), 2500 * ms},
+		"two stalls in a row": {func(at time.Duration, slot int) *Figures {
+			return waiting(during(at, time.Duration(slot)*time.Hour, 2*span), CPU{})
+		}, 0},
+		"all take turns to stall": {func(at time.Duration, slot int) *Figures {
+			return waiting(max(during(at%(9*time.Second), time.Duration(slot)*3*time.Second, 3*time.Second), during(at, 0, 6*time.Second)), CPU{})
+		}, 0},
+		"just after the others have caught up": {func(at time.Duration, slot int) *Figures {
+			return waiting([]time.Duration{50 * ms, during(at, 0, 2*time.Second)}[min(slot, 1)], CPU{})
+		}, 4400 * ms},
+	} {
+		if got := look(time.Minute, c.figures); got != c.want {
+			t.Errorf("%s: found slow at %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyTheMachineThatLosesPacketsWaitsForThem(t *testing.T) {
+	// paths[a][b] is a's path to b. Machine 0 loses one in twenty of the packets that it sends, and its paths are idle.
+	var paths [3][3]Path
+	var now time.Duration
+	for round := uint64(1); round <= 200; round++ {
+		for a := range paths {
+			for b := range paths {
+				if now += ms; a == b {
+					continue
+				}
+				paths[a][b].Count(Packets{round, []uint64{round / 20, 0, 0}[a]})
+				paths[b][a].Hear(now+ms, paths[a][b].Timing(now))
+			}
+		}
+	}
+	for a, loss := range []time.Duration{50 * ms, 0, 0} {
+		var f Figures
+		if f.AddPaths(now, []*Path{&paths[a][(a+1)%3], &paths[a][(a+2)%3]}); f.Waits != (Waits{RoundTrip: 2 * ms, Loss: loss}) {
+			t.Errorf("machine %d waits %v", a, f.Waits)
+		}
+	}
+}
+
+func FuzzFigures(f *testing.F) {
+	f.Add((&Figures{"apply", time.Second, []uint64{3, 400}, Waits{ms, 2 * ms}, CPU{50, 3}}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		in := wire.Reader{Rest: data}
+		figures := ReadFigures(&in)
+		if in.Err() != nil {
+			return
+		}
+		if again := ReadFigures(&wire.Reader{Rest: figures.Append(nil)}); !reflect.DeepEqual(figures, again) {
+			t.Fatalf("%+v became %+v", figures, again)
+		}
+		NewJudge(3).Look([]*Figures{figures, {}, nil})
+	})
+}
