@@ -428,7 +428,9 @@ type ReplicaStatus struct {
 	// "unscheduled", "round_trip" and "loss". Empty if it is unreachable, or of a release that doesn't say.
 	Waits map[string]*durationpb.Duration `protobuf:"bytes,19,rep,name=waits,proto3" json:"waits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// How far its clock is ahead of a majority's, in mission time. Set only if it is far off.
-	WrongClock    *durationpb.Duration `protobuf:"bytes,20,opt,name=wrong_clock,json=wrongClock,proto3" json:"wrong_clock,omitempty"`
+	WrongClock *durationpb.Duration `protobuf:"bytes,20,opt,name=wrong_clock,json=wrongClock,proto3" json:"wrong_clock,omitempty"`
+	// The longest wall time for which one of its loops has been at one task.
+	Stalled       *durationpb.Duration `protobuf:"bytes,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *ReplicaStatus) GetWaits() map[string]*durationpb.Duration {
 func (x *ReplicaStatus) GetWrongClock() *durationpb.Duration {
 	if x != nil {
 		return x.WrongClock
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetStalled() *durationpb.Duration {
+	if x != nil {
+		return x.Stalled
 	}
 	return nil
 }
@@ -1176,7 +1185,9 @@ type OutpostStatus_Stream struct {
 	Held      uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	Watermark *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// It lacks entries that are overdue by more than five minutes, as during and after a blackout.
-	Behind        bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	// How much later the watermark is than delays and planned gaps explain. Known only at the outpost itself.
+	Overdue       *durationpb.Duration `protobuf:"bytes,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1248,13 @@ func (x *OutpostStatus_Stream) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
 }
 
 type OutpostStatus_Alarm struct {
@@ -1328,7 +1346,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xa0\x06\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xd5\x06\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1352,11 +1370,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04sick\x18\x12 \x01(\tR\x04sick\x12;\n" +
 	"\x05waits\x18\x13 \x03(\v2%.meridian.v1.ReplicaStatus.WaitsEntryR\x05waits\x12:\n" +
 	"\vwrong_clock\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"wrongClock\x1aS\n" +
+	"wrongClock\x123\n" +
+	"\astalled\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\astalled\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xb7\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xec\t\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1383,12 +1402,13 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x123\n" +
 	"\aoverdue\x18( \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x127\n" +
 	"\tgap_until\x18) \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x12A\n" +
-	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x1a\x82\x01\n" +
+	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x1a\xb7\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x128\n" +
 	"\twatermark\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\twatermark\x12\x16\n" +
-	"\x06behind\x18\x04 \x01(\bR\x06behind\x1a3\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind\x123\n" +
+	"\aoverdue\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x1a3\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detailB\f\n" +
@@ -1473,29 +1493,31 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	13, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
 	10, // 13: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
 	14, // 14: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	13, // 15: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	14, // 16: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	13, // 17: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	11, // 18: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	14, // 19: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	15, // 20: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	12, // 21: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	13, // 22: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 23: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	14, // 24: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	13, // 25: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	13, // 26: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	13, // 27: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	14, // 28: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	14, // 29: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	14, // 30: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	14, // 31: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	13, // 32: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 15: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	13, // 16: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	14, // 17: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	13, // 18: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	11, // 19: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	14, // 20: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	15, // 21: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	12, // 22: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	13, // 23: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 24: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	14, // 25: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	13, // 26: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	13, // 27: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	13, // 28: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	14, // 29: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	14, // 30: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	14, // 31: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	14, // 32: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	13, // 33: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	14, // 34: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

@@ -27,18 +27,18 @@ type PlannedLink struct {
 	Missed time.Duration
 }
 
-// Gaps compares a Status of this replica with the contact plan.
-func (r *Replica) Gaps(status *Status) Gaps {
-	o := r.outlook(status.Outposts)
+// Gaps compares the result of Outposts with the contact plan.
+func (r *Replica) Gaps(outposts []OutpostStatus) Gaps {
+	o := r.outlook(outposts)
 	var g Gaps
-	for s := range entry.Outpost(len(status.Outposts)) {
+	for s := range entry.Outpost(len(outposts)) {
 		var silence contacts.Silence
 		if s != r.home {
 			silence = o.silence(s, o.lastHeard(s))
 		}
 		g.Outposts = append(g.Outposts, silence)
 	}
-	for s, watermark := range status.Outposts[r.home].Watermarks {
+	for s, watermark := range outposts[r.home].Watermarks {
 		g.Watermarks = append(g.Watermarks, o.Silence(entry.Outpost(s), r.home, entry.Time(watermark)).Late)
 	}
 	for _, l := range o.Links {

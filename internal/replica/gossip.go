@@ -119,8 +119,9 @@ func (g *gossip) all() []MemberStatus {
 // wrongClockBy is how far, in mission time, a replica's clock must be from the others' to be named.
 const wrongClockBy = time.Minute
 
-// addWrongClocks says which replicas' wall clocks are far from a majority's.
-func (g *gossip) addWrongClocks(replicas []MemberStatus) {
+// wrongClocks gives how far each replica's wall clock is ahead of a majority's, or 0 unless it is far off.
+func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
+	wrong := make([]time.Duration, len(replicas))
 	limit := max(wrongClockBy, g.net.Mission(wallLasts)) // a heartbeat's delay is part of what is measured
 	heard := slices.DeleteFunc(slices.Clone(replicas), func(s MemberStatus) bool { return s.Wall == 0 })
 	for _, s := range heard {
@@ -130,11 +131,12 @@ func (g *gossip) addWrongClocks(replicas []MemberStatus) {
 		}
 		for _, o := range heard {
 			if off := o.wallAhead - s.wallAhead; off.Abs() > limit {
-				replicas[o.Slot].WrongClock = off
+				wrong[o.Slot] = off
 			}
 		}
-		return
+		break
 	}
+	return wrong
 }
 
 // readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.

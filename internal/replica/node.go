@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -91,11 +92,11 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 }
 
 // Status is Replica.Status with what only the socket knows: which datagrams really left.
-func (n *Node) Status() Status {
+func (n *Node) Status() *api.Status {
 	s := n.Replica.Status()
-	for i := range s.Links {
-		l := &s.Links[i]
-		sent := n.host.socket.Traffic(l.To)
+	for _, l := range s.Links {
+		to, _ := n.net.Outpost(l.To)
+		sent := n.host.socket.Traffic(to)
 		l.SentBytes, l.SendErrors, l.SendError = sent.Bytes, sent.Errors, sent.Error
 	}
 	return s

@@ -48,7 +48,7 @@ func TestABacklogLastsUntilTheFarEndHasCaughtUp(t *testing.T) {
 		explainProgress(net, statuses)
 		got := describeLink(net, statuses, link.OutboundStatus{ID: network.LinkID{From: 0, To: 1}}) // all is on its way
 		behind := c.backlog > 0
-		if got.BacklogEntries != c.backlog || got.UnconfirmedEntries != 600 || (got.CatchUp > 0) != behind || statuses[1].Behind[0] != behind || statuses[0].Behind[1] {
+		if got.BacklogEntries != c.backlog || got.UnconfirmedEntries != 600 || (got.CatchUp.AsDuration() > 0) != behind || statuses[1].Behind[0] != behind || statuses[0].Behind[1] {
 			t.Errorf("%s: %+v, and behind %v and %v", name, got, statuses[0].Behind, statuses[1].Behind)
 		}
 	}

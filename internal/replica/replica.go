@@ -47,6 +47,9 @@ func (r *Replica) DeliverDatagram(datagram []byte) bool { return r.links.Deliver
 // Leader is the slot of the outpost's leader, or -1.
 func (r *Replica) Leader() int { return r.group.leader() }
 
+// Standing is this replica's place in its group. Unlike Status, it costs next to nothing.
+func (r *Replica) Standing() raftgroup.Status { return r.group.status() }
+
 // Now is the outpost's clock, or 0 if that is not known yet.
 func (r *Replica) Now() entry.Time { return r.time.now() }
 

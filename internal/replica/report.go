@@ -19,28 +19,15 @@ const certWarning = 30 * 24 * time.Hour
 // unclaimedListed is how many accounts the alarm names at a time.
 const unclaimedListed = 20
 
-// Status describes the replica, its outpost and what it has heard of the others.
-func (r *Replica) Status() Status {
-	links, g := r.links.Status(), r.group.status()
-	s := Status{
-		Network: links.Network, Home: r.home, Replicas: r.gossip.all(),
-		HasMajority: g.HasMajority, Outposts: r.outposts(),
-	}
-	s.Replicas[r.slot] = r.gossip.self()
-	r.addHealth(s.Replicas, &g)
-	r.gossip.addWrongClocks(s.Replicas)
-	s.Self = s.Replicas[r.slot]
+// Outposts gives the newest status of every outpost by index, with what holds each one back.
+func (r *Replica) Outposts() []OutpostStatus {
+	all := r.outposts()
 	// No majority can confirm a waiting replica's state, so its last published summary is stale.
-	if l := r.ledger.Load(); l != nil && s.Self.Role == string(raftgroup.RoleWaiting) {
-		s.Outposts[r.home] = r.ownStatus(l.Summary())
+	if l := r.ledger.Load(); l != nil && r.group.status().Role == raftgroup.RoleWaiting {
+		all[r.home] = r.ownStatus(l.Summary())
 	}
-	explainProgress(s.Network, s.Outposts)
-	if r.leading.Load() && g.Role == raftgroup.RoleLeader {
-		for _, l := range links.Links {
-			s.Links = append(s.Links, describeLink(s.Network, s.Outposts, l))
-		}
-	}
-	return s
+	explainProgress(r.links.Status().Network, all)
+	return all
 }
 
 // outposts gives the newest status of every outpost.
@@ -121,11 +108,12 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if slices.ContainsFunc(replicas, func(s MemberStatus) bool { return s.CertsExpiring }) {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
-	r.addHealth(replicas, &g)
-	for slot, replica := range replicas {
-		if replica.Sick != "" {
-			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), replica.Sick)
+	for slot, v := range r.verdicts(&g) {
+		if v.Sick() {
+			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), describeSickness(&v, r.signs))
 		}
+	}
+	for _, replica := range replicas {
 		if replica.CertTrouble != "" {
 			alarm(AlarmCertificates, "replica %d keeps its last good certificate, and can't use the new one: %s", replica.Slot+1, replica.CertTrouble)
 		}

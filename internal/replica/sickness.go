@@ -76,19 +76,18 @@ func describeSickness(v *health.Verdict, signs []linkSign) string {
 	return strings.Join(reasons, "; ")
 }
 
-// addHealth adds to replicas what this one knows of their health.
-func (r *Replica) addHealth(replicas []MemberStatus, g *raftgroup.Status) {
-	for slot, v := range g.Health {
-		if slot == r.slot {
-			if own := r.monitor.Figures(); own.Stuck != "" {
-				if v.Figures != nil {
-					own.Waits = v.Figures.Waits
-				}
-				v.Figures = own // the Raft loop, which judges, may be the one
-			}
+// verdicts is the health of the outpost's replicas, by slot.
+func (r *Replica) verdicts(g *raftgroup.Status) []health.Verdict {
+	all := make([]health.Verdict, r.replicas())
+	copy(all, g.Health)
+	// The Raft loop, which judges, may be the one that is stuck.
+	if now, own := r.monitor.Figures(), &all[r.slot]; now.Stuck != "" {
+		if own.Figures != nil {
+			now.Waits = own.Figures.Waits
 		}
-		replicas[slot].Health, replicas[slot].Sick = v.Figures, describeSickness(&v, r.signs)
+		own.Figures = now
 	}
+	return all
 }
 
 // Watch has the replica count as sick while l is stuck.
@@ -96,9 +95,6 @@ func (r *Replica) Watch(name string, l health.Poster) { r.monitor.Watch(name, l,
 
 // Blocked names a stuck loop that keeps this replica from answering, if there is one.
 func (r *Replica) Blocked() string { return r.monitor.Blocking() }
-
-// CutOff reports whether this replica has had no majority for longer than an election takes.
-func (r *Replica) CutOff() bool { return r.group.status().CutOff }
 
 // releaseCallers sends to other replicas the callers that would wait here in vain. It runs once a round, on a loop that does nothing else.
 func (r *Replica) releaseCallers() {

@@ -4,28 +4,11 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/health"
 )
 
-// Status is what one replica knows of itself, its outpost and the network. It
-// needs no majority, so it may be stale.
-type Status struct {
-	// Network is the network file with the delays and rates that the links have learned.
-	Network *network.Network
-	Home    entry.Outpost
-	Self    MemberStatus
-	// Replicas holds the outpost's replicas by slot, Self among them.
-	Replicas    []MemberStatus
-	HasMajority bool
-	// Outposts holds the newest status of every outpost by index, this one's included.
-	Outposts []OutpostStatus
-	// Links holds this outpost's outgoing links. Only the leader sends, so only it fills this.
-	Links []LinkStatus
-}
-
-// MemberStatus is one of the outpost's replicas, as it last described itself.
+// MemberStatus is one of the outpost's replicas, as it last described itself. Heartbeats carry it as JSON, which other releases read.
 type MemberStatus struct {
 	Slot int
 	// Role is leader, follower, candidate, learner, waiting, rejoining or unreachable.
@@ -50,18 +33,13 @@ type MemberStatus struct {
 	AppliedAt     entry.Time
 	// Wall is the replica's own wall clock.
 	Wall entry.Time
-	// CPU reaches the others as a part of Health.
+	// CPU reaches the others among the health figures.
 	CPU health.CPU `json:"-"`
-
-	// The rest is as the replica that reports sees it. Health is nil if it is unknown, and Sick says what is wrong, if anything is.
-	Health *health.Figures `json:"-"`
-	Sick   string          `json:"-"`
-	// WrongClock is how far Wall is ahead of a majority's, if it is far from that.
-	WrongClock time.Duration `json:"-"`
-	wallAhead  time.Duration // of the reporting replica's
+	// wallAhead is how far Wall was ahead of this machine's clock when it was heard.
+	wallAhead time.Duration
 }
 
-// OutpostStatus is the newest status that an outpost has announced.
+// OutpostStatus is the newest status that an outpost has announced on its links.
 type OutpostStatus struct {
 	// Heard is false if no status has arrived yet.
 	Heard bool
@@ -129,25 +107,4 @@ var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, 
 type Alarm struct {
 	Kind   AlarmKind
 	Detail string
-}
-
-// LinkStatus is one outgoing link.
-type LinkStatus struct {
-	To entry.Outpost
-	// Dark means that nothing has lately been heard to get through.
-	Dark                         bool
-	BacklogEntries, BacklogBytes uint64
-	// UnconfirmedEntries is the backlog and what is on its way.
-	UnconfirmedEntries uint64
-	// Use and Loss are fractions.
-	Use, Loss float64
-	// CatchUp is the mission time that the backlog needs once the link is up.
-	CatchUp   time.Duration
-	SentBytes uint64
-	// SendErrors counts the datagrams that could not be sent. SendError is the cause, while that goes on.
-	SendErrors uint64
-	SendError  string
-	// Delay and Rate are what the sender has learned, and the other two are the network file's.
-	Delay, FileDelay time.Duration
-	Rate, FileRate   int64 // bits a second
 }

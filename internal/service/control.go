@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -68,20 +69,16 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 		}
 		for _, made := range l.Plans() {
 			if plan.Repeats(made) {
-				return planMessage(&made), nil
+				return replica.DescribePlan(&made), nil
 			}
 		}
-		return planMessage(&plan), nil // over or cancelled already
+		return replica.DescribePlan(&plan), nil // over or cancelled already
 	})
-}
-
-func planMessage(p *ledger.Plan) *api.Plan {
-	return &api.Plan{Id: p.ID, Start: stamp(p.Start), End: stamp(p.End), PromiseAt: stamp(p.PromiseAt), Until: stamp(p.Until), Promised: p.Promised}
 }
 
 func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
-		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), planMessage)}, nil
+		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), replica.DescribePlan)}, nil
 	})
 }
 

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -30,19 +29,7 @@ func missionTime(t *timestamppb.Timestamp) entry.Time {
 }
 
 // stamp is nil for a time that is not set, or that stands for "never".
-func stamp[T entry.Time | entry.Stamp](t T) *timestamppb.Timestamp {
-	if t == 0 || t == math.MaxInt64 {
-		return nil
-	}
-	return timestamppb.New(entry.Time(t).UTC())
-}
-
-func wallStamp(t time.Time) *timestamppb.Timestamp {
-	if t.IsZero() {
-		return nil
-	}
-	return timestamppb.New(t)
-}
+func stamp[T entry.Time | entry.Stamp](t T) *timestamppb.Timestamp { return entry.Timestamp(t) }
 
 func durationOr(d *durationpb.Duration, otherwise time.Duration) time.Duration {
 	if d == nil {

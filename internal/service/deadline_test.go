@@ -10,13 +10,14 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
 )
 
 // slowNode has a majority, and outlasts every deadline. Its errors are then the real node's.
 type slowNode struct{ service.Node }
 
-func (slowNode) Status() replica.Status { return replica.Status{HasMajority: true} }
+func (slowNode) Standing() raftgroup.Status { return raftgroup.Status{HasMajority: true} }
 
 func (slowNode) Submit(ctx context.Context, _ *ledger.Batch) (ledger.Receipt, error) {
 	<-ctx.Done()

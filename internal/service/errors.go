@@ -68,7 +68,7 @@ func (s *service) problemOf(procedure string, err error) *rpc.Problem {
 	}
 	// A wait that the caller's deadline cut short returns the same error as one that lost its leader.
 	// The cause is certain only for a read that has no majority to wait for.
-	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, replica.ErrUnavailable) || s.node.Status().HasMajority) {
+	if errors.Is(err, context.DeadlineExceeded) && (!errors.Is(err, replica.ErrUnavailable) || s.node.Standing().HasMajority) {
 		return rpc.Problemf(api.ReasonUnknown, "the call's deadline passed before its answer was ready; allow it more time")
 	}
 	for _, r := range reasons {

@@ -66,7 +66,7 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 		for ; wait > 0 && s.node.Leader() == leader; wait -= leaderPoll {
 			time.Sleep(leaderPoll)
 		}
-		if ctx.Err() != nil || s.stopped() || s.node.CutOff() || time.Since(start) > rpc.ElectionWait {
+		if ctx.Err() != nil || s.stopped() || s.node.Standing().CutOff || time.Since(start) > rpc.ElectionWait {
 			return nil, errNoLeader
 		}
 	}

@@ -27,8 +27,8 @@ func (s *service) notReady() string {
 	if stuck := s.node.Blocked(); stuck != "" {
 		return "this replica's " + stuck + " loop is stuck"
 	}
-	status := s.node.Status()
-	if role := status.Self.Role; !status.HasMajority || role != "leader" && role != "follower" {
+	status := s.node.Standing()
+	if role := string(status.Role); !status.HasMajority || role != "leader" && role != "follower" {
 		return "this replica is not part of a majority; its role is " + role
 	}
 	return ""

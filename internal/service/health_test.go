@@ -8,10 +8,11 @@ import (
 	connectv1 "connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/lab/rig"
-	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -20,8 +21,8 @@ type follower struct {
 	hasMajority *atomic.Bool
 }
 
-func (f follower) Status() replica.Status {
-	return replica.Status{HasMajority: f.hasMajority.Load(), Self: replica.MemberStatus{Role: "follower"}}
+func (f follower) Standing() raftgroup.Status {
+	return raftgroup.Status{HasMajority: f.hasMajority.Load(), Role: raftgroup.RoleFollower}
 }
 
 func TestGRPCHealthFollowsTheMajorityAndNeedsNoToken(t *testing.T) {
@@ -46,4 +47,43 @@ func TestGRPCHealthFollowsTheMajorityAndNeedsNoToken(t *testing.T) {
 	}
 	_, err := c.Check(ctx, &grpchealth.CheckRequest{Service: "another"})
 	equal(t, "another service", connectv1.CodeOf(err), connectv1.CodeNotFound)
+}
+
+// ailing is a follower that is cut off, or whose apply loop is stuck.
+type ailing struct {
+	service.Node
+	stuck string
+	looks *atomic.Int64
+}
+
+func (a ailing) Blocked() string { return a.stuck }
+
+func (a ailing) Standing() raftgroup.Status {
+	a.looks.Add(1)
+	return raftgroup.Status{Role: raftgroup.RoleFollower, HasMajority: a.stuck != "", CutOff: a.stuck == ""}
+}
+
+func startAiling(t *testing.T, stuck string) (*rig.Network, *atomic.Int64) {
+	script, looks := &rig.Script{}, new(atomic.Int64)
+	script.Elect(-1)
+	return rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node {
+		return ailing{script.Node(t, r), stuck, looks}
+	}}), looks
+}
+
+func TestAStuckReplicaIsNotReady(t *testing.T) {
+	t.Parallel()
+	n, _ := startAiling(t, "apply")
+	request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodGet, "http://"+n.Address(0, 0)+"/readyz", nil))(t)
+	response := rig.Must(http.DefaultClient.Do(request))(t)
+	defer response.Body.Close()
+	equal(t, "status", response.StatusCode, http.StatusServiceUnavailable)
+}
+
+func TestAReplicaThatHasLongHadNoMajorityHoldsNoWrite(t *testing.T) {
+	t.Parallel()
+	n, looks := startAiling(t, "")
+	_, err := n.Client(0, 0, once).Pay(rig.Context(t), payment("k"))
+	wantReason(t, err, api.ReasonNoMajority)
+	equal(t, "looks for a majority", looks.Load(), 1)
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"path"
@@ -12,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/types/known/durationpb"
 
-	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/replica"
-	"meridian.example/meridian/internal/replica/health"
 )
 
 // metrics counts calls. The rest is read from the node's status at each scrape.
@@ -92,10 +93,14 @@ func (g gauges) flag(name, help string, on bool, labels ...string) {
 	g.set(name, help, value, labels...)
 }
 
+func (g gauges) seconds(name, help string, d *durationpb.Duration, labels ...string) {
+	g.set(name, help, d.AsDuration().Seconds(), labels...)
+}
+
 func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	s, g := c.s, gauges(ch)
-	status, now := s.node.Status(), s.node.Now()
-	self, here := &status.Self, &status.Outposts[s.home]
+	status := s.node.Status()
+	self, here, now := status.Replica, status.Outposts[s.home], status.Clock.AsTime()
 
 	g.set("build_info", "The release that is running.", 1, "version", c.version)
 	g.flag("has_majority", "Whether this replica is in touch with a majority.", status.HasMajority)
@@ -104,63 +109,75 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("raft_commit_index", "The last Raft entry known to be committed.", float64(self.Commit))
 	g.set("raft_applied_index", "The last Raft entry applied.", float64(self.Applied))
 	g.set("final_position", "Entries in the final history.", float64(here.FinalPosition))
-	g.set("pending_entries", "Entries held that are not yet final.", float64(here.Pending()))
-	g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Wall.Sub(now).Seconds())
+	g.set("pending_entries", "Entries held that are not yet final.", float64(here.Pending))
+	g.set("finality_lag_seconds", "Mission time from the frontier to now.", now.Sub(here.Frontier.AsTime()).Seconds())
+	g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Clock.AsTime().Sub(now).Seconds())
 	g.set("disk_free_bytes", "Free space on this replica's disk.", float64(self.DiskFreeBytes))
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
 	g.set("key_bytes", "Disk used by keys.", float64(self.KeyBytes))
-	days := here.DiskDays
-	if days < 0 {
-		days = math.Inf(1)
-	}
-	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", days)
-	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertsExpire).Seconds())
+	g.set("disk_days", "Mission days until the outpost's fullest disk fills.", *cmp.Or(here.DiskDays, new(math.Inf(1))))
+	g.set("certificate_expiry_seconds", "Wall time until this replica's certificate expires.", time.Until(self.CertificatesExpireAt.AsTime()).Seconds())
 	g.set("held_calls", "Feeds and look-ups that are waiting for news.", float64(s.shares.heldCalls()))
 	for _, kind := range replica.AlarmKinds {
-		raised := slices.ContainsFunc(here.Alarms, func(a replica.Alarm) bool { return a.Kind == kind })
+		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))
 	}
-	c.health(g, &status)
-	c.finality(g, &status, now)
-	c.gaps(g, &status, now)
+	c.health(g, status)
+	c.streams(g, status)
+	c.plannedLinks(g, status)
 	for _, l := range status.Links {
-		to := s.net.Name(l.To)
-		g.flag("link_dark", "Whether nothing has lately been heard to get through.", l.Dark, "to", to)
-		g.set("link_backlog_entries", "Entries that the far end lacks.", float64(l.BacklogEntries), "to", to)
-		g.set("link_backlog_bytes", "The size of those entries.", float64(l.BacklogBytes), "to", to)
-		g.set("link_catch_up_seconds", "Mission time that the backlog needs once the link is up.", l.CatchUp.Seconds(), "to", to)
-		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", to)
-		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", to)
-		g.set("link_delay_seconds", "The link's light time, as measured.", l.Delay.Seconds(), "to", to)
-		g.set("link_file_delay_seconds", "Its light time in the network file.", l.FileDelay.Seconds(), "to", to)
-		g.set("link_rate_bits_per_second", "The rate that the link is found to carry.", float64(l.Rate), "to", to)
-		g.set("link_file_rate_bits_per_second", "Its rate in the network file.", float64(l.FileRate), "to", to)
-		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", to)
-		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", to)
+		g.flag("link_dark", "Whether nothing has lately been heard to get through.", l.Dark, "to", l.To)
+		g.set("link_backlog_entries", "Entries that the far end lacks.", float64(l.BacklogEntries), "to", l.To)
+		g.set("link_backlog_bytes", "The size of those entries.", float64(l.BacklogBytes), "to", l.To)
+		g.seconds("link_catch_up_seconds", "Mission time that the backlog needs once the link is up.", l.CatchUp, "to", l.To)
+		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", l.To)
+		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", l.To)
+		g.seconds("link_delay_seconds", "The link's light time, as measured.", l.Delay, "to", l.To)
+		g.seconds("link_file_delay_seconds", "Its light time in the network file.", l.FileDelay, "to", l.To)
+		g.set("link_rate_bits_per_second", "The rate that the link is found to carry.", float64(l.Rate), "to", l.To)
+		g.set("link_file_rate_bits_per_second", "Its rate in the network file.", float64(l.FileRate), "to", l.To)
+		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", l.To)
+		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", l.To)
 	}
 }
 
 // health reports on every replica of the outpost, since a sick one may not be able to answer a scrape.
-func (c statusCollector) health(g gauges, status *replica.Status) {
-	for _, r := range status.Replicas {
-		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net.ReplicaName(c.s.home, r.Slot))
+func (c statusCollector) health(g gauges, status *api.Status) {
+	for slot, r := range status.Replicas {
+		g.flag("replica_sick", "Whether a replica of this outpost is alive but makes others wait.", r.Sick != "", "replica", c.s.net.ReplicaName(c.s.home, slot))
 	}
-	if own := status.Self.Health; own != nil {
-		g.set("stalled_seconds", "Wall time for which one of this replica's loops has been at one task.", own.Stalled.Seconds())
-		for cause, wait := range own.Waits {
-			g.set("wait_seconds", "Wall time that this replica made others wait, on average over the last second.", wait.Seconds(), "cause", health.Cause(cause).String())
-		}
+	g.seconds("stalled_seconds", "Wall time for which one of this replica's loops has been at one task.", status.Replica.Stalled)
+	for cause, wait := range status.Replica.Waits {
+		g.seconds("wait_seconds", "Wall time that this replica made others wait, on average over the last second.", wait, "cause", cause)
 	}
 }
 
-// finality reports how far finality is behind, and how old each outpost's announcement is.
-func (c statusCollector) finality(g gauges, status *replica.Status, now entry.Time) {
-	s, here := c.s, &status.Outposts[c.s.home]
-	g.set("finality_lag_seconds", "Mission time from the frontier to now.", now.Sub(entry.Time(here.Frontier)).Seconds())
-	for i := range here.Watermarks {
-		name := s.net.Name(entry.Outpost(i))
-		if outpost := &status.Outposts[i]; outpost.Heard {
-			g.set("news_age_seconds", "Mission time since the newest news of an outpost left it.", outpost.Age.Seconds(), "stream", name)
+// streams reports how late each outpost's watermark and announcement are here.
+func (c statusCollector) streams(g gauges, status *api.Status) {
+	for i, stream := range status.Outposts[c.s.home].Streams {
+		from := status.Outposts[i]
+		if from.Heard {
+			g.seconds("news_age_seconds", "Mission time since the newest news of an outpost left it.", from.Age, "stream", stream.Name)
+		}
+		g.seconds("watermark_overdue_seconds", "Mission time by which a stream's watermark is later than light time and planned gaps explain.", stream.Overdue, "stream", stream.Name)
+		due := max(from.GapUntil.AsTime().Sub(status.Clock.AsTime()), 0)
+		g.set("next_contact_seconds", "Mission time until an outpost is next due to be heard, or 0 if there is no planned gap.", due.Seconds(), "stream", stream.Name)
+	}
+}
+
+// plannedLinks reports what the contact plan explains, and what it doesn't.
+func (c statusCollector) plannedLinks(g gauges, status *api.Status) {
+	planned := map[[2]string]*api.PlannedLinkStatus{}
+	for _, l := range status.PlannedLinks {
+		planned[[2]string{l.From, l.To}] = l
+	}
+	for _, l := range c.s.net.Links {
+		from, to := c.s.net.Name(l.From), c.s.net.Name(l.To)
+		switch p := planned[[2]string{from, to}]; c.s.home {
+		case l.From:
+			g.flag("link_planned_gap", "Whether the contact plan has the link in a gap.", p.GetGapUntil() != nil, "to", to)
+		case l.To:
+			g.seconds("contact_missed_seconds", "Booked mission time since a link to this outpost was last heard.", p.GetMissed(), "from", from)
 		}
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/grpcreflect/v2"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
@@ -36,6 +37,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -54,7 +56,7 @@ type Node interface {
 	TokenLife() entry.Incarnation
 	Overloaded() bool
 	LogPaused() bool
-	CutOff() bool
+	Standing() raftgroup.Status
 	Blocked() string
 	Leader() int
 	Now() entry.Time
@@ -62,8 +64,7 @@ type Node interface {
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
 	ClockReports() []ledger.ClockReport
 	LackingContacts(contacts.Version) []entry.Outpost
-	Status() replica.Status
-	Gaps(*replica.Status) replica.Gaps
+	Status() *api.Status
 }
 
 var _ Node = (*replica.Node)(nil)

@@ -153,7 +153,7 @@ func (s *service) checkOpen(ctx context.Context, account entry.Account) error {
 func (s *service) tokenMessage(t *ledger.Token) *api.Token {
 	out := &api.Token{
 		Id: token.ID(t.ID).String(), Role: t.Role, Account: s.net.FormatAccount(t.Account), ReadOnly: t.ReadOnly,
-		Label: t.Label, IssuedAt: wallStamp(t.Issued), ExpiresAt: wallStamp(t.Expires), Revoked: t.Revoked,
+		Label: t.Label, IssuedAt: entry.WallTimestamp(t.Issued), ExpiresAt: entry.WallTimestamp(t.Expires), Revoked: t.Revoked,
 	}
 	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
 	if share := claims.Answers(); share != (token.Share{}) {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -52,7 +53,6 @@ type scripted struct {
 
 func (n *scripted) Revoked(ledger.TokenID) bool { return false }
 func (n *scripted) LogPaused() bool             { return false }
-func (n *scripted) CutOff() bool                { return false }
 func (n *scripted) Blocked() string             { return "" }
 func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
 
@@ -71,8 +71,8 @@ func (n *scripted) Leader() int {
 	return int(n.script.leader.Load())
 }
 
-func (n *scripted) Status() replica.Status {
-	return replica.Status{Self: replica.MemberStatus{Slot: n.slot, Term: n.script.term.Load()}}
+func (n *scripted) Standing() raftgroup.Status {
+	return raftgroup.Status{Term: n.script.term.Load()}
 }
 
 func (n *scripted) Submit(_ context.Context, batch *ledger.Batch) (ledger.Receipt, error) {

@@ -72,7 +72,7 @@ func (w *world) darkenGaps(p passes) {
 
 func (w *world) gapsAtNear() replica.Gaps {
 	leader, _, _ := w.roles(near)
-	return leader.replica.Gaps(new(leader.replica.Status()))
+	return leader.replica.Gaps(leader.replica.Outposts())
 }
 
 // missed is the booked time for which near has not heard its link from far.

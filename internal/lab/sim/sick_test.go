@@ -225,7 +225,7 @@ func TestStatusNamesAWrongClock(t *testing.T) {
 	w.sim.Run(time.Second)
 	for _, m := range w.outposts[far] {
 		for slot, r := range m.replica.Status().Replicas {
-			w.require((r.WrongClock+time.Hour).Abs() < time.Second == (slot == wrong.slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
+			w.require((r.WrongClock.AsDuration()+time.Hour).Abs() < time.Second == (slot == wrong.slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
 		}
 	}
 }
@@ -293,7 +293,7 @@ func TestReadErrorsAtEveryReplicaDestroyNothing(t *testing.T) {
 	}
 	w.sim.Run(15 * time.Second)
 	for _, m := range w.outposts[far] {
-		w.require(strings.Contains(m.replica.Status().Self.Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files", m)
+		w.require(strings.Contains(m.replica.Standing().Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files", m)
 	}
 	w.finish()
 	for m, id := range ids {

@@ -15,7 +15,7 @@ import (
 )
 
 // own is what a running replica says of its outpost.
-func (m *machine) own() replica.OutpostStatus { return m.replica.Status().Outposts[m.home] }
+func (m *machine) own() replica.OutpostStatus { return m.replica.Outposts()[m.home] }
 
 func (m *machine) alarmed(kind replica.AlarmKind) bool {
 	return slices.ContainsFunc(m.own().Alarms, func(a replica.Alarm) bool { return a.Kind == kind })

@@ -198,10 +198,9 @@ func (w *world) require(ok bool, format string, args ...any) {
 	w.t.Helper()
 	for _, m := range w.machines() {
 		if m.process != nil && m.replica != nil {
-			s := m.replica.Status()
-			own := s.Outposts[m.home]
-			w.t.Logf("%v: %s %s applied %d of %d, final %d of %v, held back by %d, %v", m, s.Self.Role, s.Self.Why,
-				s.Self.Applied, s.Self.Commit, own.FinalPosition, own.Held, own.HeldBackBy, own.Alarms)
+			s, own := m.replica.Standing(), m.own()
+			w.t.Logf("%v: %s %s applied %d of %d, final %d of %v, held back by %d, %v", m, s.Role, s.Why,
+				s.Applied, s.Commit, own.FinalPosition, own.Held, own.HeldBackBy, own.Alarms)
 		}
 	}
 	w.t.Fatalf("at %v: %s", w.sim.Now(), fmt.Sprintf(format, args...))

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/health"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// leadSlack is how far a watermark must be beyond the clock and the lead to be shown as a promise.
+const leadSlack = time.Minute
+
+// Status is what this replica knows of itself, its outpost and the network. It needs no majority, so it may be stale.
+// The API, the metrics and the commands all read this one message. The caller adds the addresses.
+func (r *Replica) Status() *api.Status {
+	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
+	here, gaps := &outposts[r.home], r.Gaps(outposts)
+	s := &api.Status{
+		HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock), FinalPosition: uint64(here.FinalPosition), FinalHash: here.FinalHash.String(),
+	}
+	members := r.gossip.all()
+	members[r.slot] = r.gossip.self()
+	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
+	for slot := range members {
+		s.Replicas = append(s.Replicas, r.describeReplica(&members[slot], &verdicts[slot], wrongClocks[slot]))
+	}
+	s.Replica = s.Replicas[r.slot]
+	for i, silence := range gaps.Outposts {
+		o := r.describeOutpost(entry.Outpost(i), &outposts[i], here.Clock)
+		o.Overdue, o.GapUntil = durationpb.New(silence.Missed), entry.Timestamp(silence.Until)
+		s.Outposts = append(s.Outposts, o)
+	}
+	for i, stream := range s.Outposts[r.home].Streams {
+		stream.Overdue = durationpb.New(gaps.Watermarks[i])
+	}
+	for _, l := range gaps.Links {
+		s.PlannedLinks = append(s.PlannedLinks, &api.PlannedLinkStatus{
+			From: r.net.Name(l.ID.From), To: r.net.Name(l.ID.To), GapUntil: entry.Timestamp(l.GapUntil), Missed: durationpb.New(l.Missed),
+		})
+	}
+	if r.leading.Load() && g.Role == raftgroup.RoleLeader {
+		for _, l := range links.Links {
+			s.Links = append(s.Links, describeLink(links.Network, outposts, l))
+		}
+	}
+	return s
+}
+
+func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, wrongClock time.Duration) *api.ReplicaStatus {
+	out := &api.ReplicaStatus{
+		Number: uint32(m.Slot + 1), Pid: int32(m.PID), Role: m.Role, Why: m.Why, Version: m.Version,
+		Term: m.Term, Commit: m.Commit, Applied: m.Applied,
+		RssBytes: m.RSSBytes, HistoryBytes: m.HistoryBytes, KeyBytes: m.KeyBytes, DiskFreeBytes: m.DiskFreeBytes,
+		CertificatesExpireAt: entry.WallTimestamp(m.CertsExpire), Clock: entry.Timestamp(m.Wall),
+		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: describeSickness(v, r.signs),
+	}
+	if f := v.Figures; f != nil {
+		out.Stalled, out.Waits = durationpb.New(f.Stalled), map[string]*durationpb.Duration{}
+		for cause, wait := range f.Waits {
+			out.Waits[health.Cause(cause).String()] = durationpb.New(wait)
+		}
+	}
+	if wrongClock != 0 {
+		out.WrongClock = durationpb.New(wrongClock)
+	}
+	return out
+}
+
+func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now entry.Time) *api.OutpostStatus {
+	if !o.Heard {
+		return &api.OutpostStatus{Name: r.net.Name(outpost)}
+	}
+	out := &api.OutpostStatus{
+		Name: r.net.Name(outpost), Heard: true, Clock: entry.Timestamp(o.Clock), Age: durationpb.New(o.Age),
+		Leader: uint32(o.Leader + 1), Roles: o.Roles, Version: o.Version, ReadsFormat: uint32(o.ReadsFormat),
+		FinalPosition: uint64(o.FinalPosition), FinalHash: o.FinalHash.String(), Pending: o.Pending(),
+		Frontier: entry.Timestamp(o.Frontier), HeldBackBy: r.net.Name(o.HeldBackBy),
+		Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
+	}
+	for i := range o.Plans {
+		out.Plans = append(out.Plans, DescribePlan(&o.Plans[i]))
+	}
+	for _, r := range o.Restorations {
+		out.Restorations = append(out.Restorations, &api.Restoration{
+			EndedAt: entry.Timestamp(r.Ended), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
+			LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered+r.Remade) - r.Recovered - r.Remade), Remade: uint64(r.Remade),
+		})
+	}
+	for _, a := range o.Alarms {
+		out.Alarms = append(out.Alarms, &api.OutpostStatus_Alarm{Kind: string(a.Kind), Detail: a.Detail})
+	}
+	for i := range min(len(o.Held), len(o.Watermarks)) {
+		out.Streams = append(out.Streams, &api.OutpostStatus_Stream{
+			Name: r.net.Name(entry.Outpost(i)), Held: uint64(o.Held[i]), Watermark: entry.Timestamp(o.Watermarks[i]), Behind: i < len(o.Behind) && o.Behind[i],
+		})
+	}
+	if o.DiskDays >= 0 {
+		out.DiskDays = &o.DiskDays
+	}
+	if int(outpost) < len(o.Watermarks) && entry.Time(o.Watermarks[outpost]) > now.Add(o.Lead+leadSlack) {
+		out.PromisedUntil = entry.Timestamp(o.Watermarks[outpost])
+	}
+	return out
+}
+
+// DescribePlan is a planned conjunction as the API gives it.
+func DescribePlan(p *ledger.Plan) *api.Plan {
+	return &api.Plan{
+		Id: p.ID, Start: entry.Timestamp(p.Start), End: entry.Timestamp(p.End),
+		PromiseAt: entry.Timestamp(p.PromiseAt), Until: entry.Timestamp(p.Until), Promised: p.Promised,
+	}
+}
