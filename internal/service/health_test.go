@@ -75,7 +75,10 @@ func TestAStuckReplicaIsNotReady(t *testing.T) {
 	t.Parallel()
 	n, _ := startAiling(t, "apply")
 	request := rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodGet, "http://"+n.Address(0, 0)+"/readyz", nil))(t)
-	response := rig.Must(http.DefaultClient.Do(request))(t)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	equal(t, "status", response.StatusCode, http.StatusServiceUnavailable)
 }
