@@ -188,7 +188,7 @@ func TestTheLeadStaysWhenNoMachineIsSick(t *testing.T) {
 		"all are far apart": func(w *world, _, _ *machine) { everywhere(w, func(m *machine) { m.sendDelay = 50 * ms }) },
 		"all are stuck":     func(w *world, _, _ *machine) { everywhere(w, func(m *machine) { m.hang("apply") }) },
 		"the leader is overloaded": func(w *world, leader, _ *machine) {
-			leader.cpu.Wanted, leader.sendDelay, w.slowLoops[leader.loopName("apply")] = 100, 30*ms, 100*ms
+			leader.cpu.Wanted, leader.sendDelay, w.slowLoops[leader.loopName("apply")] = 100, 30*ms, 1400*ms
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -48,6 +48,9 @@ type CPU struct {
 	Withheld uint8
 }
 
+// busy reports whether the process makes itself wait. Queues for its cores form well before it wants all of them.
+func (c CPU) busy() bool { return c.Wanted >= 60 }
+
 // Figures is what a replica says of its own health.
 type Figures struct {
 	// Stuck names a loop that has stopped making progress, if one has.

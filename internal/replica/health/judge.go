@@ -17,9 +17,9 @@ const (
 	// The others' waits count for usualRounds, so that on machines which all stall now and then, none is sick for its turn.
 	// The first settlingRounds after a start or a cut are left out, since a replica catches up in them.
 	usualRounds, settlingRounds = 100, 30
-	// A replica that wants busyPercent of its cores makes itself wait, as any other would with its load. That counts
+	// A busy replica makes itself wait, as any other would with its load. That counts
 	// only if it is refused withheldPercent more of what it wants than the others are.
-	busyPercent, withheldPercent = 60, 30
+	withheldPercent = 30
 	// A replica is out of touch on a link once it has had no sign, in missedSigns different seconds in which a peer had one.
 	missedSigns = 4
 	signRounds  = int(time.Second / Round)
@@ -195,6 +195,6 @@ func (r *record) slowerThan(other *record) bool {
 		return false
 	}
 	own := r.Figures
-	overloaded := own.CPU.Wanted >= busyPercent && int(own.CPU.Withheld) < int(other.Figures.CPU.Withheld)+withheldPercent
+	overloaded := own.CPU.busy() && int(own.CPU.Withheld) < int(other.Figures.CPU.Withheld)+withheldPercent
 	return !overloaded && own.Waits.Total() > slowFactor*other.usual+slowMargin
 }

@@ -26,13 +26,6 @@ const (
 	backgroundStuckAfter = 5 * time.Second
 )
 
-func (d Duty) stuckAfter() time.Duration {
-	if d == Background {
-		return backgroundStuckAfter
-	}
-	return paymentsStuckAfter
-}
-
 // Poster is a loop, or anything else that runs tasks in order with its own work.
 type Poster interface{ Post(task func()) }
 
@@ -156,7 +149,7 @@ func (m *Monitor) Figures() *Figures {
 	}
 	for _, w := range m.loops {
 		switch stalled := m.stalled(w); {
-		case stalled >= w.duty.stuckAfter() && (f.Stuck == "" || stalled > f.Stalled):
+		case m.stuck(w) && (f.Stuck == "" || stalled > f.Stalled):
 			f.Stuck, f.Stalled = w.name, stalled
 		case f.Stuck == "":
 			f.Stalled = max(f.Stalled, stalled)
@@ -170,11 +163,19 @@ func (m *Monitor) Blocking() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, w := range m.loops {
-		if w.duty != Background && m.stalled(w) >= paymentsStuckAfter {
+		if w.duty != Background && m.stuck(w) {
 			return w.name
 		}
 	}
 	return ""
+}
+
+// stuck is patient with every loop of an overloaded process, where a long wait is a long queue. A real hang soon idles the process.
+func (m *Monitor) stuck(w *watched) bool {
+	if w.duty == Background || m.cpu.busy() {
+		return m.stalled(w) >= backgroundStuckAfter
+	}
+	return m.stalled(w) >= paymentsStuckAfter
 }
 
 func (m *Monitor) stalled(w *watched) time.Duration {
