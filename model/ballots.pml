@@ -39,7 +39,9 @@ inline stop(p) {
 	at[p].target = 0;
 	at[p].watermark = 0;
 	at[p].accepted = 0;
-	at[p].retiring = 0
+	at[p].retiring = 0;
+	at[p].advised = false;
+	at[p].relied = false
 }
 
 inline halt(p) {
@@ -73,6 +75,7 @@ inline promise(p, b) {
 	fi;
 	leave(p);
 	at[p].promised = b;
+	at[p].advised = at[p].advised && !RULE(WITHDRAW);
 	printf("%c promises ballot %d of rank %d, which retires the set %d\n", 'A' + HOME(p), b, ballot[b].rank, ballot[b].retires);
 	if
 	:: ballot[b].closer != NEVER && !ballot[b].value && HAS(QUORUM(b) & ~answers[b].from, HOME(p)) ->
@@ -88,7 +91,7 @@ inline promise(p, b) {
 		:: else ->
 			answers[b].shown = (!answers[b].survivors || at[p].watermark < answers[b].shown -> at[p].watermark : answers[b].shown);
 			answers[b].survivors = answers[b].survivors | BIT(HOME(p));
-			answers[b].final = answers[b].final | at[p].final;
+			answers[b].final = answers[b].final | at[p].final | (RULE(ANSWER_AS_IF_FINAL) && at[p].relied) * advice.credits;
 			answers[b].needs = answers[b].needs | (at[p].held & ofStream[HOME(p)])
 		fi
 	:: else

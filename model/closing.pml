@@ -7,6 +7,7 @@
 #include "properties.pml"
 #include "state.pml"
 #include "streams.pml"
+#include "advices.pml"
 #include "ballots.pml"
 
 #define me _pid
@@ -20,6 +21,7 @@
 #define SPEND(e) PAY(HAS(CREDITS(me), e), BIT(e))
 #define TAKE(e) STEP(CAN_TAKE(me, e) -> take(me, e))
 #define FINALIZE(e) STEP(CAN_FINALIZE(me, e) -> finalize(me, e))
+#define ADVISE(e) STEP(CAN_ADVISE(me, e) -> advise(me, e))
 #define MAY_INFORM(over) OUTPOSTS(||, UNKNOWN, over)
 #define MAY_BID (ballots < ROWS && !HAS(sealed, at[me].lineage))
 #define BID_IF(guard, over, wins, informed) STEP(guard -> other = over; bid(me, other, wins, informed))
@@ -131,6 +133,8 @@ end:	do
 	EACH_ENTRY(SPEND)
 	EACH_ENTRY(TAKE)
 	EACH_ENTRY(FINALIZE)
+	EACH_ENTRY(ADVISE)
+	STEP(CAN_CLEAR(me) -> clear(me))
 	RESTORE_FROM(0) RESTORE_FROM(1) RESTORE_FROM(2)
 	RESTORE(lives[0], 0, 0)
 	RETIRE(0) RETIRE(1) RETIRE(2) RETIRE(3) RETIRE(4)
@@ -180,6 +184,7 @@ inline judge() {
 		if
 		:: HAS(current, i) ->
 			check(NO_STALE_READ, !SERVING(i) || at[i].replaced || WITHIN(shown[HOME(i)] & LINEAGE(i).valid, at[i].final));
+			check(ONE_HISTORY, IN_ORDER(i));
 			for (n : 0 .. entries - 1) {
 				check(NO_LOST_CREDIT, !HAS(at[i].held, n) || !HAS(LINEAGE(i).prefixes, entry[n].lineage) || WITHIN(entry[n].spends, LINEAGE(i).valid))
 			}
@@ -193,7 +198,7 @@ inline judge() {
 		fi
 	}
 	down = OUTPOSTS(|, DOWN, 0);
-	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0);
+	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0) || OVERSPENT;
 	for (i : 0 .. PROCESSES - 1) {
 		sure = sure || MUST_OPEN(i) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || STOPPED(i);
 		for (j : 0 .. entries - 1) {

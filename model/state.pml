@@ -19,9 +19,9 @@
  * PAYS="C AB" allows a payment at C and then one at A or B. LOSES and RETIRES
  * list likewise who may lose its disks and who may be retired. The three lists
  * interleave freely, or as ORDER begins: "ppl" is two payments and then a loss. An event
- * with a capital letter waits until no closing is under way.
+ * with a capital letter waits until no closing is under way. ADVICE=1 allows one credit advice, which is an "a".
  */
-hidden byte payers[4], losable[12], retirable[4], order[12];
+hidden byte payers[4], losable[12], retirable[4], order[12], advising;
 c_code {
 	static void readSets(const char *name, uchar *sets) {
 		for (const char *c = getenv(name); c && *c; c++) {
@@ -35,11 +35,12 @@ inline readScenario() {
 		readSets("PAYS", payers);
 		readSets("LOSES", losable);
 		readSets("RETIRES", retirable);
+		advising = readNumber("ADVICE", 0);
 		strncpy((char *)order, getenv("ORDER") ? getenv("ORDER") : "", sizeof order);
 	}
 }
 
-#define NEXT order[entries + losses + retirements]
+#define NEXT order[entries + losses + retirements + (advice.through != 0)]
 #define BUSY(p, x) (at[p].recovering || at[p].promised || at[p].retiring)
 #define TURN(kind) (NEXT == 0 || NEXT == kind || NEXT == kind - 'a' + 'A' && !ANY_PROCESS(BUSY, 0))
 
@@ -67,6 +68,8 @@ typedef Process {
 	byte promised;  /* a ballot, or 0. While there is one, the outpost is frozen */
 	byte accepted;  /* a ballot, or 0 */
 	byte retiring;  /* the outpost that it has been told to retire, as a set */
+	bool advised;   /* it may spend the credits of the advice */
+	bool relied;    /* it has spent one that was not final */
 	bool replaced   /* for the properties only: it was restored or retired while it ran */
 }
 Process at[PROCESSES];
@@ -83,6 +86,14 @@ typedef Entry {
 Entry entry[3];
 byte entries;
 byte ofStream[N];
+
+typedef Advice {
+	byte author;
+	byte lineage;
+	byte through; /* a stamp, or 0 before it is written */
+	byte credits
+}
+Advice advice;
 
 typedef Ballot {
 	byte slot;     /* the lineage that it would extend */
@@ -205,3 +216,11 @@ hidden byte i, j, n, set, stamp, other;
 #define HOLD_NEEDS 22
 #define COUNT_ACCEPTED 23
 #define SAME_ROOT 24
+#define EVERY_WATERMARK 25
+#define USABLE_ONLY 26
+#define SECOND_HOLDER 27
+#define ADVICE_LINEAGE 28
+#define FROZEN_CLEARS_NOTHING 29
+#define OWN_WATERMARK 30
+#define WITHDRAW 31
+#define ANSWER_AS_IF_FINAL 32

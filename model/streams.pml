@@ -1,7 +1,7 @@
 /* Ordinary work: paying, taking in entries and finalizing them. */
 
 #define CAN_PAY(p) (TURN('p') && HAS(payers[entries], HOME(p)) && SERVING(p))
-#define CREDITS(p) (at[p].final & ~ofStream[HOME(p)])
+#define CREDITS(p) ((at[p].final | at[p].advised * advice.credits) & ~ofStream[HOME(p)])
 
 /* pay stamps an entry just above the watermark, or with a fast clock after all others. */
 inline pay(p, fast, credit) {
@@ -13,6 +13,7 @@ inline pay(p, fast, credit) {
 	entry[n].lineage = at[p].lineage;
 	entry[n].earlier = at[p].held & ofStream[HOME(p)];
 	entry[n].spends = credit;
+	at[p].relied = at[p].relied || !WITHIN(credit, at[p].final);
 	stamp = at[p].watermark;
 	for (i : 0 .. n - 1) {
 		stamp = (fast && entry[i].stamp > stamp -> entry[i].stamp : stamp)
