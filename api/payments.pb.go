@@ -145,9 +145,12 @@ type Answer struct {
 	// With "possible_duplicate".
 	Matches *Matches `protobuf:"bytes,9,opt,name=matches,proto3" json:"matches,omitempty"`
 	// With "key_reused", unless it is not known.
-	FirstAnswer   *FirstAnswer `protobuf:"bytes,10,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstAnswer *FirstAnswer `protobuf:"bytes,10,opt,name=first_answer,json=firstAnswer,proto3" json:"first_answer,omitempty"`
+	// Set while the outpost has spent credits ahead of its final history. No payment so far has
+	// spent one that is both beyond final_position and stamped after this time.
+	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -246,6 +249,13 @@ func (x *Answer) GetMatches() *Matches {
 func (x *Answer) GetFirstAnswer() *FirstAnswer {
 	if x != nil {
 		return x.FirstAnswer
+	}
+	return nil
+}
+
+func (x *Answer) GetClearedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClearedThrough
 	}
 	return nil
 }
@@ -671,7 +681,7 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x1d\n" +
 	"\n" +
 	"payee_name\x18\x06 \x01(\tR\tpayeeName\x12'\n" +
-	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\xd1\x02\n" +
+	"\x0fallow_duplicate\x18\a \x01(\bR\x0eallowDuplicate\"\x96\x03\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -683,7 +693,8 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\fduplicate_of\x18\b \x01(\tR\vduplicateOf\x12.\n" +
 	"\amatches\x18\t \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12;\n" +
 	"\ffirst_answer\x18\n" +
-	" \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\"\xa9\x01\n" +
+	" \x01(\v2\x18.meridian.v1.FirstAnswerR\vfirstAnswer\x12C\n" +
+	"\x0fcleared_through\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\"\xa9\x01\n" +
 	"\aMatches\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x122\n" +
 	"\x06newest\x18\x02 \x03(\v2\x1a.meridian.v1.Matches.MatchR\x06newest\x1aT\n" +
@@ -736,24 +747,25 @@ var file_meridian_v1_payments_proto_goTypes = []any{
 	(*PayBatchResponse)(nil),      // 5: meridian.v1.PayBatchResponse
 	(*Problem)(nil),               // 6: meridian.v1.Problem
 	(*Matches_Match)(nil),         // 7: meridian.v1.Matches.Match
-	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
 }
 var file_meridian_v1_payments_proto_depIdxs = []int32{
-	2, // 0: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
-	3, // 1: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
-	7, // 2: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
-	0, // 3: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
-	1, // 4: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	8, // 5: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
-	2, // 6: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
-	3, // 7: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
-	9, // 8: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: meridian.v1.Answer.matches:type_name -> meridian.v1.Matches
+	3,  // 1: meridian.v1.Answer.first_answer:type_name -> meridian.v1.FirstAnswer
+	8,  // 2: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
+	7,  // 3: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
+	0,  // 4: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
+	1,  // 5: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
+	9,  // 6: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	2,  // 7: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
+	3,  // 8: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
+	8,  // 9: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }

@@ -439,9 +439,12 @@ type GetPaymentResponse struct {
 	Clock         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`
 	FinalPosition uint64                 `protobuf:"varint,9,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Whether it is known to be final at the payee's home. Word from another outpost takes a light time.
-	FinalAtPayee  bool `protobuf:"varint,20,opt,name=final_at_payee,json=finalAtPayee,proto3" json:"final_at_payee,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FinalAtPayee bool `protobuf:"varint,20,opt,name=final_at_payee,json=finalAtPayee,proto3" json:"final_at_payee,omitempty"`
+	// When the payee should be able to spend it. That is before expected_final_at_payee if the payee's home is
+	// behind a backlog. It is unset once the payee is known to be able to, and while the time is not known.
+	ExpectedSpendableAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=expected_spendable_at,json=expectedSpendableAt,proto3" json:"expected_spendable_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetPaymentResponse) Reset() {
@@ -542,6 +545,13 @@ func (x *GetPaymentResponse) GetFinalAtPayee() bool {
 		return x.FinalAtPayee
 	}
 	return false
+}
+
+func (x *GetPaymentResponse) GetExpectedSpendableAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpectedSpendableAt
+	}
+	return nil
 }
 
 type LookUpKeysRequest struct {
@@ -722,9 +732,16 @@ type Balance struct {
 	// With `as_of` a position or a stamp's time, the position that final_minor reflects.
 	AsOfPosition *uint64 `protobuf:"varint,9,opt,name=as_of_position,json=asOfPosition,proto3,oneof" json:"as_of_position,omitempty"`
 	// With `as_of` a time of acceptance, whether final_minor may still change.
-	Coverage      *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coverage *Coverage `protobuf:"bytes,10,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The part of available_minor that other outposts have paid in entries which are not final here
+	// yet, and may not have arrived. It is known from a credit advice, while a backlog drains.
+	ClearedAheadMinor int64 `protobuf:"varint,11,opt,name=cleared_ahead_minor,json=clearedAheadMinor,proto3" json:"cleared_ahead_minor,omitempty"`
+	// That advice's time: every payment to the account that is stamped up to it can be spent.
+	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
+	// What has been spent already of the money that cleared ahead: a decimal sum, or empty for none.
+	SpentAheadMinor string `protobuf:"bytes,13,opt,name=spent_ahead_minor,json=spentAheadMinor,proto3" json:"spent_ahead_minor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Balance) Reset() {
@@ -827,6 +844,27 @@ func (x *Balance) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Balance) GetClearedAheadMinor() int64 {
+	if x != nil {
+		return x.ClearedAheadMinor
+	}
+	return 0
+}
+
+func (x *Balance) GetClearedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClearedThrough
+	}
+	return nil
+}
+
+func (x *Balance) GetSpentAheadMinor() string {
+	if x != nil {
+		return x.SpentAheadMinor
+	}
+	return ""
+}
+
 type GetStatementRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -915,9 +953,14 @@ type Statement struct {
 	FinalPosition uint64 `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Set if the period ends at a time, or starts at one and has no end.
 	// Only the first page has it, and it holds for them all.
-	Coverage      *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Coverage *Coverage `protobuf:"bytes,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// What advices have cleared ahead of the final history, spent or not: a decimal sum, or empty for none.
+	// It stands for the payments from other outposts that are stamped up to cleared_through and not final,
+	// whether they are listed as "spendable" or have yet to arrive. Both are set only at the account's home.
+	AdvisedMinor   string                 `protobuf:"bytes,5,opt,name=advised_minor,json=advisedMinor,proto3" json:"advised_minor,omitempty"`
+	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
@@ -974,6 +1017,20 @@ func (x *Statement) GetFinalPosition() uint64 {
 func (x *Statement) GetCoverage() *Coverage {
 	if x != nil {
 		return x.Coverage
+	}
+	return nil
+}
+
+func (x *Statement) GetAdvisedMinor() string {
+	if x != nil {
+		return x.AdvisedMinor
+	}
+	return ""
+}
+
+func (x *Statement) GetClearedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClearedThrough
 	}
 	return nil
 }
@@ -1825,7 +1882,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
 	"\bwait_for\x18\x04 \x01(\tR\awaitFor\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xb8\x03\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x88\x04\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -1836,7 +1893,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x06silent\x18\a \x03(\tR\x06silent\x120\n" +
 	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\x12$\n" +
-	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\"\xc1\x01\n" +
+	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\x12N\n" +
+	"\x15expected_spendable_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x13expectedSpendableAt\"\xc1\x01\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1at\n" +
 	"\x03Key\x12\x14\n" +
@@ -1858,7 +1916,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
-	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xa0\x03\n" +
+	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xc1\x04\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1871,7 +1929,10 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12)\n" +
 	"\x0eas_of_position\x18\t \x01(\x04H\x01R\fasOfPosition\x88\x01\x01\x121\n" +
 	"\bcoverage\x18\n" +
-	" \x01(\v2\x15.meridian.v1.CoverageR\bcoverageB\x12\n" +
+	" \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12.\n" +
+	"\x13cleared_ahead_minor\x18\v \x01(\x03R\x11clearedAheadMinor\x12C\n" +
+	"\x0fcleared_through\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12*\n" +
+	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
 	"\x0f_as_of_position\"\xad\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
@@ -1879,12 +1940,14 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\tR\x04page\"\xb0\x01\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\"\x9a\x02\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x121\n" +
-	"\bcoverage\x18\x04 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\"\xb5\x01\n" +
+	"\bcoverage\x18\x04 \x01(\v2\x15.meridian.v1.CoverageR\bcoverage\x12#\n" +
+	"\radvised_minor\x18\x05 \x01(\tR\fadvisedMinor\x12C\n" +
+	"\x0fcleared_through\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\"\xb5\x01\n" +
 	"\x12AccountFeedRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
@@ -1986,33 +2049,36 @@ var file_meridian_v1_reads_proto_depIdxs = []int32{
 	22, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
 	22, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
 	22, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	19, // 10: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	20, // 11: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	22, // 12: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
-	1,  // 13: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
-	2,  // 14: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	1,  // 15: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 16: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
-	0,  // 17: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
-	2,  // 18: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	1,  // 19: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	23, // 20: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 21: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	1,  // 22: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 23: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	23, // 24: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 25: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 26: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 27: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	21, // 28: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 29: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 30: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	24, // 31: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 10: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	19, // 11: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	20, // 12: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	22, // 13: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	1,  // 14: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
+	2,  // 15: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
+	22, // 16: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 17: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 18: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
+	0,  // 19: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
+	2,  // 20: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
+	22, // 21: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	1,  // 22: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
+	23, // 23: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 24: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
+	1,  // 25: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 26: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	23, // 27: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 28: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 29: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 30: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	21, // 31: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 32: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 33: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	24, // 34: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }

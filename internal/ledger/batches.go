@@ -111,6 +111,9 @@ func (ba *batchApplier) deliver(p *Proposal) error {
 	if t.batch.atomic {
 		p.Receipt.Batch = BatchAnswer{t.verdict.Outcome, t.verdict.Reason, t.verdict.Replayed}
 	}
+	if relied := ba.accounts.Relied; relied != nil {
+		p.Receipt.Cleared = relied.Through
+	}
 	p.Receipt.FinalPosition, p.Receipt.Lineage = ba.streams.tip.Position, ba.recovery.Lineage
 	return nil
 }

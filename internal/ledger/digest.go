@@ -90,6 +90,9 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 	for _, gross := range l.streams.tip.Gross {
 		dst = appendWords(dst, gross.Hi, gross.Lo)
 	}
+	if l.format.get() >= Format3 {
+		dst = appendWords(dst, l.accounts.CreditsHash())
+	}
 	small := l.smallState()
 	if small.Fork != "" {
 		small.Fork = "fork" // releases may word the reason differently

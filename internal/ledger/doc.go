@@ -12,11 +12,13 @@
 // The rules are in subpackages that do no I/O. Package order chooses stamps and
 // finds the frontier, money authorizes entries and makes credits spendable, and
 // tokens records what was issued and revoked. Package history merges the streams
-// into the final history, and closing decides where a restore cuts them.
+// into the final history, advising sums up credits for an outpost that is far
+// behind, and closing decides where a restore cuts the streams.
 //
 // This package has the parts that join those rules to storage, and Ledger wires them:
 //   - batchApplier answers batches, with keyIndex for keys and ownStream for new entries;
 //   - ingester takes in what the links brought, and streams holds it;
+//   - adviser says when credit advices are written and spent by (R15);
 //   - recoverer applies restores and closings, and membership lists the outposts;
 //   - Queries answers reads.
 //

@@ -54,6 +54,7 @@ func (l *Ledger) raiseFormat(to Format) error {
 	}
 	if l.format.get() < Format3 && to >= Format3 {
 		l.keys.completeGuards()
+		l.adviser.countAgain()
 	}
 	l.format.set(to)
 	l.log.Info("the outpost's format has risen", "format", to)

@@ -23,7 +23,7 @@ func (r *Row) ID() entry.ID {
 func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	switch at := qs.current(); {
 	case at.lineage.Name(id.Stream, id.Number) == id:
-		return at.payment(id.Stream, id.Number)
+		return qs.paymentAt(at, id.Stream, id.Number)
 	case at.lineage.Lost(id) && qs.remade(id):
 		return Found{FinalPosition: at.tip.Position}, ErrRemade
 	case at.lineage.Lost(id):

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -95,6 +96,7 @@ type Ledger struct {
 	batches   *batchApplier
 	ingester  *ingester
 	recoverer *recoverer
+	adviser   *adviser
 	upkeep    upkeep
 
 	step     atomic.Pointer[step]
@@ -125,9 +127,13 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		log: l.log, format: format, work: &l.work,
 		stamps: stamps, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, recovery: l.recovery,
 	}
+	l.adviser = &adviser{
+		membership: m, format: format, order: l.order, accounts: l.accounts, streams: l.streams, recovery: l.recovery,
+		author: advising.Author{Home: c.Home},
+	}
 	l.recoverer = &recoverer{
 		membership: m, mu: &l.mu, log: l.log, format: format, work: &l.work, state: l.recovery,
-		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams,
+		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, adviser: l.adviser,
 	}
 	l.Queries = &Queries{
 		membership: m, mu: &l.mu, format: format, summary: &l.summary, closed: &l.upkeep.stopped,

@@ -37,6 +37,14 @@ type moment struct {
 	tip     history.Tip
 	archive *history.Archive
 	lineage closing.Lineage
+	// cleared is set in a read about one account.
+	cleared clearedFor
+}
+
+// clearedFor is what an advice lets an account spend (R15).
+type clearedFor struct {
+	account entry.Account
+	money.Ahead
 }
 
 // Closed reports whether the ledger has been closed, which explains a failed read.

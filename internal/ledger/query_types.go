@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/money"
 )
 
 // Errors of reads.
@@ -54,7 +55,7 @@ type State uint8
 const (
 	StateAccepted  State = iota + 1 // acknowledged here; it credits no account here
 	StateIncoming                   // from another outpost, and not final yet
-	StateSpendable                  // acknowledged here, and its payee here can spend it
+	StateSpendable                  // its payee here can spend it: it was acknowledged here, or an advice has cleared it
 	StateFinal
 )
 
@@ -79,9 +80,10 @@ type Balance struct {
 	Name                  string
 	Final                 entry.Amount
 	PendingIn, PendingOut entry.Total
-	// Available and Frozen are known only if AtHome.
+	// Available, Ahead and Frozen are known only if AtHome.
 	AtHome        bool
 	Available     entry.Amount
+	Ahead         money.Ahead
 	Frozen        bool
 	FinalPosition entry.Position
 }
@@ -109,7 +111,9 @@ type Found struct {
 type Page struct {
 	Rows []Row
 	// Next is empty after a statement's last page.
-	Next          []byte
+	Next []byte
+	// Ahead is set in a statement.
+	Ahead         money.Ahead
 	FinalPosition entry.Position
 }
 

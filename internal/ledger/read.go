@@ -15,7 +15,9 @@ func (qs *Queries) about(id entry.Account) (name string, at moment, err error) {
 	if a == nil {
 		return "", qs.moment(), ErrNotFound
 	}
-	return qs.accounts.Name(a), qs.moment(), nil
+	at = qs.moment()
+	at.cleared = clearedFor{id, qs.accounts.Ahead(id)}
+	return qs.accounts.Name(a), at, nil
 }
 
 func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
@@ -24,6 +26,8 @@ func (m moment) row(s entry.Outpost, n entry.Number, e entry.Entry) Row {
 	switch {
 	case n <= m.tip.Counts[s]:
 		row.State = StateFinal
+	case s != m.home && e.To == m.cleared.account && e.Stamp <= m.cleared.Through:
+		row.State = StateSpendable
 	case s != m.home:
 		row.State = StateIncoming
 	case !e.To.None() && e.To.Home() == m.home:
@@ -45,13 +49,14 @@ func (qs *Queries) Balance(id entry.Account) (Balance, error) {
 	}
 	return Balance{
 		Name: qs.accounts.Name(a), Final: a.Final, PendingIn: a.In, PendingOut: a.Out,
-		AtHome: id.Home() == qs.home, Available: a.Available, Frozen: a.Frozen, FinalPosition: qs.streams.tip.Position,
+		AtHome: id.Home() == qs.home, Available: a.Available, Ahead: qs.accounts.Ahead(id), Frozen: a.Frozen,
+		FinalPosition: qs.streams.tip.Position,
 	}, nil
 }
 
 // Payment finds the entry that has a number now.
 func (qs *Queries) Payment(s entry.Outpost, n entry.Number) (Found, error) {
-	return qs.current().payment(s, n)
+	return qs.paymentAt(qs.current(), s, n)
 }
 
 // PaymentByKey finds what settled a key. An atomic batch's key gives its first entry.
@@ -61,6 +66,17 @@ func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) 
 		return found, err
 	}
 	return at.payment(qs.home, number)
+}
+
+// paymentAt finds an entry of any stream. Only the entry tells whose advice may have cleared it.
+func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
+	found, err := at.payment(s, n)
+	if row := &found.Row; err == nil && row.State == StateIncoming {
+		if _, payee, unknown := qs.about(row.To); unknown == nil && payee.lineage.ID() == at.lineage.ID() {
+			return payee.payment(s, n)
+		}
+	}
+	return found, err
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {

@@ -136,6 +136,8 @@ type Receipt struct {
 	// Matches has an element for each answer of PossibleDuplicate, in order.
 	Matches       []Matches
 	FinalPosition entry.Position
+	// Cleared is the latest advised time that a debit here has relied on, or 0 once that is final (R15).
+	Cleared entry.Stamp
 	// Lineage turns the answers' numbers into ids.
 	Lineage closing.Lineage
 }

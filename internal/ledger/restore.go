@@ -58,6 +58,7 @@ type recoverer struct {
 	keys     *keyIndex
 	own      *ownStream
 	streams  *streams
+	adviser  *adviser
 	work     *int
 }
 
@@ -92,7 +93,7 @@ func (rc *recoverer) restore(r *Restore) error {
 	return nil
 }
 
-// beginLife forgets every promise and watermark of the life that the state comes from. It needs the lock.
+// beginLife forgets every promise, watermark and advice of the life that the state comes from. It needs the lock.
 func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	s := rc.state
 	// Two restores at one instant must not have one rank.
@@ -101,5 +102,6 @@ func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	for stream := range entry.Outpost(rc.outposts) {
 		s.Unchecked = append(s.Unchecked, rc.streams.view.Count(stream))
 	}
+	rc.accounts.ForgetAdvices()
 	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
 }

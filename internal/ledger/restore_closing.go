@@ -35,6 +35,7 @@ func (rc *recoverer) move(m *closing.Move) error {
 		s.Closing.Promised = *m.Promise
 		s.Closing.AtPromise = entry.Watermark{Count: rc.streams.ownCount(), Time: rc.order.Watermark}
 		s.deferFork()
+		rc.accounts.Withdraw()
 	case m.Accept != nil:
 		s.Closing.Accepted = m.Accept
 	case m.Superseded:
@@ -55,9 +56,10 @@ const superseded = "another copy of this outpost has been restored, so this one 
 func (rc *recoverer) learn(c *closing.Closing) error {
 	s := rc.state
 	keep, floor, survivor := rc.uncut(), history.Endless, !s.Closing.Recovering
+	relied, _ := rc.adviser.reliedOn()
 	for _, cut := range c.Cuts {
 		keep[cut.Stream], floor = cut.Count, min(floor, cut.Floor)
-		if survivor && (cut.Stream == rc.home || cut.Count < rc.streams.tip.Counts[cut.Stream]) {
+		if survivor && (cut.Stream == rc.home || cut.Count < relied[cut.Stream]) {
 			rc.mu.Lock()
 			defer rc.mu.Unlock()
 			s.halt(superseded) // a live outpost's answer would have kept either from happening
@@ -144,9 +146,9 @@ func (rc *recoverer) answer() closing.Answer {
 	if !a.HasPromised() {
 		return a
 	}
-	a.Final, a.FinalStamp = rc.streams.tip.Counts, rc.streams.tip.Stamp
+	a.Final, a.FinalStamp = rc.adviser.reliedOn()
 	for stream := range entry.Outpost(rc.outposts) {
-		heard := rc.heard(stream, entry.Watermark{Count: rc.streams.view.Count(stream)})
+		heard := rc.heard(stream, entry.Watermark{Count: max(rc.streams.view.Count(stream), a.Final[stream])})
 		if stream == rc.home {
 			heard.Time = rc.order.Watermark
 		}

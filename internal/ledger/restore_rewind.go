@@ -37,8 +37,12 @@ func (rc *recoverer) rewind(to rewindTo) error {
 	}
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
+	moved := r.tip.Position != rc.streams.tip.Position
 	rc.streams.archive, rc.streams.tip = r.archive, r.tip
 	rc.accounts.Unsettle(r.unsettled)
+	if rc.adviser.author.Forget(); rc.adviser.recount != nil && moved { // it may have been about to read what is dropped
+		rc.adviser.countAgain()
+	}
 	for s := range entry.Outpost(rc.outposts) {
 		if to.Keep[s] == closing.Uncut {
 			continue

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/tokens"
@@ -17,9 +18,10 @@ import (
 
 // What things cost to replay, in units of one entry taken in or made final.
 const (
-	requestWork  = 4
-	commandWork  = 200
-	bytesPerWork = 16
+	requestWork   = 4
+	commandWork   = 200
+	bytesPerWork  = 16
+	summedPerWork = 4
 )
 
 // Snapshot is the state after the command at Index: a small part, and files
@@ -59,6 +61,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
 	saved.Contacts = l.contacts.Encoded()
 	format, accounts, table, archive := l.format.get(), l.accounts.Copy(), l.tokens.Clone(), l.streams.archive
+	drafts := l.adviser.author.Copy()
 	l.mu.Lock()
 	streams, keys := l.streams.store.Checkpoint(), l.keys.Checkpoint()
 	l.mu.Unlock()
@@ -86,7 +89,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 			}
 		}
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(format, accounts, table); err != nil {
+		if snapshot.State, err = saved.encode(format, accounts, table, drafts); err != nil {
 			return err
 		}
 		l.config.OnSnapshot(snapshot, func(err error) {
@@ -110,7 +113,7 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Table) ([]byte, error) {
+func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
 	if format == Format1 {
 		s.State.Tokens = table
 	}
@@ -124,6 +127,9 @@ func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Ta
 	}
 	if format >= Format2 {
 		buf = table.Append(buf)
+	}
+	if format >= Format3 {
+		buf = accounts.AppendCredits(drafts.Append(buf))
 	}
 	return accounts.Append(buf)
 }
@@ -166,7 +172,14 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 		r.Fail()
 	}
 	l := newLedger(c, table)
-	l.accounts.Read(&r)
+	var credits []byte
+	if format >= Format3 {
+		l.adviser.author.Read(saved.State.Drafts, &r)
+		credits = r.Bytes()
+	}
+	if l.accounts.Read(&r); format >= Format3 && l.accounts.ReadCredits(credits, l.outposts) != nil {
+		r.Fail()
+	}
 	if saved.Contacts != nil && l.adoptContacts(saved.Contacts) != nil {
 		r.Fail()
 	}

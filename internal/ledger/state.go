@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
@@ -23,8 +24,10 @@ type smallState struct {
 	Tokens     *tokens.Table
 	LinkCursor []byte
 	// ContactsVersion stands for the contact plan in digests. Snapshots have the plan apart.
-	ContactsVersion contacts.Version `json:",omitzero"`
-	CommonFormat    Format           `json:",omitzero"`
+	ContactsVersion contacts.Version  `json:",omitzero"`
+	CommonFormat    Format            `json:",omitzero"`
+	Drafts          []advising.Draft  `json:",omitempty"`
+	Recount         *advising.Recount `json:",omitempty"`
 }
 
 // smallState collects the parts' state, without the tokens.
@@ -32,6 +35,7 @@ func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
 		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
+		Drafts: l.adviser.author.Drafts, Recount: l.adviser.recount,
 		CommonFormat: l.streams.commonFormat,
 	}
 }
@@ -41,6 +45,7 @@ func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard}
 	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
 	l.streams.commonFormat = s.CommonFormat
+	l.adviser.recount = s.Recount
 	s.membership, s.format = l.membership, l.format
 	*l.recovery = s.recoveryState
 }

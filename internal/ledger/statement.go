@@ -90,7 +90,7 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 // cursor asks for the first page.
 func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, limit int) (Page, error) {
 	_, at, err := qs.about(id)
-	page := Page{FinalPosition: at.tip.Position}
+	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
 	if err != nil {
 		return page, err
 	}

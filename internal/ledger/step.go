@@ -25,7 +25,9 @@ type finality struct {
 	history.Step
 	// reached is a stamp up to which all is final.
 	reached entry.Stamp
-	err     error
+	// summed is the work on advices, which shares the job.
+	summed summed
+	err    error
 }
 
 // Ready reports whether a Step could be applied without waiting.
@@ -42,7 +44,7 @@ func (l *Ledger) Behind() (undone, result bool) {
 		return false, false
 	}
 	in, final := s.ingest(), s.final()
-	return in.More || final.More || s.guarding, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
+	return in.More || final.More || final.summed.More || s.guarding, len(in.Seen)+len(in.Held)+len(final.Flows) > 0
 }
 
 func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
@@ -57,6 +59,9 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	if err == nil {
 		err = l.keys.buildGuards()
+	}
+	if err == nil {
+		err = l.adviser.follow(next)
 	}
 	l.mu.Unlock()
 	if err != nil {
@@ -95,11 +100,12 @@ func (l *Ledger) begin(index uint64, next *Step) {
 			l.config.OnReady()
 		}
 	}
-	known, tip := l.order.Heard, l.streams.tip
+	known, tip, sum := l.order.Heard, l.streams.tip, l.adviser.begin(next.Limit)
 	s.ingest = loop.Start(l.config.Loops.Ingest, func() ingestResult { return l.ingester.ingest(next, known) }, done)
 	s.final = loop.Start(l.config.Loops.Final, func() (f finality) {
-		if summary.Fork != "" || summary.Answer.Frozen() {
-			return finality{Step: history.Step{Tip: tip}}
+		if f.summed, f.err = sum(); f.err != nil || summary.Fork != "" || summary.Answer.Frozen() {
+			f.Tip = tip
+			return f
 		}
 		f.Step, f.err = l.streams.finalizer.Advance(summary.View, summary.Frontier, next.Limit+next.Limit/2)
 		if f.reached = summary.Frontier; f.More || f.Fault != "" {
@@ -159,6 +165,8 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 	l.streams.noteUnreadable(in.Unreadable)
 	l.streams.noteRefuted(&in.OfferResult)
 	l.settle(final.Step)
+	l.adviser.install(&final.summed, final.reached)
+	l.work += final.summed.Entries / summedPerWork
 	if final.reached >= l.recovery.Shown {
 		l.recovery.Shown = 0
 	}

@@ -43,6 +43,10 @@ type Step struct {
 	CommonFormat Format
 	// Advices are the encoded chunks of credit advices that the links have brought (R15).
 	Advices [][]byte
+	// Behind has a bit for each outpost that this one should write advices for. Seconded is the most of
+	// the own stream that another outpost of this Lineage has reported holding unbroken.
+	Behind   uint64
+	Seconded entry.Number
 }
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
@@ -60,7 +64,8 @@ func (s *Step) append(buf []byte, format Format) []byte {
 		buf = wire.Int(wire.Int(wire.Uint(buf, s.Lineage), s.PlannedLead), s.Promise)
 	}
 	if format >= Format3 {
-		buf = wire.Uint(append(buf, byte(s.CommonFormat)), len(s.Advices))
+		buf = wire.Uint(wire.Uint(append(buf, byte(s.CommonFormat)), s.Behind), s.Seconded)
+		buf = wire.Uint(buf, len(s.Advices))
 		for _, chunk := range s.Advices {
 			buf = wire.Bytes(buf, chunk)
 		}
@@ -85,7 +90,7 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 		s.Lineage, s.PlannedLead, s.Promise = r.Uint(), time.Duration(r.Int()), entry.Time(r.Int())
 	}
 	if format >= Format3 {
-		s.CommonFormat = Format(r.Byte())
+		s.CommonFormat, s.Behind, s.Seconded = Format(r.Byte()), r.Uint(), entry.Number(r.Uint())
 		for range r.Count() {
 			s.Advices = append(s.Advices, r.Bytes())
 		}

@@ -53,7 +53,7 @@ func (ss *streams) ownCount() entry.Number { return ss.view.Count(ss.home) }
 
 // moment needs the lock, except on the apply loop.
 func (ss *streams) moment(lineage closing.Lineage) moment {
-	return moment{ss.home, ss.view, ss.tip, ss.archive, lineage}
+	return moment{home: ss.home, view: ss.view, tip: ss.tip, archive: ss.archive, lineage: lineage}
 }
 
 // startFinalizer begins again at the tip, and forgets whatever the last finalizer had read ahead.

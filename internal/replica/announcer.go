@@ -60,7 +60,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	}
 	a.holdings.Store(&link.Holdings{
 		Streams: s.View, Watermarks: a.watermarks(s), Seq: s.Index, Status: a.status, Cursor: s.LinkCursor,
-		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts,
+		Names: names(s), Withheld: s.Unchecked, Rank: s.Rank, Recovering: s.Recovering, Contacts: s.Contacts, Advices: s.Advices,
 		CommonFormat: byte(s.CommonFormat),
 	})
 	if s.Answer.Frozen() {

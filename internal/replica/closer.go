@@ -172,6 +172,8 @@ var awaited = map[closing.Reason]string{
 	closing.Diverged:     "stopped, since the copy here has been through other restores than the one at %s" + chooseASide,
 	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
 	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
+	closing.Overspent: "stopped, since %s has spent money that was cleared ahead of entries %d to %d of %s's stream, and no copy has them; " +
+		"restore %[4]s again from a backup that has them, or restore %[1]s too, which drops the payments that spent them",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
@@ -187,7 +189,10 @@ func (c *closer) progress() string {
 		names = append(names, c.net.Name(o))
 	}
 	args := []any{strings.Join(names, ", ")}
-	if wait.Reason == closing.Contradicted {
+	if wait.Reason == closing.Overspent {
+		args = append(args, wait.Missing.First, wait.Missing.Last)
+	}
+	if wait.Reason == closing.Contradicted || wait.Reason == closing.Overspent {
 		args = append(args, c.net.Name(wait.Stream))
 	}
 	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)

@@ -32,6 +32,8 @@ type Estimate struct {
 	At entry.Time
 	// Final means that another outpost has announced it as final there. At is then 0.
 	Final bool
+	// Spendable is when a payee there should be able to spend it: At, or sooner if a backlog holds that up. It is 0 likewise.
+	Spendable entry.Time
 	// Silent lists outposts that are needed but overdue with no plan to explain it.
 	Silent []entry.Outpost
 }
@@ -62,7 +64,8 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 		return Estimate{Final: true}
 	}
 	var silent []entry.Outpost
-	late := slices.ContainsFunc(there.Alarms, func(a Alarm) bool { return stopsFinality(a) || a.Kind == AlarmClosing })
+	stopped := slices.ContainsFunc(there.Alarms, holdsUpFinality)
+	late := stopped
 	// due is when the last watermark should arrive, and drained is when the last backlog should.
 	var due, drained entry.Time
 	// All streams queue for the way in. Each also queues for the way out of its home.
@@ -101,11 +104,22 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 	if due == 0 && at == o.home { // it waits only for the next step
 		due = o.Now.Add(handling)
 	}
-	if late || len(silent) > 0 || due <= o.Now && drained <= o.Now.Add(handling) {
-		return Estimate{Silent: silent}
+	e := Estimate{Silent: silent}
+	if stopped || len(silent) > 0 {
+		return e
 	}
-	return Estimate{At: max(due, drained)}
+	if !late && (due > o.Now || drained > o.Now.Add(handling)) {
+		e.At = max(due, drained)
+	}
+	if e.Spendable = e.At; late || drained > due.Add(adviceWait) {
+		if cleared := o.cleared(row, at); cleared != 0 && (e.At == 0 || cleared < e.At) {
+			e.Spendable = cleared
+		}
+	}
+	return e
 }
+
+func holdsUpFinality(a Alarm) bool { return stopsFinality(a) || a.Kind == AlarmClosing }
 
 // behind reports whether an outpost's last status had an older watermark of s than distance and plans explain.
 func (o *outlook) behind(s, at entry.Outpost) bool {

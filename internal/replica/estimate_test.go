@@ -74,9 +74,31 @@ func TestEstimate(t *testing.T) {
 		if c.want != unknown {
 			want.At = noon.Add(c.want + handling)
 		}
+		want.Spendable = got.Spendable // which the next test checks
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, want)
 		}
+	}
+}
+
+func TestWhenAPayeeBehindABacklogCanSpend(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	statuses := steady(net)
+	if e := estimateAt(net, statuses, 0, network.Mars); e.Spendable != e.At || e.At == 0 {
+		t.Errorf("with no backlog: %+v", e)
+	}
+	for _, s := range []entry.Outpost{network.Earth1, network.Earth2, network.Luna} {
+		statuses[network.Mars].Watermarks[s] -= entry.Stamp(14 * 24 * time.Hour)
+	}
+	// Earth-1 must hear from Ceres before it can advise Mars.
+	want := noon.Add(net.LightTime(network.Ceres, network.Earth1) + adviceWait + net.LightTime(network.Earth1, network.Mars))
+	if e := estimateAt(net, statuses, 0, network.Mars); e.Spendable != want || e.At != 0 {
+		t.Errorf("behind a backlog: %+v, want %d", e, want)
+	}
+	statuses[network.Ceres].Clock -= entry.Time(time.Hour)
+	if e := estimateAt(net, statuses, 0, network.Mars); e.Spendable != 0 {
+		t.Errorf("with an outpost silent: %+v", e)
 	}
 }
 

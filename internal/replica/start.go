@@ -66,10 +66,13 @@ func Start(c Config) (*Replica, error) {
 		place: here, state: state, loop: chores, now: now,
 		closer: r.closer, commit: r.controller.commit, check: r.Check,
 	})
+	backlogs := &backlogs{
+		place: here, leading: state.leading.Load, summary: r.announcer.summary, links: func() link.Status { return r.links.Status() }, check: r.Check,
+	}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
 		clock: r.time, outposts: r.outposts, forecast: r.forecast, space: r.space.ofOutpost, readFormat: r.gossip.readFormat,
-		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit,
+		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
@@ -114,6 +117,7 @@ func Start(c Config) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(signs.count(now()), r.gossip.survey().CPU) })
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
+	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
 		r.time.remember()

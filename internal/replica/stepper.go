@@ -52,6 +52,7 @@ type stepper struct {
 	// busy reports whether clients' batches are under way.
 	busy       func() bool
 	audit      func(statuses, outranked []link.PeerStatus)
+	advise     func(*ledger.Step, *link.Inbound, *ledger.Summary)
 	mayStep    func(last *ledger.Summary) bool
 	mayPropose func() (entry.Time, error)
 	propose    proposeFunc
@@ -184,6 +185,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	}
 	s.clock.confirm(s.outposts)
 	step.PlannedLead, step.Promise = followFavor(s.forecast(s.clock.reading()), s.net, s.home, summary)
+	s.advise(step, &in, summary)
 	s.audit(in.Statuses, in.Outranked)
 	if now-s.cursorAt >= s.net.Wall(cursorEvery) {
 		s.cursorAt = now

@@ -21,11 +21,12 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 	var ids strings.Builder
 	ids.Grow(n * (len(s.net.Name(s.home)) + idDigits))
 	var id [72]byte
+	cleared := stamp(receipt.Cleared)
 	var counts [len(outcomes)]int
 	for i, a := range receipt.Answers {
 		out := &slab[i]
 		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
-		if a.Outcome == ledger.Accepted {
+		if out.ClearedThrough = cleared; a.Outcome == ledger.Accepted {
 			start := ids.Len()
 			ids.Write(s.net.AppendID(id[:0], receipt.Lineage.Name(s.home, a.Number)))
 			out.Id = ids.String()[start:]

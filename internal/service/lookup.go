@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -178,17 +179,22 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 	}
 	final := row.State == ledger.StateFinal
 	var silent []entry.Outpost
+	var here replica.Estimate
 	if !final {
-		here := s.node.Estimate(row, s.home)
+		here = s.node.Estimate(row, s.home)
 		out.ExpectedFinalAt, silent = stamp(here.At), here.Silent
 	}
 	switch payee := row.To.Home(); {
 	case row.To.None():
 	case payee == s.home:
 		out.ExpectedFinalAtPayee, out.FinalAtPayee = out.ExpectedFinalAt, final
+		if row.State == ledger.StateIncoming {
+			out.ExpectedSpendableAt = stamp(here.Spendable)
+		}
 	default: // with a lead or a plan, what is final here may have minutes or weeks to go there
 		there := s.node.Estimate(row, payee)
 		out.ExpectedFinalAtPayee, out.FinalAtPayee, silent = stamp(there.At), there.Final, append(silent, there.Silent...)
+		out.ExpectedSpendableAt = stamp(there.Spendable)
 	}
 	slices.Sort(silent)
 	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })

@@ -41,8 +41,16 @@ func (s *service) GetBalance(ctx context.Context, in *api.GetBalanceRequest) (*a
 	}
 	if b.AtHome {
 		out.AvailableMinor = new(int64(b.Available))
+		out.ClearedAheadMinor, out.SpentAheadMinor, out.ClearedThrough = int64(b.Ahead.Unspent), sumOrEmpty(b.Ahead.Spent), stamp(b.Ahead.Through)
 	}
 	return out, nil
+}
+
+func sumOrEmpty(t entry.Total) string {
+	if t == (entry.Total{}) {
+		return ""
+	}
+	return t.String()
 }
 
 func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, account entry.Account) (*api.Balance, error) {
@@ -94,7 +102,10 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.Statement{Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage}, nil
+	return &api.Statement{
+		Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition), Coverage: coverage,
+		AdvisedMinor: sumOrEmpty(page.Ahead.Total()), ClearedThrough: stamp(page.Ahead.Through),
+	}, nil
 }
 
 func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {

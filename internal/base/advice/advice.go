@@ -30,6 +30,25 @@ type Header struct {
 	Counts []entry.Number
 }
 
+// Append encodes the header.
+func (h *Header) Append(dst []byte) []byte {
+	dst = wire.Int(wire.Uint(wire.Uint(wire.Uint(dst, h.Author), h.Receiver), h.Lineage), h.Through)
+	for _, count := range h.Counts {
+		dst = wire.Uint(dst, count)
+	}
+	return dst
+}
+
+// ReadHeader decodes a header. The caller checks r for errors.
+func ReadHeader(r *wire.Reader, outposts int) *Header {
+	h := &Header{Author: entry.Outpost(r.Below(uint64(outposts))), Receiver: entry.Outpost(r.Below(uint64(outposts)))}
+	h.Lineage, h.Through = r.Uint(), entry.Stamp(r.Int())
+	for range outposts {
+		h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64)))
+	}
+	return h
+}
+
 // Credit is all that other outposts have paid to one account.
 type Credit struct {
 	Account entry.Account
@@ -48,11 +67,7 @@ type Chunk struct {
 // Cut encodes an advice. The credits must be of the receiver's accounts, in order.
 func Cut(h *Header, credits []Credit) (chunks []Chunk) {
 	for part := range slices.Chunk(credits, ChunkAccounts) {
-		buf := make([]byte, 0, 32+5*len(h.Counts)+5*len(part))
-		buf = wire.Int(wire.Uint(wire.Uint(wire.Uint(buf, h.Author), h.Receiver), h.Lineage), h.Through)
-		for _, count := range h.Counts {
-			buf = wire.Uint(buf, count)
-		}
+		buf := h.Append(make([]byte, 0, 32+5*len(h.Counts)+5*len(part)))
 		chunks = append(chunks, Chunk{h, len(chunks), appendCredits(wire.Uint(buf, len(chunks)), part)})
 	}
 	return chunks
@@ -83,11 +98,7 @@ func appendCredits(dst []byte, credits []Credit) []byte {
 // Read decodes a chunk, which keeps data. It is safe on any input.
 func Read(data []byte, outposts int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
-	h := &Header{Author: entry.Outpost(r.Below(uint64(outposts))), Receiver: entry.Outpost(r.Below(uint64(outposts)))}
-	h.Lineage, h.Through = r.Uint(), entry.Stamp(r.Int())
-	for range outposts {
-		h.Counts = append(h.Counts, entry.Number(r.Below(math.MaxInt64)))
-	}
+	h := ReadHeader(&r, outposts)
 	c, credits := Chunk{h, int(r.Below(maxChunks)), data}, make([]Credit, 0, ChunkAccounts)
 	for last := uint64(0); len(r.Rest) > 0; {
 		last += r.Below(entry.MaxAccountNumber)

@@ -43,6 +43,17 @@ func (t Total) Minus(part Total) Total {
 	return Total{Hi: t.Hi - part.Hi - borrow, Lo: lo}
 }
 
+// Less reports whether t is below u.
+func (t Total) Less(u Total) bool { return t.Hi < u.Hi || t.Hi == u.Hi && t.Lo < u.Lo }
+
+// Max is the greater of t and u.
+func (t Total) Max(u Total) Total {
+	if t.Less(u) {
+		return u
+	}
+	return t
+}
+
 // Big converts t.
 func (t Total) Big() *big.Int {
 	n := new(big.Int).SetUint64(t.Hi)

@@ -78,7 +78,7 @@ func (c *conjunction) neededWire(samples []inflow, done time.Time) float64 {
 
 // catchUp brings the links back under live traffic, which it shows to accepted.
 func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
-	lane := &liveLane{rig: c.rig, at: c.mars, paths: c.paths, excess: newDurations()}
+	lane := &liveLane{rig: c.rig, at: c.mars, paths: c.paths, excess: newDurations(), spendable: newDurations()}
 	before, err := c.inflow()
 	if err != nil {
 		return err
@@ -106,6 +106,12 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	weather.Go(func() { c.makeTrouble(over, returned, sending, expected) })
 	var inflows []inflow
 	weather.Go(func() { inflows = c.watchInflow(over) })
+	var credited time.Time
+	weather.Go(func() {
+		var err error
+		credited, err = c.payees.await(returned.Add(-c.network.Wall(creditsBefore)))
+		c.abortOn(err)
+	})
 	end, caughtUp, err := c.awaitFinal(earlier)
 	c.abortOn(err)
 	after, err := c.inflow()
@@ -121,6 +127,10 @@ func (c *conjunction) catchUp(accepted func(time.Time, *check.Receipt)) error {
 	took := c.network.Mission(caughtUp.Sub(returned))
 	wire := float64(after.bytes-before.bytes) / float64(after.entries-before.entries)
 	f.add("catchup_s", took.Seconds())
+	if !credited.IsZero() {
+		f.add("credits_s", c.network.Mission(credited.Sub(returned)).Seconds())
+		f.add("credits_spent_ahead", c.payees.spent)
+	}
 	f.add("backlog_payments", backlog)
 	f.add("wire_bytes_per_payment", wire)
 	live.reportAnswers(f)

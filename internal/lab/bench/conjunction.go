@@ -53,6 +53,7 @@ type conjunction struct {
 	ConjunctionOptions
 	mars, earth entry.Outpost
 	payments    int64
+	payees      *payees
 	// channel is the links that come back, returning is their names, and paths is the network with only
 	// those to and from Mars.
 	channel   []network.Link
@@ -110,6 +111,7 @@ func (c *conjunction) drive() error {
 		return err
 	}
 	samples := newSampler(c.payments)
+	c.payees = c.newPayees(c.mars)
 	if err := c.goDark(samples); err != nil {
 		return err
 	}
@@ -217,7 +219,10 @@ func (c *conjunction) goDark(samples *sampler) error {
 		return err
 	}
 	c.enter("dark", "Mars is dark for %s payments", grouped(uint64(c.payments)))
-	l := c.startLoad(traffic{rate: c.DarkRate, batch: c.options.Batch, clients: c.options.Clients, payments: c.payments, accepted: samples.offer})
+	l := c.startLoad(traffic{rate: c.DarkRate, batch: c.options.Batch, clients: c.options.Clients, payments: c.payments, accepted: func(due time.Time, r *check.Receipt) {
+		samples.offer(due, r)
+		c.payees.offer(due, r)
+	}})
 	f := &c.report.Figures
 	if c.payments > flatFrom {
 		for c.accepted.Load() < flatFrom && c.accepted.Load() < c.payments*98/100 && c.sleep(statusEvery) {

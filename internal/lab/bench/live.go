@@ -16,20 +16,20 @@ const (
 )
 
 // liveLane times how long new payments take to show at their payee's outpost,
-// beyond the true light time over the links that are up.
+// and to be spendable there, beyond the true light times over the links that are up.
 type liveLane struct {
 	rig     *rig
 	at      entry.Outpost
 	paths   *network.Network
 	watches sync.WaitGroup
 
-	mu     sync.Mutex
-	next   time.Time
-	excess durations
+	mu                sync.Mutex
+	next              time.Time
+	excess, spendable durations
 }
 
 func (l *liveLane) offer(due time.Time, r *check.Receipt) {
-	home, number := r.From.Home(), r.Number
+	home, number, payee := r.From.Home(), r.Number, r.To
 	if r.To.Home() != l.at || home == l.at {
 		return
 	}
@@ -38,6 +38,7 @@ func (l *liveLane) offer(due time.Time, r *check.Receipt) {
 	if due.After(l.next) {
 		l.next = due.Add(liveSampleEvery)
 		l.watches.Go(func() { l.watch(due, home, number) })
+		l.watches.Go(func() { l.watchSpendable(due, home, number, payee) })
 	}
 }
 
@@ -46,12 +47,20 @@ func (l *liveLane) watch(due time.Time, home entry.Outpost, number entry.Number)
 	paid := r.missionTime(due)
 	earliest := due.Add(r.network.Wall(r.truth.arrivals(l.paths, home, paid)[l.at].Sub(paid)))
 	request := &api.GetPaymentRequest{Id: r.id(home, number)}
+	l.poll(earliest, &l.excess, func() bool {
+		_, err := r.clients[l.at].GetPayment(r.ctx, request)
+		return err == nil
+	})
+}
+
+// poll records by how much done comes true after the earliest time that it could.
+func (l *liveLane) poll(earliest time.Time, excess *durations, done func() bool) {
 	// Polls thin out as a payment gets late, which adds at most a tenth to its excess.
-	for wait := time.Until(earliest) + livePoll; r.sleep(wait); wait = max(livePoll, time.Since(earliest)/10) {
-		if _, err := r.clients[l.at].GetPayment(r.ctx, request); err == nil {
+	for wait := time.Until(earliest) + livePoll; l.rig.sleep(wait); wait = max(livePoll, time.Since(earliest)/10) {
+		if done() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.excess.add(r.network.Mission(time.Since(earliest)), 1)
+			excess.add(l.rig.network.Mission(time.Since(earliest)), 1)
 			return
 		}
 	}
@@ -62,4 +71,6 @@ func (l *liveLane) report(f *Figures) {
 	l.watches.Wait()
 	f.add("live_excess_p50_s", l.excess.seconds(50))
 	f.add("live_excess_p99_s", l.excess.seconds(99))
+	f.add("credits_excess_p50_s", l.spendable.seconds(50))
+	f.add("credits_excess_p99_s", l.spendable.seconds(99))
 }

@@ -49,6 +49,7 @@ func (r *rig) readBalance(c *client.Client, at entry.Outpost, account entry.Acco
 	}
 	final := entry.Position(balance.FinalPosition)
 	r.checker.Reflected(at, floor, final)
+	r.checker.Cleared(at, stampOf(balance.ClearedThrough))
 	r.checker.SawBalance(at, final, account, entry.Amount(balance.FinalMinor))
 	return balance, nil
 }

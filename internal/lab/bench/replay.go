@@ -280,9 +280,8 @@ func (p *replay) read(account entry.Account) {
 	replicas := p.replicas[account.Home()]
 	called := int64(time.Since(p.start))
 	if balance, err := p.readBalance(replicas[rand.IntN(len(replicas))].client, account.Home(), account); err == nil {
-		p.checker.ReadBalance(account, check.BalanceRead{
-			Available: entry.Amount(balance.GetAvailableMinor()), Final: entry.Position(balance.FinalPosition),
-			Called: called, Returned: int64(time.Since(p.start)),
-		})
+		read := balanceRead(balance)
+		read.Called, read.Returned = called, int64(time.Since(p.start))
+		p.checker.ReadBalance(account, read)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
@@ -158,6 +160,7 @@ func (s *sender) call(home entry.Outpost) (answers []*api.Answer, final entry.Po
 
 func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) error {
 	s.receipts = s.receipts[:0]
+	var cleared entry.Stamp
 	for i, message := range answers {
 		r := &s.requests[i]
 		if message.Outcome == api.OutcomeInvalid {
@@ -167,7 +170,7 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 		if err != nil {
 			return err
 		}
-		if r.first != nil {
+		if cleared = max(cleared, answer.Cleared); r.first != nil {
 			s.rig.checker.Retried(r.key, *r.first, answer)
 			continue
 		}
@@ -185,7 +188,7 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 	if len(s.receipts) == 0 {
 		return nil
 	}
-	s.rig.checker.Acknowledged(t.home, final, s.receipts...)
+	s.rig.checker.Acknowledged(t.home, check.Reach{Final: final, Cleared: cleared}, s.receipts...)
 	s.rig.sites[t.home].acknowledged(s.receipts[len(s.receipts)-1])
 	s.rig.accepted.Add(int64(len(s.receipts)))
 	if s.accepted != nil {
@@ -198,7 +201,8 @@ func (s *sender) record(t ticket, answers []*api.Answer, final entry.Position) e
 
 // readAnswer puts an answer from home in the checker's terms.
 func (r *rig) readAnswer(home entry.Outpost, m *api.Answer) (check.Answer, error) {
-	answer := check.Answer{Reason: m.Reason, Replayed: m.Replayed, Final: entry.Position(m.FinalPosition)}
+	answer := check.Answer{Reason: m.Reason, Replayed: m.Replayed, Final: entry.Position(m.FinalPosition), Cleared: stampOf(m.ClearedThrough)}
+	r.checker.Cleared(home, answer.Cleared)
 	if m.Outcome != api.OutcomeAccepted {
 		return answer, nil
 	}
@@ -210,6 +214,14 @@ func (r *rig) readAnswer(home entry.Outpost, m *api.Answer) (check.Answer, error
 		r.sites[home].incarnation.Store(uint64(id.Incarnation))
 	}
 	return answer, nil
+}
+
+// stampOf is 0 for a time that is not set.
+func stampOf(t *timestamppb.Timestamp) entry.Stamp {
+	if t == nil {
+		return 0
+	}
+	return entry.Stamp(entry.TimeOf(t.AsTime()))
 }
 
 // persist repeats a call for as long as it is not settled, up to settleWithin.

@@ -24,7 +24,10 @@ type Answer struct {
 	Reason   string
 	Replayed bool
 	Final    entry.Position // the final position that came with it
+	Cleared  entry.Stamp    // and the advised time, or 0
 }
+
+func (a Answer) reach() Reach { return Reach{a.Final, a.Cleared} }
 
 // The reasons that the checker has to understand.
 const (
@@ -51,13 +54,13 @@ type Receipt struct {
 // outpost is the evidence from one outpost's answers.
 type outpost struct {
 	final atomic.Uint64
+	sent  atomic.Int64 // its highest watermark while it is dark, or else 0
 
 	mu       sync.Mutex
 	firstOwn entry.Number // from here on the stream is ours alone; 0 if it never is
 	tally    []bucket
-	// acceptedBy maps a final position to the highest number that had been
-	// accepted while the outpost's history was no longer than that.
-	acceptedBy map[entry.Position]entry.Number
+	// acceptedBy maps a Reach to the highest number that had been accepted within it.
+	acceptedBy map[Reach]entry.Number
 	receipts   []Receipt
 }
 
@@ -71,8 +74,8 @@ func (c *Checker) SoleClient(home entry.Outpost, first entry.Number) {
 }
 
 // Acknowledged records entries that home accepted in one call, which reported
-// the position final. Each key must be recorded once, however often it was sent.
-func (c *Checker) Acknowledged(home entry.Outpost, final entry.Position, receipts ...Receipt) {
+// reach. Each key must be recorded once, however often it was sent.
+func (c *Checker) Acknowledged(home entry.Outpost, reach Reach, receipts ...Receipt) {
 	o := &c.outposts[home]
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -91,9 +94,9 @@ func (c *Checker) Acknowledged(home entry.Outpost, final entry.Position, receipt
 		highest = max(highest, r.Number)
 	}
 	if o.acceptedBy == nil {
-		o.acceptedBy = map[entry.Position]entry.Number{}
+		o.acceptedBy = map[Reach]entry.Number{}
 	}
-	o.acceptedBy[final] = max(o.acceptedBy[final], highest)
+	o.acceptedBy[reach] = max(o.acceptedBy[reach], highest)
 }
 
 // Holds records a receipt for an entry of a stream that others write to as well.

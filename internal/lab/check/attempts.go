@@ -79,7 +79,7 @@ func (a *Attempts) Add(t *Attempt) error {
 func (t *Attempt) appendTo(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(b, t.Key), t.Memo), t.Reason)
 	b = wire.Int(wire.Uint(wire.Uint(b, t.From), t.To), t.Amount)
-	b = wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor)
+	b = wire.Int(wire.Uint(wire.Uint(wire.Uint(b, t.Number), t.Final), t.Floor), t.Cleared)
 	b = wire.Bytes(wire.Uint(b, t.First.Number), t.First.Reason)
 	return wire.Bool(wire.Int(wire.Int(b, t.Called), t.Returned), t.Replayed)
 }
@@ -88,6 +88,7 @@ func readAttempt(r *wire.Reader) (t Attempt) {
 	t.Key, t.Memo, t.Reason = string(r.Bytes()), string(r.Bytes()), string(r.Bytes())
 	t.From, t.To, t.Amount = entry.Account(r.Uint()), entry.Account(r.Uint()), entry.Amount(r.Int())
 	t.Number, t.Final, t.Floor = entry.Number(r.Uint()), entry.Position(r.Uint()), entry.Position(r.Uint())
+	t.Cleared = entry.Stamp(r.Int())
 	t.First.Number, t.First.Reason = entry.Number(r.Uint()), string(r.Bytes())
 	t.Called, t.Returned, t.Replayed = r.Int(), r.Int(), r.Bool()
 	return t
@@ -139,7 +140,9 @@ func (c *Checker) settle(attempts []Attempt) {
 			c.Fail(RuleRetry, "key %s was %v, and also %v (replayed: %t)", t.Key, merged.Answer, t.Answer, t.Replayed)
 		default:
 			merged.Called, merged.Returned = min(merged.Called, t.Called), min(merged.Returned, t.Returned)
-			merged.Floor, merged.Final = min(merged.Floor, t.Floor), min(merged.Final, t.Final)
+			if merged.Floor = min(merged.Floor, t.Floor); t.reach().compare(merged.reach()) < 0 {
+				merged.Final, merged.Cleared = t.Final, t.Cleared
+			}
 			merged.Replayed = merged.Replayed && t.Replayed
 		}
 	}
@@ -156,7 +159,7 @@ func (c *Checker) settle(attempts []Attempt) {
 		return
 	}
 	if merged.Accepted() {
-		c.Acknowledged(merged.From.Home(), merged.Final, Receipt{merged.Number, merged.Fields})
+		c.Acknowledged(merged.From.Home(), merged.reach(), Receipt{merged.Number, merged.Fields})
 	}
 	c.recordPayment(merged)
 }

@@ -31,7 +31,7 @@ const (
 	RuleRetry        Rule = "retry"        // a key always gets the same answer
 	RuleGrowth       Rule = "growth"       // an outpost's final position never shrinks
 	RuleRead         Rule = "read"         // a read shows what was acknowledged before it began
-	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final
+	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final or advised, and no advice passes a dark outpost
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
 	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time

@@ -128,6 +128,26 @@ func TestCorrectRunPasses(t *testing.T) {
 	}
 }
 
+// advised has Bob spend Cy's credit on an advice, before it is final.
+func (r *run) advised() {
+	r.attempts[4].Final, r.attempts[4].Cleared = 4, 10
+	r.reads[1] = BalanceRead{Available: 10, Final: 4, Ahead: 50, Cleared: 10, Called: 50, Returned: 51}
+}
+
+func TestACreditMayBeSpentOnAnAdvice(t *testing.T) {
+	r := goodRun()
+	r.advised()
+	r.SawAhead(bob, r.reads[1])
+	r.Dark(0, 5)
+	r.Dark(1, 10)
+	r.Cleared(0, 10)
+	r.Lit(1)
+	r.Cleared(0, 11)
+	if r.judge(t); len(r.Findings()) > 0 {
+		t.Error(r.Findings())
+	}
+}
+
 func TestEachRuleCanFail(t *testing.T) {
 	for _, test := range []struct {
 		name  string
@@ -173,6 +193,16 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"read misses a payment", RuleRead, "did not find", func(r *run) { r.Read(0, Receipt{Number: 3}, nil) }},
 		{"read shows other fields", RuleRead, "later read as", func(r *run) { r.Read(0, Receipt{3, Fields{Amount: 2}}, &Fields{Amount: 1}) }},
 		{"credit spent early", RuleSpendable, "earth-1-4 spends 40", func(r *run) { r.attempts[4].Final = 4 }},
+		{"credit spent above the advised time", RuleSpendable, "earth-1-4 spends 40", func(r *run) { r.advised(); r.attempts[4].Cleared = 9 }},
+		{"advice passes a dark outpost", RuleSpendable, "earth-2 is dark", func(r *run) { r.Dark(1, 9); r.Cleared(0, 10) }},
+		{"wrong sum in an advice", RuleConservation, "49 had cleared", func(r *run) { r.SawAhead(bob, BalanceRead{Final: 4, Cleared: 10, Ahead: 49}) }},
+		{"advice gives too much", RuleLinearizable, "earth-1:2", func(r *run) { r.advised(); r.reads[1].Available++; r.reads[1].Ahead++ }},
+		{"advised credit counted again", RuleLinearizable, "earth-1:2", func(r *run) { r.advised(); r.reads[1].Final, r.reads[1].Available = 6, 60 }},
+		{"money ahead with no advice", RuleLinearizable, "earth-1:2", func(r *run) { r.advised(); r.reads[1].Cleared = 0 }},
+		{"advised money vanishes", RuleLinearizable, "earth-1:2", func(r *run) {
+			r.advised()
+			r.reads[0] = BalanceRead{Available: 80, Final: 4, Ahead: 50, Cleared: 10, Called: 16, Returned: 18}
+		}},
 		{"stale read", RuleLinearizable, "earth-1:2", func(r *run) { r.reads[0].Available = 0 }},
 		{"refused despite funds", RuleLinearizable, "earth-1:2", func(r *run) { r.attempts[3].Amount = 30 }},
 	} {
@@ -224,7 +254,7 @@ func longRun(n int) (*Checker, []row) {
 	}
 	for _, e := range population.Stream(0, n, entry.Time(time.Hour), workload.PeakRate) {
 		rows = append(rows, row{0, e})
-		c.Acknowledged(0, 0, Receipt{entry.Number(len(rows)), Fields{From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}})
+		c.Acknowledged(0, Reach{}, Receipt{entry.Number(len(rows)), Fields{From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}})
 	}
 	return c, rows
 }

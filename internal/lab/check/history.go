@@ -198,6 +198,7 @@ func (r *replay) finish(end error) error {
 	if floor := r.Floor(r.history.Outpost); r.summary.Length < floor {
 		r.fail(RuleGrowth, "the history ends, but its outpost had shown final position %d", floor)
 	}
+	r.compareAhead()
 	if total := r.accounts.total(); total != r.summary.Money {
 		r.fail(RuleConservation, "balances sum to %d, but %d came in and stayed", total, r.summary.Money)
 	}

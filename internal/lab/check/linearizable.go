@@ -18,21 +18,23 @@ import (
 type watchedAccount struct {
 	opening entry.Amount
 	calls   []porcupine.Operation
+	ahead   []BalanceRead
 	credits []remoteCredit // from its home's history
 }
 
 // remoteCredit is the sum of an account's credits from other outposts, up to a position.
 type remoteCredit struct {
 	position entry.Position
+	stamp    entry.Stamp
 	sum      entry.Amount
 }
 
-func (w *watchedAccount) credit(position entry.Position, amount entry.Amount) {
-	w.credits = append(w.credits, remoteCredit{position, w.creditsAt(position) + amount})
+func (w *watchedAccount) credit(position entry.Position, stamp entry.Stamp, amount entry.Amount) {
+	w.credits = append(w.credits, remoteCredit{position, stamp, w.creditsAt(Reach{Final: position}) + amount})
 }
 
-func (w *watchedAccount) creditsAt(final entry.Position) entry.Amount {
-	n := sort.Search(len(w.credits), func(i int) bool { return w.credits[i].position > final })
+func (w *watchedAccount) creditsAt(reach Reach) entry.Amount {
+	n := sort.Search(len(w.credits), func(i int) bool { return !reach.covers(w.credits[i].position, w.credits[i].stamp) })
 	if n == 0 {
 		return 0
 	}
@@ -41,8 +43,12 @@ func (w *watchedAccount) creditsAt(final entry.Position) entry.Amount {
 
 // BalanceRead is one read of an account's available balance at its home.
 type BalanceRead struct {
-	Available        entry.Amount
-	Final            entry.Position
+	Available entry.Amount
+	Final     entry.Position
+	// Ahead is what an advice has added to the final credits, spent or not. Cleared is that advice's
+	// time, or 0 once a closing has withdrawn what was unspent.
+	Ahead            entry.Amount
+	Cleared          entry.Stamp
 	Called, Returned int64 // on the clock of Attempt
 }
 
@@ -51,7 +57,14 @@ type BalanceRead struct {
 func (c *Checker) Watch(account entry.Account, opening entry.Amount) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watched[account] = &watchedAccount{opening: opening}
+	c.watch(account).opening = opening
+}
+
+func (c *Checker) watch(account entry.Account) *watchedAccount {
+	if c.watched[account] == nil {
+		c.watched[account] = new(watchedAccount)
+	}
+	return c.watched[account]
 }
 
 // ReadBalance records a read. It is ignored unless the account is watched.
@@ -86,7 +99,7 @@ func (c *Checker) Linearizable(patience time.Duration) (calls int) {
 		calls += len(w.calls)
 		result := porcupine.Ok
 		for searched := range inLayers(withoutImpliedReads(w.calls)) {
-			if result = porcupine.CheckOperationsTimeout(w.model(account), searched, patience); result != porcupine.Ok {
+			if result = porcupine.CheckOperationsTimeout(w.model(account, len(c.Lineage) > 0), searched, patience); result != porcupine.Ok {
 				break
 			}
 		}
@@ -140,19 +153,16 @@ func inLayers(calls []porcupine.Operation) iter.Seq[[]porcupine.Operation] {
 // replica that was paused answers hundreds of reads at once, and the search
 // would otherwise try every subset of them.
 func withoutImpliedReads(calls []porcupine.Operation) []porcupine.Operation {
-	type result struct {
-		available entry.Amount
-		final     entry.Position
-	}
 	calls = slices.Clone(calls)
 	slices.SortFunc(calls, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	// An answer matters only by the calls that come after it, so a span ends at the first of those.
-	earliestEnd := map[result]int{}
+	earliestEnd := map[BalanceRead]int{}
 	var kept []porcupine.Operation
 	for _, call := range slices.Backward(calls) {
 		if read, ok := call.Input.(BalanceRead); ok {
 			end := sort.Search(len(calls), func(i int) bool { return calls[i].Call > call.Return })
-			r := result{read.Available, read.Final}
+			r := read
+			r.Called, r.Returned = 0, 0
 			if inner, found := earliestEnd[r]; found && inner <= end {
 				continue
 			}
@@ -164,15 +174,16 @@ func withoutImpliedReads(calls []porcupine.Operation) []porcupine.Operation {
 }
 
 // accountState is the specification's state: what the account has from its own
-// outpost, the lowest that the final position can be, and how many of its
-// entries have been applied.
+// outpost, the lowest that the final position and the advised time can be, and
+// how many of its entries have been applied.
 type accountState struct {
-	local   entry.Amount
-	final   entry.Position
+	local entry.Amount
+	Reach
 	applied int
 }
 
-func (w *watchedAccount) model(account entry.Account) porcupine.Model {
+// model is the specification. Only in a run with closings may advised money be withdrawn.
+func (w *watchedAccount) model(account entry.Account, closings bool) porcupine.Model {
 	// Entries take effect in the order of their numbers, which prunes the search.
 	var numbers []entry.Number
 	for _, call := range w.calls {
@@ -186,21 +197,26 @@ func (w *watchedAccount) model(account entry.Account) porcupine.Model {
 		Step: func(state, call, _ any) (bool, any) {
 			s := state.(accountState)
 			if read, ok := call.(BalanceRead); ok {
-				legal := read.Final >= s.final && read.Available == s.local+w.creditsAt(read.Final)
-				s.final = read.Final
+				final, reach := w.creditsAt(Reach{Final: read.Final}), Reach{read.Final, read.Cleared}
+				legal := read.Final >= s.Final && read.Available == s.local+final+read.Ahead && w.creditsAt(reach) >= w.creditsAt(s.Reach)
+				withdrawn := closings && read.Cleared == 0 && read.Ahead > 0
+				legal = legal && (withdrawn || final+read.Ahead == w.creditsAt(reach))
+				if s.Final = read.Final; !closings {
+					s.Cleared = read.Cleared
+				}
 				return legal, s
 			}
 			// A replayed answer shows a later final position than the one that the
 			// payment met, so each side gets the bound that favours it.
 			t := call.(*Attempt)
 			if !t.Accepted() {
-				return s.local+w.creditsAt(max(s.final, t.Floor)) < t.Amount, s
+				return s.local+w.creditsAt(Reach{max(s.Final, t.Floor), s.Cleared}) < t.Amount, s
 			}
 			legal := t.Number == numbers[s.applied]
 			s.applied++
 			if t.From == account {
 				s.local -= t.Amount
-				legal = legal && s.local+w.creditsAt(t.Final) >= 0
+				legal = legal && s.local+w.creditsAt(t.reach()) >= 0
 			}
 			if t.To == account {
 				s.local += t.Amount

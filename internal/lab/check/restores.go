@@ -65,6 +65,7 @@ type Reply struct {
 	// Invalid means that the answer does not settle the key.
 	Invalid          bool
 	Final            entry.Position
+	Cleared          entry.Stamp
 	Called, Returned int64
 }
 

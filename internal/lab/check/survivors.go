@@ -76,7 +76,7 @@ func (lr *lossReview) submitReopenings() {
 			others := slices.Concat(slices.Concat(lr.streams[:home], lr.streams[home+1:])...)
 			paid := slices.ContainsFunc(others, func(other Fields) bool { return other.To == f.To })
 			if paid && slices.ContainsFunc(lr.suspects, func(s suspect) bool { return s.opened(f.To) }) {
-				lr.checker.Acknowledged(entry.Outpost(home), math.MaxInt64, Receipt{entry.Number(i + 1), f})
+				lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
 				lr.outcome.Reopened++
 			}
 		}
@@ -119,11 +119,11 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 	// decided reports whether the life that gave an answer is the one that came to it.
 	decided := func(p *reply) bool { return sound(p) && !p.Invalid && (!p.Replayed || q.sends[0].to == p.by) }
 	if p := q.firstKept(); p != nil {
-		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final}, Called: q.sends[0].at, Returned: p.Returned}
+		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final, Cleared: p.Cleared}, Called: q.sends[0].at, Returned: p.Returned}
 		if !decided(p) {
 			t.Final = math.MaxInt64 // nothing says which credits were final then
 		}
-		lr.checker.Acknowledged(p.by.home, t.Final, Receipt{t.Number, t.Fields})
+		lr.checker.Acknowledged(p.by.home, t.reach(), Receipt{t.Number, t.Fields})
 		lr.checker.recordPayment(t)
 	}
 	var last *Life

@@ -26,6 +26,8 @@ type clients struct {
 	count    []entry.Number
 	opened   []entry.Account
 	reads    int
+	// These count the answers that came after spending on an advice, and the reads that showed one.
+	spentAhead, readAhead int
 }
 
 const (
@@ -104,6 +106,7 @@ func (w *world) send(m *machine, c *call, done func()) {
 			}
 			if c.lastErr = err; err == nil {
 				w.checker.Reflected(m.home, floor, receipt.FinalPosition)
+				w.noteCleared(m.home, receipt.Cleared, &w.spentAhead)
 				w.record(m.home, c, receipt)
 			}
 			w.require(!errors.Is(err, replica.ErrHalted) && !errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
@@ -118,7 +121,7 @@ func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
 		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
-		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition}
+		answer := check.Answer{Reason: a.Reason.String(), Replayed: a.Replayed, Final: receipt.FinalPosition, Cleared: receipt.Cleared}
 		if r.Kind == entry.Open {
 			fields.To = a.Account
 		}
@@ -129,7 +132,7 @@ func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
 		if r.Kind == entry.Payment {
 			w.must(w.attempts.Add(&check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}))
 		} else if first {
-			w.checker.Acknowledged(home, receipt.FinalPosition, w.accepted[home])
+			w.checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared}, w.accepted[home])
 			w.opened = append(w.opened, a.Account)
 		}
 	}
@@ -218,7 +221,8 @@ func (w *world) read(m *machine, done func(error)) {
 			return err
 		}
 		w.checker.Reflected(m.home, floor, b.FinalPosition)
-		w.checker.ReadBalance(own, check.BalanceRead{Available: b.Available, Final: b.FinalPosition, Called: called, Returned: w.tick()})
+		w.noteCleared(m.home, b.Ahead.Through, &w.readAhead)
+		w.checker.ReadBalance(own, balanceRead(&b, called, w.tick()))
 		w.checker.SawBalance(m.home, b.FinalPosition, own, b.Final)
 		if w.reads++; w.reads%8 == 0 {
 			past, err := l.BalanceAt(other, ledger.Bound{Position: 1 + entry.Position(w.rand.Uint64N(uint64(b.FinalPosition)))})
@@ -250,6 +254,19 @@ func (w *world) read(m *machine, done func(error)) {
 			done(err)
 		})
 	})
+}
+
+func balanceRead(b *ledger.Balance, called, returned int64) check.BalanceRead {
+	return check.BalanceRead{
+		Available: b.Available, Final: b.FinalPosition, Called: called, Returned: returned,
+		Ahead: entry.Amount(b.Ahead.Total().Lo), Cleared: b.Ahead.Through,
+	}
+}
+
+func (w *world) noteCleared(home entry.Outpost, through entry.Stamp, count *int) {
+	if w.checker.Cleared(home, through); through != 0 {
+		*count++
+	}
 }
 
 // load makes calls of every kind until stop is called. bulkRows bounds the size of batches.

@@ -66,11 +66,12 @@ func (c *lossClients) repeat(b *ledger.Batch) {
 
 func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
 	c.onReceipt(m, receipt)
+	c.noteCleared(m.home, receipt.Cleared, &c.spentAhead)
 	returned := c.tick()
 	for i, a := range receipt.Answers {
 		reply := check.Reply{
 			Opened: a.Account, Reason: a.Reason.String(), Replayed: a.Replayed, Invalid: a.Outcome == ledger.Invalid,
-			Final: receipt.FinalPosition, Called: called, Returned: returned,
+			Final: receipt.FinalPosition, Cleared: receipt.Cleared, Called: called, Returned: returned,
 		}
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
 			reply.ID = receipt.Lineage.Name(m.home, a.Number)
@@ -94,6 +95,7 @@ func (c *lossClients) look(m *machine) {
 		r.ReadAsync(func(l *ledger.Ledger, err error) {
 			if m.process == process && err == nil && r.Check(fill(&v, l)) == nil {
 				v.Returned = c.tick()
+				c.noteCleared(m.home, v.Cleared, &c.readAhead)
 				c.lives[m].Showed(v)
 			}
 		})
@@ -105,7 +107,7 @@ func fill(v *check.View, l *ledger.Ledger) error {
 	if err != nil {
 		return err
 	}
-	v.Available, v.Balance, v.Final = b.Available, b.Final, b.FinalPosition
+	v.BalanceRead, v.Balance = balanceRead(&b, v.Called, 0), b.Final
 	if v.Hash, _, err = l.HashAt(v.Final); err != nil || v.Asked.Number == 0 {
 		return err
 	}

@@ -24,7 +24,7 @@ type Answer struct {
 
 	// The fields from Final to Relied are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
-	// has heard of in each stream.
+	// has heard of in each stream. An advice that a debit has relied on counts as final (R15).
 	Final      []entry.Number
 	FinalStamp entry.Stamp
 	Heard      []entry.Watermark

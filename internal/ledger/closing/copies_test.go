@@ -10,7 +10,7 @@ import (
 // Mars has been restored, and all have promised its ballot and heard of its life. It has yet to check its own stream.
 func TestCopiesThatDifferStopAClosing(t *testing.T) {
 	trust := &Move{Trust: []entry.Outpost{mars}}
-	contradicted, gathering := Wait{Contradicted, []entry.Outpost{ceres}, mars}, waitFor(Gathering, mars)
+	contradicted, gathering := Wait{Reason: Contradicted, Outposts: []entry.Outpost{ceres}, Stream: mars}, waitFor(Gathering, mars)
 	other := func(l *Leader) { l.Peers[ceres].Prefixes[mars] = Evidence{mars, 3, []byte{99}} }
 	longer := func(l *Leader) { l.Peers[ceres].Prefixes[mars] = Evidence{mars, 6, []byte{6}} }
 	unheard := func(l *Leader) { l.Peers[ceres].Ranks = nil }

@@ -62,6 +62,7 @@ const (
 	Diverged     // they know of other closings than this outpost does
 	Contradicted // they hold other entries of the Stream than this outpost does
 	Disputed     // they have made entries final that no cut can keep
+	Overspent    // they have spent on an advice that summed up the Missing entries of the Stream
 )
 
 // Wait is why there is no move. It is zero if no closing is under way.
@@ -69,6 +70,7 @@ type Wait struct {
 	Reason   Reason
 	Outposts []entry.Outpost
 	Stream   entry.Outpost
+	Missing  entry.Range
 }
 
 func (l *Leader) self() *Peer { return l.Peers[l.Home] }
@@ -251,7 +253,7 @@ func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 		case err != nil:
 			return nil, Wait{}, err
 		case held && !same:
-			return nil, Wait{Contradicted, []entry.Outpost{p.Ballot.Closer}, s}, nil
+			return nil, Wait{Reason: Contradicted, Outposts: []entry.Outpost{p.Ballot.Closer}, Stream: s}, nil
 		case !held || l.unchecked(s):
 			lacking = append(lacking, s)
 		}

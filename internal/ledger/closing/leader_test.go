@@ -142,7 +142,7 @@ func TestTheLeadersNextMove(t *testing.T) {
 		{"nor if its own entries differ", promised(earth), func(l *Leader) {
 			accepts(l, 2, mars)
 			l.Peers[mars].Accepted.Needs[mars].Chain[1] = 1
-		}, nil, Wait{Contradicted, []entry.Outpost{mars}, mars}},
+		}, nil, Wait{Reason: Contradicted, Outposts: []entry.Outpost{mars}, Stream: mars}},
 		{"a majority decides nothing", promised(earth), func(l *Leader) { accepts(l, 2, earth, mars) }, nil, waitFor(Unaccepted, ceres)},
 		{"a closing is learned from any peer", atRest(mars), func(l *Leader) {
 			l.Peers[earth].Answer = Answer{Closings: 2, Lineage: 11, Teaches: Lineage{decided, marsClosing(11)}}

@@ -103,7 +103,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	var newest entry.Stamp
 	for _, s := range lost {
 		if wait := l.await(Disputed, func(_ entry.Outpost, p *Peer) bool { return !p.Recovering && p.Final[s] > counts[s] }); wait.Reason != 0 {
-			return nil, wait, nil
+			return nil, l.shortfall(wait, s, counts[s]), nil
 		}
 		last, _, err := l.Streams.Get(s, counts[s])
 		if err != nil {
@@ -125,6 +125,19 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		c.Needs = append(c.Needs, Prefix{count, chain})
 	}
 	return c, Wait{}, nil
+}
+
+// shortfall tells a dispute over a final history from one over an advice, whose entries its receiver never had.
+func (l *Leader) shortfall(disputed Wait, s entry.Outpost, kept entry.Number) Wait {
+	w := Wait{Reason: Overspent, Outposts: disputed.Outposts, Stream: s, Missing: entry.Range{First: kept + 1}}
+	for _, o := range disputed.Outposts {
+		p := l.Peers[o]
+		if p.Prefixes == nil || p.Final[s] <= p.Prefixes[s].Count {
+			return disputed
+		}
+		w.Missing.Last = max(w.Missing.Last, p.Final[s])
+	}
+	return w
 }
 
 // consistentCount is how much of a lost stream fits every survivor's final history and

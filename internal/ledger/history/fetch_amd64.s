@@ -3,7 +3,7 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// func fetch(moves []move, all []sums, remoteIn []entry.Amount)
+// func fetch(moves []move, all []sums, remoteIn []uint64)
 TEXT ·fetch(SB), NOSPLIT, $0-72
 	MOVQ  moves_base+0(FP), SI
 	MOVQ  moves_len+8(FP), CX

@@ -11,9 +11,8 @@ import (
 type Flow struct {
 	Account entry.Account
 	In, Out entry.Total
-	// RemoteIn is the part of In that other outposts paid. It may overflow partway through a step,
-	// as may a balance. Only the sum of the whole step has to fit.
-	RemoteIn entry.Amount
+	// RemoteIn is the part of In that other outposts paid.
+	RemoteIn entry.Total
 }
 
 // Net is the change to the account's balance.
@@ -29,12 +28,12 @@ type Flows struct {
 	index rowIndex
 	// These four are by row.
 	sums     []sums
-	remoteIn []entry.Amount
+	remoteIn []uint64
 	// began is what sums.in was after the last Take.
 	began   []uint64
 	touched []uint64 // a bit for each
 	// carries has the high words of the sums that have passed 64 bits since the last Take.
-	carries map[uint32]sums
+	carries map[uint32]highWords
 
 	list []Flow
 	// The first prepared moves wait for apply.
@@ -46,6 +45,8 @@ type Flows struct {
 // sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
 // in a Finalizer, which adds every entry, in less out is the account's balance.
 type sums struct{ in, out uint64 }
+
+type highWords struct{ in, out, remoteIn uint64 }
 
 // move is an entry whose accounts have been looked up.
 type move struct {
@@ -73,7 +74,7 @@ func (fs *Flows) row(a entry.Account) uint32 {
 	row := fs.index.row(a)
 	if more := fs.index.rows() - len(fs.sums); more > 0 {
 		fs.sums = append(fs.sums, make([]sums, more)...)
-		fs.remoteIn = append(fs.remoteIn, make([]entry.Amount, more)...)
+		fs.remoteIn = append(fs.remoteIn, make([]uint64, more)...)
 		fs.began = append(fs.began, make([]uint64, more)...)
 		fs.touched = append(fs.touched, make([]uint64, more/pageRows)...)
 	}
@@ -129,40 +130,42 @@ func (fs *Flows) apply() (overdraft int) {
 		from, to, amount := &all[m.from], &all[m.to], uint64(m.amount)
 		touched[m.from/pageRows] |= 1 << (m.from % pageRows)
 		touched[m.to/pageRows] |= 1 << (m.to % pageRows)
-		remoteIn[m.remote] += m.amount
+		if remoteIn[m.remote] += amount; remoteIn[m.remote] < amount {
+			fs.carry(m.remote, highWords{remoteIn: 1})
+		}
 		if from.out += amount; from.out < amount {
-			fs.carry(m.from, sums{out: 1})
+			fs.carry(m.from, highWords{out: 1})
 		}
 		if int64(from.in-from.out) < 0 && m.checked && overdraft < 0 {
 			overdraft = i
 		}
 		if to.in += amount; to.in < amount {
-			fs.carry(m.to, sums{in: 1})
+			fs.carry(m.to, highWords{in: 1})
 		}
 	}
 	return overdraft
 }
 
-func (fs *Flows) carry(row uint32, more sums) {
+func (fs *Flows) carry(row uint32, more highWords) {
 	if fs.carries == nil {
-		fs.carries = map[uint32]sums{}
+		fs.carries = map[uint32]highWords{}
 	}
 	high := fs.carries[row]
-	fs.carries[row] = sums{high.in + more.in, high.out + more.out}
+	fs.carries[row] = highWords{high.in + more.in, high.out + more.out, high.remoteIn + more.remoteIn}
 }
 
 // Take gives the flows since the last call, one for each account. They are valid until the next Take.
 func (fs *Flows) Take() []Flow {
 	list := fs.list[:0]
 	for row, account := range fs.index.each(fs.touched) {
-		var high sums
+		var high highWords
 		if fs.carries != nil {
 			high = fs.carries[uint32(row)]
 		}
 		s := &fs.sums[row]
 		if !account.None() {
 			in := entry.Total{Hi: high.in, Lo: s.in}.Minus(entry.Total{Lo: fs.began[row]})
-			list = append(list, Flow{account, in, entry.Total{Hi: high.out, Lo: s.out}, fs.remoteIn[row]})
+			list = append(list, Flow{account, in, entry.Total{Hi: high.out, Lo: s.out}, entry.Total{Hi: high.remoteIn, Lo: fs.remoteIn[row]}})
 		}
 		*s = sums{in: s.in - s.out}
 		fs.began[row], fs.remoteIn[row] = s.in, 0

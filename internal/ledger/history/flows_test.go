@@ -17,7 +17,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 		want, got := map[entry.Account]Flow{}, map[entry.Account]Flow{}
 		add := func(sums map[entry.Account]Flow, f Flow) {
 			if old := sums[f.Account]; !f.Account.None() {
-				sums[f.Account] = Flow{f.Account, old.In.Plus(f.In), old.Out.Plus(f.Out), old.RemoteIn + f.RemoteIn}
+				sums[f.Account] = Flow{f.Account, old.In.Plus(f.In), old.Out.Plus(f.Out), old.RemoteIn.Plus(f.RemoteIn)}
 			}
 		}
 		for range 1000 {
@@ -25,7 +25,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 			fs.Add([]entry.Entry{e})
 			credit := Flow{Account: e.To, In: entry.Total{Lo: uint64(e.Amount)}}
 			if !e.From.None() && e.From.Home() != e.To.Home() {
-				credit.RemoteIn = e.Amount
+				credit.RemoteIn = credit.In
 			}
 			add(want, credit)
 			add(want, Flow{Account: e.From, Out: credit.In})
@@ -54,7 +54,7 @@ func TestSparseAccountsTakeFewRows(t *testing.T) {
 		for _, f := range flows {
 			i := uint64(f.Account.Number() / 1000)
 			in := 1 + (i+accounts-1)%accounts
-			if want := (Flow{account(int(i)), entry.Total{Lo: in}, entry.Total{Lo: 1 + i}, entry.Amount(in)}); f != want {
+			if want := (Flow{account(int(i)), entry.Total{Lo: in}, entry.Total{Lo: 1 + i}, entry.Total{Lo: in}}); f != want {
 				t.Fatalf("got %v, want %v", f, want)
 			}
 		}

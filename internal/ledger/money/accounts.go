@@ -4,7 +4,7 @@
 // It guarantees that an entry which Authorize lets through can never overdraw an
 // account in the final history. A debit counts at once. A credit from the same
 // outpost can be spent at once too (Book), and one from another outpost only when
-// it is final (Settle).
+// it is final (Settle), or when an advice has summed it up (Clear).
 //
 // The caller must Pend every entry that it learns of, Book every entry of its own
 // stream in order, and Settle entries as they become final. It must do the locking,
@@ -13,8 +13,10 @@ package money
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/table"
 )
@@ -45,14 +47,18 @@ type Totals struct {
 	// Deposited is all the money that the outpost has brought into the ledger.
 	Deposited      entry.Amount
 	HighestAccount uint32
+	// Relied is the latest advice that a debit has relied on, until the final history has passed it.
+	Relied *advice.Header `json:",omitempty"`
 }
 
 // Accounts is every account that a held entry names, at any outpost.
 type Accounts struct {
 	Totals
-	table table.Table[Account]
-	home  entry.Outpost
-	names []string // append-only
+	table   table.Table[Account]
+	home    entry.Outpost
+	names   []string // append-only
+	credits credits
+	cleared cleared
 	// sum adds up the hashes of all accounts, except those whose indexes are in changed.
 	sum     uint64
 	changed []int32
@@ -97,12 +103,16 @@ func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) 
 
 // Copy is the accounts at one moment. Later changes leave it alone, so it can be read without a lock.
 type Copy struct {
-	all   iter.Seq2[entry.Account, *Account]
-	names []string
+	all     iter.Seq2[entry.Account, *Account]
+	names   []string
+	credits credits
+	cleared iter.Seq2[entry.Account, *advised]
 }
 
 // Copy copies the accounts.
-func (as *Accounts) Copy() Copy { return Copy{as.table.Copy(), as.names} }
+func (as *Accounts) Copy() Copy {
+	return Copy{as.table.Copy(), as.names, credits{final: slices.Clone(as.credits.final)}, as.cleared.table.Copy()}
+}
 
 // OpenBalances lists the final balance of every known account.
 func (c Copy) OpenBalances(yield func(entry.Account, entry.Amount) bool) {

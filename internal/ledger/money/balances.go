@@ -25,6 +25,9 @@ func (as *Accounts) PendAll(flows []history.Flow) {
 
 // Book gives an entry of the outpost's own stream its effect at home.
 func (as *Accounts) Book(e *entry.Entry) {
+	if as.cleared.oldest != 0 {
+		as.noteReliance(e.From, e.Amount)
+	}
 	as.Spend(e.From, e.To, e.Amount)
 	switch e.Kind {
 	case entry.Open:
@@ -49,15 +52,16 @@ func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) {
 	}
 }
 
-// Settle turns pending money final. This is where a credit from another outpost becomes spendable.
+// Settle turns pending money final. This is where a credit from another outpost becomes
+// spendable, unless an advice has made it so.
 func (as *Accounts) Settle(flows []history.Flow) {
 	for i := range flows {
 		f := &flows[i]
 		a := as.change(f.Account)
 		a.Final += f.Net()
 		a.In, a.Out = a.In.Minus(f.In), a.Out.Minus(f.Out)
-		if f.Account.Home() == as.home {
-			a.Available += f.RemoteIn
+		if f.RemoteIn != (entry.Total{}) {
+			as.credit(f.Account, a, f.RemoteIn, entry.Total{})
 		}
 	}
 }

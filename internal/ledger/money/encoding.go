@@ -1,6 +1,7 @@
 package money
 
 import (
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -45,4 +46,44 @@ func (as *Accounts) Read(r *wire.Reader) {
 			as.names = append(as.names, string(r.Bytes()))
 		}
 	}
+}
+
+// AppendCredits encodes the final credits in the order of Append, and then the advised ones.
+func (c Copy) AppendCredits(buf []byte) []byte {
+	part := wire.Uint(make([]byte, 0, 8*len(c.credits.final)), len(c.credits.final))
+	for _, total := range c.credits.final {
+		part = wire.Uint(wire.Uint(part, total.Hi), total.Lo)
+	}
+	var last *advice.Header
+	for id, a := range c.cleared {
+		if a.advice == nil {
+			continue
+		}
+		part = wire.Bool(wire.Uint(wire.Uint(wire.Uint(part, id), a.total.Hi), a.total.Lo), a.withdrawn)
+		if part = wire.Bool(part, a.advice != last); a.advice != last {
+			part, last = a.advice.Append(part), a.advice
+		}
+	}
+	return wire.Bytes(buf, part)
+}
+
+// ReadCredits reads the bytes that AppendCredits added. It must follow Read.
+func (as *Accounts) ReadCredits(data []byte, outposts int) error {
+	r := wire.Reader{Rest: data}
+	ids, _ := as.table.Slices()
+	for i := range int(r.Below(uint64(len(ids)) + 1)) {
+		as.credits.set(i, ids[i], entry.Total{Hi: r.Uint(), Lo: r.Uint()})
+	}
+	var last *advice.Header
+	for len(r.Rest) > 0 {
+		id, a := entry.Account(r.Uint()), advised{total: entry.Total{Hi: r.Uint(), Lo: r.Uint()}, withdrawn: r.Bool()}
+		if r.Bool() {
+			last = advice.ReadHeader(&r, outposts)
+		}
+		if a.advice = last; last == nil || as.table.Find(id) == nil {
+			r.Fail()
+		}
+		as.cleared.set(id, a)
+	}
+	return r.Err()
 }

@@ -44,14 +44,15 @@ func (a *Account) hash(id entry.Account) uint64 {
 	if opened|uint64(a.Available|a.Final)|a.In.Hi|a.In.Lo|a.Out.Hi|a.Out.Lo == 0 {
 		return 0
 	}
-	mix := func(x, y uint64) uint64 {
-		hi, lo := bits.Mul64(x, y)
-		return hi ^ lo
-	}
 	// The constants are the first words of SHA-512's initial state: any that look random would do.
 	first := mix(uint64(a.Available)^0x6a09e667f3bcc908, uint64(a.Final)^0xbb67ae8584caa73b) + mix(a.In.Lo^0x3c6ef372fe94f82b, a.In.Hi^0xa54ff53a5f1d36f1)
 	second := mix(a.Out.Lo^0x510e527fade682d1, a.Out.Hi^0x9b05688c2b3e6c1f) + mix(opened^0x1f83d9abfb41bd6b, uint64(id)^0x5be0cd19137e2179)
 	return mix(first, second)
+}
+
+func mix(x, y uint64) uint64 {
+	hi, lo := bits.Mul64(x, y)
+	return hi ^ lo
 }
 
 // Verify finds a change that no command made, such as a flipped bit. The digest

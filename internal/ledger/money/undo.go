@@ -24,8 +24,8 @@ func (as *Accounts) Unsettle(flows []history.Flow) {
 		a := as.change(f.Account)
 		a.Final -= f.Net()
 		a.In, a.Out = a.In.Plus(f.In), a.Out.Plus(f.Out)
-		if f.Account.Home() == as.home {
-			a.Available -= f.RemoteIn
+		if f.RemoteIn != (entry.Total{}) {
+			as.credit(f.Account, a, entry.Total{}, f.RemoteIn)
 		}
 	}
 }

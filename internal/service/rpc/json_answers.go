@@ -48,6 +48,9 @@ func (w *jsonWriter) answer(a *api.Answer) {
 	if a.FirstAnswer != nil {
 		w.message(`,"first_answer":`, a.FirstAnswer)
 	}
+	if a.ClearedThrough != nil {
+		w.message(`,"cleared_through":`, a.ClearedThrough)
+	}
 	w.buf = append(w.buf, '}')
 }
 

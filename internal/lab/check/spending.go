@@ -1,0 +1,141 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Reach is how much of the history an answer says that its outpost could spend from: the entries
+// up to the position Final, and those stamped up to Cleared, which an advice had summed up.
+type Reach struct {
+	Final   entry.Position
+	Cleared entry.Stamp
+}
+
+// compare orders one outpost's answers. Cleared falls only once the final history has passed it.
+func (a Reach) compare(b Reach) int {
+	return cmp.Or(cmp.Compare(a.Final, b.Final), cmp.Compare(a.Cleared, b.Cleared))
+}
+
+func (a Reach) covers(position entry.Position, stamp entry.Stamp) bool {
+	return position <= a.Final || stamp <= a.Cleared
+}
+
+// Dark records that nothing leaves an outpost until Lit is called, and that it has sent no
+// watermark above sent.
+func (c *Checker) Dark(dark entry.Outpost, sent entry.Stamp) {
+	c.outposts[dark].sent.Store(int64(sent))
+}
+
+// Lit ends Dark. Call it before any link returns.
+func (c *Checker) Lit(o entry.Outpost) { c.outposts[o].sent.Store(0) }
+
+// Cleared records an advised time that an answer has just carried. It is 0 if there was none.
+func (c *Checker) Cleared(at entry.Outpost, through entry.Stamp) {
+	for o := 0; through != 0 && o < len(c.outposts); o++ {
+		if sent := entry.Stamp(c.outposts[o].sent.Load()); sent != 0 && through > sent && entry.Outpost(o) != at {
+			c.Fail(RuleSpendable, "%s cleared credits through stamp %d, but %s is dark and can have sent nothing above %d",
+				c.network.Name(at), through, c.network.Name(entry.Outpost(o)), sent)
+		}
+	}
+}
+
+// SawAhead records what a balance at the account's home showed as cleared ahead of the final history.
+// All the account's credits are then kept in memory, so it is for a few accounts.
+func (c *Checker) SawAhead(account entry.Account, read BalanceRead) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.watch(account)
+	w.ahead = append(w.ahead, read)
+}
+
+// compareAhead checks those balances, once the history of their outpost has been read.
+func (r *replay) compareAhead() {
+	for account, w := range r.watched {
+		for _, read := range w.ahead {
+			if account.Home() != r.history.Outpost {
+				break
+			}
+			if want := w.creditsAt(Reach{read.Final, read.Cleared}) - w.creditsAt(Reach{Final: read.Final}); read.Ahead != want {
+				r.fail(RuleConservation, "%s was paid %d after position %d and up to stamp %d, but %d had cleared ahead",
+					r.network.FormatAccount(account), want, read.Final, read.Cleared, read.Ahead)
+			}
+		}
+	}
+}
+
+// spending tests that an outpost spent other outposts' credits only within the
+// Reach of its answers. Credits can stay pending for half a billion entries, which
+// is too many to queue. A second reader therefore trails through the history,
+// and moves only when a debit turns out to depend on such credits.
+type spending struct {
+	bounds  []spendingBound
+	source  io.Closer
+	trailer *packedReader
+	// next is the trailer's last record, if pending says that it is still to be confirmed.
+	next    record
+	pending bool
+}
+
+// spendingBound says that entries up to number were accepted within a Reach.
+type spendingBound struct {
+	Reach
+	number entry.Number
+}
+
+func newSpending(acceptedBy map[Reach]entry.Number) spending {
+	var s spending
+	for _, reach := range slices.SortedFunc(maps.Keys(acceptedBy), Reach.compare) {
+		if n := acceptedBy[reach]; len(s.bounds) == 0 || n > s.bounds[len(s.bounds)-1].number {
+			s.bounds = append(s.bounds, spendingBound{reach, n})
+		}
+	}
+	return s
+}
+
+func (s *spending) close() {
+	if s.source != nil {
+		s.source.Close()
+	}
+}
+
+func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *account) error {
+	s := &r.spending
+	i, _ := slices.BinarySearchFunc(s.bounds, r.streams[debit.stream].count,
+		func(b spendingBound, n entry.Number) int { return cmp.Compare(b.number, n) })
+	if i == len(s.bounds) {
+		return nil // no answer says how much was final then
+	}
+	if s.trailer == nil {
+		source, err := r.history.Open(ctx)
+		if err != nil {
+			return err
+		}
+		s.source, s.trailer = source, newPackedReader(source)
+	}
+	reach := s.bounds[i].Reach
+	for e := &s.next; ; s.pending = false {
+		if !s.pending {
+			if err := s.trailer.next(e); err != nil {
+				return fmt.Errorf("second pass: %w", err)
+			}
+		}
+		if s.pending = true; s.trailer.position == r.reader.position || !reach.covers(s.trailer.position, e.stamp) {
+			break
+		}
+		if e.kind == entry.Payment && e.to.Home() != e.stream {
+			r.accounts.at(e.to).unconfirmed -= e.amount
+		}
+	}
+	if short := payer.unconfirmed - payer.balance; short > 0 {
+		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised",
+			r.id(debit), short, r.network.FormatAccount(debit.from), reach.Final, reach.Cleared)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package advising
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// Streams is the entries that the outpost holds, at one moment.
+type Streams interface {
+	CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
+	Scan(s entry.Outpost, r entry.Range, visit func([]entry.Entry)) error
+}
+
+// Accounts is the credits of the final history.
+type Accounts interface {
+	Len() int
+	FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total]
+}
+
+// A round writes one advice. Rounds are well under a minute apart, so that the links, which send an
+// advice each minute, find a fresh one. A round costs a pass over the accounts, and a larger advice
+// takes longer to send, so more accounts make them rarer.
+const (
+	leastRound      = 20 * time.Second
+	roundPerAccount = 250 * time.Microsecond
+)
+
+// Draft is the small part of the advice that is being kept up for one outpost. Its fields are part of the stored format.
+type Draft struct {
+	Receiver entry.Outpost
+	// Through only rises. Goal is each stream's entries up to it, while a round is under way.
+	Through entry.Stamp
+	Goal    []entry.Number `json:",omitempty"`
+	// Summed is by stream: the entries that the totals include. Floor is the highest stamp that they started with.
+	Summed []entry.Number
+	Floor  entry.Stamp
+	// Due is when the next round may start.
+	Due entry.Time
+	// Hash is that of the last advice, which puts it in the digest.
+	Hash uint64
+}
+
+// Author is an outpost's drafts.
+type Author struct {
+	Home entry.Outpost
+	// Drafts is replaced and never changed in place.
+	Drafts []Draft
+	// These are by receiver. Advices are not stored, since the next round writes them again.
+	totals  [entry.MaxOutposts]*totals
+	advices [entry.MaxOutposts][]advice.Chunk
+}
+
+// totals is the credits of one outpost's accounts.
+type totals struct {
+	table.Table[entry.Total]
+	// order has the table's indexes by account, as of the last advice.
+	order []int32
+}
+
+// Outlook is what a step knows.
+type Outlook struct {
+	// Behind has a bit for each outpost that should get advices.
+	Behind uint64
+	// Usable is each stream's usable watermark. Limit bounds every advice besides.
+	Usable []entry.Stamp
+	Limit  func() (entry.Stamp, error)
+	Now    entry.Time
+	// StepEntries is how many entries one step may sum.
+	StepEntries int
+	Streams     Streams
+	Final       history.Point
+	Accounts    Accounts
+}
+
+// Plan starts the rounds that are due, and drops the drafts that would be no loss.
+func (a *Author) Plan(o *Outlook) error {
+	if o.Behind == 0 && a.Drafts == nil {
+		return nil
+	}
+	var drafts []Draft
+	for to := range entry.Outpost(len(o.Usable)) {
+		d := Draft{Receiver: to}
+		if i := slices.IndexFunc(a.Drafts, func(d Draft) bool { return d.Receiver == to }); i >= 0 {
+			d = a.Drafts[i]
+		}
+		if o.Behind&(1<<to) == 0 || to == a.Home {
+			// A new leader takes a moment to hear who is behind, and a draft may stand for weeks of entries.
+			if a.advices[to], d.Goal = nil, nil; d.Summed == nil || d.Through <= o.Final.Stamp {
+				a.totals[to] = nil
+				continue
+			}
+		} else if d.Goal == nil && o.Now >= d.Due {
+			if err := a.startRound(&d, o); err != nil {
+				return err
+			}
+		}
+		drafts = append(drafts, d)
+	}
+	a.Drafts = drafts
+	return nil
+}
+
+func (a *Author) startRound(d *Draft, o *Outlook) error {
+	d.Due = o.Now.Add(max(leastRound, time.Duration(o.Accounts.Len())*roundPerAccount))
+	through, err := o.Limit()
+	if err != nil {
+		return err
+	}
+	for s, usable := range o.Usable {
+		if entry.Outpost(s) != d.Receiver {
+			through = min(through, usable)
+		}
+	}
+	if d.Summed == nil || o.Final.Stamp <= through && d.Through <= o.Final.Stamp && d.lacks(o.Final.Counts) > o.Accounts.Len() {
+		a.startFromFinal(d, o)
+	}
+	goal, err := d.countsAt(o.Streams, through)
+	if err == nil && through <= o.Usable[d.Receiver] && d.lacks(goal) > o.StepEntries {
+		through = min(through, o.Final.Stamp) // the finalizer is about to sum those entries anyway
+	}
+	if d.Through = max(d.Through, through); err == nil && d.Through >= d.Floor {
+		d.Goal, err = d.countsAt(o.Streams, d.Through)
+	}
+	return err
+}
+
+func (a *Author) startFromFinal(d *Draft, o *Outlook) {
+	t := new(totals)
+	for id, total := range o.Accounts.FinalCredits(d.Receiver) {
+		*t.At(id) = total
+	}
+	a.totals[d.Receiver], d.Summed, d.Floor = t, slices.Clone(o.Final.Counts), o.Final.Stamp
+	d.Summed[d.Receiver] = 0
+}
+
+func (d *Draft) countsAt(streams Streams, stamp entry.Stamp) (counts []entry.Number, err error) {
+	counts = make([]entry.Number, len(d.Summed))
+	for s := range entry.Outpost(len(counts)) {
+		if s != d.Receiver && err == nil {
+			counts[s], err = streams.CountAt(s, stamp)
+		}
+	}
+	return counts, err
+}
+
+// lacks is how many of the entries up to counts are still to be summed.
+func (d *Draft) lacks(counts []entry.Number) (entries int) {
+	for s, count := range counts {
+		if entry.Outpost(s) != d.Receiver && count > d.Summed[s] {
+			entries += int(count - d.Summed[s])
+		}
+	}
+	return entries
+}
+
+// Advices gives the newest advice for each outpost that is behind.
+func (a *Author) Advices() (all [][]advice.Chunk) {
+	for _, d := range a.Drafts {
+		if chunks := a.advices[d.Receiver]; chunks != nil {
+			all = append(all, chunks)
+		}
+	}
+	return all
+}
+
+// Forget drops every draft.
+func (a *Author) Forget() { *a = Author{Home: a.Home} }

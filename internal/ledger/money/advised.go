@@ -1,0 +1,172 @@
+package money
+
+import (
+	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
+)
+
+// cleared is what advices have said of the outpost's own accounts, until the final history has passed them (R15).
+type cleared struct {
+	table table.Table[advised]
+	sum   uint64 // of their hashes
+	// These two only save searching. No advice in force ends before oldest, which is 0 if there
+	// is none, and none is left to withdraw unless standing is set.
+	oldest   entry.Stamp
+	standing bool
+}
+
+// advised is one account's advised credits. It is void if advice is nil.
+type advised struct {
+	total  entry.Total
+	advice *advice.Header
+	// withdrawn means that total has been lowered to what was spent.
+	withdrawn bool
+}
+
+func (c *advised) hash(id entry.Account) uint64 {
+	if c.advice == nil {
+		return 0
+	}
+	through := uint64(c.advice.Through) << 1
+	if c.withdrawn {
+		through |= 1
+	}
+	return mix(hashTotal(id, c.total)^0x3c6ef372fe94f82b, (through^uint64(id)<<32)^0xa54ff53a5f1d36f1)
+}
+
+func (cl *cleared) set(id entry.Account, to advised) {
+	c := cl.table.At(id)
+	cl.sum += to.hash(id) - c.hash(id)
+	if *c = to; to.advice == nil {
+		return
+	}
+	if cl.standing = cl.standing || !to.withdrawn; cl.oldest == 0 || to.advice.Through < cl.oldest {
+		cl.oldest = to.advice.Through
+	}
+}
+
+// ahead is by how much c exceeds the account's final credits.
+func (as *Accounts) ahead(id entry.Account, c *advised) entry.Total {
+	final := as.credits.at(as.table.Index(id))
+	return c.total.Max(final).Minus(final)
+}
+
+// advise replaces an account's advised credits, and changes what it can spend to match.
+func (as *Accounts) advise(id entry.Account, to advised) {
+	as.change(id).Available += entry.Amount(as.ahead(id, &to).Lo - as.ahead(id, as.cleared.table.At(id)).Lo)
+	as.cleared.set(id, to)
+}
+
+// Clear makes a chunk's credits spendable. It passes over an account that has been told of a later time or a higher total.
+func (as *Accounts) Clear(h *advice.Header, credits []advice.Credit) {
+	for _, credit := range credits {
+		if old := as.cleared.table.At(credit.Account); old.advice == nil || h.Through >= old.advice.Through && !credit.Total.Less(old.total) {
+			as.advise(credit.Account, advised{total: credit.Total, advice: h})
+		}
+	}
+}
+
+// unspent is how much of an amount that is ahead an account still has. Other money counts as spent first.
+func unspent(available entry.Amount, ahead entry.Total) entry.Amount {
+	if available = max(available, 0); ahead.Less(entry.Total{Lo: uint64(available)}) {
+		return entry.Amount(ahead.Lo)
+	}
+	return available
+}
+
+// noteReliance follows a debit that is about to be made.
+func (as *Accounts) noteReliance(id entry.Account, amount entry.Amount) {
+	c := as.cleared.table.Find(id)
+	if c == nil || c.advice == nil || amount == 0 || as.Relied != nil && as.Relied.Through >= c.advice.Through {
+		return
+	}
+	if available := as.table.Find(id).Available; amount > available-unspent(available, as.ahead(id, c)) {
+		as.Relied = c.advice
+	}
+}
+
+// Withdraw takes back the advised money that is unspent. No debit relies on a later advice than Relied after it.
+func (as *Accounts) Withdraw() {
+	if !as.cleared.standing {
+		return
+	}
+	for id, c := range as.cleared.table.All() {
+		if c.advice == nil || c.withdrawn {
+			continue
+		}
+		ahead, left := as.ahead(id, c), advised{}
+		if back := (entry.Total{Lo: uint64(unspent(as.table.Find(id).Available, ahead))}); back != ahead {
+			left = advised{total: c.total.Minus(back), advice: c.advice, withdrawn: true}
+			if as.Relied != nil && as.Relied.Through < c.advice.Through {
+				left.advice = as.Relied
+			}
+		}
+		as.advise(id, left)
+	}
+	as.cleared.standing = false
+}
+
+// ForgetAdvices takes back all advised money, spent or not. It is for an outpost that will not
+// serve until the credits that it has spent are final.
+func (as *Accounts) ForgetAdvices() {
+	for id, c := range as.cleared.table.All() {
+		if c.advice != nil {
+			as.advise(id, advised{})
+		}
+	}
+	as.cleared, as.Relied = cleared{}, nil
+}
+
+// Confirm ends the advices that the final history has passed, now that all up to reached is settled.
+// It gives the lowest account, if any, whose final credits fall short of such an advice.
+func (as *Accounts) Confirm(reached entry.Stamp) (short entry.Account, by *advice.Header) {
+	cl := &as.cleared
+	if cl.oldest != 0 && cl.oldest <= reached {
+		cl.oldest = 0
+		for id, c := range cl.table.All() {
+			switch {
+			case c.advice == nil:
+			case c.advice.Through <= reached && as.ahead(id, c) == entry.Total{}:
+				cl.set(id, advised{})
+			default:
+				if cl.set(id, *c); c.advice.Through <= reached && (by == nil || id < short) {
+					short, by = id, c.advice
+				}
+			}
+		}
+		if cl.oldest == 0 {
+			*cl = cleared{}
+		}
+	}
+	if by == nil && as.Relied != nil && as.Relied.Through <= reached {
+		as.Relied = nil
+	}
+	return short, by
+}
+
+// Ahead is what an advice has added to an account's final credits.
+type Ahead struct {
+	// Unspent is part of Available. Spent is the rest.
+	Unspent entry.Amount
+	Spent   entry.Total
+	// Through is the stamp up to which all its credits can be spent. It is 0 with no advice, or a withdrawn one.
+	Through entry.Stamp
+}
+
+// Total is all of it.
+func (a Ahead) Total() entry.Total { return a.Spent.Plus(entry.Total{Lo: uint64(a.Unspent)}) }
+
+// Ahead describes the advice that is in force for an account, if there is one.
+func (as *Accounts) Ahead(id entry.Account) (a Ahead) {
+	c := as.cleared.table.Find(id)
+	if c == nil || c.advice == nil {
+		return a
+	}
+	ahead := as.ahead(id, c)
+	a.Unspent = unspent(as.table.Find(id).Available, ahead)
+	if a.Spent = ahead.Minus(entry.Total{Lo: uint64(a.Unspent)}); !c.withdrawn {
+		a.Through = c.advice.Through
+	}
+	return a
+}

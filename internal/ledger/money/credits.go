@@ -1,0 +1,83 @@
+package money
+
+import (
+	"iter"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// An account's credits are all that other outposts have ever paid it. Advices start from the
+// final ones, and are measured against them (R15). An Account has no room left, so they are kept
+// beside the table, under the same indexes.
+
+// credits is every account's final credits.
+type credits struct {
+	final []entry.Total // it may be shorter than the table
+	sum   uint64        // of their hashes
+}
+
+func (c *credits) at(i int) entry.Total {
+	if i >= len(c.final) {
+		return entry.Total{}
+	}
+	return c.final[i]
+}
+
+func (c *credits) set(i int, id entry.Account, total entry.Total) {
+	if i >= len(c.final) {
+		c.final = append(c.final, make([]entry.Total, i+1-len(c.final))...)
+	}
+	c.sum += hashTotal(id, total) - hashTotal(id, c.final[i])
+	c.final[i] = total
+}
+
+func hashTotal(id entry.Account, t entry.Total) uint64 {
+	if t == (entry.Total{}) {
+		return 0
+	}
+	return mix(t.Lo^0x6a09e667f3bcc908, (t.Hi<<32^t.Hi>>32^uint64(id))*0xbb67ae8584caa73b+1)
+}
+
+// credit changes an account's final credits. At home it can spend the greater of those and its advised ones.
+func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total) {
+	i := as.table.Index(id)
+	before := as.credits.at(i)
+	after := before.Plus(more).Minus(less)
+	as.credits.set(i, id, after)
+	if id.Home() != as.home {
+		return
+	}
+	if c := as.cleared.table.Find(id); c != nil && c.advice != nil {
+		before, after = before.Max(c.total), after.Max(c.total)
+	}
+	a.Available += entry.Amount(after.Lo - before.Lo)
+}
+
+// FinalCredits lists the final credits of one outpost's accounts, where they aren't zero.
+func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
+	return func(yield func(entry.Account, entry.Total) bool) {
+		ids, _ := as.table.Slices()
+		for i, total := range as.credits.final {
+			if ids[i].Home() == home && total != (entry.Total{}) && !yield(ids[i], total) {
+				return
+			}
+		}
+	}
+}
+
+// ForgetCredits sets all final credits to zero, so that they can be counted again. No advice may be in force.
+func (as *Accounts) ForgetCredits() { as.credits = credits{} }
+
+// CountCredits adds to the final credits those of entries that were settled before ForgetCredits.
+func (as *Accounts) CountCredits(flows []history.Flow) {
+	for i := range flows {
+		if f := &flows[i]; f.RemoteIn != (entry.Total{}) {
+			index := as.table.Index(f.Account)
+			as.credits.set(index, f.Account, as.credits.at(index).Plus(f.RemoteIn))
+		}
+	}
+}
+
+// CreditsHash is to the final and the advised credits what Hash is to the accounts.
+func (as *Accounts) CreditsHash() uint64 { return as.credits.sum + as.cleared.sum }

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link"
+)
+
+// In mission time.
+const (
+	// backlogsEvery is how often the leader looks for outposts that are far behind.
+	backlogsEvery = 10 * time.Second
+	// reportSlack allows for commits and reports, beyond a round trip.
+	reportSlack = 30 * time.Second
+)
+
+// backlogs reads from the other outposts' statuses what the leader's steps need for writing advices (R15).
+// A wrong choice of who is behind costs only time or bytes.
+type backlogs struct {
+	place
+	leading func() bool
+	summary func() *ledger.Summary
+	links   func() link.Status
+	check   func(error) error
+
+	latest atomic.Pointer[backlogView]
+}
+
+// backlogView is ledger.Step's Behind and Seconded, as they were under a lineage.
+type backlogView struct {
+	lineage, behind uint64
+	seconded        entry.Number
+}
+
+// fill adds what is known to a step, with the chunks that the links have brought.
+func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
+	if v := b.latest.Load(); v != nil && v.lineage == step.Lineage && step.CommonFormat >= ledger.Format3 {
+		step.Behind, step.Seconded = v.behind, v.seconded
+	}
+	for _, c := range in.Advices {
+		if c.Through > own.Final.Stamp {
+			step.Advices = append(step.Advices, c.Encoded)
+		}
+	}
+}
+
+// look reads the statuses again. It may read entries from disk.
+func (b *backlogs) look() {
+	own, links := b.summary(), b.links()
+	if own == nil || !b.leading() {
+		b.latest.Store(nil)
+		return
+	}
+	v, behind := &backlogView{lineage: own.Lineage.ID()}, uint64(0)
+	for _, heard := range links.Outposts {
+		from := heard.Peer.From
+		peer, err := decodePeerStatus(heard.Peer.Data, len(b.net.Outposts))
+		if err != nil || from == b.home || heard.Peer.Recovering || peer.answer.Halted || peer.answer.Lineage != v.lineage {
+			continue
+		}
+		if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
+			if chain, err := chainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.chains[b.home] {
+				v.seconded = held
+			}
+		}
+		roundTrip := min(links.Network.LightTime(b.home, from), network.MaxDelay) + min(links.Network.LightTime(from, b.home), network.MaxDelay)
+		if far, err := farBehind(own, from, peer.Held, roundTrip); b.check(err) == nil && far {
+			behind |= 1 << from
+		}
+	}
+	v.behind = b.nearest(behind)
+	b.latest.Store(v)
+}
+
+// farBehind reports whether an advice would be smaller than the overdue entries that it could sum up.
+func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, roundTrip time.Duration) (bool, error) {
+	due := min(entry.Stamp(own.Reading.Add(-roundTrip-reportSlack)), slices.Min(slices.Delete(slices.Clone(own.Usable), int(to), int(to)+1)))
+	var overdue entry.Number
+	for s := range entry.Outpost(len(held)) {
+		if s == to || held[s] >= own.View.Count(s) || own.View.StampNear(s, held[s]+1) > due {
+			continue
+		}
+		count, err := own.View.CountAt(s, due)
+		if err != nil {
+			return false, err
+		}
+		overdue += max(count, held[s]) - held[s]
+	}
+	return overdue > entry.Number(own.Accounts/len(held)), nil
+}
+
+// nearest keeps those of the outposts that are behind which this one reaches through no others but
+// them. An outpost that is not behind holds the same backlog, so it writes the advices for those beyond it.
+func (b *backlogs) nearest(behind uint64) (reached uint64) {
+	for before := ^reached; reached != before; {
+		before = reached
+		for _, l := range b.net.Links {
+			if (reached|1<<b.home)&(1<<l.From) != 0 {
+				reached |= behind & (1 << l.To)
+			}
+		}
+	}
+	return reached
+}
