@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/words"
@@ -18,7 +19,7 @@ type balanceCommand struct {
 }
 
 func (*balanceCommand) Help() string {
-	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final.
+	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout it is available sooner, and shows as "cleared ahead" until it is final.
 
 --as-of a time counts every entry accepted by then, final or not, and says if more may still arrive. With --by stamp it counts those stamped by then, and needs that time to be final.
 
@@ -30,16 +31,19 @@ Examples:
 }
 
 type balanceReport struct {
-	Account       string  `json:"account"`
-	Name          string  `json:"name"`
-	At            string  `json:"at"`
-	Final         int64   `json:"final_minor,string"`
-	Available     *int64  `json:"available_minor,string,omitempty"`
-	PendingIn     string  `json:"pending_in_minor"`
-	PendingOut    string  `json:"pending_out_minor"`
-	Frozen        bool    `json:"frozen"`
-	FinalPosition uint64  `json:"final_position"`
-	AsOfPosition  *uint64 `json:"as_of_position,omitempty"`
+	Account        string    `json:"account"`
+	Name           string    `json:"name"`
+	At             string    `json:"at"`
+	Final          int64     `json:"final_minor,string"`
+	Available      *int64    `json:"available_minor,string,omitempty"`
+	ClearedAhead   int64     `json:"cleared_ahead_minor,string"`
+	SpentAhead     string    `json:"spent_ahead_minor,omitempty"`
+	ClearedThrough time.Time `json:"cleared_through,omitzero"`
+	PendingIn      string    `json:"pending_in_minor"`
+	PendingOut     string    `json:"pending_out_minor"`
+	Frozen         bool      `json:"frozen"`
+	FinalPosition  uint64    `json:"final_position"`
+	AsOfPosition   *uint64   `json:"as_of_position,omitempty"`
 	// PeriodFinal is set with --as-of.
 	PeriodFinal *bool `json:"period_final,omitempty"`
 	coverageReport
@@ -60,6 +64,7 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 	r := &balanceReport{
 		Account: b.Account, Name: b.Name, At: at, Final: b.FinalMinor, Available: b.AvailableMinor, Frozen: b.Frozen,
 		PendingIn: b.PendingInMinor, PendingOut: b.PendingOutMinor, FinalPosition: b.FinalPosition, AsOfPosition: b.AsOfPosition,
+		ClearedAhead: b.ClearedAheadMinor, SpentAhead: b.SpentAheadMinor, ClearedThrough: optionalTime(b.ClearedThrough),
 		coverageReport: c.coverageReport(b.Coverage),
 	}
 	if c.AsOf.bound != nil {
@@ -91,6 +96,15 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	line("Pending in", words.Sum(r.PendingIn))
 	line("Pending out", words.Sum(r.PendingOut))
 	fmt.Fprintf(w, "\nAs %s sees it, at final position %d.\n", r.At, r.FinalPosition)
+	if r.ClearedAhead > 0 {
+		fmt.Fprintf(w, "%s of what is available has cleared ahead: other outposts have paid it, and the entries aren't final here yet.\n", words.Amount(r.ClearedAhead))
+	}
+	if r.SpentAhead != "" {
+		fmt.Fprintf(w, "%s that cleared ahead has been spent.\n", words.Sum(r.SpentAhead))
+	}
+	if !r.ClearedThrough.IsZero() {
+		fmt.Fprintf(w, "All payments to it up to %s have cleared.\n", words.Time(r.ClearedThrough))
+	}
 	if r.Frozen {
 		fmt.Fprintln(w, "The account is frozen: it can be paid, but can't pay.")
 	}

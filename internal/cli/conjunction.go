@@ -143,7 +143,7 @@ func (p *planReport) explain(w io.Writer, now time.Time, status *api.Status) {
 Who waits:
   Payments from %[1]s, from the promise on: final only after %[7]s, up to %[8]s later,
     even if the links never go dark. They are still accepted, and spendable at once within %[1]s.
-  Payments to %[1]s: spendable there only once its links are back and the backlog has arrived.
+  Payments to %[1]s: spendable there only once its links are back.
 Who doesn't:
   Payments among %[9]s become final as usual.
 

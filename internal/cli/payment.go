@@ -52,6 +52,7 @@ type paymentReport struct {
 	PayeeSees            string    `json:"state_at_payee,omitempty"`
 	ExpectedFinal        time.Time `json:"expected_final_at,omitzero"`
 	ExpectedFinalAtPayee time.Time `json:"expected_final_at_payee,omitzero"`
+	ExpectedSpendable    time.Time `json:"expected_spendable_at,omitzero"`
 	FinalAtPayee         bool      `json:"final_at_payee"`
 	Silent               []string  `json:"silent,omitempty"`
 
@@ -73,6 +74,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
+		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt),
 	}
 }
 
@@ -114,8 +116,11 @@ func (r *paymentReport) write(w io.Writer) {
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)
 	}
+	if !r.ExpectedSpendable.IsZero() && !r.ExpectedSpendable.Equal(r.ExpectedFinalAtPayee) {
+		r.writeExpected(rows, "Spendable", r.ExpectedSpendable)
+	}
 	for _, e := range r.awaited() {
-		r.writeExpected(rows, e.outpost, e.at)
+		r.writeExpected(rows, "Final at "+e.outpost, e.at)
 	}
 	rows.Flush()
 	if len(r.Silent) > 0 {
@@ -140,13 +145,13 @@ func (r *paymentReport) awaited() (list []expectation) {
 	return list
 }
 
-func (r *paymentReport) writeExpected(w io.Writer, outpost string, at time.Time) {
+func (r *paymentReport) writeExpected(w io.Writer, label string, at time.Time) {
 	if at.IsZero() {
-		fmt.Fprintf(w, "Final at %s\tnot known\n", outpost)
+		fmt.Fprintf(w, "%s\tnot known\n", label)
 		return
 	}
 	left := max(at.Sub(r.Clock).Seconds(), 0)
-	fmt.Fprintf(w, "Final at %s\tabout %s, in %s", outpost, words.Time(at), roughSeconds(left))
+	fmt.Fprintf(w, "%s\tabout %s, in %s", label, words.Time(at), roughSeconds(left))
 	if r.speed != 1 {
 		fmt.Fprintf(w, " (%s on your clock)", roughSeconds(left/r.speed))
 	}

@@ -125,13 +125,21 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	switch {
 	case there == nil:
 		r.State = api.StateAccepted
+		// An advice can clear a payment hours before its entry arrives.
+		if b, _ := w.payee.GetBalance(ctx, &api.GetBalanceRequest{Account: r.To}); b.GetClearedThrough() != nil && !b.ClearedThrough.AsTime().Before(r.Stamp) {
+			r.State = api.StateSpendable
+		}
 	case there.State != api.StateFinal:
 		r.State, r.ExpectedFinalAtPayee = there.State, optionalTime(there.ExpectedFinalAt)
+		r.ExpectedSpendable = optionalTime(there.ExpectedSpendableAt)
 		r.Silent = slices.Compact(slices.Sorted(slices.Values(append(r.Silent, there.Silent...))))
 	case r.State != api.StateFinal:
 		r.State = api.StateSpendable
 	default:
 		r.Silent = nil
+	}
+	if api.StateRank(r.State) >= api.StateRank(api.StateSpendable) {
+		r.ExpectedSpendable = time.Time{}
 	}
 	if r.PayeeSees == api.StateFinal {
 		r.FinalAtPayee, r.ExpectedFinalAtPayee = true, time.Time{}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"math/big"
 	"os"
 	"strings"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -52,6 +54,11 @@ type statementSummary struct {
 	// PeriodFinal is set for a period that has an end.
 	PeriodFinal *bool `json:"period_final,omitempty"`
 	coverageReport
+	// Advised is what has cleared ahead of the final history, whether its entries are listed or still to come.
+	Advised        string    `json:"advised_minor,omitempty"`
+	ClearedThrough time.Time `json:"cleared_through,omitzero"`
+	// Unlisted is the part that is still to come. It is set if one page has the whole statement.
+	Unlisted string `json:"advised_unlisted_minor,omitempty"`
 }
 
 func (c *statementCommand) Run(ctx context.Context, env *Env) error {
@@ -88,6 +95,9 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	} else if err == nil {
 		fmt.Fprintf(env.Stdout, "\n%d entries, as %s sees them at final position %d.\n", out.rows, at, summary.FinalPosition)
 	}
+	if err == nil && out.encoder.Format != export.JSONList {
+		fmt.Fprint(env.Stderr, summary.ahead())
+	}
 	if err == nil && (out.text || c.Until.bound != nil) {
 		fmt.Fprint(env.Stderr, summary.caveat(at))
 	}
@@ -115,6 +125,7 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		if err == nil && request.Page == "" {
 			err = checkCoverage(request.Since, request.Until, page.Coverage)
 			c.noteCoverage(env, summary, page.Coverage)
+			summary.noteAhead(page, request.Since == nil && request.Until == nil && page.NextPage == "")
 		}
 		if err != nil {
 			return err
@@ -128,6 +139,32 @@ func (c *statementCommand) list(ctx context.Context, env *Env, outpost *client.C
 		}
 		bar.show("Entries so far:", int64(out.rows), 0)
 	}
+}
+
+// noteAhead takes in what the first page says has cleared ahead of its entries.
+func (s *statementSummary) noteAhead(page *api.Statement, whole bool) {
+	s.Advised, s.ClearedThrough = page.AdvisedMinor, optionalTime(page.ClearedThrough)
+	unlisted, ok := new(big.Int).SetString(s.Advised, 10)
+	if !ok || !whole || page.ClearedThrough == nil {
+		return
+	}
+	for _, e := range page.Entries {
+		if e.State == api.StateSpendable && e.Outpost != s.At {
+			unlisted.Sub(unlisted, big.NewInt(e.AmountMinor))
+		}
+	}
+	s.Unlisted = unlisted.String()
+}
+
+// ahead says what the listed entries leave out of the balance.
+func (s *statementSummary) ahead() string {
+	switch {
+	case s.Advised == "" || s.Unlisted == "0":
+		return ""
+	case s.Unlisted != "":
+		return fmt.Sprintf("Another %s from other outposts has cleared ahead of its entries. They will be listed when they arrive.\n", words.Sum(s.Unlisted))
+	}
+	return fmt.Sprintf("%s from other outposts has cleared ahead, and some of its entries may be still to arrive.\n", words.Sum(s.Advised))
 }
 
 // noteCoverage takes in what the first page says of the whole period.

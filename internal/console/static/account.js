@@ -1,7 +1,7 @@
 // Reads an account again and again, and shows its statement.
 
 import { foreign, html, note, refresh, show } from "./dom.js";
-import { change, details, title } from "./entry.js";
+import { change, details, money, title } from "./entry.js";
 import { explain } from "./problems.js";
 import { date } from "./words.js";
 
@@ -87,17 +87,19 @@ export class Account {
       entries.push(...last.entries);
       coverage ??= period && last.coverage;
     } while (last.next_page && entries.length < rows);
-    return { entries, more: Boolean(last.next_page), coverage };
+    return { entries, more: Boolean(last.next_page), coverage, advised: last.advised_minor };
   }
 
-  #draw({ entries, more, coverage }, open, opened) {
+  #draw({ entries, more, coverage, advised }, open, opened) {
     const caveat = coverage && !coverage.complete && note("", "More may still come for this month.",
       coverage.complete_before && `Word has arrived from everywhere up to ${date(coverage.complete_before)} UTC.`);
-    if (!entries.length) return [caveat, html("p", { class: "soft" }, "There are no entries here.")];
+    const ahead = advised && note("", "Some payments may not be listed yet.", [money(advised), " from other outposts has cleared ahead. Each payment will be listed once, when its details arrive."]);
+    if (!entries.length) return [caveat, ahead, html("p", { class: "soft" }, "There are no entries here.")];
     const heads = [["Date (UTC)", ""], ["Description", ""], ["Amount", "number"]];
     const older = () => this.#ask({ ...this.#view, rows: this.#read.view.rows + PAGE });
     return [
       caveat,
+      ahead,
       html("table", {},
         html("thead", {}, html("tr", {}, heads.map(([text, kind]) => html("th", { scope: "col", class: kind }, text)))),
         html("tbody", {}, entries.map((e) => [

@@ -54,8 +54,8 @@ export function outlook(found, status) {
   const { entry, state } = found;
   if (entry.kind !== "payment") return "";
   if (found.final_at_payee) return "The payee can spend it.";
-  if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_final_at_payee, "The payee", status);
-  return state === "incoming" ? whenSpendable(found, found.expected_final_at, "The payee", status) : "The payee can spend it.";
+  if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at_payee, "The payee", status);
+  return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }
 
 // details shows an answer of GetPayment.

@@ -14,7 +14,7 @@ const SHOWN_INCOMING = 5;
 export const HOLDER_POLL_MS = 2000;
 
 // awaited is the money that has reached the outpost and can't be spent yet. Pending credits from
-// the same outpost are available already.
+// the same outpost are available already. While money has cleared ahead of its entries, it may be more.
 const awaited = (b) => BigInt(b.final_minor) + BigInt(b.pending_in_minor) - BigInt(b.pending_out_minor) - BigInt(b.available_minor);
 
 function balanceCard(balance) {
@@ -23,6 +23,7 @@ function balanceCard(balance) {
     html("h2", {}, foreign(balance.name), " ", html("span", { class: "soft" }, balance.account)),
     html("p", { class: `available ${balance.available_minor.length > 8 ? "long" : ""}` }, money(balance.available_minor)),
     html("p", { class: "soft" }, balance.frozen ? "in the account" : "available to spend now", soon > 0n && [", with ", money(String(soon)), " more on its way"]),
+    BigInt(balance.cleared_ahead_minor ?? 0) > 0n && html("p", { class: "soft" }, money(balance.cleared_ahead_minor), " of it has cleared ahead of its details, which may not be in the statement yet."),
     balance.frozen && note("bad", "This account is frozen.", "It can receive money, but can't pay until an operator unfreezes it."),
   ];
 }
@@ -33,7 +34,7 @@ function incomingCard(balance, payments, status) {
   return html("ul", {},
     payments.map((found) => html("li", {},
       html("b", {}, money(found.entry.amount_minor)), ` from ${found.entry.from}`, found.entry.memo && [": ", foreign(found.entry.memo)],
-      html("div", { class: "soft" }, found.state === "incoming" ? whenSpendable(found, found.expected_final_at, "You", status) : "You can spend it now."))),
+      html("div", { class: "soft" }, found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now."))),
     rest > 0n && html("li", {}, html("b", {}, money(String(rest))), payments.length ? " more," : "", " in payments that the statement marks as not spendable yet."));
 }
 

@@ -1,0 +1,61 @@
+//go:build long
+
+package cli_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// The network begins on the second release, so the first advice rests on a count of older credits.
+func TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade(t *testing.T) {
+	u := &upgrade{operator: newOperator(t), old: labtest.SecondRelease(t), new: labtest.Binary(t), entries: 3}
+	u.write("network.toml", strings.Replace(threeOutposts, "2 Mbit/s", "8 kbit/s", 1))
+	u.write("accounts.csv", "account,name,balance\nearth:1,Depot,900000000.00\nmars:1,Miner,0\nceres:1,Mine,0\n")
+	u.install(u.old)
+	u.runInstalled(upSmall + " --detach")
+	u.pay("earth:1 mars:1 1.00 --wait final")
+	u.upgradeAll("mars", "earth", "ceres")
+
+	u.run("fault blackout mars", 0, "")
+	c, err := u.lab().Client(earth)
+	u.check(err)
+	defer c.Close()
+	for range 60 {
+		batch := &api.PayBatchRequest{}
+		for range 5000 {
+			u.entries++
+			batch.Payments = append(batch.Payments, &api.Payment{Key: fmt.Sprint("bulk-", u.entries), From: "earth:1", To: "ceres:1", AmountMinor: 1 + rand.Int64N(1<<16)})
+		}
+		_, err := c.PayBatch(t.Context(), batch)
+		u.check(err)
+	}
+	wages := u.pay("earth:1 mars:1 250.00 --memo wages")
+	u.run("fault restore mars", 0, "")
+	u.run("payment --wait spendable --timeout 2m "+wages, 0, "is spendable")
+	u.run("fault blackout mars", 0, "")
+
+	u.run("balance mars:1 --json", 0, `"available_minor":"25100","cleared_ahead_minor":"25000"`)
+	u.run("pay mars:1 ceres:1 251.01", 1, "insufficient_funds")
+	u.pay("mars:1 ceres:1 201.00")
+	u.run("balance mars:1", 0, "50.00 of what is available has cleared ahead")
+	// The wages may have come by the live lane, in which case they are listed already.
+	statement := string(u.run("statement mars:1 --json", 0, `"advised_minor":"25000"`))
+	if listed := strings.Contains(statement, wages+`"`); listed != strings.Contains(statement, `"advised_unlisted_minor":"0"`) {
+		t.Errorf("the statement doesn't add up: %s", statement)
+	}
+
+	u.run("fault restore mars", 0, "")
+	u.run("payment --wait final --timeout 3m "+wages, 0, "is final")
+	u.awaitHealth(u.entries)
+	u.run("balance mars:1 --json", 0, `"final_minor":"5000","available_minor":"5000","cleared_ahead_minor":"0","pending_in`)
+	if statement := string(u.run("statement mars:1", 0, "")); strings.Count(statement, "wages") != 1 {
+		t.Errorf("the wages are not listed once: %s", statement)
+	}
+	u.run("verify", 0, "")
+}
