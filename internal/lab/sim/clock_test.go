@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
 
@@ -75,7 +76,10 @@ func TestLeaderAThenBThenAAgain(t *testing.T) {
 // timeToFinality is how long it takes for a payment made now to be final at home.
 func (w *world) timeToFinality(home entry.Outpost) time.Duration {
 	start := w.sim.Now()
-	w.settle(home)
+	// A client that first tried a follower would add its own pause, which is seconds of mission time.
+	c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(home), w.richAccount((home+1)%3), 1)}})
+	w.send(w.leader(home), c, func() {})
+	w.wait(c)
 	w.await(time.Minute, "finality", func() bool { return w.leader(home).own().FinalPosition == w.total() })
 	return w.net.Mission(w.sim.Now() - start)
 }
