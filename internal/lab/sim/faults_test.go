@@ -174,5 +174,6 @@ func (w *world) heal() {
 	for _, l := range w.net.Links {
 		w.links[l.ID()].Weather = emulator.Usual(l)
 	}
+	clear(w.stalled)
 	w.keepTo(nil)
 }

@@ -26,7 +26,7 @@ import (
 // for those restores, and the choice between branches, the network must converge, and lose only what it had to.
 func TestRandomRestores(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v)) })
+	eachSeed(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v, nil)) })
 }
 
 // lossStorm is the state of the losses in one run.
@@ -72,7 +72,8 @@ type backup struct {
 	has *ledger.Summary
 }
 
-func runLosses(t *testing.T, v variant) check.Outcome {
+// runLosses makes one of the extra faults, if there are any, before each of its own.
+func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) check.Outcome {
 	sim := loop.NewSim(v.seed)
 	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
@@ -104,6 +105,10 @@ func runLosses(t *testing.T, v variant) check.Outcome {
 		m := pick(sim, w.machines()...)
 		if leader := w.leader(m.home); leader != nil && w.rand.IntN(2) == 0 {
 			m = leader
+		}
+		if extra != nil {
+			other := pick(sim, w.machines()...)
+			s.strike(other, extra(s.storm, other))
 		}
 		if w.rand.IntN(100) < losing {
 			s.strike(m, s.losses(m))
@@ -470,6 +475,7 @@ func (s *lossStorm) recover() {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
 		s.chooseABranch()
+		s.restoreTheOverspent()
 		return s.atRest()
 	})
 }

@@ -56,6 +56,9 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 	if w.tap != nil {
 		w.tap(id, datagram)
 	}
+	if lost := w.stalled[id]; lost != nil && lost(datagram) {
+		return
+	}
 	now := w.net.Mission(w.sim.Now())
 	for _, arrival := range w.links[id].Send(nil, now, len(datagram)) {
 		delay, arrived := w.net.Wall(arrival.At-now), arrival.Copy(datagram)

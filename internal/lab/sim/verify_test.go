@@ -134,5 +134,8 @@ func (w *world) finish() entry.Hash {
 	w.must(err)
 	w.checker.Linearizable(time.Minute)
 	w.requireNoFindings()
+	if w.readAhead > 0 {
+		w.t.Logf("%d reads showed an advice, and %d answers followed spending on one", w.readAhead, w.spentAhead)
+	}
 	return summaries[0].Hash
 }

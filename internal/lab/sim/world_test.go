@@ -56,6 +56,8 @@ type world struct {
 	links    map[network.LinkID]*emulator.Model
 	// severed links stay dark when all else is healed.
 	severed []network.LinkID
+	// stalled picks out the datagrams of a link that are lost.
+	stalled map[network.LinkID]func([]byte) bool
 	// tap, if set, sees each datagram as it is sent.
 	tap func(network.LinkID, []byte)
 	// planted says that the test has made a replica diverge. Otherwise one that does so fails the test.
@@ -134,6 +136,7 @@ func smallNetwork(outposts, replicas int, delay func() time.Duration) *network.N
 func newWorld(t testing.TB, sim *loop.Sim, net *network.Network) *world {
 	net.ID, net.Genesis = "simulated", time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
 	w := &world{t: t, sim: sim, rand: sim.Rand, net: net, links: map[network.LinkID]*emulator.Model{}}
+	w.stalled = map[network.LinkID]func([]byte) bool{}
 	w.options = replica.Options{
 		StepLimit: 2000,
 		Group:     raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},
@@ -280,7 +283,7 @@ func (m *machine) start() {
 	linkKeys := map[network.LinkID][32]byte{}
 	for _, l := range w.net.Links {
 		if l.From == m.home || l.To == m.home {
-			linkKeys[l.ID()] = [32]byte{1, byte(l.From), byte(l.To)}
+			linkKeys[l.ID()] = linkSecret(l.ID())
 		}
 	}
 	halt := func(err error) {
@@ -316,6 +319,8 @@ func (m *machine) start() {
 		halt(err)
 	}
 }
+
+func linkSecret(id network.LinkID) [32]byte { return [32]byte{1, byte(id.From), byte(id.To)} }
 
 func (m *machine) logger() *slog.Logger {
 	if !*narrate {

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/link/erasure"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/replica"
+)
+
+const (
+	wage = 7000
+	// overspent is in the alarm of a closing that no cut can end, since money was spent on an advice.
+	overspent = "cleared ahead"
+)
+
+// stall keeps an outpost's backlog from reaching it, as one of two weeks would, while the live lane gets through.
+func (w *world) stall(home entry.Outpost) {
+	for _, l := range w.net.Links {
+		if l.To == home {
+			key := frame.Key{Network: w.net.ID, Link: l.ID(), Secret: linkSecret(l.ID())}
+			opener := frame.NewOpener(key, erasure.Loss{}, 0, 1)
+			w.stalled[l.ID()] = func(datagram []byte) bool {
+				shard, err := opener.Open(slices.Clone(datagram), 0)
+				return err != nil || shard.Lane != frame.Live && shard.Lane != frame.Probe
+			}
+		}
+	}
+}
+
+// behind has far miss a backlog from all the others, which ends with a wage from each to its first account.
+func (w *world) behind() (earner entry.Account) {
+	const home = far
+	earner = entry.NewAccount(home, 1)
+	w.blackout(home, true)
+	w.stall(home)
+	for payer := range entry.Outpost(len(w.outposts)) {
+		if payer != home {
+			b := w.bulk(payer, 200)
+			b.Requests = append(b.Requests, w.payment(w.richAccount(payer), earner, wage))
+			w.wait(w.submit(b))
+		}
+	}
+	w.pass(3 * time.Minute)
+	w.blackout(home, false)
+	return earner
+}
+
+func (w *world) balanceOf(id entry.Account) (b ledger.Balance) {
+	w.look(id.Home(), func(_ *replica.Replica, l *ledger.Ledger) {
+		var err error
+		b, err = l.Balance(id)
+		w.must(err)
+		w.checker.Cleared(id.Home(), b.Ahead.Through)
+	})
+	return b
+}
+
+// spendAhead waits for all the wages to clear ahead of their entries, and spends them.
+func (w *world) spendAhead(earner entry.Account) entry.Number {
+	w.t.Helper()
+	wages := wage * entry.Amount(len(w.outposts)-1)
+	w.await(w.net.Wall(6*time.Minute), "the wages to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wages })
+	return w.wait(w.pay(earner, w.richAccount((earner.Home()+1)%3), poor+wages))
+}
+
+func TestTheLinkGoesDarkAgainStraightAfterAnAdvice(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	earner := w.behind()
+	w.await(time.Minute, "an advice", func() bool { return w.balanceOf(earner).Ahead.Unspent == 2*wage })
+	w.blackout(far, true)
+	w.pass(10 * time.Minute)
+	w.leader(far).everywhere((*machine).cutPower)()
+	w.revive(far)
+	w.spendAhead(earner)
+	w.finish()
+	w.require(w.balanceOf(earner).Available == 0, "the wages were counted again")
+}
+
+func TestASilentOutpostStopsAdvices(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	earner := w.behind()
+	w.spendAhead(earner)
+	w.blackout(third, true)
+	w.checker.Dark(third, w.leader(third).own().Watermarks[third])
+	w.pass(time.Second)
+	w.wait(w.pay(w.richAccount(near), earner, wage))
+	for range 10 {
+		w.pass(time.Minute)
+		b := w.balanceOf(earner)
+		w.require(b.Available == 0 && b.Ahead.Through != 0, "with an outpost dark, the account has %+v", b)
+	}
+	w.checker.Lit(third)
+	w.blackout(third, false)
+	w.await(time.Minute, "the last wage to clear", func() bool { return w.balanceOf(earner).Available == wage })
+	w.finish()
+}
+
+func TestAdvicesPassARelayThatIsBehindToo(t *testing.T) {
+	t.Parallel()
+	const relay, last entry.Outpost = 2, 3
+	net := smallNetwork(4, 1, func() time.Duration { return lightTime })
+	net.Links = net.Links[:6] // a line
+	w := newWorld(t, loop.NewSim(1), net)
+	w.heal()
+	w.converge()
+	w.watch()
+	w.pass(5 * time.Minute)
+	// The relay's own entries get out, but it takes in nothing.
+	into := &w.links[network.LinkID{From: 1, To: relay}].Weather
+	into.Dark = true
+	w.stall(relay)
+	earner := entry.NewAccount(last, 1)
+	b := w.bulk(0, 200)
+	b.Requests = append(b.Requests, w.payment(w.richAccount(0), earner, 3*wage))
+	w.wait(w.submit(b))
+	w.pass(5 * time.Minute)
+	into.Dark = false
+	w.spendAhead(earner)
+	w.finish()
+}
+
+func TestAdvicesWithLeadsAndPlans(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*world){
+		"leads": func(w *world) {
+			for home := range entry.Outpost(3) {
+				w.must(w.command(home, ledger.Control{Lead: new(time.Duration(1+home) * lightTime)}))
+			}
+		},
+		"a planned conjunction": func(w *world) {
+			plan := ledger.NewPlan(w.missionTime().Add(time.Minute), 3*time.Minute, time.Minute, 20*time.Minute)
+			w.must(w.command(far, ledger.Control{Plan: &plan}))
+			w.pass(time.Minute)
+		},
+		"a contact plan": func(w *world) {
+			var list []contacts.Contact
+			for _, l := range w.net.Links {
+				if l.From == far || l.To == far {
+					list = append(list, contacts.Contact{Link: l.ID(), Start: w.missionTime().Add(5 * time.Minute), End: contacts.Forever, Rate: l.Rate, Delay: l.Delay})
+				}
+			}
+			plan, err := contacts.New(w.missionTime(), list)
+			w.must(err)
+			w.keepTo(plan)
+			for home := range entry.Outpost(3) {
+				w.must(w.command(home, ledger.Control{LoadContacts: plan.Encoded()}))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.watch()
+			prepare(w)
+			w.spendAhead(w.behind())
+			w.finish()
+		})
+	}
+}
+
+func TestOutpostsAreLostJustAfterAnAdviceWasSpent(t *testing.T) {
+	t.Parallel()
+	for _, lost := range [][]entry.Outpost{{near}, {far}, {third}, {near, far}, {far, third}, {near, third}} {
+		t.Run(fmt.Sprintf("%d", lost), func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			earner := w.behind()
+			debit := w.spendAhead(earner)
+			w.pass(2 * lightTime) // the debit reaches the others
+			for _, home := range lost {
+				w.destroy(home)
+			}
+			w.pass(2 * lightTime)
+			clear(w.stalled)
+			for _, home := range lost {
+				w.restore(home, nil, ledger.Restore{})
+			}
+			holdersLost := len(lost) == 2 && !slices.Contains(lost, far)
+			if holdersLost {
+				w.await(time.Minute, "the closing to stop", func() bool {
+					return w.leader(near).alarmSays(overspent) || w.leader(third).alarmSays(overspent)
+				})
+				w.pass(10 * time.Minute)
+				w.require(len(w.inspect(w.leader(far)).Summary().Lineage) == 0, "a closing was decided that drops spent money")
+				w.destroy(far)
+				w.restore(far, nil, ledger.Restore{})
+				lost = append(lost, far)
+			}
+			for _, home := range lost {
+				w.count[home] = w.recovered(home).Recovered
+			}
+			w.requireOneLedger()
+			if b := w.balanceOf(earner); holdersLost {
+				w.require(w.count[far] < debit && b.Final == poor, "a payment was kept without its funding: %+v", b)
+			} else {
+				w.require(w.count[far] == debit && b.Final == 0, "the wages or their spending were lost: %+v", b)
+			}
+		})
+	}
+}
+
+// backlogFaults leaves an outpost behind for long enough that advices reach it, under the run's load.
+func (s *storm) backlogFaults(m *machine) []fault {
+	if s.rand.IntN(8) != 0 {
+		return []fault{{"nothing", func() {}}}
+	}
+	return []fault{{"its backlog stalls", func() {
+		s.heal()
+		s.blackout(m.home, true)
+		s.stall(m.home)
+		s.sim.Run(500*ms + s.upTo(time.Second))
+		s.blackout(m.home, false)
+		s.pass(time.Minute + s.upTo(4*time.Minute))
+	}}}
+}
+
+// TestRandomBacklogs adds outposts that spend on advices while the other faults strike.
+func TestRandomBacklogs(t *testing.T) {
+	t.Parallel()
+	eachSeedAt60x(t, func(t *testing.T, v variant) { runStorm(t, v, (*storm).backlogFaults) })
+}
+
+// TestRandomRestoresBehindBacklogs adds those to the random restores.
+func TestRandomRestoresBehindBacklogs(t *testing.T) {
+	t.Parallel()
+	eachSeedAt60x(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v, (*storm).backlogFaults)) })
+}
+
+// eachSeedAt60x is for runs in which minutes of mission time must pass under load. Each costs as much as several others.
+func eachSeedAt60x(t *testing.T, run func(*testing.T, variant)) {
+	for seed := *firstSeed; seed <= *firstSeed+(*seeds-1)/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, variant{seed, network.DefaultSpeed})
+		})
+	}
+}
+
+// restoreTheOverspent is the operator's part once an alarm says that no cut can keep what an outpost has spent.
+func (s *lossStorm) restoreTheOverspent() {
+	for _, closer := range s.machines() {
+		if s.ledgers[closer] == nil || closer.process == nil || !closer.alarmSays(overspent) {
+			continue
+		}
+		recovering := 0
+		for _, life := range s.ledgers[closer].Summary().Answer.Promised.Lives {
+			if life != 0 {
+				recovering++
+			}
+		}
+		s.require(recovering > 1, "one loss has cost money that was spent on an advice: %v", closer.own().Alarms)
+		for home, site := range s.sites {
+			if site.known != nil && !site.known.Recovering && closer.alarmSays(s.net.Name(entry.Outpost(home))+" has spent") {
+				s.t.Log("overspent")
+				s.strike(s.outposts[home][0], []fault{{"give up what it has spent", func() { s.lose(s.outposts[home][0]) }}})
+			}
+		}
+	}
+}
