@@ -27,5 +27,4 @@ of 18 ms and at most 36 ms (`BenchmarkFailover`). An idle replica used 8 ms of C
 even busier machine (`BenchmarkIdle`).
 
 A leader with a hung disk keeps sending heartbeats, since they don't wait for the disk, and applies
-nothing. It now hands over once the others have been committing past its disk for a second.
-[slow-disk.md](slow-disk.md) covers a disk that is only slow.
+nothing. It hands over once its log loop counts as stuck. [sick-machines.md](sick-machines.md) covers that, and every other leader that is alive but sick.

@@ -61,10 +61,10 @@ var waitsFor = [health.Causes]string{
 
 // describeSickness says what is wrong with a replica, or nothing if it is well.
 func describeSickness(v *health.Verdict, signs []linkSign) string {
-	var reasons []string
-	if v.Stuck() {
-		reasons = append(reasons, fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round)))
+	if v.Stuck() { // its other figures may only follow from that
+		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
+	var reasons []string
 	for _, i := range v.OutOfTouch {
 		if i < len(signs) {
 			reasons = append(reasons, "unlike other replicas, it "+signs[i].lacking)

@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	maxConns    = 1024 // to one replica; further calls wait for one
+	maxConns = 1024 // to one replica; further calls wait for one
+	// After a failover, a busy caller has a thousand calls for a replica to which it has no connection. A handshake costs as much
+	// as dozens of calls, so most of them had better wait for a connection that another has opened (journal/sick-machines.md).
+	maxDials    = 32
 	dialTimeout = 2 * time.Second
 	maxIdle     = time.Minute // shorter than the server's, which would close under a new call
 	// A connection idle for longer than this is checked before use, since a call sent
@@ -34,6 +37,9 @@ type Peer struct {
 	Endpoint
 	tls   *tls.Config // nil without TLS
 	slots chan struct{}
+	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
+	dials chan struct{}
+	freed chan *conn
 
 	mu     sync.Mutex
 	idle   []*conn // the most recently used last
@@ -42,7 +48,7 @@ type Peer struct {
 
 // NewPeer connects when first used. A nil config trusts the system's roots.
 func NewPeer(to Endpoint, config *tls.Config) *Peer {
-	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns)}
+	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns), dials: make(chan struct{}, maxDials), freed: make(chan *conn)}
 	if to.TLS {
 		if p.tls = config.Clone(); p.tls == nil {
 			p.tls = new(tls.Config)
@@ -126,11 +132,30 @@ func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
 		}
 		c.close()
 	}
-	c, err := p.dial(ctx, call)
+	c, err := p.connect(ctx, call)
 	if err != nil {
 		<-p.slots
 	}
 	return c, err
+}
+
+// connect dials in its turn, unless another call is done with its connection first.
+func (p *Peer) connect(ctx context.Context, call *Call) (*conn, error) {
+	for {
+		select {
+		case c := <-p.freed:
+			return c, nil
+		case p.dials <- struct{}{}:
+			c, err := p.dial(ctx, call)
+			<-p.dials
+			return c, err
+		case <-ctx.Done():
+		case <-time.After(time.Until(call.nextCheck())):
+		}
+		if err := call.ended(ctx); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
@@ -193,6 +218,14 @@ func (p *Peer) take() *conn {
 func (p *Peer) release(c *conn, reusable bool) {
 	now := time.Now()
 	c.usedAt = now
+	if reusable {
+		select {
+		case p.freed <- c:
+			<-p.slots
+			return
+		default:
+		}
+	}
 	p.mu.Lock()
 	if reusable && !p.closed {
 		p.idle, c = append(p.idle, c), nil
