@@ -28,7 +28,7 @@ func GovernMemory(ctx context.Context) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for tick := time.Tick(time.Second); ; {
 		metrics.Read(sample)
-		debug.SetMemoryLimit(max(memoryGoal, int64(sample[0].Value.Uint64())*3/2))
+		debug.SetMemoryLimit(max(memoryGoal, int64(sample[0].Value.Uint64())*5/4))
 		select {
 		case <-ctx.Done():
 			return

@@ -232,20 +232,22 @@ func (c *habitCoder) repeats() (count int) {
 }
 
 // mayHaveHabits spares most traffic without habits the cost of trying them. Unless the model has
-// some, one payment in eight must be like the one before, or have a memo that isn't common.
+// some, one payment in eight must be like the one before. Memos that are too long to edit on average
+// dwarf all that habits could save.
 func mayHaveHabits(entries []entry.Entry, m *Model) bool {
 	const fewest, stride = 32, 7
-	if len(entries) < fewest || !m.habits.empty() {
-		return len(entries) >= fewest
+	if len(entries) < fewest {
+		return false
 	}
-	signs, samples := 0, 0
+	signs, samples, text := 0, 0, 0
 	for i := 1; i < len(entries); i += stride {
+		text += len(entries[i].Memo)
 		e, before := &entries[i], &entries[i-1]
 		if samples++; e.From == before.From || e.To == before.To || e.Amount == before.Amount || e.Memo != "" && before.Memo != "" {
 			signs++
 		}
 	}
-	return 8*signs >= samples
+	return text <= samples*maxEdited && (m.HasHabits() || 8*signs >= samples)
 }
 
 // habitSearch is what only the encoder needs, to find the ways in which a field could be coded.

@@ -69,6 +69,9 @@ func (k *keyed[T]) add(key uint64, limit int) (place uint32, fresh bool) {
 		return *s, false
 	}
 	place = uint32(len(k.items))
+	if len(k.items) == cap(k.items) { // append would grow in small steps, and leave much garbage
+		k.items = append(make([]item[T], 0, 1+min(2*len(k.items), limit)), k.items...)
+	}
 	if *s, k.items = place, append(k.items, item[T]{key: key}); 2*k.len() > len(k.slots) {
 		k.index(2 * k.len())
 	}

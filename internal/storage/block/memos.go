@@ -78,7 +78,7 @@ func (c *memoCoding) size() int { return len(c.text) + c.extra.len()/8 }
 func (e *encoder) codeMemos(c *memoCoding, entries []entry.Entry, m *Model, verbatim bool) {
 	c.extra.reset()
 	c.extra.putBool(verbatim)
-	clear(e.templates)
+	defer clear(e.templates)
 	e.text = e.text[:0]
 	column, total := e.columns[memoColumn][:len(entries)], 0
 	for i := range entries {

@@ -61,6 +61,10 @@ func (m *Model) prepare() {
 	})
 }
 
+// HasHabits reports whether the traffic that trained m had habits. Its blocks are then several
+// times slower to decode. A nil model has none.
+func (m *Model) HasHabits() bool { return m != nil && !m.habits.empty() }
+
 func placesOf(texts [][]byte) map[string]int {
 	places := make(map[string]int, len(texts))
 	for place, text := range texts {

@@ -14,16 +14,26 @@ func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
 	if m.trainer == nil {
 		m.trainer = v.formats.of(e.TrainTo - 1).NewTrainer(e)
 	}
-	// One thread decodes and learns, so each block is still in its cache.
-	s := getScratch()
-	defer s.release()
-	for end := min(e.TrainFrom+m.fed+blocks, e.TrainTo); e.TrainFrom+m.fed < end && bytes > 0; m.fed++ {
-		entries, err := v.readInto(e.TrainFrom+m.fed, s)
+	last, err := v.model(block.EpochOf(e.TrainTo - 1))
+	if err != nil {
+		return err
+	}
+	// If one thread decodes and learns, each block is still in its cache. But blocks with habits take
+	// so long to decode that one thread would fall behind a catch-up.
+	width := uint64(1)
+	if last.HasHabits() {
+		width = scanWidth
+	}
+	for end := min(e.TrainFrom+m.fed+blocks, e.TrainTo); e.TrainFrom+m.fed < end && bytes > 0; {
+		from := e.TrainFrom + m.fed
+		err := v.scan(blockRange(from, min(from+width, end)), func(_ uint64, entries []entry.Entry) bool {
+			m.trainer.Add(entries)
+			m.fed, bytes = m.fed+1, bytes-sizeOf(entries)
+			return true
+		})
 		if err != nil {
 			return err
 		}
-		m.trainer.Add(entries)
-		bytes -= sizeOf(entries)
 	}
 	if e.TrainFrom+m.fed == e.TrainTo {
 		m.ready, m.trainer = m.trainer.Model(), nil
