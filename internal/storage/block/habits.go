@@ -1,7 +1,7 @@
 package block
 
 import (
-	"math"
+	"encoding/binary"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -102,69 +102,85 @@ func (h *habits) prepare() {
 	h.amountPlaces = listOf(places)
 }
 
+func (h *habits) pricesOf(p *payeeHabit) []uint32 {
+	return h.prices[p.prices.start:][:p.prices.length]
+}
+
+// Habits are stored as lists of 32-bit words. Varints would take two thirds of the room, but three
+// times as long to load, and a statement may have to load several models.
+const (
+	pairWords  = 6
+	payeeWords = 5
+)
+
 func (h *habits) append(dst []byte) []byte {
-	dst = appendAmounts(wire.Bytes(dst, h.text[1:]), h.amounts)
+	dst = wire.Bytes(dst, h.text[1:])
+	dst = appendWords(wire.Uint(dst, len(h.amounts)), h.amounts...)
+	dst = appendWords(wire.Uint(dst, len(h.prices)), h.prices...)
 	dst = wire.Uint(dst, h.pairs.len())
-	var last entry.Account
 	for _, p := range h.pairs.items[1:] {
-		from, to := splitKey(p.key)
-		dst = wire.Uint(wire.Uint(dst, from^last), to)
-		dst, last = wire.Uint(p.value.append(dst), p.value.packed), from
+		dst = appendWords(dst, uint32(p.key>>32), uint32(p.key), p.value.amount, p.value.unit, uint32(p.value.memo), p.value.packed)
 	}
 	dst = wire.Uint(dst, h.payees.len())
 	for _, p := range h.payees.items[1:] {
-		dst = appendAmounts(p.value.append(wire.Uint(dst, p.key)), h.pricesOf(&p.value))
+		dst = appendWords(dst, uint32(p.key), p.value.amount, p.value.unit, uint32(p.value.memo), p.value.prices.length)
 	}
 	return dst
 }
 
-func (h *habits) pricesOf(p *payeeHabit) []uint32 { return h.prices[p.prices.start:][:p.prices.length] }
-
-func (u *usual) append(dst []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(dst, u.amount), u.unit), u.memo)
-}
-
-func appendAmounts(dst []byte, amounts []uint32) []byte {
-	dst = wire.Uint(dst, len(amounts))
-	for _, amount := range amounts {
-		dst = wire.Uint(dst, amount)
+func appendWords(dst []byte, words ...uint32) []byte {
+	for _, w := range words {
+		dst = binary.LittleEndian.AppendUint32(dst, w)
 	}
 	return dst
 }
 
-func read32(r *wire.Reader) uint32 { return uint32(r.Below(math.MaxUint32 + 1)) }
+// storedWords is a list of words in a stored model.
+type storedWords []byte
 
-func readAmounts(r *wire.Reader, dst []uint32, most uint64) []uint32 {
-	for range r.Below(most + 1) {
-		dst = append(dst, read32(r))
-	}
-	return dst
+// readWords reads a count of records, and then their words.
+func readWords(r *wire.Reader, most, each int) (words storedWords, count int) {
+	words = r.Fixed(4 * each * int(r.Below(uint64(most)+1)))
+	return words, len(words) / (4 * each)
 }
 
-func (h *habits) readUsual(r *wire.Reader) usual {
-	u := usual{read32(r), read32(r), usualMemo(read32(r))}
-	if at := int(u.memo / memoClasses); at >= len(h.text) || at+int(h.text[at]) >= len(h.text) {
-		r.Fail()
+func (w storedWords) at(i int) uint32 { return binary.LittleEndian.Uint32(w[4*i:]) }
+
+func (w storedWords) usualAt(i int) usual { return usual{w.at(i), w.at(i + 1), usualMemo(w.at(i + 2))} }
+
+func readAmounts(r *wire.Reader, most int) []uint32 {
+	words, count := readWords(r, most, 1)
+	amounts := make([]uint32, count)
+	for i := range amounts {
+		amounts[i] = words.at(i)
 	}
-	return u
+	return amounts
+}
+
+func (h *habits) hasMemo(m usualMemo) bool {
+	at := int(m / memoClasses)
+	return at < len(h.text) && at+int(h.text[at]) < len(h.text)
 }
 
 func readHabits(r *wire.Reader, payers *rankTable) habits {
 	h := &habits{text: slices.Concat([]byte{0}, r.Bytes())}
-	h.amounts = readAmounts(r, nil, maxAmounts)
-	pairs := make([]item[pairHabit], 1+r.Below(maxPairs+1))
-	var from entry.Account
-	for i := 1; i < len(pairs) && r.Err() == nil; i++ {
-		from ^= entry.Account(read32(r))
-		pairs[i].key = pairKey(from, entry.Account(read32(r)))
-		pairs[i].value = pairHabit{h.readUsual(r), uint32(r.Below(uint64(len(pairs)) * steadyLevels))}
+	h.amounts, h.prices = readAmounts(r, maxAmounts), readAmounts(r, maxPrices)
+	words, count := readWords(r, maxPairs, pairWords)
+	pairs, valid := make([]item[pairHabit], 1+count), true
+	for i := range count {
+		w, p := words[4*pairWords*i:][:4*pairWords], &pairs[i+1]
+		p.key, p.value = uint64(w.at(0))<<32|uint64(w.at(1)), pairHabit{w.usualAt(2), w.at(5)}
+		valid = valid && h.hasMemo(p.value.memo) && int(p.value.next()) <= count
 	}
-	payees := make([]item[payeeHabit], 1+r.Below(maxHabitPayees+1))
-	for i := 1; i < len(payees); i++ {
-		p, start := &payees[i], len(h.prices)
-		p.key, p.value.usual = uint64(read32(r)), h.readUsual(r)
-		h.prices = readAmounts(r, h.prices, maxPriceList)
-		p.value.prices = list{uint32(start), uint32(len(h.prices) - start)}
+	words, count = readWords(r, maxHabitPayees, payeeWords)
+	payees, priced := make([]item[payeeHabit], 1+count), 0
+	for i := range count {
+		w, p := words[4*payeeWords*i:][:4*payeeWords], &payees[i+1]
+		p.key, p.value = uint64(w.at(0)), payeeHabit{w.usualAt(1), list{uint32(priced), w.at(4)}}
+		valid, priced = valid && h.hasMemo(p.value.memo), priced+int(w.at(4))
+	}
+	if !valid || priced != len(h.prices) {
+		r.Fail()
 	}
 	if r.Err() != nil || len(pairs) == 1 {
 		return noHabits

@@ -183,7 +183,7 @@ func UnmarshalModel(data []byte) (*Model, error) {
 	m.payers.accounts = readAccounts(&r)
 	m.payees.accounts = readAccounts(&r)
 	m.regularsAt = make([]uint32, 2, len(m.payers.accounts)+1)
-	m.regulars = make([]rank, 0, len(r.Rest)/2)
+	m.regulars = make([]rank, 0, min(len(r.Rest)/2, maxRegulars*len(m.payers.accounts)))
 	for range len(m.payers.accounts) - 1 {
 		for list := r.Fixed(2 * int(r.Below(maxRegulars+1))); len(list) > 0; list = list[2:] {
 			payee := binary.LittleEndian.Uint16(list)
