@@ -42,6 +42,8 @@ type digests struct {
 	rebuild func(cause error)
 	// onMayStep is called when mayStep becomes true.
 	onMayStep func()
+	// onQuickest is told agreement.Tracker.Quickest after each report.
+	onQuickest func(slots uint32)
 
 	// stall says why nothing is being confirmed, or is nil.
 	stall atomic.Pointer[error]
@@ -150,7 +152,10 @@ func (d *digests) hear(slot int, data []byte) {
 	if err != nil {
 		return
 	}
-	d.update(func() { d.tracker.Hear(slot, report) })
+	d.update(func() {
+		d.tracker.Hear(slot, report)
+		d.onQuickest(d.tracker.Quickest())
+	})
 }
 
 // update changes the tracker, and then sends the replies and releases the waiters that are due.

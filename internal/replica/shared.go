@@ -53,6 +53,7 @@ func (g *groupRef) status() raftgroup.Status {
 func (g *groupRef) leader() int                      { return g.status().Leader }
 func (g *groupRef) forwardToLeader(payload []byte)   { g.Load().ForwardToLeader(payload) }
 func (g *groupRef) sendDigest(slot int, data []byte) { g.Load().SendDigest(slot, data) }
+func (g *groupRef) setQuickest(slots uint32)         { g.Load().SetQuickest(slots) }
 func (g *groupRef) rebuild(cause error)              { g.Load().Damaged(cause) }
 
 func (g *groupRef) propose(command []byte, tag any, failed func(error)) {

@@ -44,7 +44,7 @@ func Start(c Config) (*Replica, error) {
 	})
 	r.digests = &digests{
 		place: here, leading: state.leading.Load, log: c.Log,
-		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper,
+		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,
 	}
 	r.controller = &controller{
 		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,

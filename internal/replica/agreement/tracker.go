@@ -31,6 +31,8 @@ type Tracker struct {
 	peers     []peer // by slot; the replica's own slot stays empty
 	own       []Point
 	confirmed uint64
+	// order has the slots that have reported, by how far they have come, and then by who got there first.
+	order []int
 }
 
 // peer holds the highest index at which each thing is known of another replica.
@@ -38,6 +40,7 @@ type peer struct {
 	agreed   uint64 // its digest is ours
 	differed uint64 // its digest is not ours
 	outvoted uint64 // it has confirmed a digest that is not ours
+	latest   uint64 // it has applied this much, by its last report
 	ready    uint64 // Report.Ready
 	asked    uint64 // it waits to hear that this is confirmed; 0 once it has been told
 	ahead    []claim
@@ -120,7 +123,11 @@ func (t *Tracker) Applied(p Point) {
 // Hear takes another replica's report.
 func (t *Tracker) Hear(slot int, r Report) {
 	from := &t.peers[slot]
-	from.ready = max(from.ready, r.Ready)
+	from.latest, from.ready = r.Latest.Index, max(from.ready, r.Ready)
+	if !slices.Contains(t.order, slot) {
+		t.order = append(t.order, slot)
+	}
+	slices.SortStableFunc(t.order, func(a, b int) int { return cmp.Compare(t.peers[b].latest, t.peers[a].latest) })
 	if r.Asks {
 		from.asked = r.Latest.Index
 	}
@@ -131,6 +138,17 @@ func (t *Tracker) Hear(slot int, r Report) {
 			from.ahead = append(from.ahead[:min(len(from.ahead), maxClaims-2)], c)
 		}
 	}
+}
+
+// Quickest has a bit for each slot of the peers that are furthest ahead, as many as make a majority
+// with this replica. It is 0 until so many have reported.
+func (t *Tracker) Quickest() (slots uint32) {
+	if needed := t.majority() - 1; len(t.order) >= needed {
+		for _, slot := range t.order[:needed] {
+			slots |= 1 << slot
+		}
+	}
+	return slots
 }
 
 // compare checks a claim against this replica's digest. It returns false if the replica has not

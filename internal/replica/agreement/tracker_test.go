@@ -171,3 +171,17 @@ func TestAWrongStateIsNeverConfirmedAndARightOneNeverOutvoted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheQuickestAreThoseWhoGotFurthestFirst(t *testing.T) {
+	tracker := New(5)
+	for i, c := range []struct {
+		slot  int
+		index uint64
+		want  uint32
+	}{{1, 1, 0}, {2, 1, 0b00110}, {3, 1, 0b00110}, {4, 2, 0b10010}, {3, 2, 0b11000}, {1, 2, 0b11000}, {4, 1, 0b01010}} {
+		tracker.Hear(c.slot, Report{Latest: Point{Index: c.index}})
+		if got := tracker.Quickest(); got != c.want {
+			t.Errorf("after report %d: got %05b, want %05b", i, got, c.want)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type Group struct {
 	proposed  atomic.Int64 // bytes of proposals that await their outcome
 	inbound   atomic.Int64
 	applied   atomic.Uint64
+	quickest  atomic.Uint32
 	status    atomic.Pointer[Status]
 	halted    atomic.Bool
 	// serving is the replica whose machine is open.

@@ -20,6 +20,7 @@ const (
 	kindForward
 	kindDigest
 	kindHeartbeat
+	kindSynced
 	kinds
 )
 

@@ -50,6 +50,10 @@ type replica struct {
 	queued  write
 	writing bool
 	echoing [maxReplicas]bool
+	trail   trail
+	early   earlyCommit
+	// acknowledged is the term and index of the last acknowledgement since a heartbeat.
+	acknowledged raftlog.Point
 
 	configurations []configuration
 	nextChange     int
@@ -130,6 +134,7 @@ func (r *replica) flush() {
 		switch {
 		case r.node != nil && r.node.HasReady():
 			r.onReady(r.node.Ready())
+		case r.node != nil && r.commitEarly():
 		case !r.writing && r.queued.waiting():
 			r.startWrite()
 		case r.node != nil && r.reader.canAsk():
@@ -147,6 +152,7 @@ func (r *replica) onReady(ready raft.Ready) {
 	}
 	if n := len(ready.Entries); n > 0 {
 		r.lastIndex = ready.Entries[n-1].GetIndex()
+		r.early.noteAppended(ready.Entries)
 	}
 	was := r.soft
 	if ready.SoftState != nil {
@@ -171,12 +177,22 @@ func (r *replica) onReady(ready raft.Ready) {
 			r.queued.responses = append(r.queued.responses, m)
 		case m.GetType() == pb.MsgApp && r.members()[slotOf(m.GetTo())].learner:
 			r.forLearners = append(r.forLearners, m)
+		case m.GetType() == pb.MsgApp:
+			if !r.isOldNews(m) {
+				r.sendAppend(m)
+			}
+		case m.GetType() == pb.MsgReadIndexResp: // the read needs the follower to be up to date
+			r.endTrailing()
+			m.Index = new(r.readIndex(m.GetIndex()))
+			r.send(m)
 		default:
 			r.send(m)
 		}
 	}
+	r.beginTrailing()
 	r.feedLearners()
 	for _, s := range ready.ReadStates {
+		s.Index = r.readIndex(s.Index)
 		r.reader.confirm(s)
 	}
 	r.releaseReads()
@@ -186,7 +202,7 @@ func (r *replica) onReady(ready raft.Ready) {
 }
 
 func (r *replica) send(m *pb.Message) {
-	if r.dropsWhilePaused(m) {
+	if r.dropsWhilePaused(m) || r.repeatsAcknowledgement(m) {
 		return
 	}
 	lane := LaneControl

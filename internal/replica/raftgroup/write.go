@@ -72,6 +72,7 @@ func (r *replica) startWrite() {
 		r.g.config.Monitor.Wrote(began)
 		r.post(func() {
 			r.log.Publish(record)
+			r.announceSynced()
 			r.writing = false
 			r.finishWrite(&w)
 			if !r.g.trust.current {

@@ -1,0 +1,55 @@
+package raftgroup_test
+
+import (
+	"testing"
+	"time"
+)
+
+// The leader never hears that its first follower has the entry, and the others take long to sync it.
+func TestAFollowerOfThreeCommitsWhatItAndTheLeaderHaveSynced(t *testing.T) {
+	eachSize(t, []int{3, 5}, func(_ *testing.T, c *cluster) {
+		leader, followers, before := c.awaitLeader(), c.followers(), len(c.history)
+		followers[0].mute = true
+		for _, f := range followers[1:] {
+			f.diskDelay = 200 * ms
+		}
+		p := c.propose(leader)
+		c.sim.Run(20 * ms)
+		c.require(!p.settled, "the leader committed with no follower's word")
+		c.require(p.applied == (len(c.nodes) == 3), "with two disks, applied is %t", p.applied)
+
+		// A read must not miss what the follower may have shown.
+		reads := []*proposal{c.read(leader), c.read(followers[1])}
+		for _, read := range reads {
+			c.must(c.outcome(read))
+		}
+		c.must(c.outcome(p))
+		c.require(len(c.history) == before+1, "%d values were applied", len(c.history)-before)
+	})
+}
+
+func TestAFollowerWaitsForTheLeadersDiskAndItsOwn(t *testing.T) {
+	for slow := range 2 {
+		c := startedCluster(t, 1, 3)
+		pair := []*node{c.awaitLeader(), c.followers()[0]}
+		c.followers()[1].isolate(true)
+		pair[slow].diskDelay = 100 * ms
+		p := c.propose(pair[0])
+		c.sim.Run(90 * ms)
+		c.require(!p.applied, "applied from one disk")
+		c.must(c.outcome(p))
+	}
+}
+
+func TestAnEarlyCommitOutlivesItsLeader(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startedCluster(t, seed, 3)
+		leader, followers := c.awaitLeader(), c.followers()
+		leader.deaf, followers[1].deaf = true, true
+		p := c.propose(leader)
+		c.await(time.Second, "the follower to apply", func() bool { return p.applied })
+		c.kill([]*node{leader, followers[0]}[seed%2])
+		leader.deaf, followers[1].deaf = false, false
+		c.converge() // each machine checks that it has the same history
+	}
+}

@@ -1,0 +1,108 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+)
+
+// A command needs only a majority, and what it costs a follower is mostly waking up and syncing. So the
+// leader sends each one at once to its quickest followers, and the rest trail: they get several
+// commands in one append. That only delays messages, so it has no bearing on safety.
+//
+// Trailing comes in spells. After each, one command and the news of its commit go to all followers
+// alike, which is how the caller finds the quickest. journal/wake-ups.md has the measurements.
+const (
+	// trailFor is the length of a spell, and so the longest that a quick follower's stall can hold up a command.
+	trailFor = 5 * time.Millisecond
+	// trailBytes of entries end a spell early, since they are worth a sync of their own.
+	trailBytes = 32 << 10
+)
+
+// SetQuickest names, as a bit for each slot, the followers that make the quickest majority with this replica.
+// With none named, no follower trails.
+func (g *Group) SetQuickest(slots uint32) { g.quickest.Store(slots) }
+
+// trail is the leader's state of trailing.
+type trail struct {
+	// on says that a spell is under way. The next begins once the entry at raceIndex is committed.
+	on        bool
+	raceIndex uint64
+	// spell counts the spells, so that a timer ends only its own.
+	spell uint64
+	// held has, by slot, all that a follower has missed in this spell, as one append.
+	held [maxReplicas]*pb.Message
+}
+
+func (r *replica) trails(slot int) bool { return r.trail.on && r.g.quickest.Load()&(1<<slot) == 0 }
+
+// sendAppend sends entries or the news of a commit to a voter, now or at the end of the spell.
+func (r *replica) sendAppend(m *pb.Message) {
+	t, slot := &r.trail, slotOf(m.GetTo())
+	held := t.held[slot]
+	trails := r.trails(slot)
+	switch {
+	case !trails && held == nil:
+		r.send(m)
+		return
+	case held == nil:
+		held, m.Entries = m, slices.Clip(m.Entries) // they are Raft's
+		t.held[slot] = held
+	case m.GetTerm() == held.GetTerm() && m.GetTo() == held.GetTo() && m.GetIndex() == held.GetIndex()+uint64(len(held.Entries)):
+		held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
+	default:
+		r.endTrailing()
+		r.send(m)
+		return
+	}
+	size := 0
+	for _, e := range held.Entries {
+		size += len(e.Data)
+	}
+	if !trails || size >= trailBytes {
+		r.endTrailing()
+	}
+}
+
+// beginTrailing begins a spell, if one is due.
+func (r *replica) beginTrailing() {
+	t := &r.trail
+	if t.on || !r.leading() || r.state.Commit < t.raceIndex || r.g.quickest.Load() == 0 {
+		return
+	}
+	t.on = true
+	spell := t.spell
+	r.g.after(trailFor, func() {
+		if r.g.replica == r && t.spell == spell {
+			r.endTrailing()
+		}
+	})
+}
+
+// endTrailing brings all followers up to date, and keeps them so until the next command is committed.
+func (r *replica) endTrailing() {
+	for _, m := range r.trail.held {
+		if m != nil {
+			r.send(m)
+		}
+	}
+	r.trail = trail{raceIndex: r.lastIndex + 1, spell: r.trail.spell + 1}
+}
+
+// repeatsAcknowledgement reports whether m tells the leader what this replica has told it since its last heartbeat.
+// Raft would answer every commit's news in that way. A leader that has missed an answer asks again after a heartbeat.
+func (r *replica) repeatsAcknowledgement(m *pb.Message) bool {
+	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
+		r.acknowledged = raftlog.Point{}
+		return false
+	}
+	if m.GetType() != pb.MsgAppResp {
+		return false
+	}
+	was := r.acknowledged
+	r.acknowledged = raftlog.Point{Term: m.GetTerm(), Index: m.GetIndex()}
+	return r.acknowledged == was
+}

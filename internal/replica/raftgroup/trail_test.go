@@ -1,0 +1,77 @@
+package raftgroup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// trailingCluster has quick disks, and a leader that takes its first follower for the quickest.
+func trailingCluster(t *testing.T) (c *cluster, leader, quick, trailing *node) {
+	c = startedCluster(t, 1, 3)
+	c.snapshotEvery = 0
+	c.sim.Delay = func(string) time.Duration { return c.upTo(20 * time.Microsecond) }
+	leader, quick, trailing = c.awaitLeader(), c.followers()[0], c.followers()[1]
+	leader.group.SetQuickest(1 << quick.slot)
+	return c, leader, quick, trailing
+}
+
+// timed gives the time that a request takes.
+func (c *cluster) timed(p *proposal) time.Duration {
+	start := c.sim.Now()
+	c.sim.RunUntil(time.Second, func() bool { return p.settled })
+	c.require(p.settled && p.err == nil, "settled is %t, with the error %v", p.settled, p.err)
+	return c.sim.Now() - start
+}
+
+func TestATrailingFollowerSyncsLessAndMissesNothing(t *testing.T) {
+	c, leader, quick, trailing := trailingCluster(t)
+	var syncs [3]int
+	for _, n := range c.nodes {
+		n.onWrite = func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				syncs[n.slot]++
+			}
+			return nil
+		}
+	}
+	for range 500 {
+		c.timed(c.propose(leader))
+	}
+	c.require(syncs[quick.slot] >= 500 && syncs[trailing.slot] < 200, "syncs by slot: %v, and slot %d trails", syncs, trailing.slot)
+	c.sim.Run(6 * ms)
+	c.require(c.settled(), "a follower is still behind")
+}
+
+func TestTheQuickFollowersStallCostsOneSpellAtMost(t *testing.T) {
+	c, leader, quick, _ := trailingCluster(t)
+	quick.pause(true)
+	for range 20 {
+		took := c.timed(c.propose(leader))
+		c.require(took < 6*ms, "a proposal took %v", took)
+	}
+}
+
+func TestAReadAtATrailingFollowerDoesNotWaitForTheSpell(t *testing.T) {
+	c, leader, _, trailing := trailingCluster(t)
+	for range 20 {
+		c.timed(c.propose(leader))
+		c.timed(c.propose(leader))
+		took := c.timed(c.read(trailing))
+		c.require(took < 2*ms, "a read took %v", took)
+	}
+}
+
+// An append, the leader's word of its own sync, and an acknowledgement.
+func TestACommandTakesThreeMessagesForEachFollower(t *testing.T) {
+	c, leader, _, _ := trailingCluster(t)
+	leader.group.SetQuickest(0)
+	messages := 0
+	c.intercept = func(_, _ *node, _ func()) bool { messages++; return false }
+	const commands, heartbeats = 500, 100
+	for range commands {
+		c.timed(c.propose(leader))
+	}
+	c.require(messages <= 2*3*commands+heartbeats, "%d messages", messages)
+}
