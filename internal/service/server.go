@@ -102,6 +102,8 @@ const (
 	// HTTP/2 buffers these before any handler reads them, so they are not in a token's share. Both are 1 MiB by default.
 	http2Frame  = 16 << 10
 	http2Window = 128 << 10
+	// http2Streams is above all the feeds and payments that a token's share allows, so that no call waits for a stream of its connection.
+	http2Streams = 8192
 )
 
 // service implements the API.
@@ -144,8 +146,10 @@ func Serve(ctx context.Context, config Config) error {
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: http2Frame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall},
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: http2Streams, MaxReadFrameSize: http2Frame, MaxReceiveBufferPerStream: http2Window, WriteByteTimeout: downloadStall,
+		},
 	}
 	s.shares.watchConnections(server)
 	go s.sweep(ctx)
