@@ -50,8 +50,13 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	home, err := n.Outpost(at)
+	if err != nil {
+		return err
+	}
 	out, summary := env.newListing(export.Encoder{Network: n}, c.Format, c.Follow), &historySummary{At: at}
-	err = c.export(ctx, env, outpost, out, summary)
+	remote := env.Remote() || n.Outposts[home].Remote() // --api on loopback may be a tunnel
+	err = c.export(ctx, env, outpost, remote, out, summary)
 	if c.Follow && errors.Is(ctx.Err(), context.Canceled) {
 		err = nil // Ctrl-C is how a feed ends
 	} else if err != nil && summary.LastPosition > 0 {
@@ -60,8 +65,8 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	return out.end(summary, err)
 }
 
-func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.Client, out *listing, summary *historySummary) error {
-	request := &api.HistoryRequest{Since: c.Since.bound, Until: c.Until.bound, Packed: true}
+func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.Client, compressed bool, out *listing, summary *historySummary) error {
+	request := &api.HistoryRequest{Since: c.Since.bound, Until: c.Until.bound, Packed: true, Zstd: compressed}
 	left := ^uint64(0)
 	if c.Limit != nil {
 		left, request.Limit = *c.Limit, uint32(min(*c.Limit, api.MaxPackedPage))
@@ -75,6 +80,9 @@ func (c *historyCommand) export(ctx context.Context, env *Env, outpost *client.C
 	var written uint64
 	complete := false
 	for page, err := range pages(ctx, request) {
+		if err == nil && compressed {
+			page.Packed, err = client.Decompress(page)
+		}
 		if err != nil {
 			return err
 		}

@@ -40,10 +40,21 @@ type Network struct {
 
 // Outpost is one Raft group.
 type Outpost struct {
-	Name     string
-	Lead     time.Duration // how far ahead of its clock it stamps
-	Replicas []Replica     // an index here is a slot
-	Receiver string        // host:port of the process that copies datagrams to the replicas, if any
+	Name string
+	// Lead is how far ahead of its clock it stamps. With each outpost's light time to Earth, the median wait
+	// for finality falls from 24 minutes to 7 s. It is 0 by default, since the far outposts then wait twice as long
+	// among themselves. Set it when most payments are near one outpost (journal/waiting.md).
+	Lead     time.Duration
+	Replicas []Replica // an index here is a slot
+	// Receiver is the host:port of the process that copies datagrams to the replicas. With one, a leader's death
+	// costs no round trip of backlog: 11 minutes against 28 on a 10-minute link. There is none by default, since it
+	// needs a machine of its own. Name one for any outpost of several replicas behind a long link (journal/one-copy.md).
+	Receiver string
+}
+
+// Remote reports whether calls to the outpost leave this machine, so that compressing their answers pays.
+func (o *Outpost) Remote() bool {
+	return slices.ContainsFunc(o.Replicas, func(r Replica) bool { return !IsLoopback(r.API) })
 }
 
 // Destination is where a datagram enters an outpost: a replica's slot, or ToReceiver.

@@ -3,24 +3,14 @@ package audit
 import (
 	"context"
 	"io"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/base/entry"
 )
 
 // pagesAhead is how many pages are fetched while one is read. A replica merges
 // one page on one core, which alone is slower than the checker.
 const pagesAhead = 3
-
-var decompressor = sync.OnceValue(func() *zstd.Decoder {
-	const largestPage = api.MaxPackedPage * (entry.CanonicalHeader + entry.MaxMemoBytes)
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(largestPage)) // the options are valid
-	return decoder
-})
 
 // span is some consecutive entries in packed form, once done is closed.
 type span struct {
@@ -71,17 +61,16 @@ func (s *span) fetch(ctx context.Context, c *client.Client, request *api.History
 
 func fetchPacked(ctx context.Context, c *client.Client, request *api.HistoryRequest) (packed []byte, _ error) {
 	for page, err := range c.History(ctx, request) {
+		if err == nil && request.Zstd {
+			page.Packed, err = client.Decompress(page)
+		}
 		switch {
 		case err != nil:
-		case request.Zstd:
-			packed, err = decompressor().DecodeAll(page.Packed, packed)
+			return nil, err
 		case packed == nil:
 			packed = page.Packed
 		default:
 			packed = append(packed, page.Packed...)
-		}
-		if err != nil {
-			return nil, err
 		}
 	}
 	return packed, nil

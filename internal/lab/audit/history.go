@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"slices"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -28,11 +27,10 @@ func History(ctx context.Context, checker *check.Checker, n *network.Network, at
 		return check.History{}, err
 	}
 	checker.SawHash(n.Name(at), entry.Position(end.Position), hash)
-	remote := slices.ContainsFunc(n.Outposts[at].Replicas, func(r network.Replica) bool { return !network.IsLoopback(r.API) })
 	return check.History{
 		Outpost: at,
 		Length:  entry.Position(end.Position),
-		Open:    func(ctx context.Context) (io.ReadCloser, error) { return export(ctx, c, end.Position, remote), nil },
+		Open:    func(ctx context.Context) (io.ReadCloser, error) { return export(ctx, c, end.Position, n.Outposts[at].Remote()), nil },
 	}, nil
 }
 
