@@ -69,6 +69,7 @@ type loadFlags struct {
 	Shares   []float64     `placeholder:"N" help:"The outposts' shares of accounts and payments (default 35,30,15,15,5)."`
 	Batch    int           `placeholder:"N" help:"Payments in a request (default: 1 in steady and failover, else 4000)."`
 	Clients  int           `placeholder:"N" help:"Requests in flight: for each outpost in an open loop, and in all in a closed one."`
+	Join     bool          `help:"Let single payments share requests, as the Go client does by default."`
 	Keys     string        `enum:"uuidv7,random" default:"uuidv7" help:"Keys that rise with time (uuidv7), or random ones."`
 	habitFlags
 	RandomMemos float64 `placeholder:"SHARE" help:"The share of payments, from 0 to 1, whose memo is 500 random bytes."`
@@ -107,7 +108,7 @@ func (f *networkFlags) options() (o bench.Options, err error) {
 func (f *loadFlags) options() (bench.Options, error) {
 	o, err := f.networkFlags.options()
 	o.Payments, o.Duration, o.Rate, o.Accounts, o.Shares = f.Payments, f.Duration, f.Rate, f.Accounts, f.Shares
-	o.Batch, o.Clients, o.Keys = f.Batch, f.Clients, workload.KeyStyle(f.Keys)
+	o.Batch, o.Clients, o.Join, o.Keys = f.Batch, f.Clients, f.Join, workload.KeyStyle(f.Keys)
 	o.Habits, o.RandomMemos = f.Habits, f.RandomMemos
 	switch {
 	case !(f.RandomMemos >= 0 && f.RandomMemos <= 1):

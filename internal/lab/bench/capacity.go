@@ -54,6 +54,7 @@ func Capacity(ctx context.Context, o Options, overload bool) (*Report, error) {
 		f := &r.report.Figures
 		f.add("payments_per_s", math.Round(float64(l.total().accepted)/flowing.Seconds()))
 		f.add("batch", o.Batch)
+		f.add("joining", o.Join)
 		f.add("keys", r.options.Keys)
 		l.reportAnswers(f)
 		if overload {

@@ -18,6 +18,9 @@ const (
 	singleClients      = 512
 	openBatchClients   = 64
 	closedBatchClients = 8
+	// mostClients is for all outposts together. Each may come to have a connection to every replica of its outpost,
+	// and those must fit in 20,000 open files.
+	mostClients = 4096
 )
 
 // traffic describes one phase of load. With neither payments nor duration, it
@@ -107,7 +110,7 @@ func (r *rig) startLoad(t traffic) *load {
 	if t.rate == 0 {
 		s := newSchedule(t.payments)
 		s.population, s.sent = r.population, make([]float64, outposts)
-		l.startWorkers(s, closedBatchClients*outposts)
+		l.startWorkers(s, singleClients, closedBatchClients*outposts)
 		return l
 	}
 	var shares float64
@@ -118,19 +121,19 @@ func (r *rig) startLoad(t traffic) *load {
 		scheduled += s.left
 		s.home, s.rate = home, t.rate*r.population.Share(home)/float64(t.batch)
 		s.arrivals = r.population.Generator(home, r.sites[home].requests.Add(1))
-		l.startWorkers(s, openBatchClients)
+		l.startWorkers(s, min(singleClients, mostClients/outposts), openBatchClients)
 	}
 	return l
 }
 
-func (l *load) startWorkers(s *schedule, batchClients int) {
+func (l *load) startWorkers(s *schedule, forSingles, forBatches int) {
 	n := l.clients
 	switch {
 	case n > 0:
 	case l.batch == 1:
-		n = singleClients
+		n = forSingles
 	default:
-		n = batchClients
+		n = forBatches
 	}
 	for range n {
 		l.workers.Go(func() { l.rig.abortOn((&sender{load: l}).run(s)) })

@@ -51,8 +51,8 @@ type rig struct {
 	names      accountNames
 	// accountsAt lists the accounts of an outpost, with any that matter most first.
 	accountsAt func(entry.Outpost) []entry.Account
-	clients    []*client.Client // each Pay is a request
-	oneShot    []*client.Client // the same, with no retries
+	clients    []*client.Client // each Pay is a request, unless Options.Join is set
+	oneShot    []*client.Client // never joining, and with no retries
 	replicas   [][]*watchedReplica
 	closers    []func()
 

@@ -245,7 +245,7 @@ func (r *rig) newClient(home entry.Outpost, adjust func(*client.Config)) (*clien
 func (r *rig) connect() error {
 	r.replicas = make([][]*watchedReplica, len(r.sites))
 	for home := range r.outposts() {
-		patient, err := r.newClient(home, func(*client.Config) {})
+		patient, err := r.newClient(home, func(c *client.Config) { c.NoBatching = !r.options.Join })
 		if err != nil {
 			return err
 		}
