@@ -25,6 +25,10 @@ const (
 
 // Favor is an operator's word that one outpost should not wait for the others' watermarks. Each of
 // them then leads by its delay to that outpost, and promises across its planned gaps.
+//
+// With Mars booked for 8 hours a day, that takes Earth's mean wait for finality from 5.7 hours to 17 s. A plan has
+// no favor by default, since promises can't be taken back and the other outposts wait longer. Give one when
+// the favored outpost has most of the payments, and the others are heard only in passes (journal/favor.md).
 type Favor struct {
 	Outpost entry.Outpost
 	// Notice is how long before a gap the promise is made. Drain is how far it reaches into the next contact.

@@ -25,7 +25,9 @@ type Schedule struct {
 	PlansMade uint64
 }
 
-// Plan is a planned conjunction of this outpost.
+// Plan is a planned conjunction of this outpost. It lets the others go on finalizing, which takes the median
+// wait in a 14-day blackout from 7.2 days to 26 minutes. None is made unless an operator asks, since this outpost's own
+// payments then wait until Until, whatever the links do. Plan each blackout that is certain to come (journal/waiting.md).
 type Plan struct {
 	ID         uint64     // given by the ledger
 	Start, End entry.Time // the blackout
