@@ -57,7 +57,7 @@ func (ba *batchApplier) recallBatch(b *loggedBatch, answers []Answer) (verdict A
 	}
 	if b.rowKeys {
 		for i := range b.rows {
-			if answers[i], err = ba.keys.recall(&b.rows[i].key, b.rows[i].fields, b.rows[i:i+1]); err != nil {
+			if answers[i], err = ba.keys.recall(&b.keys[i], b.rows[i].fields, b.rows[i:i+1]); err != nil {
 				return verdict, err
 			}
 		}
@@ -107,7 +107,7 @@ func (ba *batchApplier) decide(b *loggedBatch, answers []Answer) Answer {
 		if o := &b.rows[i]; answers[i].Outcome == 0 {
 			answers[i] = ba.accept(&o.Request)
 			if b.rowKeys {
-				ba.keys.record(o.key, o.fields, b.rows[i:i+1], answers[i])
+				ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], answers[i])
 			}
 		}
 	}

@@ -30,8 +30,6 @@ type batchApplier struct {
 
 // batchScratch is space that every command of batches uses again.
 type batchScratch struct {
-	batches []loggedBatch
-	rows    []loggedRequest // of all the batches
 	batch   *loggedBatch    // the one being answered
 	answers []Answer
 	verdict Answer // the batch's own, if it is atomic
@@ -135,7 +133,7 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 			ba.warm(b.rows[i:min(i+warmRows, len(b.rows))])
 		}
 		o := &b.rows[i]
-		if t.answers[i], err = ba.keys.recall(&o.key, o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
+		if t.answers[i], err = ba.keys.recall(&b.keys[i], o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
 			t.answers[i], err = ba.keys.checkDuplicate(&o.Request)
 		}
 		if err != nil {
@@ -149,7 +147,7 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 		} else {
 			t.answers[i] = ba.accept(&o.Request)
 		}
-		ba.keys.record(o.key, o.fields, b.rows[i:i+1], t.answers[i])
+		ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], t.answers[i])
 	}
 	return nil
 }

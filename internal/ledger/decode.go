@@ -42,15 +42,16 @@ func readHeader(data []byte) (c command, err error) {
 	return c, r.Err()
 }
 
-func (l *Ledger) readCommand(data []byte) (c command, err error) {
+// readCommand needs no state, so any loop may call it.
+func (m membership) readCommand(data []byte, space *batchSpace) (c command, err error) {
 	if c, err = readHeader(data); err != nil {
 		return c, err
 	}
 	switch c.kind {
 	case batchesCommand:
-		c.batches, err = l.batches.scratch.read(&wire.Reader{Rest: c.body}, c.format, l.home)
+		c.batches, err = space.read(&wire.Reader{Rest: c.body}, c.format, m.home)
 	case stepCommand:
-		c.step, err = readStep(c.body, c.format, l.outposts)
+		c.step, err = readStep(c.body, c.format, m.outposts)
 	case controlCommand:
 		c.control, err = readControl(c.body, c.format)
 	case tailCommand:
@@ -58,19 +59,6 @@ func (l *Ledger) readCommand(data []byte) (c command, err error) {
 		err = unknown("the kind %d", c.kind)
 	}
 	return c, err
-}
-
-// read gives the batches of a command, which are valid until the next call.
-func (t *batchScratch) read(r *wire.Reader, format Format, home entry.Outpost) ([]loggedBatch, error) {
-	t.batches, t.rows = t.batches[:0], t.rows[:0]
-	for len(r.Rest) > 0 {
-		var b loggedBatch
-		if err := b.read(r, &t.rows, format, home); err != nil {
-			return nil, err
-		}
-		t.batches = append(t.batches, b)
-	}
-	return t.batches, nil
 }
 
 func readControl(body []byte, format Format) (*Control, error) {

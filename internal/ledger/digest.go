@@ -29,8 +29,8 @@ type keyStore struct {
 }
 
 // Put records a key's first answer.
-func (s *keyStore) Put(key keys.Key, record keys.Record) {
-	s.transcript = keys.AppendCanonical(s.transcript, &key, record)
+func (s *keyStore) Put(key *keys.Key, record keys.Record) {
+	s.transcript = keys.AppendCanonical(s.transcript, key, record)
 	s.Store.Put(key, record)
 }
 

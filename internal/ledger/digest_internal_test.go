@@ -82,8 +82,8 @@ func TestEachKindOfDivergenceShowsInTheDigestForGood(t *testing.T) {
 	}{
 		"an idle account's balance": {0, 1, func(l *Ledger) { l.accounts.Spend(entry.NewAccount(1, 7), 0, 1) }},
 		"a bit of a balance":        {0, 1, func(l *Ledger) { l.accounts.Known(payer).Available ^= 1 }},
-		"a recorded answer":         {0, 1, func(l *Ledger) { l.keys.Put(keys.Make(payer, "other"), keys.Record{Code: 1}) }},
-		"a record that is replayed": {0, 1, func(l *Ledger) { l.keys.Store.Put(keys.Make(payer, "k"), keys.Record{Code: 1}) }},
+		"a recorded answer":         {0, 1, func(l *Ledger) { l.keys.Put(new(keys.Make(payer, "other")), keys.Record{Code: 1}) }},
+		"a record that is replayed": {0, 1, func(l *Ledger) { l.keys.Store.Put(new(keys.Make(payer, "k")), keys.Record{Code: 1}) }},
 		"a stream":                  {2, 3, func(l *Ledger) { l.streams.store.Append(1, []entry.Entry{{Stamp: 1 << 62}}) }},
 		"the small state":           {2, 3, func(l *Ledger) { l.accounts.Deposited++ }},
 	} {

@@ -64,9 +64,9 @@ func (ds drops) number(serial uint64) (n entry.Number, held bool) {
 // find gives the record that settles a key, with an entry's number in place of
 // its serial. It passes over records of dropped entries, and moves key on to
 // where the record is, or where a new one belongs.
-func (ds drops) find(key *keys.Key, get func(keys.Key) (keys.Record, bool, error)) (keys.Record, bool, error) {
+func (ds drops) find(key *keys.Key, get func(*keys.Key) (keys.Record, bool, error)) (keys.Record, bool, error) {
 	for ; ; *key = key.Successor() {
-		record, found, err := get(*key)
+		record, found, err := get(key)
 		if err != nil || !found || record.Code != 0 {
 			return record, found, err
 		}

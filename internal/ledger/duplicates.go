@@ -140,7 +140,7 @@ func (ix *keyIndex) checkDuplicate(r *Request) (Answer, error) {
 	if r.AllowDuplicate {
 		return Answer{}, nil
 	}
-	guard, found, err := ix.Get(ix.Keyless.seriesOf(r).key(0))
+	guard, found, err := ix.Get(new(ix.Keyless.seriesOf(r).key(0)))
 	if err != nil || !found || !stillGuards(guard, ix.stamps.Reading) {
 		return Answer{}, err
 	}

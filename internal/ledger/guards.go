@@ -86,7 +86,7 @@ func (ix *keyIndex) guard(first entry.Number, entries []entry.Entry) error {
 	}
 	ix.Prefetch(ix.scratch)
 	for i, key := range ix.scratch {
-		newest, taken, err := ix.Get(key)
+		newest, taken, err := ix.Get(&key)
 		if err == nil && taken && format >= Format3 && newest.Number > records[i].Number {
 			var rank int
 			rank, taken, err = series[i].search(max(ix.nextRanks[series[i]], 1), ix.Lookup, func(guard keys.Record) bool { return guard.Number > records[i].Number })
@@ -96,7 +96,7 @@ func (ix *keyIndex) guard(first entry.Number, entries []entry.Entry) error {
 			return err
 		}
 		if !taken {
-			ix.Put(key, records[i])
+			ix.Put(&key, records[i])
 		}
 	}
 	return nil

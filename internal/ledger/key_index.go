@@ -37,12 +37,13 @@ func (ix *keyIndex) guarding() bool { return ix.Keyless.guarding(ix.stamps.Readi
 
 // prefetch fetches a batch's keys together, which is faster than one by one.
 func (ix *keyIndex) prefetch(b *loggedBatch) {
-	guarding := ix.guarding() && !b.atomic
+	if !ix.guarding() || b.atomic {
+		ix.Prefetch(b.keys)
+		return
+	}
 	ix.scratch = ix.scratch[:0]
 	for i := range b.rows {
-		if ix.scratch = append(ix.scratch, b.rows[i].key); guarding {
-			ix.scratch = append(ix.scratch, ix.Keyless.seriesOf(&b.rows[i].Request).key(0))
-		}
+		ix.scratch = append(ix.scratch, b.keys[i], ix.Keyless.seriesOf(&b.rows[i].Request).key(0))
 	}
 	ix.Prefetch(ix.scratch)
 }
@@ -85,7 +86,7 @@ func (ix *keyIndex) reused(scope entry.Account, record keys.Record) (Answer, err
 	return answer, err
 }
 
-func (ix *keyIndex) record(key keys.Key, fields uint64, rows []loggedRequest, a Answer) {
+func (ix *keyIndex) record(key *keys.Key, fields uint64, rows []loggedRequest, a Answer) {
 	record := keys.Record{Fields: fields, Code: uint8(a.Reason)}
 	if a.Outcome == Accepted {
 		record.Number = ix.Drops.serial(a.Number)

@@ -56,11 +56,11 @@ type Config struct {
 }
 
 // Loops are where background work runs.
-type Loops struct{ Ingest, Final, Streams, Keys, Snapshots loop.Loop }
+type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.
@@ -93,6 +93,7 @@ type Ledger struct {
 	streams  *streams
 
 	own       *ownStream
+	reader    *commandReader
 	batches   *batchApplier
 	ingester  *ingester
 	recoverer *recoverer
@@ -123,6 +124,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	stamps := &l.order.Stamps
 	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, streams: l.streams, recovery: l.recovery, work: &l.work}
 	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}
+	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.batches = &batchApplier{
 		log: l.log, format: format, work: &l.work,
 		stamps: stamps, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, recovery: l.recovery,
@@ -234,7 +236,7 @@ func (l *Ledger) Apply(index uint64, data []byte, tag any) error {
 }
 
 func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, err error) {
-	c, err := l.readCommand(data)
+	c, err := l.reader.read(index, data)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -12,7 +14,6 @@ import (
 type loggedRequest struct {
 	Request
 	fields  uint64
-	key     keys.Key
 	verdict verdict
 }
 
@@ -22,6 +23,7 @@ type loggedBatch struct {
 	atomic, rowKeys bool
 	judged          bool // some row has a verdict
 	rows            []loggedRequest
+	keys            []keys.Key // one for each row, if rowKeys is set
 	// key and fields are an atomic batch's own. The key is read in its scope before Format3, from the start of keyText.
 	key     keys.Key
 	keyText []byte
@@ -29,28 +31,59 @@ type loggedBatch struct {
 }
 
 // keyOf is an atomic batch's key in some scope.
-func (b *loggedBatch) keyOf(scope entry.Account) keys.Key {
-	return readKey(&wire.Reader{Rest: b.keyText}, scope)
+func (b *loggedBatch) keyOf(scope entry.Account) (key keys.Key) {
+	readKey(&key, &wire.Reader{Rest: b.keyText}, scope)
+	return key
 }
 
-// read takes the space for the rows from the end of all.
-func (b *loggedBatch) read(r *wire.Reader, all *[]loggedRequest, format Format, home entry.Outpost) error {
+// batchSpace holds the batches of one command, and is used again for a later one.
+type batchSpace struct {
+	batches []loggedBatch
+	rows    []loggedRequest
+	keys    []keys.Key
+}
+
+// read gives the batches of a command, which are valid until the next call.
+func (s *batchSpace) read(r *wire.Reader, format Format, home entry.Outpost) ([]loggedBatch, error) {
+	s.batches, s.rows, s.keys = s.batches[:0], s.rows[:0], s.keys[:0]
+	for len(r.Rest) > 0 {
+		s.batches = append(s.batches, loggedBatch{})
+		if err := s.batches[len(s.batches)-1].read(r, s, format, home); err != nil {
+			return nil, err
+		}
+	}
+	return s.batches, nil
+}
+
+// extend lengthens a slice by n items of any content, and gives them.
+func extend[T any](s *[]T, n int) []T {
+	first := len(*s)
+	*s = slices.Grow(*s, n)[:first+n]
+	return (*s)[first:]
+}
+
+func (b *loggedBatch) read(r *wire.Reader, space *batchSpace, format Format, home entry.Outpost) error {
 	b.token = TokenID(r.Uint())
 	flags := r.Byte()
 	if flags&^(atomicFlag|rowKeysFlag|allowedFlag) != 0 || flags&allowedFlag != 0 && format < Format2 {
 		return unknown("a batch with the flags %#x", flags)
 	}
 	b.atomic, b.rowKeys = flags&atomicFlag != 0, flags&rowKeysFlag != 0
-	count := r.Below(MaxBatch + 1)
-	start, first := r.Rest, len(*all)
-	for i := uint64(0); i < count && r.Err() == nil; i++ {
-		*all = append(*all, loggedRequest{})
-		o := &(*all)[len(*all)-1]
-		if o.read(r, home, b.rowKeys); o.Kind > format.lastKind() {
+	count := int(r.Below(MaxBatch + 1))
+	if b.rows = extend(&space.rows, count); b.rowKeys {
+		b.keys = extend(&space.keys, count)
+	}
+	start := r.Rest
+	for i := range b.rows {
+		o := &b.rows[i]
+		if o.read(r, home); o.Kind > format.lastKind() {
 			return unknown("a request of kind %d", o.Kind)
 		}
+		if b.rowKeys {
+			readKey(&b.keys[i], r, o.scope())
+		}
 	}
-	if b.rows = (*all)[first:]; len(b.rows) == 0 {
+	if len(b.rows) == 0 {
 		r.Fail()
 	} else if b.atomic {
 		scope := b.rows[0].From
@@ -62,7 +95,7 @@ func (b *loggedBatch) read(r *wire.Reader, all *[]loggedRequest, format Format, 
 		// The seed keeps a batch of one from passing for the same single payment.
 		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
 		b.keyText = r.Rest
-		b.key = readKey(r, scope)
+		readKey(&b.key, r, scope)
 	}
 	if format >= Format2 {
 		b.readVerdicts(r)
@@ -75,7 +108,8 @@ func (b *loggedBatch) read(r *wire.Reader, all *[]loggedRequest, format Format, 
 	return r.Err()
 }
 
-func (o *loggedRequest) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
+func (o *loggedRequest) read(r *wire.Reader, home entry.Outpost) {
+	*o = loggedRequest{}
 	start := r.Rest
 	tag := r.Byte()
 	o.Kind = entry.Kind(tag &^ (memoFlag | nameFlag))
@@ -92,15 +126,11 @@ func (o *loggedRequest) read(r *wire.Reader, home entry.Outpost, hasKey bool) {
 		o.PayeeName = string(r.Bytes())
 	}
 	o.fields = xxh3.Hash(start[:len(start)-len(r.Rest)])
-	if hasKey {
-		o.key = readKey(r, o.scope())
-	}
 }
 
-func readKey(r *wire.Reader, scope entry.Account) keys.Key {
-	key, rest, err := keys.Read(scope, r.Rest)
+func readKey(key *keys.Key, r *wire.Reader, scope entry.Account) {
+	rest, err := key.Read(scope, r.Rest)
 	if r.Rest = rest; err != nil {
 		r.Fail()
 	}
-	return key
 }

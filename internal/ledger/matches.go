@@ -29,7 +29,7 @@ type Match struct {
 func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
 	series := ix.Keyless.seriesOf(r)
 	for rank := range MaxListedMatches {
-		guard, found, err := ix.Lookup(series.key(rank))
+		guard, found, err := ix.Lookup(new(series.key(rank)))
 		if err != nil {
 			return m, err
 		}
@@ -49,10 +49,10 @@ func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
 
 // search gives the first rank, from one on, that has no guard or whose guard doesn't pass, and
 // whether it has one. Those that pass must come first. It takes a logarithmic number of look-ups.
-func (s guardSeries) search(from int, get func(keys.Key) (keys.Record, bool, error), passes func(keys.Record) bool) (rank int, taken bool, err error) {
+func (s guardSeries) search(from int, get func(*keys.Key) (keys.Record, bool, error), passes func(keys.Record) bool) (rank int, taken bool, err error) {
 	// The last rank that stops the search is the lowest that does, so taken ends up describing it.
 	stops := func(rank int) bool {
-		guard, found, getErr := get(s.key(rank))
+		guard, found, getErr := get(new(s.key(rank)))
 		if getErr != nil {
 			err = getErr
 		} else if found && passes(guard) {

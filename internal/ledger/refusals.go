@@ -64,6 +64,6 @@ func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool
 	if !r.plain || k.Next != 0 {
 		return false, nil
 	}
-	_, guarded, err := ix.Lookup(guardSeries{scope, k.Generation, record.Fields}.key(0))
+	_, guarded, err := ix.Lookup(new(guardSeries{scope, k.Generation, record.Fields}.key(0)))
 	return !guarded, err
 }

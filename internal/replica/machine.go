@@ -114,6 +114,15 @@ func (m *machine) Close() {
 	}
 }
 
+// Expect implements raftgroup.Expecter.
+func (m *machine) Expect(entries []raftgroup.Committed) {
+	if l := m.state.ledger.Load(); l != nil {
+		for _, e := range entries {
+			l.Expect(e.Index, e.Data)
+		}
+	}
+}
+
 func (m *machine) Apply(entries []raftgroup.Committed) error {
 	l := m.state.ledger.Load()
 	for i, e := range entries {

@@ -8,6 +8,12 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
+// Expecter is a Machine that can start on entries while earlier ones are being applied.
+type Expecter interface {
+	// Expect is given entries as they are queued for Apply. It runs on the Raft loop, and must not block.
+	Expect(entries []Committed)
+}
+
 // onMachine runs task on the apply loop. If the replica has stopped by then, it calls skipped
 // instead. An error from task stops the replica at once, so no later task runs.
 func (r *replica) onMachine(task func() error, skipped func()) {
@@ -78,6 +84,9 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
 			entries = append(entries, Committed{Index: e.GetIndex(), Data: e.Data, Tag: p.tag})
 		}
+	}
+	if m, ok := r.g.config.Machine.(Expecter); ok {
+		m.Expect(entries)
 	}
 	g, index := r.g, r.dispatched.Index
 	r.onMachine(func() error {

@@ -51,7 +51,7 @@ func (t *traffic) fill(batch []Key) {
 			id = uuidBits(7, now+1<<36, t.rng)
 		}
 		copy(compact[1:], id[:])
-		batch[i], _, _ = Read(entry.Account(1+t.rng.Uint32N(21000)), compact[:])
+		batch[i], _, _ = keyFrom(entry.Account(1+t.rng.Uint32N(21000)), compact[:])
 		t.recent[t.made%uint64(len(t.recent))] = batch[i]
 		t.made++
 	}
@@ -168,7 +168,7 @@ func benchmark(b *testing.B, o Options, t *traffic) {
 	s, err = Open(fs, dir, o, manifest)
 	must(b, err)
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
-	if _, ok, err := s.Get(batch[0]); !ok || err != nil {
+	if _, ok, err := s.Get(&batch[0]); !ok || err != nil {
 		b.Fatalf("a saved key is gone: %v", err)
 	}
 	must(b, s.Close())
@@ -182,16 +182,16 @@ func applyBatch(b *testing.B, s *Store, batch []Key, number uint64) uint64 {
 	}
 	s.Prefetch(batch)
 	for _, k := range batch {
-		_, ok, err := s.Get(k)
+		_, ok, err := s.Get(&k)
 		switch fields := mix(k.words[1], mixA); {
 		case err != nil:
 			b.Fatal(err)
 		case ok:
 		case fields%200 == 0:
-			s.Put(k, Record{Fields: fields, Code: 3})
+			s.Put(&k, Record{Fields: fields, Code: 3})
 		default:
 			number++
-			s.Put(k, Record{Fields: fields, Number: number})
+			s.Put(&k, Record{Fields: fields, Number: number})
 		}
 	}
 	return number

@@ -35,7 +35,7 @@ func inspect(t *testing.T, fs vfs.FS, manifest []byte, items []item) (reported b
 	for range 2 {
 		s.Prefetch(batch)
 		for _, it := range items {
-			if r, ok, err := s.Get(it.key); !failed(err) && (!ok || r != it.record) {
+			if r, ok, err := s.Get(&it.key); !failed(err) && (!ok || r != it.record) {
 				t.Fatalf("key %v gave %v, %v; want %v", it.key, r, ok, it.record)
 			}
 		}
@@ -153,7 +153,7 @@ func TestCutMissingAndSwappedTablesAreCaughtAtOpen(t *testing.T) {
 	table := func(text string) (fs vfs.FS, manifest []byte) {
 		fs = vfs.NewMem()
 		s := open(t, fs, Options{}, nil)
-		s.Put(Make(1, text), Record{})
+		s.Put(new(Make(1, text)), Record{})
 		manifest, _ = save(t, s)
 		return fs, manifest
 	}
@@ -172,7 +172,7 @@ func TestMergeDoesNotCopyDamage(t *testing.T) {
 	data[20] ^= 1
 	for range 100 * maxFlushedDepth {
 		k := from.fresh(random)
-		s.Put(k, from.add(k))
+		s.Put(&k, from.add(k))
 		if _, err = s.Maintain(); err != nil {
 			break
 		}

@@ -17,9 +17,9 @@ func FuzzKeysAreExact(f *testing.F) {
 	f.Add("rent", "rent\x00")
 	f.Fuzz(func(t *testing.T, a, b string) {
 		a, b = a[:min(len(a), MaxText)], b[:min(len(b), MaxText)]
-		first, rest, err := Read(1, AppendText(AppendText(nil, a), b))
+		first, rest, err := keyFrom(1, AppendText(AppendText(nil, a), b))
 		must(t, err)
-		second, rest, err := Read(1, rest)
+		second, rest, err := keyFrom(1, rest)
 		must(t, err)
 		if len(rest) != 0 || (first == second) != (a == b) {
 			t.Fatalf("%q and %q read as %v and %v, leaving %x", a, b, first, second, rest)
@@ -31,11 +31,11 @@ func FuzzRead(f *testing.F) {
 	f.Add(AppendText(nil, sampleUUID))
 	f.Add(AppendText(nil, "rent"))
 	f.Fuzz(func(t *testing.T, src []byte) {
-		k, rest, err := Read(1, src)
+		k, rest, err := keyFrom(1, src)
 		if err != nil {
 			return
 		}
-		if again, _, err := Read(1, src[:len(src)-len(rest)]); err != nil || again != k {
+		if again, _, err := keyFrom(1, src[:len(src)-len(rest)]); err != nil || again != k {
 			t.Fatalf("the key in %x depends on what follows it", src)
 		}
 	})

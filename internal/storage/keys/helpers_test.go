@@ -131,7 +131,7 @@ func fill(t failer, s *Store, from *source, p pattern, n int) {
 	for range n {
 		k := from.fresh(p)
 		expectAbsent(t, s.Get, k)
-		s.Put(k, from.add(k))
+		s.Put(&k, from.add(k))
 		if s.oldestFrozen() != nil {
 			settle(t, s)
 		}
@@ -157,10 +157,10 @@ func save(t failer, s *Store) ([]byte, []disk.File) {
 	return manifest, files
 }
 
-type getter func(Key) (Record, bool, error)
+type getter func(*Key) (Record, bool, error)
 
 func expectAbsent(t failer, get getter, k Key) {
-	if r, ok, err := get(k); ok || err != nil {
+	if r, ok, err := get(&k); ok || err != nil {
 		t.Helper()
 		t.Fatalf("absent key %v gave %v, %v, %v", k, r, ok, err)
 	}
@@ -168,7 +168,7 @@ func expectAbsent(t failer, get getter, k Key) {
 
 func expectPresent(t failer, get getter, items ...item) {
 	for _, it := range items {
-		if r, ok, err := get(it.key); !ok || err != nil || r != it.record {
+		if r, ok, err := get(&it.key); !ok || err != nil || r != it.record {
 			t.Helper()
 			t.Fatalf("key %v gave %v, %v, %v; want %v", it.key, r, ok, err, it.record)
 		}
@@ -213,7 +213,7 @@ func startMerging(t failer, s *Store, from *source) {
 	for len(s.merges) == 0 {
 		for range s.options.MemtableKeys - 1 {
 			k := from.fresh(random)
-			s.Put(k, from.add(k))
+			s.Put(&k, from.add(k))
 		}
 		save(t, s)
 	}
@@ -223,4 +223,9 @@ func serially(n int, f func(i int)) {
 	for i := range n {
 		f(n - 1 - i)
 	}
+}
+
+func keyFrom(scope entry.Account, src []byte) (k Key, rest []byte, err error) {
+	rest, err = k.Read(scope, src)
+	return k, rest, err
 }

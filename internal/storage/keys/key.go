@@ -54,8 +54,8 @@ type item struct {
 // Make builds a key. It panics if text is longer than MaxText.
 func Make(scope entry.Account, text string) Key {
 	var buf [1 + MaxText]byte
-	k, _, err := Read(scope, AppendText(buf[:0], text))
-	if err != nil {
+	var k Key
+	if _, err := k.Read(scope, AppendText(buf[:0], text)); err != nil {
 		panic(err)
 	}
 	return k
@@ -83,41 +83,41 @@ func AppendText(dst []byte, text string) []byte {
 	return append(append(dst, byte(len(text))), text...)
 }
 
-// Read makes a key from what AppendText wrote, and returns the rest of src.
-func Read(scope entry.Account, src []byte) (k Key, rest []byte, err error) {
+// Read sets k from what AppendText wrote, and returns the rest of src.
+func (k *Key) Read(scope entry.Account, src []byte) (rest []byte, err error) {
 	if len(src) == 0 {
-		return Key{}, nil, ErrMalformed
+		return nil, ErrMalformed
 	}
-	k.scope, k.form, src = scope, src[0], src[1:]
+	*k, src = Key{scope: scope, form: src[0]}, src[1:]
 	if k.form <= MaxText {
-		return readText(k, src)
+		return k.readText(src)
 	}
 	if k.form > formUpperUUID || len(src) < uuidBytes {
-		return Key{}, nil, ErrMalformed
+		return nil, ErrMalformed
 	}
 	hi, lo := binary.BigEndian.Uint64(src), binary.BigEndian.Uint64(src[8:])
 	if k.form == formUpperUUID && !hasHexLetter(hi) && !hasHexLetter(lo) {
-		return Key{}, nil, ErrMalformed
+		return nil, ErrMalformed
 	}
 	k.words[0] = hi>>12<<60 | hi>>16<<12 | hi&0xfff
 	k.words[1] = lo
-	return k, src[uuidBytes:], nil
+	return src[uuidBytes:], nil
 }
 
-func readText(k Key, src []byte) (Key, []byte, error) {
+func (k *Key) readText(src []byte) ([]byte, error) {
 	if len(src) < int(k.form) {
-		return Key{}, nil, ErrMalformed
+		return nil, ErrMalformed
 	}
 	text := src[:k.form]
 	if _, _, ok := parseUUID(text); ok {
-		return Key{}, nil, ErrMalformed
+		return nil, ErrMalformed
 	}
 	var padded [MaxText]byte
 	copy(padded[:], text)
 	for i := range k.words {
 		k.words[i] = binary.BigEndian.Uint64(padded[8*i:])
 	}
-	return k, src[k.form:], nil
+	return src[k.form:], nil
 }
 
 // A family is a kind of key that has its own tables. Without families, one random key in a

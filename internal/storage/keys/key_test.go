@@ -36,7 +36,7 @@ func TestUUIDsArePackedWithoutAllocation(t *testing.T) {
 			t.Errorf("%s takes %d bytes", text, len(compact))
 		}
 		if n := testing.AllocsPerRun(10, func() {
-			if k, _, err := Read(1, compact); err != nil || k != Make(1, text) || k.family() != familyTimed {
+			if k, _, err := keyFrom(1, compact); err != nil || k != Make(1, text) || k.family() != familyTimed {
 				t.Errorf("%s reads as %v, %v", text, k, err)
 			}
 		}); n != 0 {
@@ -54,7 +54,7 @@ func TestReadRefusesWhatAppendTextNeverWrites(t *testing.T) {
 		"UUID as text":             append([]byte{uuidLength}, sampleUUID...),
 		"capitals with no letters": append([]byte{formUpperUUID}, bytes.Repeat([]byte{0x98}, uuidBytes)...),
 	} {
-		if _, _, err := Read(1, src); !errors.Is(err, ErrMalformed) {
+		if _, _, err := keyFrom(1, src); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

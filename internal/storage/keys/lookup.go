@@ -32,30 +32,30 @@ type candidate struct {
 
 // Get returns the record under k. It is for the goroutine that calls Put, and unlike Lookup it
 // uses what Prefetch found.
-func (s *Store) Get(k Key) (Record, bool, error) {
-	hash, verdict, record := s.prefetched(&k)
+func (s *Store) Get(k *Key) (Record, bool, error) {
+	hash, verdict, record := s.prefetched(k)
 	if verdict == present {
 		return *record, true, nil
 	}
-	if r, ok := s.active.get(&k, hash); ok || verdict == absent {
+	if r, ok := s.active.get(k, hash); ok || verdict == absent {
 		return r, ok, nil
 	}
 	s.mu.RLock()
 	defer s.endSearch(&s.searcher)
-	return s.search(&s.searcher, &k, hash)
+	return s.search(&s.searcher, k, hash)
 }
 
 // Lookup returns the record under k. Many may run at once, but none during a Put.
-func (s *Store) Lookup(k Key) (Record, bool, error) {
-	hash := s.hasher.hash(&k)
+func (s *Store) Lookup(k *Key) (Record, bool, error) {
+	hash := s.hasher.hash(k)
 	w := s.searchers.Get().(*searcher)
 	defer s.searchers.Put(w)
 	s.mu.RLock()
 	defer s.endSearch(w)
-	if r, ok := s.active.get(&k, hash); ok {
+	if r, ok := s.active.get(k, hash); ok {
 		return r, true, nil
 	}
-	return s.search(w, &k, hash)
+	return s.search(w, k, hash)
 }
 
 // endSearch releases the read lock that a search needs.

@@ -63,7 +63,7 @@ func (m *model) apply(t *rapid.T) {
 		}
 		expectAbsent(t, m.store.Get, k)
 		records[k] = m.source.add(k)
-		m.store.Put(k, records[k])
+		m.store.Put(&k, records[k])
 		for m.store.Behind() {
 			_, err := m.store.Maintain()
 			must(t, err)

@@ -57,7 +57,7 @@ func TestPrefetchedAnswersOutliveChangesToTheStore(t *testing.T) {
 	prefetch(s, slices.Concat([]item{{key: k}, {key: k}}, old, []item{{key: k}}))
 	expectAbsent(t, s.Get, k)
 	added := item{k, from.add(k)}
-	s.Put(k, added.record)
+	s.Put(&k, added.record)
 	expectPresent(t, s.Get, added)
 	expectPresent(t, s.Get, old[:50]...)
 	startMerging(t, s, from)

@@ -177,8 +177,8 @@ func (s *Store) publish(f family) {
 }
 
 // Put records the answer under a key that the store doesn't have. It does no I/O.
-func (s *Store) Put(k Key, r Record) {
-	s.active.put(&k, s.hasher.hash(&k), r)
+func (s *Store) Put(k *Key, r Record) {
+	s.active.put(k, s.hasher.hash(k), r)
 	if len(s.active.rows)%putStep == 0 {
 		s.puts.Add(putStep)
 	}

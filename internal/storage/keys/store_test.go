@@ -167,7 +167,7 @@ func TestClosedStoreGivesErrors(t *testing.T) {
 	s := open(t, vfs.NewMem(), Options{}, nil)
 	c := s.Checkpoint()
 	must(t, s.Close())
-	_, _, lookup := s.Lookup(Make(1, "a"))
+	_, _, lookup := s.Lookup(new(Make(1, "a")))
 	_, maintain := s.Maintain()
 	_, _, save := c.Save()
 	for _, err := range []error{lookup, maintain, save} {
@@ -205,7 +205,7 @@ func TestEverythingAtOnce(t *testing.T) {
 		putting.RLock()
 		defer putting.RUnlock()
 		asked = (asked + 7919) % len(from.items)
-		r, ok, err := s.Lookup(from.items[asked].key)
+		r, ok, err := s.Lookup(&from.items[asked].key)
 		if err == nil && (ok != (asked < put) || ok && r != from.items[asked].record) {
 			return errors.New("a reader got a wrong answer")
 		}
@@ -221,7 +221,7 @@ func TestEverythingAtOnce(t *testing.T) {
 		putting.Lock()
 		for _, it := range batch {
 			expectAbsent(t, s.Get, it.key)
-			s.Put(it.key, it.record)
+			s.Put(&it.key, it.record)
 		}
 		put += len(batch)
 		putting.Unlock()
