@@ -30,7 +30,7 @@ type batchApplier struct {
 
 // batchScratch is space that every command of batches uses again.
 type batchScratch struct {
-	batch   *loggedBatch    // the one being answered
+	batch   *loggedBatch // the one being answered
 	answers []Answer
 	verdict Answer // the batch's own, if it is atomic
 	keys    batchKeys

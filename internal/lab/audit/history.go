@@ -30,7 +30,9 @@ func History(ctx context.Context, checker *check.Checker, n *network.Network, at
 	return check.History{
 		Outpost: at,
 		Length:  entry.Position(end.Position),
-		Open:    func(ctx context.Context) (io.ReadCloser, error) { return export(ctx, c, end.Position, n.Outposts[at].Remote()), nil },
+		Open: func(ctx context.Context) (io.ReadCloser, error) {
+			return export(ctx, c, end.Position, n.Outposts[at].Remote()), nil
+		},
 	}, nil
 }
 
