@@ -44,3 +44,10 @@ Until format 2 a snapshot still has them as JSON, and only their number is limit
 With memory bounded, the slowest payment still took over a second, and we blamed sealing. Smaller parts of
 batches and shorter turns of training left it there. The timed payment shared the senders' token, so it was being
 turned away at that token's share. Random memos still arrive faster than one core seals them, and Apply then waits: that is the likely cause of the 442 ms.
+
+## Floods with habits or long memos
+
+A whole network under `bench conjunction` holds more than one replica in a benchmark does. While the dark phase outruns ingesting, a leader has a full
+inbox of 64 MiB, stripes being assembled, and its unsealed blocks. With `--random-memos 0.6` its live heap reached 400 MB, and the process 554 MiB. With all five
+habits, whose models and trainers add up to 100 MB, it reached 537 MiB. The collector's limit was half as much again as the live heap, which passes 512 MiB
+from 330 MB on. It is now a quarter more. The encoder also no longer tries habits on long memos, and a trainer's tables grow by doubling. The same run with memos then peaked at 501 MiB.
