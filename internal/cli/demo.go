@@ -16,7 +16,7 @@ type demoCommand struct {
 }
 
 func (*demoCommand) Help() string {
-	return `Starts five outposts of three replicas and the link emulator at 60x, drives peak load through a Mars blackout and a leader's crash, waits for the catch-up, and checks every history. With few cores it sends at a lower rate.
+	return `Starts five outposts of three replicas and the link emulator at 60x, drives peak load through a Mars blackout and a leader's crash, has a Mars account spend its wages while the backlog is still draining, and checks every history. The links to Mars are narrowed, so that a short blackout leaves a long backlog. With few cores it sends at a lower rate.
 
 Examples:
 
@@ -49,6 +49,9 @@ func (c *demoCommand) summarize(w io.Writer, env *Env, report *bench.Report) {
 	fmt.Fprintf(rows, "  Acknowledged in\t%.1f wall ms at the median, and %.1f at the 99th percentile\n", get("ack_p50_ms"), get("ack_p99_ms"))
 	fmt.Fprintf(rows, "  Leader killed\tearth-1 was silent for %.0f wall ms\n", get("kill_gap_ms"))
 	fmt.Fprintf(rows, "  Mars dark\tfor %v of mission time; all was final %v after its links returned\n", mission("dark_s"), mission("catchup_s"))
+	if spent := mission("spent_ahead_s"); spent > 0 {
+		fmt.Fprintf(rows, "  Wages on Mars\tfirst spent %v after the links returned, while the backlog was still draining\n", spent)
+	}
 	fmt.Fprintf(rows, "  Final on Earth\tearth-1's payments took up to %v of mission time; light from Ceres takes %v\n", mission("earth_final_p99_s"), mission("earth_floor_s"))
 	fmt.Fprintf(rows, "  Final history\t%v entries, hash %v\n", get("final_position"), get("final_hash"))
 	for _, note := range report.Caveats {

@@ -15,7 +15,7 @@ import (
 const (
 	// backlogsEvery is how often the leader looks for outposts that are far behind.
 	backlogsEvery = 10 * time.Second
-	// reportSlack allows for commits and reports, beyond a round trip.
+	// reportSlack allows for commits and reports, beyond light time.
 	reportSlack = 30 * time.Second
 )
 
@@ -68,8 +68,12 @@ func (b *backlogs) look() {
 				v.seconded = held
 			}
 		}
-		roundTrip := min(links.Network.LightTime(b.home, from), network.MaxDelay) + min(links.Network.LightTime(from, b.home), network.MaxDelay)
-		if far, err := farBehind(own, from, peer.Held, roundTrip); b.check(err) == nil && far {
+		// Entries may be on their way for a round trip. If the outpost has gone silent, they are more likely lost.
+		back, onTheirWay := min(links.Network.LightTime(from, b.home), network.MaxDelay), time.Duration(0)
+		if heard.Age < back+reportSlack {
+			onTheirWay = min(links.Network.LightTime(b.home, from), network.MaxDelay) + back
+		}
+		if far, err := farBehind(own, from, peer.Held, onTheirWay); b.check(err) == nil && far {
 			behind |= 1 << from
 		}
 	}
@@ -78,8 +82,8 @@ func (b *backlogs) look() {
 }
 
 // farBehind reports whether an advice would be smaller than the overdue entries that it could sum up.
-func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, roundTrip time.Duration) (bool, error) {
-	due := min(entry.Stamp(own.Reading.Add(-roundTrip-reportSlack)), slices.Min(slices.Delete(slices.Clone(own.Usable), int(to), int(to)+1)))
+func farBehind(own *ledger.Summary, to entry.Outpost, held []entry.Number, onTheirWay time.Duration) (bool, error) {
+	due := min(entry.Stamp(own.Reading.Add(-onTheirWay-reportSlack)), slices.Min(slices.Delete(slices.Clone(own.Usable), int(to), int(to)+1)))
 	var overdue entry.Number
 	for s := range entry.Outpost(len(held)) {
 		if s == to || held[s] >= own.View.Count(s) || own.View.StampNear(s, held[s]+1) > due {

@@ -32,7 +32,9 @@ type payees struct {
 
 	mu    sync.Mutex
 	first map[uint32]firstCredit // by part of the account numbers
-	spent int
+	// spent counts the payments of money that had cleared ahead. Only await changes these two.
+	spent      int
+	firstSpent time.Time
 }
 
 type firstCredit struct {
@@ -114,6 +116,7 @@ func (p *payees) spendAll(b *api.Balance) error {
 	r.sites[p.at].acknowledged(receipt)
 	r.accepted.Add(1)
 	if p.spent++; p.spent == 1 {
+		p.firstSpent = time.Now()
 		r.say("%s spends %s, of which %s has cleared ahead of its entries, while %s has %s payments still to come", b.Account,
 			words.Amount(fields.Amount), words.Amount(b.ClearedAheadMinor), r.network.Name(p.at), grouped(r.backlog(r.progressOf(p.at))))
 	}

@@ -14,14 +14,18 @@ const (
 	// peakCores is what 16 processes and the load need for the peak rate.
 	peakCores = 12
 	// How long each phase of the demo lasts, in wall time.
-	demoLit  = 5 * time.Second
-	demoDark = 20 * time.Second
+	demoLit = 5 * time.Second
+	// demoDark follows payday. It is longer than Ceres's light time, so advices have passed the wages when the links return.
+	demoDark = 26 * time.Second
 	// demoDrain is the mission time that a plan leaves for the backlog.
-	demoDrain = 10 * time.Minute
+	demoDrain = 20 * time.Minute
+	// Payday and narrow links to Mars make a short blackout's backlog take minutes to drain, on any machine.
+	demoWages, demoWagesRate = 1_500_000, 300_000
+	demoLinkRate             = 128_000
 )
 
-// Demo drives peak load through a Mars blackout and a leader's crash, waits for
-// the catch-up, and checks the run. With planned, Mars announces the blackout.
+// Demo drives peak load through a Mars blackout and a leader's crash, has Mars spend its
+// wages during the catch-up, and checks the run. With planned, Mars announces the blackout.
 func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	cores := runtime.GOMAXPROCS(0)
 	reduced := o.Rate == 0 && cores < peakCores
@@ -32,9 +36,17 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	o.setDefaults()
 	dark := cmp.Or(o.Duration, demoDark)
 	expected := func(n *network.Network) int64 {
-		return int64(o.Rate * n.Mission(2*demoLit+dark).Seconds())
+		return demoWages + int64(o.Rate*n.Mission(3*demoLit+dark).Seconds())
 	}
-	return run(ctx, o, scenario{name: "demo", payments: expected, drive: func(r *rig) error {
+	narrow := func(n *network.Network) error {
+		for i := range n.Links {
+			if l := &n.Links[i]; l.To == network.Mars {
+				l.Rate = demoLinkRate
+			}
+		}
+		return nil
+	}
+	return run(ctx, o, scenario{name: "demo", prepare: narrow, payments: expected, drive: func(r *rig) error {
 		if reduced {
 			r.caveat("with %d cores the load is %s payments a wall second; from %d cores it is the peak of %s",
 				cores, grouped(uint64(r.wallRate())), peakCores, grouped(uint64(workload.PeakRate*r.network.Speed)))
@@ -42,7 +54,8 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 		r.enter("load", "sending %s payments a wall second, one a request", grouped(uint64(r.wallRate())))
 		samples := newSampler(expected(r.network))
 		l := r.startLoad(traffic{rate: r.wallRate(), batch: 1, accepted: samples.offer})
-		returned, err := r.demoBlackout(l, dark, planned)
+		earners := r.newPayees(network.Mars)
+		paid, returned, err := r.demoBlackout(l, earners, dark, planned)
 		r.abortOn(err)
 		earlier := r.highestAcknowledged()
 		r.sleep(demoLit)
@@ -50,6 +63,12 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 			return err
 		}
 		l.reportAnswers(&r.report.Figures)
+		if _, err := earners.await(paid); err != nil {
+			return err
+		}
+		if earners.spent > 0 {
+			r.report.Figures.add("spent_ahead_s", r.network.Mission(earners.firstSpent.Sub(returned)).Seconds())
+		}
 		if err := r.drain(); err != nil {
 			return err
 		}
@@ -63,19 +82,18 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 		}
 		r.report.Figures.add("earth_floor_s", r.network.FinalityFloor(network.Earth1, network.Earth1).Seconds())
 		r.report.Figures.add("earth_final_p99_s", times.between[network.Earth1][network.Earth1].seconds(99))
-		r.report.Figures.add("dark_s", r.network.Mission(dark).Seconds())
 		r.report.Figures.add("catchup_s", r.network.Mission(caughtUp.Sub(returned)).Seconds())
 		return nil
 	}})
 }
 
-// demoBlackout returns when Mars's links came back.
-func (r *rig) demoBlackout(l *load, dark time.Duration, planned bool) (returned time.Time, err error) {
+// demoBlackout returns when the last wages were paid, and when Mars's links came back.
+func (r *rig) demoBlackout(l *load, earners *payees, dark time.Duration, planned bool) (paid, returned time.Time, err error) {
 	mars := r.network.Name(network.Mars)
 	effect := "It still takes payments, but once its last word has arrived, nothing more becomes final"
 	if planned {
 		effect = "It still takes payments, and the others keep finalizing theirs"
-		err = r.planConjunction(network.Mars, dark, demoDrain)
+		err = r.planConjunction(network.Mars, demoWages/demoWagesRate*time.Second+dark, demoDrain)
 	} else {
 		r.sleep(demoLit)
 	}
@@ -83,19 +101,25 @@ func (r *rig) demoBlackout(l *load, dark time.Duration, planned bool) (returned 
 		err = r.faults("blackout", mars)
 	}
 	if err != nil {
-		return returned, err
+		return paid, returned, err
 	}
-	end := time.Now().Add(dark)
-	r.enter("dark", "Mars goes dark for %v of mission time. %s", r.network.Mission(dark), effect)
+	began := time.Now()
+	r.enter("dark", "Mars goes dark. %s", effect)
+	r.say("it is payday: %s more payments, in batches", grouped(demoWages))
+	if err := r.startLoad(traffic{rate: demoWagesRate, batch: capacityBatch, payments: demoWages, accepted: earners.offer}).wait(); err != nil {
+		return paid, returned, err
+	}
+	paid = time.Now()
 	r.sleep(dark / 4)
 	l.outposts[network.Earth1].takeGap()
 	if err := r.interrupt(network.Earth1, "kill", "restart", dark/4); err != nil {
-		return returned, err
+		return paid, returned, err
 	}
 	gap := l.outposts[network.Earth1].takeGap()
 	r.report.Figures.add("kill_gap_ms", milliseconds(gap))
 	r.say("earth-1 was silent for %v, and its old leader is back as a follower", gap.Round(time.Millisecond))
-	r.sleep(time.Until(end))
-	r.enter("catch-up", "Mars's links return. Light takes %v of mission time to get there", r.network.LightTime(network.Earth1, network.Mars))
-	return time.Now(), r.faults("restore", mars)
+	r.sleep(time.Until(paid.Add(dark)))
+	r.report.Figures.add("dark_s", r.network.Mission(time.Since(began)).Seconds())
+	r.enter("catch-up", "Mars's links return, at %d kbit/s. Light takes %v of mission time to get there", demoLinkRate/1000, r.network.LightTime(network.Earth1, network.Mars))
+	return paid, time.Now(), r.faults("restore", mars)
 }

@@ -18,7 +18,7 @@ func TestDemo(t *testing.T) {
 	for _, planned := range []bool{false, true} {
 		t.Run(fmt.Sprint("planned=", planned), func(t *testing.T) {
 			report, err := Demo(t.Context(), reference(t), planned)
-			fields(t, report, err, "catchup_s", "kill_gap_ms", "earth_final_p99_s")
+			fields(t, report, err, "catchup_s", "kill_gap_ms", "earth_final_p99_s", "spent_ahead_s")
 		})
 	}
 }
