@@ -35,7 +35,8 @@ over 100 million states in all. `model/scenarios` lists them, and `model/state.p
 | A retirement whose whole quorum is lost | 3 | 0 | 14,609,094 |
 
 Each search is complete within its bounds, which include seven ballots at a time. States are stored as hashes, so a
-collision could hide a few. Twenty-three rules are left out one at a time, and each must break its property.
+collision could hide a few. Thirty-one rules are left out one at a time, and each must break its property. Eight of them are about
+[credit advices](advices.md).
 
 ### What it changed
 
