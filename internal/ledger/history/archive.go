@@ -252,13 +252,16 @@ func replay(streams Streams, from Point, frontier entry.Stamp, last entry.Positi
 	if err != nil {
 		return Point{}, err
 	}
-	var entries entry.Packed
+	var space entry.Packed
 	for t := from.tally(); ; {
-		entries, _, err = merge.Append(entries[:0], frontier, int(min(last-t.at.Position, finalAtOnce)))
-		if err != nil || len(entries) == 0 {
+		entries, n, err := merge.Append(space[:0], frontier, int(min(last-t.at.Position, finalAtOnce)))
+		if err != nil || n == 0 {
 			return t.point(), err
 		}
-		t.count(entries)
-		t.hasher.Write(entries)
+		t.add(merge, entries, n)
+		for h := range entries.Headers() {
+			t.count(h)
+		}
+		space = entries
 	}
 }

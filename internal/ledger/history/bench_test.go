@@ -109,9 +109,13 @@ func BenchmarkStages(b *testing.B) {
 		return benchStep
 	})
 	// The floor has its rows looked up beforehand, and checks nothing.
+	type move struct {
+		from, to uint32
+		amount   entry.Amount
+	}
 	var moves []move
-	for rest := step; len(rest) > 0; moves = append(moves, flows.moves[:flows.prepared]...) {
-		rest = flows.prepare(rest)
+	for _, e := range entries {
+		moves = append(moves, move{flows.row(e.From), flows.row(e.To), e.Amount})
 	}
 	perEntry(b, "sum-floor", func(*testing.B) int {
 		all := flows.sums

@@ -28,9 +28,9 @@ type Step struct {
 	Fault string
 }
 
-// finalAtOnce is how many entries are merged, summed and hashed at a time. They stay in the
-// first-level cache, and the processor can fetch all of their accounts' rows while it hashes.
-const finalAtOnce = 32
+// finalAtOnce is how many entries are merged, hashed and summed at a time. They stay in the
+// first-level cache.
+const finalAtOnce = 256
 
 // Finalizer extends the final history, one step at a time.
 //
@@ -67,12 +67,14 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (S
 	before, at := f.tip, &f.tally.at.Position
 	every, end := f.archive.options.PointEvery, f.tip.Position+entry.Position(limit)
 	for point := (*at/every + 1) * every; ; {
-		if f.merged, _, err = f.merge.Append(f.merged[:0], frontier, int(min(end-*at, point-*at, finalAtOnce))); err != nil {
+		var n int
+		if f.merged, n, err = f.merge.Append(f.merged[:0], frontier, int(min(end-*at, point-*at, finalAtOnce))); err != nil {
 			return Step{}, err
-		} else if len(f.merged) == 0 {
+		} else if n == 0 {
 			break
 		}
-		if fault := f.add(f.merged); fault != "" {
+		f.tally.add(f.merge, f.merged, n)
+		if fault := f.settle(f.merged); fault != "" {
 			return Step{Tip: before, Fault: fault}, nil
 		}
 		if *at == point {
@@ -88,25 +90,30 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (S
 	return Step{Tip: f.tip, Flows: f.flows.Take(), More: f.merge.Head() <= frontier}, nil
 }
 
-// add extends the history by up to finalAtOnce entries, unless one of them is unsound.
-func (f *Finalizer) add(entries entry.Packed) (fault string) {
-	if i := f.tally.count(entries); i >= 0 {
-		return f.name(entries, i) + " is one that its outpost may not make"
+// settle moves the money of the entries that were merged last, and stops at the first one that is unsound.
+func (f *Finalizer) settle(entries entry.Packed) (fault string) {
+	streams := len(f.tip.Counts)
+	for {
+		if entries = entries[sumQuickly(&f.flows, entries, f.tally.at.Gross, streams):]; len(entries) == 0 {
+			return ""
+		}
+		h := entries.First()
+		if h.Amount() < 0 || int(h.To().Home()) >= streams || !h.From().None() && h.From().Home() != h.Stream() {
+			return f.name(entries) + " is one that its outpost may not make"
+		}
+		if f.flows.add(h) < 0 && !h.From().None() {
+			return f.name(entries) + " would overdraw its account"
+		}
+		f.tally.count(h)
+		entries = entries[h.Size():]
 	}
-	f.flows.prepare(entries)
-	f.tally.hasher.Write(entries)
-	if i := f.flows.apply(); i >= 0 {
-		return f.name(entries, i) + " would overdraw its account"
-	}
-	return ""
 }
 
-// name names one of the entries that were counted last.
-func (f *Finalizer) name(entries entry.Packed, i int) string {
-	_, rest := entries.Cut(i)
-	s := rest.First().Stream()
+// name names the first of some entries that end where the tally does.
+func (f *Finalizer) name(entries entry.Packed) string {
+	s := entries.First().Stream()
 	number := f.tally.at.Counts[s] + 1
-	for h := range rest.Headers() {
+	for h := range entries.Headers() {
 		if h.Stream() == s {
 			number--
 		}

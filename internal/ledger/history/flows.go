@@ -21,10 +21,9 @@ func (f *Flow) Net() entry.Amount { return entry.Amount(f.In.Lo - f.Out.Lo) }
 // Flows sums entries by account. That is done in the background, so that giving
 // a step its effect costs one update for each account, not two for each entry.
 //
-// Most of the time goes on cache misses. So an account's row takes a quarter of a cache line, and
-// the rows of many entries are fetched before any is used, which lets the misses overlap.
+// An account's row takes a quarter of a cache line, since misses would otherwise take most of the time.
 type Flows struct {
-	// index also has rows for "no account", which saves a branch for each entry.
+	// index also has rows for "no account", which are left out of every result.
 	index rowIndex
 	// These four are by row.
 	sums     []sums
@@ -35,11 +34,8 @@ type Flows struct {
 	// carries has the high words of the sums that have passed 64 bits since the last Take.
 	carries map[uint32]highWords
 
-	list []Flow
-	// The first prepared moves wait for apply.
-	moves    [movesAtOnce]move
-	prepared int
-	packed   entry.Packed
+	list   []Flow
+	packed entry.Packed
 }
 
 // sums has the low 64 bits of an account's totals. in starts from the net of all earlier flows, so
@@ -47,18 +43,6 @@ type Flows struct {
 type sums struct{ in, out uint64 }
 
 type highWords struct{ in, out, remoteIn uint64 }
-
-// move is an entry whose accounts have been looked up.
-type move struct {
-	from, to uint32
-	// remote is to if another outpost pays, and otherwise row 0, which belongs to no account.
-	remote uint32
-	// checked says that there is a payer, who must not be overdrawn.
-	checked bool
-	amount  entry.Amount
-}
-
-const movesAtOnce = 256
 
 // Begin sets the accounts' starting balances.
 func (fs *Flows) Begin(balances iter.Seq2[entry.Account, entry.Amount]) {
@@ -83,7 +67,7 @@ func (fs *Flows) row(a entry.Account) uint32 {
 
 // Add counts entries.
 func (fs *Flows) Add(entries []entry.Entry) {
-	for part := range slices.Chunk(entries, movesAtOnce) {
+	for part := range slices.Chunk(entries, finalAtOnce) {
 		fs.packed = fs.packed[:0].Append(0, part)
 		fs.AddPacked(fs.packed)
 	}
@@ -91,59 +75,35 @@ func (fs *Flows) Add(entries []entry.Entry) {
 
 // AddPacked counts entries.
 func (fs *Flows) AddPacked(entries entry.Packed) {
-	for len(entries) > 0 {
-		entries = fs.prepare(entries)
-		fs.apply()
+	for {
+		if entries = entries[sumQuickly(fs, entries, nil, 0):]; len(entries) == 0 {
+			return
+		}
+		fs.add(entries.First())
+		entries = entries[entries.First().Size():]
 	}
 }
 
-// prepare turns up to movesAtOnce entries into moves, starts to fetch their rows, and gives the entries that are left.
-func (fs *Flows) prepare(entries entry.Packed) (rest entry.Packed) {
-	n, at := 0, 0
-	for ; n < movesAtOnce && at < len(entries); n++ {
-		h := entries[at:].First()
-		at += h.Size()
-		payer, payee := h.From(), h.To()
-		from, to := fs.index.paged(payer), fs.index.paged(payee)
-		if from < pageRows || to < pageRows {
-			from, to = fs.row(payer), fs.row(payee)
-		}
-		m := &fs.moves[n]
-		m.from, m.to, m.remote, m.checked, m.amount = from, to, 0, !payer.None(), h.Amount()
-		if m.checked {
-			// The mask is all ones if the homes differ.
-			m.remote = to & uint32(-int32(payer.Home()^payee.Home())>>31)
+// add counts one entry. It gives the payer's balance once the money has left, and before it arrives.
+func (fs *Flows) add(h *entry.Header) (balance entry.Amount) {
+	payer, payee, amount := h.From(), h.To(), uint64(h.Amount())
+	fromRow, toRow := fs.row(payer), fs.row(payee)
+	fs.touched[fromRow/pageRows] |= 1 << (fromRow % pageRows)
+	fs.touched[toRow/pageRows] |= 1 << (toRow % pageRows)
+	if !payer.None() && payer.Home() != payee.Home() {
+		if fs.remoteIn[toRow] += amount; fs.remoteIn[toRow] < amount {
+			fs.carry(toRow, highWords{remoteIn: 1})
 		}
 	}
-	fs.prepared = n
-	fetch(fs.moves[:n], fs.sums, fs.remoteIn)
-	return entries[at:]
-}
-
-// apply makes the prepared moves, and gives the first that overdraws an account, or -1.
-func (fs *Flows) apply() (overdraft int) {
-	moves := fs.moves[:fs.prepared]
-	overdraft = -1
-	all, remoteIn, touched := fs.sums, fs.remoteIn, fs.touched
-	for i := range moves {
-		m := &moves[i]
-		from, to, amount := &all[m.from], &all[m.to], uint64(m.amount)
-		touched[m.from/pageRows] |= 1 << (m.from % pageRows)
-		touched[m.to/pageRows] |= 1 << (m.to % pageRows)
-		if remoteIn[m.remote] += amount; remoteIn[m.remote] < amount {
-			fs.carry(m.remote, highWords{remoteIn: 1})
-		}
-		if from.out += amount; from.out < amount {
-			fs.carry(m.from, highWords{out: 1})
-		}
-		if int64(from.in-from.out) < 0 && m.checked && overdraft < 0 {
-			overdraft = i
-		}
-		if to.in += amount; to.in < amount {
-			fs.carry(m.to, highWords{in: 1})
-		}
+	from, to := &fs.sums[fromRow], &fs.sums[toRow]
+	if from.out += amount; from.out < amount {
+		fs.carry(fromRow, highWords{out: 1})
 	}
-	return overdraft
+	balance = entry.Amount(from.in - from.out)
+	if to.in += amount; to.in < amount {
+		fs.carry(toRow, highWords{in: 1})
+	}
+	return balance
 }
 
 func (fs *Flows) carry(row uint32, more highWords) {

@@ -69,7 +69,7 @@ func TestOverdraftStopsTheHistory(t *testing.T) {
 	for amount, faulty := range map[entry.Amount]bool{5: false, 6: true, math.MaxInt64: true, -1: true} {
 		balances := func(yield func(entry.Account, entry.Amount) bool) { yield(payer, 5) }
 		f := NewFinalizer(nil, Tip{Point: Origin(1)}, balances, nil)
-		if fault := f.add(entry.Packed{}.Append(0, []entry.Entry{{From: payer, To: payee, Amount: amount}})); (fault != "") != faulty {
+		if fault := f.settle(entry.Packed{}.Append(0, []entry.Entry{{From: payer, To: payee, Amount: amount}})); (fault != "") != faulty {
 			t.Errorf("paying %d out of 5 gave the fault %q", amount, fault)
 		}
 	}

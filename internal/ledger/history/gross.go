@@ -26,13 +26,18 @@ func (a *Archive) GrossAt(streams Streams, tip Point, s entry.Outpost, count ent
 		}
 		entries = entries[:min(entry.Number(len(entries)), count-next+1)]
 		for i := range entries {
-			if e := &entries[i]; e.Kind == entry.Payment && int(e.To.Home()) < len(gross) {
-				gross[e.To.Home()].Add(e.Amount)
-			}
+			addPayment(gross, entries[i].Kind, entries[i].To, entries[i].Amount)
 		}
 		next += entry.Number(len(entries))
 	}
 	return gross, nil
+}
+
+// addPayment counts an entry in its stream's sums by the payee's outpost.
+func addPayment(gross []entry.Total, kind entry.Kind, to entry.Account, amount entry.Amount) {
+	if kind == entry.Payment && int(to.Home()) < len(gross) {
+		gross[to.Home()].Add(amount)
+	}
 }
 
 // lastBefore gives the last stored point, up to tip, for which tooLate is false.

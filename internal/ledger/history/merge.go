@@ -2,7 +2,6 @@ package history
 
 import (
 	"math"
-	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -27,7 +26,7 @@ type Merge struct {
 	streams Streams
 	spare   Spare
 	cursors []cursor
-	heads   []entry.Stamp // of each stream's next entry
+	last    entry.Stamp // of the entry that was merged last
 
 	// These are the space of Items.
 	packed  entry.Packed
@@ -37,6 +36,7 @@ type Merge struct {
 
 // cursor is a merge's place in one stream.
 type cursor struct {
+	head  entry.Stamp // of the next entry
 	run   entry.Packed
 	at    int          // in run
 	count entry.Number // of the entries that have been merged
@@ -46,7 +46,7 @@ type cursor struct {
 // NewMerge starts a merge after the given count of each stream. With a
 // Spare it reads ahead, which pays for a long merge only.
 func NewMerge(streams Streams, counts []entry.Number, spare Spare) (*Merge, error) {
-	m := &Merge{spare: spare, cursors: make([]cursor, len(counts)), heads: make([]entry.Stamp, len(counts))}
+	m := &Merge{spare: spare, cursors: make([]cursor, len(counts))}
 	for s, count := range counts {
 		m.cursors[s].count = count
 	}
@@ -69,49 +69,45 @@ func (m *Merge) Follow(streams Streams) error {
 // load moves a stream on to its next run.
 func (m *Merge) load(s int) (err error) {
 	c := &m.cursors[s]
-	c.at, m.heads[s] = 0, exhausted
+	c.at, c.head = 0, exhausted
 	if c.run, err = m.read(entry.Outpost(s), c.count+1); len(c.run) > 0 {
-		m.heads[s] = c.run.First().Stamp()
+		c.head = c.run.First().Stamp()
 	}
 	return err
 }
 
-// Head is the stamp of the next entry. It is above Endless if there is none.
-func (m *Merge) Head() entry.Stamp { return slices.Min(m.heads) }
+// next gives the stream of the next entry, and its stamp.
+func (m *Merge) next() (s int, head entry.Stamp) {
+	head = exhausted
+	for i := range m.cursors {
+		if h := m.cursors[i].head; h < head { // strictly, so that the lower outpost wins a tie
+			s, head = i, h
+		}
+	}
+	return s, head
+}
 
-// shortEntry is the size up to which an entry is copied by a few fixed moves, along with whatever follows it.
-const shortEntry = 64
+// Head is the stamp of the next entry. It is above Endless if there is none.
+func (m *Merge) Head() entry.Stamp {
+	_, head := m.next()
+	return head
+}
 
 // Append appends up to limit further entries whose stamps are at or below frontier, and counts
 // them. It stops short of the limit only if there are no more.
 func (m *Merge) Append(dst entry.Packed, frontier entry.Stamp, limit int) (_ entry.Packed, n int, err error) {
-	heads := m.heads
-	for ; n < limit; n++ {
-		s, head := 0, heads[0]
-		for i, h := range heads {
-			if h < head { // strictly, so that the lower outpost wins a tie
-				s, head = i, h
-			}
-		}
-		if head > frontier {
+	for frontier = min(frontier, Endless); n < limit; n++ {
+		size, taken := mergeQuickly(m.cursors, dst[len(dst):cap(dst)], frontier, limit-n, &m.last)
+		dst, n = dst[:len(dst)+size], n+taken
+		s, head := m.next()
+		if n == limit || head > frontier {
 			break
 		}
 		c := &m.cursors[s]
-		rest := c.run[c.at:]
-		size := rest.First().Size()
-		if size <= shortEntry && len(rest) >= shortEntry && cap(dst)-len(dst) >= shortEntry {
-			to, from := (*[shortEntry]byte)(dst[len(dst):len(dst)+shortEntry]), (*[shortEntry]byte)(rest)
-			*(*[16]byte)(to[0:]) = [16]byte(from[0:])
-			*(*[16]byte)(to[16:]) = [16]byte(from[16:])
-			*(*[16]byte)(to[32:]) = [16]byte(from[32:])
-			*(*[16]byte)(to[48:]) = [16]byte(from[48:])
-			dst = dst[:len(dst)+size]
-		} else {
-			dst = append(dst, rest[:size]...)
-		}
-		c.at, c.count = c.at+size, c.count+1
-		if size < len(rest) {
-			heads[s] = rest[size:].First().Stamp()
+		first, rest := c.run[c.at:].Cut(1)
+		dst, c.at, c.count, m.last = append(dst, first...), c.at+len(first), c.count+1, head
+		if len(rest) > 0 {
+			c.head = rest.First().Stamp()
 		} else if err := m.load(s); err != nil {
 			return nil, 0, err
 		}

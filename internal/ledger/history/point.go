@@ -77,24 +77,19 @@ func (p Point) tally() *tally {
 	return &tally{at: p, hasher: p.hasher()}
 }
 
-// count adds entries to all but the hash. It gives the index of the first one that its outpost may
-// not make, or -1.
-func (t *tally) count(entries entry.Packed) (unsound int) {
-	counts, gross, n, last := t.at.Counts, t.at.Gross, 0, t.at.Stamp
-	unsound = -1
-	for h := range entries.Headers() {
-		s, from, to, amount := h.Stream(), h.From(), int(h.To().Home()), h.Amount()
-		if (amount < 0 || to >= len(counts) || from.Home() != s && !from.None()) && unsound < 0 {
-			unsound = n
-		}
-		if h.Kind() == entry.Payment && to < len(counts) {
-			gross[int(s)*len(counts)+to].Add(amount)
-		}
-		counts[s]++
-		n, last = n+1, h.Stamp()
+// add takes the n entries that the merge gave last. It leaves their payments to count.
+func (t *tally) add(m *Merge, entries entry.Packed, n int) {
+	t.hasher.Write(entries)
+	t.at.Position, t.at.Stamp = t.at.Position+entry.Position(n), m.last
+	for s := range m.cursors {
+		t.at.Counts[s] = m.cursors[s].count
 	}
-	t.at.Position, t.at.Stamp = t.at.Position+entry.Position(n), last
-	return unsound
+}
+
+// count adds an entry to the gross sums.
+func (t *tally) count(h *entry.Header) {
+	streams := len(t.at.Counts)
+	addPayment(t.at.Gross[int(h.Stream())*streams:][:streams], h.Kind(), h.To(), h.Amount())
 }
 
 func (t *tally) point() Point {

@@ -43,14 +43,6 @@ const (
 	rowsPerAccount = 2
 )
 
-// paged gives the account's row if that is in a page. Otherwise the result is below pageRows.
-func (x *rowIndex) paged(a entry.Account) uint32 {
-	if pages, page := x.pages[a.Home()], a.Number()/pageRows; int(page) < len(pages) {
-		return pages[page]&^scattered + uint32(a%pageRows)
-	}
-	return 0
-}
-
 // row gives the account's row, and adds one if need be.
 func (x *rowIndex) row(a entry.Account) uint32 {
 	pages, page := &x.pages[a.Home()], int(a.Number()/pageRows)

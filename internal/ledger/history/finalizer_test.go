@@ -1,0 +1,177 @@
+package history
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// plainStreams are Streams in memory.
+type plainStreams [][]entry.Entry
+
+func (p plainStreams) Count(s entry.Outpost) entry.Number { return entry.Number(len(p[s])) }
+
+func (p plainStreams) Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error) {
+	return p[s][first-1 : min(int(block.Of(first)+1)*block.Size, len(p[s]))], nil
+}
+
+func (p plainStreams) PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error) {
+	*space = (*space)[:0].Append(s, p[s][k*block.Size:][:block.Size])
+	return *space, nil
+}
+
+const (
+	testAccounts = 100
+	testBalance  = 1 << 62
+)
+
+// anyStreams have ties, every length of memo, sums beyond 64 bits, and perhaps one unsound entry.
+func anyStreams(t *rapid.T) plainStreams {
+	rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	streams := make(plainStreams, rapid.IntRange(1, 6).Draw(t, "streams"))
+	gap, most := rapid.Int64Range(1, 4).Draw(t, "gap"), rapid.SampledFrom([]int64{10, 1 << 58}).Draw(t, "amounts")
+	account := func(home int) entry.Account {
+		return entry.NewAccount(entry.Outpost(home), 1+rng.Uint32N(testAccounts))
+	}
+	for s := range streams {
+		stamp := entry.Stamp(-20)
+		for range rapid.SampledFrom([]int{0, 1, 300, block.Size, 3*block.Size + 7}).Draw(t, "entries") {
+			stamp += entry.Stamp(1 + rng.Int64N(gap))
+			e := entry.Entry{Stamp: stamp, From: account(s), To: account(rng.IntN(len(streams))), Amount: entry.Amount(rng.Int64N(most))}
+			switch rng.IntN(20) {
+			case 0:
+				e.Kind, e.From = entry.Deposit, 0
+			case 1:
+				e.Kind, e.To = entry.Withdrawal, 0
+			case 2, 3, 4:
+				e.Memo = strings.Repeat(string(rune('a'+rng.IntN(26))), rng.IntN(130))
+			}
+			streams[s] = append(streams[s], e)
+		}
+	}
+	if stream := streams[rng.IntN(len(streams))]; len(stream) > 0 {
+		switch e := &stream[rng.IntN(len(stream))]; rapid.IntRange(0, 8).Draw(t, "fault") {
+		case 1:
+			e.Amount = -1
+		case 2:
+			e.Amount = math.MaxInt64
+		case 3:
+			e.From = account(rng.IntN(len(streams)))
+		case 4:
+			e.To = account(len(streams))
+		}
+	}
+	return streams
+}
+
+// sorted is the history by its definition.
+func (p plainStreams) sorted() (items []Item) {
+	for s := range p {
+		for i := range p[s] {
+			items = append(items, Item{&p[s][i], entry.Outpost(s), entry.Number(i + 1)})
+		}
+	}
+	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	return items
+}
+
+// naive is a Finalizer that takes one entry at a time.
+type naive struct {
+	streams  int
+	balances map[entry.Account]entry.Amount
+	flows    map[entry.Account]Flow
+	gross    []entry.Total
+	encoded  []byte
+}
+
+func (m *naive) add(it Item) (fault string) {
+	name := fmt.Sprintf("entry %d of stream %d", it.Number, it.Outpost)
+	if it.Amount < 0 || int(it.To.Home()) >= m.streams || !it.From.None() && it.From.Home() != it.Outpost {
+		return name + " is one that its outpost may not make"
+	}
+	if m.balances[it.From] -= it.Amount; m.balances[it.From] < 0 && !it.From.None() {
+		return name + " would overdraw its account"
+	}
+	m.balances[it.To] += it.Amount
+	from := m.flows[it.From]
+	from.Account = it.From
+	from.Out.Add(it.Amount)
+	m.flows[it.From] = from
+	to := m.flows[it.To]
+	to.Account = it.To
+	if to.In.Add(it.Amount); !it.From.None() && it.From.Home() != it.To.Home() {
+		to.RemoteIn.Add(it.Amount)
+	}
+	m.flows[it.To] = to
+	delete(m.flows, 0)
+	if it.Kind == entry.Payment {
+		m.gross[int(it.Outpost)*m.streams+int(it.To.Home())].Add(it.Amount)
+	}
+	m.encoded = it.AppendCanonical(m.encoded, it.Outpost)
+	return ""
+}
+
+func TestFinalizerMatchesASort(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		streams := anyStreams(t)
+		items, tip := streams.sorted(), Tip{Point: Origin(len(streams))}
+		want := naive{streams: len(streams), balances: map[entry.Account]entry.Amount{}, gross: slices.Clone(tip.Gross)}
+		for i := range len(streams) * testAccounts {
+			want.balances[entry.NewAccount(entry.Outpost(i/testAccounts), uint32(1+i%testAccounts))] = testBalance
+		}
+		archive, err := OpenArchive(vfs.NewMem(), "/", Options{PointEvery: 1000}, tip)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var spares sync.WaitGroup
+		defer spares.Wait()
+		offers := 0
+		f := NewFinalizer(archive, tip, maps.All(want.balances), func(work func()) bool {
+			if offers++; offers%2 == 0 {
+				spares.Go(work)
+			}
+			return offers%2 == 0
+		})
+		for frontier := entry.Stamp(-20); len(items) > 0; {
+			frontier += entry.Stamp(rapid.SampledFrom([]int{9000, 500, 1}).Draw(t, "frontier"))
+			limit := rapid.SampledFrom([]int{20000, 777, 1}).Draw(t, "limit")
+			step, err := f.Advance(streams, frontier, limit)
+			var fault string
+			for want.flows = map[entry.Account]Flow{}; limit > 0 && fault == "" && len(items) > 0 && items[0].Stamp <= frontier; limit-- {
+				fault, tip.Position, tip.Stamp = want.add(items[0]), tip.Position+1, items[0].Stamp
+				items = items[1:]
+			}
+			if err != nil || step.Fault != fault {
+				t.Fatalf("got %v and the fault %q, want %q", err, step.Fault, fault)
+			} else if fault != "" {
+				return
+			}
+			got := map[entry.Account]Flow{}
+			for _, flow := range step.Flows {
+				got[flow.Account] = flow
+			}
+			if !maps.Equal(got, want.flows) || !slices.Equal(step.Tip.Gross, want.gross) {
+				t.Fatalf("the sums up to position %d are wrong", tip.Position)
+			}
+			if p := step.Tip; p.Position != tip.Position || p.Stamp != tip.Stamp || p.Hash() != sha256.Sum256(want.encoded) {
+				t.Fatalf("position %d has the stamp %d or a wrong hash; want %d and %d", p.Position, p.Stamp, tip.Position, tip.Stamp)
+			}
+			if more := len(items) > 0 && items[0].Stamp <= frontier; step.More != more {
+				t.Fatalf("More is %v at position %d", step.More, tip.Position)
+			}
+		}
+	})
+}
