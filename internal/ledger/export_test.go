@@ -40,7 +40,7 @@ func (l *Ledger) Load(streams [][]entry.Entry, position entry.Position) error {
 		}
 	}
 	l.streams.view = l.streams.store.View()
-	final, err := l.streams.finalizer.Advance(l.streams.view, history.Endless, int(position-l.streams.tip.Position))
+	final, err := l.streams.finalizer.Advance(l.streams.view, history.Endless, int(position-l.streams.tip.Position), 0)
 	l.settle(final)
 	l.publish(0)
 	return err

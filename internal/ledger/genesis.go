@@ -39,7 +39,7 @@ func (l *Ledger) applyGenesis() error {
 		l.order.Heard[s].Usable = end
 	}
 	l.order.Watermark, l.streams.view = end, l.streams.store.View()
-	final, err := l.streams.finalizer.Advance(l.streams.view, end, len(l.config.Openings))
+	final, err := l.streams.finalizer.Advance(l.streams.view, end, len(l.config.Openings), 0)
 	if err != nil {
 		return err
 	}

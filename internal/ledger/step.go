@@ -107,7 +107,8 @@ func (l *Ledger) begin(index uint64, next *Step) {
 			f.Tip = tip
 			return f
 		}
-		f.Step, f.err = l.streams.finalizer.Advance(summary.View, summary.Frontier, next.Limit+next.Limit/2)
+		limit, further := next.finalLimits(summary.Format)
+		f.Step, f.err = l.streams.finalizer.Advance(summary.View, summary.Frontier, limit, further)
 		if f.reached = summary.Frontier; f.More || f.Fault != "" {
 			f.reached = f.Tip.Stamp - 1
 		}

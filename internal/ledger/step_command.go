@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -19,8 +20,7 @@ type StreamWatermark struct {
 
 // Step is a tick of the clock, with whatever the links have brought.
 type Step struct {
-	// Limit bounds the entries that the step takes in. It may make half as many
-	// again final, so that the merge keeps up and finds them still decoded. It
+	// Limit bounds the entries that the step takes in, and so those that it makes final. It
 	// is in the log so that replicas of different releases agree on it.
 	Limit    int
 	FileLead time.Duration
@@ -111,4 +111,18 @@ func readStep(body []byte, format Format, outposts int) (*Step, error) {
 		s.Pieces, r.Rest = append(s.Pieces, piece), rest
 	}
 	return s, r.Err()
+}
+
+// finalLimits bound the entries that the step makes final. limit is above Limit, so that the merge
+// keeps up with the intake and finds its blocks still decoded.
+//
+// Installing costs the same for any step that touches most accounts, so going further saves CPU.
+// But the next pieces wait for the step, and so do the outposts that those are relayed to. It
+// therefore goes further only while no backlog is arriving (journal/finalizing.md).
+func (s *Step) finalLimits(f Format) (limit, further int) {
+	limit = s.Limit + s.Limit/2
+	if f < Format3 || slices.ContainsFunc(s.Pieces, func(p block.Piece) bool { return p.Count == block.Size }) {
+		return limit, 0
+	}
+	return limit, 4*s.Limit - limit
 }

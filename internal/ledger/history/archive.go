@@ -258,7 +258,8 @@ func replay(streams Streams, from Point, frontier entry.Stamp, last entry.Positi
 		if err != nil || n == 0 {
 			return t.point(), err
 		}
-		t.add(merge, entries, n)
+		t.follow(merge, n)
+		t.hasher.Write(entries)
 		for h := range entries.Headers() {
 			t.count(h)
 		}

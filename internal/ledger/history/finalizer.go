@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -28,14 +29,14 @@ type Step struct {
 	Fault string
 }
 
-// finalAtOnce is how many entries are merged, hashed and summed at a time. They stay in the
-// first-level cache.
+// finalAtOnce is how many entries are merged and summed at a time. They stay in the first-level cache.
 const finalAtOnce = 256
 
 // Finalizer extends the final history, one step at a time.
 //
-// One thread merges, sums and hashes, so the accounts' rows stay in its cache for a whole step.
-// Spare threads decode ahead of it, also between steps.
+// One thread merges and sums, so the accounts' rows stay in its cache for a whole step. Spare
+// threads decode ahead of it, also between steps, and hash behind it. It does itself whatever no
+// thread is spare for.
 type Finalizer struct {
 	archive *Archive
 	spare   Spare
@@ -43,18 +44,20 @@ type Finalizer struct {
 	tally   *tally
 	merge   *Merge
 	flows   Flows
-	merged  entry.Packed
+	// hashing has the use of the tally's hasher until it has been waited for.
+	hashing lots
 }
 
 // NewFinalizer resumes at tip, given the balances there.
 func NewFinalizer(archive *Archive, tip Tip, balances iter.Seq2[entry.Account, entry.Amount], spare Spare) *Finalizer {
-	f := &Finalizer{archive: archive, spare: spare, tip: tip, tally: tip.tally()}
+	f := &Finalizer{archive: archive, spare: spare, tip: tip, tally: tip.tally(), hashing: lots{spare: spare}}
 	f.flows.Begin(balances)
 	return f
 }
 
-// Advance makes up to limit entries final, none of them above frontier.
-func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (Step, error) {
+// Advance makes up to limit entries final, none of them above frontier. If those touch at most a
+// quarter as many accounts, it takes up to further more, which then add few Flows.
+func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit, further int) (Step, error) {
 	var err error
 	if f.merge == nil {
 		f.merge, err = NewMerge(streams, f.tip.Counts, f.spare)
@@ -64,30 +67,65 @@ func (f *Finalizer) Advance(streams Streams, frontier entry.Stamp, limit int) (S
 	if err != nil {
 		return Step{}, err
 	}
-	before, at := f.tip, &f.tally.at.Position
-	every, end := f.archive.options.PointEvery, f.tip.Position+entry.Position(limit)
-	for point := (*at/every + 1) * every; ; {
-		var n int
-		if f.merged, n, err = f.merge.Append(f.merged[:0], frontier, int(min(end-*at, point-*at, finalAtOnce))); err != nil {
-			return Step{}, err
-		} else if n == 0 {
+	before, end := f.tip, f.tip.Position+entry.Position(limit)
+	var fault string
+	for {
+		var lot entry.Packed
+		if lot, fault, err = f.fillLot(frontier, end); fault != "" || err != nil || len(lot) == 0 {
 			break
 		}
-		f.tally.add(f.merge, f.merged, n)
-		if fault := f.settle(f.merged); fault != "" {
-			return Step{Tip: before, Fault: fault}, nil
+		if err = f.hashLot(lot); err != nil {
+			break
 		}
-		if *at == point {
-			if err := f.store(); err != nil {
-				return Step{}, err
-			}
-			point += every
+		if f.tally.at.Position == end && further > 0 && f.flows.touchedRows() <= limit/4 {
+			end, further = end+entry.Position(further), 0
 		}
 	}
-	if *at != f.tip.Position {
+	flows := f.flows.Take() // while the last lots are hashed
+	if err = cmp.Or(f.hashing.wait(), err); err != nil {
+		return Step{}, err
+	} else if fault != "" {
+		return Step{Tip: before, Fault: fault}, nil
+	}
+	if f.tally.at.Position != f.tip.Position {
 		f.tip.Point = f.tally.point()
 	}
-	return Step{Tip: f.tip, Flows: f.flows.Take(), More: f.merge.Head() <= frontier}, nil
+	return Step{Tip: f.tip, Flows: flows, More: f.merge.Head() <= frontier}, nil
+}
+
+// fillLot merges and settles the next lot, which ends by the archive's next point.
+func (f *Finalizer) fillLot(frontier entry.Stamp, end entry.Position) (lot entry.Packed, fault string, err error) {
+	at, every := &f.tally.at.Position, f.archive.options.PointEvery
+	end = min(end, (*at/every+1)*every)
+	for lot = f.hashing.space(); fault == "" && len(lot) < lotBytes; {
+		start, n := len(lot), 0
+		if lot, n, err = f.merge.Append(lot, frontier, int(min(end-*at, finalAtOnce))); err != nil || n == 0 {
+			return lot, "", err
+		}
+		f.tally.follow(f.merge, n)
+		fault = f.settle(lot[start:])
+	}
+	return lot, fault, nil
+}
+
+// hashLot has a lot hashed, and the point at its end stored if one is due.
+func (f *Finalizer) hashLot(lot entry.Packed) error {
+	p, due := Point{}, f.tally.at.Position%f.archive.options.PointEvery == 0
+	if due {
+		p = f.tally.unhashed()
+		if err := f.storeBalances(); err != nil {
+			return err
+		}
+	}
+	balances := f.tip.Balances
+	f.hashing.add(lot, func() error {
+		if f.tally.hasher.Write(lot); !due {
+			return nil
+		}
+		p.Digest = marshal(f.tally.hasher)
+		return f.archive.putPoint(p, balances)
+	})
+	return nil
 }
 
 // settle moves the money of the entries that were merged last, and stops at the first one that is unsound.
@@ -121,13 +159,12 @@ func (f *Finalizer) name(entries entry.Packed) string {
 	return fmt.Sprintf("entry %d of stream %d", number, s)
 }
 
-func (f *Finalizer) store() (err error) {
-	p := f.tally.point()
+// storeBalances stores a set of balances at the tally's position, if one is due.
+func (f *Finalizer) storeBalances() (err error) {
 	// Balances cost about five bytes an account, so space them by the number of accounts too.
-	if gap := p.Position - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.accounts()) {
-		if f.tip.Balances, err = f.archive.putBalances(p.Position, f.tip.Balances, f.flows.balances()); err != nil {
-			return err
-		}
+	at := f.tally.at.Position
+	if gap := at - f.tip.Balances.Position; gap >= f.archive.options.BalancesEvery && gap >= 32*entry.Position(f.flows.index.used) {
+		f.tip.Balances, err = f.archive.putBalances(at, f.tip.Balances, f.flows.balances())
 	}
-	return f.archive.putPoint(p, f.tip.Balances)
+	return err
 }

@@ -124,6 +124,11 @@ func (m *naive) add(it Item) (fault string) {
 	return ""
 }
 
+func first(entries entry.Packed, n entry.Position) entry.Packed {
+	entries, _ = entries.Cut(int(n))
+	return entries
+}
+
 func TestFinalizerMatchesASort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		streams := anyStreams(t)
@@ -132,7 +137,7 @@ func TestFinalizerMatchesASort(t *testing.T) {
 		for i := range len(streams) * testAccounts {
 			want.balances[entry.NewAccount(entry.Outpost(i/testAccounts), uint32(1+i%testAccounts))] = testBalance
 		}
-		archive, err := OpenArchive(vfs.NewMem(), "/", Options{PointEvery: 1000}, tip)
+		archive, err := OpenArchive(vfs.NewMem(), "/", Options{PointEvery: 3000}, tip)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -148,7 +153,7 @@ func TestFinalizerMatchesASort(t *testing.T) {
 		for frontier := entry.Stamp(-20); len(items) > 0; {
 			frontier += entry.Stamp(rapid.SampledFrom([]int{9000, 500, 1}).Draw(t, "frontier"))
 			limit := rapid.SampledFrom([]int{20000, 777, 1}).Draw(t, "limit")
-			step, err := f.Advance(streams, frontier, limit)
+			step, err := f.Advance(streams, frontier, limit, 0)
 			var fault string
 			for want.flows = map[entry.Account]Flow{}; limit > 0 && fault == "" && len(items) > 0 && items[0].Stamp <= frontier; limit-- {
 				fault, tip.Position, tip.Stamp = want.add(items[0]), tip.Position+1, items[0].Stamp
@@ -169,9 +174,26 @@ func TestFinalizerMatchesASort(t *testing.T) {
 			if p := step.Tip; p.Position != tip.Position || p.Stamp != tip.Stamp || p.Hash() != sha256.Sum256(want.encoded) {
 				t.Fatalf("position %d has the stamp %d or a wrong hash; want %d and %d", p.Position, p.Stamp, tip.Position, tip.Stamp)
 			}
+			past := tip.Position * 2 / 3
+			if p, err := archive.AtPosition(streams, step.Tip.Point, past); err != nil || p.Hash() != sha256.Sum256(first(want.encoded, past)) {
+				t.Fatalf("the replay to position %d gives a wrong hash, or %v", past, err)
+			}
 			if more := len(items) > 0 && items[0].Stamp <= frontier; step.More != more {
 				t.Fatalf("More is %v at position %d", step.More, tip.Position)
 			}
 		}
 	})
+}
+
+func TestOnlyAStepOfFewAccountsGoesFurther(t *testing.T) {
+	for accounts, want := range map[int]entry.Position{24: 150, 25: 100} {
+		var deposits []entry.Entry // "no account" is their payer
+		for i := range 200 {
+			deposits = append(deposits, entry.Entry{Stamp: entry.Stamp(i), Kind: entry.Deposit, To: entry.Account(1 + i%accounts)})
+		}
+		f := NewFinalizer(&Archive{options: Options{PointEvery: 1000}}, Tip{Point: Origin(1)}, maps.All(map[entry.Account]entry.Amount{}), nil)
+		if step, err := f.Advance(plainStreams{deposits}, Endless, 100, 50); err != nil || step.Tip.Position != want || !step.More {
+			t.Errorf("with %d accounts the step ends at %d, want %d: %v", accounts, step.Tip.Position, want, err)
+		}
+	}
 }

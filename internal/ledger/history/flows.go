@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -136,10 +137,12 @@ func (fs *Flows) Take() []Flow {
 	return list
 }
 
-// accounts counts the rows in use.
-func (fs *Flows) accounts() int {
-	fs.markTouched()
-	return fs.index.used
+// touchedRows counts the accounts that entries have named since the last Take, with "no account".
+func (fs *Flows) touchedRows() (n int) {
+	for _, set := range fs.touched {
+		n += bits.OnesCount64(set)
+	}
+	return n
 }
 
 func (fs *Flows) markTouched() {

@@ -77,9 +77,8 @@ func (p Point) tally() *tally {
 	return &tally{at: p, hasher: p.hasher()}
 }
 
-// add takes the n entries that the merge gave last. It leaves their payments to count.
-func (t *tally) add(m *Merge, entries entry.Packed, n int) {
-	t.hasher.Write(entries)
+// follow moves past the n entries that the merge gave last. It leaves them to hash and to count.
+func (t *tally) follow(m *Merge, n int) {
 	t.at.Position, t.at.Stamp = t.at.Position+entry.Position(n), m.last
 	for s := range m.cursors {
 		t.at.Counts[s] = m.cursors[s].count
@@ -92,8 +91,15 @@ func (t *tally) count(h *entry.Header) {
 	addPayment(t.at.Gross[int(h.Stream())*streams:][:streams], h.Kind(), h.To(), h.Amount())
 }
 
-func (t *tally) point() Point {
+// unhashed is point without the Digest. It doesn't touch the hasher.
+func (t *tally) unhashed() Point {
 	p := t.at
-	p.Counts, p.Gross, p.Digest = slices.Clone(p.Counts), slices.Clone(p.Gross), marshal(t.hasher)
+	p.Counts, p.Gross, p.Digest = slices.Clone(p.Counts), slices.Clone(p.Gross), nil
+	return p
+}
+
+func (t *tally) point() Point {
+	p := t.unhashed()
+	p.Digest = marshal(t.hasher)
 	return p
 }

@@ -11,7 +11,7 @@ import "meridian.example/meridian/internal/base/entry"
 // quick is a variable so that tests can turn it off.
 var quick = true
 
-// The assembly reads these.
+//nolint:unused // the assembly reads these
 const (
 	headerBytes = entry.CanonicalHeader
 	numberMask  = entry.MaxAccountNumber

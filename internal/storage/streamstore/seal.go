@@ -12,6 +12,9 @@ import (
 // other streams wait. Fewer are sealed if their memos are long.
 const sealBatch = 16
 
+// writeAtOnce is how many bytes of blocks share a system call. More would only grow the buffer.
+const writeAtOnce = 256 << 10
+
 // Maintain seals some full blocks, and trains part of a model that will soon be needed. It
 // reports whether to call it again at once.
 func (s *Store) Maintain() (more bool, err error) {
@@ -120,7 +123,10 @@ func (s *sealed) addBlock(batch *record.Batch, v *state, b *fullBlock, m *block.
 	s.open = append(s.open, slot{batch.Add(space.bytes), b.last})
 	s.accounts = append(s.accounts, accounts)
 	s.blocks, s.chain = s.blocks+1, p.Chain
-	return batch.Write() // at once, which keeps the buffer small
+	if batch.Unwritten() < writeAtOnce {
+		return nil
+	}
+	return batch.Write()
 }
 
 // finish writes the batch. If the batch completes a run or a segment, finish adds its indexes.

@@ -27,12 +27,12 @@ func (s Set) Has(a entry.Account) bool {
 const maxKeyBits = 24
 
 // groupWords is how many words of a bitmap share a flag.
-const groupWords = 8
+const groupWords, groupBits = 8, 8 * 64
 
 // bitmap is all zeros between uses. Each flag of used says whether a group of words has any bit set.
 type bitmap struct {
-	groups [][groupWords]uint64
-	used   []bool
+	words []uint64
+	used  []bool
 }
 
 var bitmaps = sync.Pool{New: func() any { return new(bitmap) }}
@@ -54,38 +54,45 @@ func Distinct(accounts []entry.Account) Set {
 	for _, a := range accounts {
 		all |= a
 	}
-	shift := bits.Len32(all.Number()) & 31
+	shift := bits.Len32(all.Number()|(groupBits-1)) & 31 // a group is of one home
 	keyBits := shift + bits.Len8(uint8(all.Home()))
 	if keyBits > maxKeyBits {
 		slices.Sort(accounts)
 		return slices.Clone(slices.Compact(accounts))
 	}
-	const groupBits = 64 * groupWords
 	b := bitmaps.Get().(*bitmap)
 	defer bitmaps.Put(b)
 	size := 1<<keyBits/groupBits + 1
 	if len(b.used) < size {
-		b.groups, b.used = make([][groupWords]uint64, size), make([]bool, size)
+		b.words, b.used = make([]uint64, size*groupWords), make([]bool, size)
 	}
-	groups, used := b.groups[:size], b.used[:size]
+	// An account's key is its home and its number side by side, without the zeros between.
+	words, used, between := b.words, b.used[:size], entry.NewAccount(1, 0)-1<<shift
 	for _, a := range accounts {
-		key := uint32(a.Home())<<shift | a.Number()
-		groups[key/groupBits][key/64%groupWords] |= 1 << (key % 64)
+		key := a - entry.Account(a.Home())*between
+		words[key/64] |= 1 << (key % 64)
 		used[key/groupBits] = true
 	}
 	n := 0
 	for g, some := range used {
-		if !some {
-			continue
+		if some {
+			key := entry.Account(g * groupBits)
+			n = drain(accounts, n, (*[groupWords]uint64)(words[g*groupWords:]), key+key>>shift*between)
+			used[g] = false
 		}
-		for w, word := range &groups[g] {
-			for first := uint32(g*groupBits + w*64); word != 0; word &= word - 1 {
-				key := first + uint32(bits.TrailingZeros64(word))
-				accounts[n] = entry.NewAccount(entry.Outpost(key>>shift), key&(1<<shift-1))
-				n++
-			}
-		}
-		groups[g], used[g] = [groupWords]uint64{}, false
 	}
 	return slices.Clone(accounts[:n])
+}
+
+// drain empties a group that begins with the account first, into accounts from index n on. It gives the next index.
+func drain(accounts []entry.Account, n int, group *[groupWords]uint64, first entry.Account) int {
+	for _, word := range group {
+		for ; word != 0; word &= word - 1 {
+			accounts[n] = first + entry.Account(bits.TrailingZeros64(word))
+			n++
+		}
+		first += 64
+	}
+	*group = [groupWords]uint64{}
+	return n
 }

@@ -217,6 +217,9 @@ func (b *Batch) Add(payload []byte) Span {
 // End is the file's size once the batch is written.
 func (b *Batch) End() int64 { return b.offset + int64(len(b.buf)) }
 
+// Unwritten is how many bytes wait for Write.
+func (b *Batch) Unwritten() int { return len(b.buf) }
+
 // Scratch hands the scratch space back. The batch must not be used again.
 func (b *Batch) Scratch() []byte { return b.buf }
 
