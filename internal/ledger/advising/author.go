@@ -120,8 +120,8 @@ func (a *Author) startRound(d *Draft, o *Outlook) error {
 	if d.Summed == nil || o.Final.Stamp <= through && d.Through <= o.Final.Stamp && d.lacks(o.Final.Counts) > o.Accounts.Len() {
 		a.startFromFinal(d, o)
 	}
-	goal, err := d.countsAt(o.Streams, through)
-	if err == nil && through <= o.Usable[d.Receiver] && d.lacks(goal) > o.StepEntries {
+	aboutToBeFinal, err := d.countsAt(o.Streams, min(through, o.Usable[d.Receiver]))
+	if err == nil && d.lacks(aboutToBeFinal) > o.StepEntries {
 		through = min(through, o.Final.Stamp) // the finalizer is about to sum those entries anyway
 	}
 	if d.Through = max(d.Through, through); err == nil && d.Through >= d.Floor {
