@@ -1,40 +1,90 @@
-# One slow disk
+# One sick machine
 
-On separate machines, we capped one replica's disk at 40 operations a second, which makes a sync take about
-200 ms. In two runs of three its outpost's throughput fell to a fifth, for all 30 seconds. We guessed that
-those were the runs in which it led, and the simulated group agreed (`TestOneSlowDiskCostsNoThroughput`,
-with one client that waits for each answer, and three replicas):
+A dead leader cost 70 ms, but a sick one was kept for as long as it sent heartbeats. On separate machines, a hung read or an unread
+stderr stopped all payments with `/readyz` at 200, and 300 ms of delay took the median from 16 ms to 1,200.
+[docs/performance.md](../docs/performance.md#one-sick-machine) has today's figures for each fault.
 
-| Slow disk | Entries a second, from 758 | With the hand-over | Which comes after |
-|---|---|---|---|
-| A follower's, 200 ms | 638 | 638 | |
-| The leader's, 30 ms | 32 | 645 | 2.1 s |
-| The leader's, 200 ms | 5 | 636 | 2.8 s |
-| The leader's, 450 ms | 2 | 645 | 4.0 s |
+## What came before
 
-The remaining drop is that of any replica being away: a commit can no longer take the quicker of two followers.
+The second release timed the leader's log writes against the followers' commits, and handed over when they were four times as slow.
+That needed no new message, and covered one cause. Two other ways were not built. Applying entries before the leader's own sync
+lets the ledger's files get ahead of the log. Handing over when a sync exceeds a fixed time sends the lead round for ever on a busy host.
 
-The followers did commit without the leader's disk. But etcd/raft applies only what the replica's own disk has,
-and the rule for a hung disk started its count again after every write.
+Each further cause would have needed a rule of its own. So now every replica measures effects, the same way whatever its role, and
+`replica/health` compares them.
 
-## Options
+## Stuck
 
 | Option | For and against |
 |---|---|
-| Apply entries before the leader's own sync | No seconds lost. But the ledger's files and snapshots share that disk, and could get ahead of the log. Unwritten entries would pile up in memory. Not built |
-| Hand over when a sync exceeds a fixed time | On a busy machine every disk does, and the lead would go round for ever. Not built |
-| Hand over when the followers keep committing long before the leader's write ends | Chosen. It needs no new message, so followers of the first release count too |
+| Time each file operation, as Pebble does for writes | It misses locks and stderr, and blames the replica for a read that only one caller waits for. Not built |
+| Count finished tasks in each loop | It tells a long queue from a hang, but costs something on every task. Not built |
+| Keep an empty task queued on each loop | Chosen. It costs nothing per task, and works on anything with a queue, such as the log output |
+
+The probe's age is counted in the monitor's own pauses, so a machine that froze as a whole finds nothing stuck.
+Loops whose tasks may take minutes aren't watched: if anything waits for one, that is stuck in its turn.
+The price of probes showed at overload, where the leader's apply queue was 370 ms long against a limit of 800. A busy process now gets 5 s.
+
+Handing over was not enough, for two reasons. The stuck apply loop never told the links that the lead had gone, so the Raft loop now does.
+And the Go client took a stuck replica that named the new leader for one that was forwarding, and would have waited 5 s. The replica now gives its callers up.
+
+## Waiting
+
+- **Log writes** were first measured with probes too. A probe sees only the rest of the write under way, so a 30 ms disk showed as 12 to 25 ms
+  and kept the lead in `TestOneSlowDiskCostsNoThroughput`. Writes are now timed, and weighted by their length, since that is how many payments each holds up.
+- **Loss** doesn't show in heartbeats, because TCP sends them again and the next packet usually reveals the gap at once. At 5% the round trip rose by
+  a few milliseconds while the clients' p99 rose tenfold. The kernel's count of resent segments shows it within a second.
+  Over one second, an idle path between two followers carried too few packets, and a follower at 5% was never named. The share is now taken over 100 at least.
+- **The reason** was first the largest wait. Pauses and a lack of CPU were then blamed on the disk, since a write that spans a pause is long too.
 
 ## Not moving the lead for nothing
 
-The leader times one entry at a time. The entry is late if its own disk took four times as long as the
-followers, and 10 ms longer. It hands over after three half seconds in a row in which most entries were late.
+A replica is compared with a majority of the others, and not with the best one. If only one peer is quicker, a commit waits as long whoever leads.
 
-We first weighed entries by the time that they took. The lead then moved within 20 seconds when every disk
-stalled for 150 ms on one write in fifty. Counting entries, it stays put there, and when all disks are slow or
-erratic (`TestLeaderKeepsLeadershipUnlessItsDiskIsFarSlower`). The price is that a leader whose disk alone stalls on
-fewer than half its writes keeps the lead, unless one stall lasts a second.
+A peer counts by its mean over ten seconds if that is worse than its last second. Otherwise, among machines that all stall now and then, each would
+be sick in turn. That backfired on separate machines: a peer that had just restarted had 180 ms of replay in its mean, and a leader with 50 ms
+of delay was kept for 6.5 s. The first three seconds after a start are now left out. The factor went from four to three as well, since healthy
+machines waited 8.5 ms and four times that, with the margin, came within 13 ms of the fault.
 
-If leading is itself what slows a disk, no hand-over helps. So a replica wants four times the evidence after each
-one, up to 96 seconds' worth, until ten minutes pass without another. That made five hand-overs in the first minute
-and one in the second (`TestHandOversThatDoNotHelpGrowRare`).
+Overload was the hard case. All that replicas do alike is still slower at a leader whose threads are queueing: 138 and 456 ms, against 8 at its followers. From
+within the process that looks just like a machine with too little CPU. The kernel can tell them apart, by how long threads wait for a core.
+So a busy replica is excused unless that is far longer than at the others. We first guessed at "busy" as wanting 60% of the cores, and compared the share of
+that time which was withheld. Both were wrong. An ordinary leader was excused, and kept the lead for 8 s with 50 ms of delay. And an idle follower's threads
+run so briefly that half their time is waiting. Measured on machines of two cores:
+
+| | Wants, of its cores | A thread waits for a core |
+|---|---|---|
+| A follower at 6,000 payments a second | 14 to 41% | 30 to 60 µs |
+| Its leader | 23 to 68% | 25 to 125 µs |
+| Any replica at overload | 57 to 117%, and the leader 87% or more | 55 to 260 µs |
+| Beside eight busy loops | Over 150% | 900 to 2,700 µs |
+
+Links are ranked by counting signs, and not by the time since the last one. With times, a follower that restarts in a blackout seems to have heard
+the link just now, and so does one that alone got the last datagram. `TestTheLeadStaysWhenNoMachineIsSick` has both.
+
+Ranking by what a replica hears was not enough for a leader that is cut off from one outpost. With no receiver, the far end keeps writing to the
+leader alone, so no replica hears it. With one, all do. Only the far end knows whom it hears.
+
+If leading is itself what makes a replica slow, no hand-over helps. The back-off made four in the first minute and none in the second
+(`TestHandOversThatDoNotHelpGrowRare`). It counts from a replica's last hand-over, and not as more evidence to collect, so a second real fault is met as quickly as the first.
+
+## One heartbeat
+
+The second release refuses a longer hello, and shows an unknown message as a fault. Sending the figures in its JSON would have doubled the parsing.
+Its run ids happen to be odd, so an even one says "I read heartbeats", with no state to keep and nothing to undo after a downgrade.
+On separate machines, outposts with one and with two old replicas each made one hand-over for a hung read, and none for delay.
+
+## Healing a cut
+
+A review saw payments wait another 1 to 3 s around the healing of a cut in the leader's outbound traffic. In 34 such cuts of a leader, of 1 to 30 s and on both
+releases, we never saw that at the healing itself. The longest pause there was 190 ms, while the leader sent the returning replica its backlog.
+
+We did find 1.2 to 2 s at the other end of the cut, with a client that doesn't batch. The election took 450 ms, and its 1,400 waiting calls then opened up to 1,024 TLS
+connections to the new leader at once. That happens whenever such a client changes replica. With 32 dials at a time, and the other calls taking whichever connection comes free, the longest
+wait went from 1.7 to 2.5 s in 11 cuts to 1.2 to 2.1 s in 5. Whether this is what the review saw is not known.
+
+## A bad sector
+
+Treating EIO as damage at once would empty all three replicas when shared storage fails. Halting, as before, never mends a sector. So the
+replica closes its folder and tries the file each second. It is silent meanwhile, so no two can each find the other well. The file is renamed and not
+deleted: a new file could get the same sector, and if the others turn out to have bad sectors in their copies, it may hold what they lack.

@@ -16,6 +16,7 @@ const cpuEvery = 500 * time.Millisecond
 type cpuMeter struct {
 	at          time.Time
 	ran, waited time.Duration
+	turns       uint64
 	last        health.CPU
 }
 
@@ -25,19 +26,21 @@ func (m *cpuMeter) read() health.CPU {
 		return m.last
 	}
 	var ran, waited time.Duration
+	var turns uint64
 	if self, err := procfs.Self(); err == nil {
 		threads, _ := procfs.AllThreads(self.PID)
 		for _, thread := range threads {
 			if s, err := thread.Schedstat(); err == nil {
 				ran, waited = ran+time.Duration(s.RunningNanoseconds), waited+time.Duration(s.WaitingNanoseconds)
+				turns += s.RunTimeslices
 			}
 		}
 	}
 	// A thread that ends takes its counts with it.
-	if withheld, wanted := waited-m.waited, waited-m.waited+ran-m.ran; withheld >= 0 && wanted > withheld {
-		offered := now.Sub(m.at).Seconds() * float64(runtime.GOMAXPROCS(0))
-		m.last = health.CPU{Wanted: uint8(min(100*wanted.Seconds()/offered, 100)), Withheld: uint8(100 * withheld.Seconds() / wanted.Seconds())}
+	if ran >= m.ran && waited >= m.waited && turns > m.turns {
+		wanted, offered := (ran - m.ran + waited - m.waited).Seconds(), now.Sub(m.at).Seconds()*float64(runtime.GOMAXPROCS(0))
+		m.last = health.CPU{Wanted: uint8(min(100*wanted/offered, 100)), Queued: (waited - m.waited) / time.Duration(turns-m.turns)}
 	}
-	m.at, m.ran, m.waited = now, ran, waited
+	m.at, m.ran, m.waited, m.turns = now, ran, waited, turns
 	return m.last
 }

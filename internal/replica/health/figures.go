@@ -40,16 +40,23 @@ func (w Waits) Total() (total time.Duration) {
 	return total
 }
 
-// CPU is a process's share of its machine lately, in percent.
+// CPU is how a process has lately fared on its machine.
 type CPU struct {
-	// Wanted is the time for which its threads ran or were ready to, of all that its cores offer.
+	// Wanted is the time for which its threads ran or were ready to, in percent of all that its cores offer.
 	Wanted uint8
-	// Withheld is the part of that time for which they were kept waiting.
-	Withheld uint8
+	// Queued is how long a thread that was ready waited for a core, on average.
+	Queued time.Duration
 }
 
-// busy reports whether the process makes itself wait. Queues for its cores form well before it wants all of them.
-func (c CPU) busy() bool { return c.Wanted >= 60 }
+// A leader of two cores wants up to 68% at an ordinary load, and 87% or more at overload. Its threads queue for up
+// to 260 µs even then, and for 900 µs or more when other programs take the cores.
+const (
+	busyPercent = 80
+	starvedFor  = 500 * time.Microsecond
+)
+
+// busy reports whether the process makes itself wait, as any other would with its load.
+func (c CPU) busy() bool { return c.Wanted >= busyPercent }
 
 // Figures is what a replica says of its own health.
 type Figures struct {
@@ -74,7 +81,7 @@ func (f *Figures) Append(dst []byte) []byte {
 	for _, d := range f.Waits {
 		dst = appendDuration(dst, d)
 	}
-	return append(dst, f.CPU.Wanted, f.CPU.Withheld)
+	return appendDuration(append(dst, f.CPU.Wanted), f.CPU.Queued)
 }
 
 // ReadFigures decodes what Append wrote.
@@ -86,7 +93,7 @@ func ReadFigures(r *wire.Reader) *Figures {
 	for c := range f.Waits {
 		f.Waits[c] = readDuration(r)
 	}
-	f.CPU = CPU{r.Byte(), r.Byte()}
+	f.CPU = CPU{r.Byte(), readDuration(r)}
 	return f
 }
 

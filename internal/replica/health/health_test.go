@@ -39,9 +39,10 @@ func TestWhoIsSlow(t *testing.T) {
 		"far slower":                         {beside(waiting(50*ms, CPU{}), waiting(8*ms, CPU{})), 2500 * ms},
 		"slower by less than the margin":     {beside(waiting(9*ms, CPU{}), waiting(0, CPU{})), 0},
 		"beside peers of an older release":   {beside(waiting(time.Second, CPU{}), nil), 0},
-		"overloaded":                         {beside(waiting(80*ms, CPU{100, 10}), waiting(ms, CPU{30, 5})), 0},
-		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 70}), waiting(ms, CPU{50, 65})), 0},
-		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 90}), waiting(ms, CPU{30, 5})), 2500 * ms},
+		"overloaded":                         {beside(waiting(80*ms, CPU{100, ms / 4}), waiting(ms, CPU{30, ms / 20})), 0},
+		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 2 * ms}), waiting(ms, CPU{50, ms})), 0},
+		"at an ordinary load on two cores":   {beside(waiting(50*ms, CPU{68, ms / 10}), waiting(8*ms, CPU{30, ms / 20})), 2500 * ms},
+		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 2 * ms}), waiting(ms, CPU{30, ms / 20})), 2500 * ms},
 		"two stalls in a row": {func(at time.Duration, slot int) *Figures {
 			return waiting(during(at, time.Duration(slot)*time.Hour, 2*span), CPU{})
 		}, 0},
@@ -82,7 +83,7 @@ func TestOnlyTheMachineThatLosesPacketsWaitsForThem(t *testing.T) {
 }
 
 func FuzzFigures(f *testing.F) {
-	f.Add((&Figures{"apply", time.Second, []uint64{3, 400}, Waits{ms, 2 * ms}, CPU{50, 3}}).Append(nil))
+	f.Add((&Figures{"apply", time.Second, []uint64{3, 400}, Waits{ms, 2 * ms}, CPU{50, ms}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.Reader{Rest: data}
 		figures := ReadFigures(&in)

@@ -17,9 +17,6 @@ const (
 	// The others' waits count for usualRounds, so that on machines which all stall now and then, none is sick for its turn.
 	// The first settlingRounds after a start or a cut are left out, since a replica catches up in them.
 	usualRounds, settlingRounds = 100, 30
-	// A busy replica makes itself wait, as any other would with its load. That counts
-	// only if it is refused withheldPercent more of what it wants than the others are.
-	withheldPercent = 30
 	// A replica is out of touch on a link once it has had no sign, in missedSigns different seconds in which a peer had one.
 	missedSigns = 4
 	signRounds  = int(time.Second / Round)
@@ -47,9 +44,9 @@ func (v *Verdict) Sick() bool { return v.Stuck() || len(v.OutOfTouch) > 0 || v.S
 // Cause is the root of a slow replica's waits. A process that doesn't run is late with everything else too, and
 // by a few times as much, since a write or a round trip needs it to run more than once.
 func (v *Verdict) Cause() Cause {
-	const knockOn, starvedPercent = 6, 50
+	const knockOn = 6
 	longest := slices.Max(v.Waited[:])
-	if knockOn*v.Waited[Unscheduled] > longest || v.Figures.CPU.Withheld > starvedPercent {
+	if knockOn*v.Waited[Unscheduled] > longest || v.Figures.CPU.Queued > starvedFor {
 		return Unscheduled
 	}
 	return Cause(slices.Index(v.Waited[:], longest))
@@ -195,6 +192,7 @@ func (r *record) slowerThan(other *record) bool {
 		return false
 	}
 	own := r.Figures
-	overloaded := own.CPU.busy() && int(own.CPU.Withheld) < int(other.Figures.CPU.Withheld)+withheldPercent
+	// A busy replica is excused, unless its machine keeps it from the cores far longer than the other's does.
+	overloaded := own.CPU.busy() && own.CPU.Queued < slowFactor*other.Figures.CPU.Queued+starvedFor
 	return !overloaded && own.Waits.Total() > slowFactor*other.usual+slowMargin
 }
