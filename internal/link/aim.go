@@ -66,7 +66,7 @@ func (s *sender) destinations(inTouch bool) []network.Destination {
 // room. Otherwise the death of that one machine would stop finality for a round trip.
 func (s *sender) widenAim(st *stripe) {
 	toReceiver := (*s.paced.to.Load())[0] == network.ToReceiver
-	if !toReceiver && st.lane == frame.Live && s.long() && !s.busy && s.airtime(st.shards()*len(s.everyReplica)) <= s.timing.tick {
+	if !toReceiver && st.lane == frame.Live && s.long() && !s.busy() && s.airtime(st.shards()*len(s.everyReplica)) <= s.timing.tick {
 		st.to = s.everyReplica
 	}
 }

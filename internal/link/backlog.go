@@ -1,49 +1,26 @@
 package link
 
 import (
-	"math/bits"
 	"time"
 
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/link/spans"
 )
 
-const (
-	// backlogRisk is the accepted chance of losing a backlog stripe. It is low because a lost
-	// stripe holds up all later entries for a round trip. journal/repair.md has its cost in
-	// parity.
-	backlogRisk = 1e-5
-	// A failover or a blackout wastes the stripe that is being sent. So sending one may take at
-	// most stripeTime, or the light time divided by stripesPerDelay if that is longer.
-	stripeTime      = time.Minute
-	stripesPerDelay = 6
-	// shortStripe is the most shards in a stripe on a short link, where a round trip is cheap.
-	shortStripe = 1024
-	// The size of stripes is halved each time that failures outnumber arrivals by failuresToHalve
-	// more.
-	failuresToHalve = 4
-	// cyclesPerDelay is the most times that a dark link repeats a small backlog in one light time.
-	// More repeats deliver it sooner when the link returns, and cost bytes (journal/repair.md).
-	cyclesPerDelay = 8
-)
-
-// backlogLane is one link's state for sending what the far end lacks.
+// backlogLane is one link's state for sending what the far end lacks. Whole runs of blocks go as
+// groups (groups.go), and the rest as stripes (plan.go).
 type backlogLane struct {
-	job      *buildJob // being built
-	busy     bool      // the last stripe was full
-	planDue  bool      // a round has begun since the last plan
-	failures int
-	repeats  int // how many of the next stripes carry retransmissions
-	cycle    cycle
-	covers   [len(outageLengths)]*cover
-	restTill time.Duration
-	nextPlan time.Duration // on a short link
+	job        *int // identifies the work on the build loop, if there is any
+	planDue    bool
+	stripes    []*buildJob   // planned, and not yet built
+	fullStripe bool          // the last stripe had no room for all that was waiting
+	nextPlan   time.Duration // on a short link
+	nextSpare  time.Duration
+	restTill   time.Duration
 }
 
-// cycle is one pass over a backlog that is too small to keep a dark link busy.
-type cycle struct {
-	next time.Duration // the soonest that another may begin
-	sent []spans.Set
+// busy reports whether a backlog is filling the link.
+func (s *sender) busy() bool {
+	return s.fullStripe || s.paced.runs.Load() > int64(s.weave()/2)
 }
 
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where
@@ -51,95 +28,81 @@ type cycle struct {
 // ballot goes ahead of the entries from its backup.
 func (s *sender) prompt() bool { return s.belief.lit && !s.long() && !s.names.Recovering }
 
-// feedBacklog starts building the next stripe while half of the previous one is still queued, so
-// that the link never idles.
+// feedBacklog starts building the next stripe or run of shards, if the pacer will soon need one.
 func (s *sender) feedBacklog(now time.Duration, round bool) {
 	s.planDue = s.planDue || round
 	if s.prompt() && now >= s.nextPlan {
 		s.planDue, s.restTill, s.nextPlan = true, 0, now+s.timing.replan-s.timing.tick/2
 	}
-	limit := s.stripeShards(now)
-	// Even when stripes are small, the queue must last until the next tick, which may come late.
-	low := s.airtime(int(s.paced.waiting.Load())) <= max(s.airtime(limit/2), 3*s.timing.tick)
-	if s.belief.gap || s.job != nil || !low || now < s.restTill || !s.busy && !s.planDue {
+	if s.state == resting || s.job != nil || now < s.restTill {
 		return
 	}
-	s.planDue = false
-	job := s.plan(now)
-	if job == nil {
-		s.busy = false
+	// The queue must last until the next tick, which may come late.
+	if s.planDue && len(s.stripes) == 0 && s.airtime(int(s.paced.waiting.Load())) <= 3*s.timing.tick {
+		s.planDue, s.fullStripe = false, false
+		s.plan(now)
+	}
+	if len(s.stripes) > 0 {
+		s.buildStripe(s.stripes[0])
+		s.stripes = s.stripes[1:]
 		return
 	}
-	job.shards, job.loss, job.spare = limit, s.loss(), s.spare(now)
+	s.feedGroups(now)
+}
+
+// build runs work on the build loop, and then its result on the control loop, unless the lane has
+// been reset meanwhile.
+func (s *sender) build(work func() (then func())) {
+	job := new(int)
 	s.job = job
 	s.building.Post(func() {
-		b := job.build()
+		then := work()
 		s.control.Post(func() {
 			if s.job == job {
 				s.job = nil
-				s.sendBuilt(job, b)
+				then()
+				s.feedBacklog(s.now(), false)
 			}
 		})
 	})
 }
 
-func (s *sender) sendBuilt(job *buildJob, b buildResult) {
-	now := s.now()
-	if b.err != nil {
-		s.damaged(b.err)
+func (s *sender) buildStripe(job *buildJob) {
+	s.build(func() func() {
+		b := job.build()
+		return func() {
+			if b.err != nil {
+				s.damaged(b.err)
+			}
+			if b.stripe == nil {
+				return
+			}
+			if b.full { // what is left of it comes before any later job
+				s.fullStripe, s.planDue, s.stripes = true, true, nil
+			}
+			s.use.observe(b.count(), len(b.stripe.data))
+			s.launch(b.stripe, &flight{kind: job.kind, entries: b.entries}, s.backlogLeft)
+			s.restIfDark(b.stripe)
+		}
+	})
+}
+
+// backlogLeft runs when a stripe or a run of shards has left.
+func (s *sender) backlogLeft() {
+	if s.leading && s.live.started {
+		s.feedBacklog(s.now(), false)
 	}
-	s.busy = b.full
-	if job.cover != nil {
-		*job.cover = *b.cover
-	}
-	if b.stripe == nil {
-		return
-	}
-	if job.cover == nil {
-		s.use.observe(b.entries, len(b.stripe.data))
-	}
-	for stream, sent := range s.cycle.sent {
-		s.cycle.sent[stream] = sent.With(b.entries[stream]...)
-	}
+}
+
+// restIfDark slows a dark short link to a full stripe in each flood. Its return is known within
+// seconds, so repeating the backlog often gains little.
+func (s *sender) restIfDark(sent *stripe) {
 	if !s.belief.lit && !s.long() {
-		// A short link's return is known within seconds, so repeating the backlog often gains
-		// little.
-		s.restTill = now + s.timing.flood
-	}
-	f := &flight{lane: frame.Backlog, entries: b.entries}
-	if b.full && job.cover == nil {
-		f.sizedFor = job.loss.Rate
-	}
-	s.launch(b.stripe, f, s.publishCursor)
-	s.feedBacklog(now, false)
-}
-
-// spare is the extra parity for the next stripe, as a share of its data. It covers what no loss
-// estimate predicts, such as a full socket or a stalled host. A link goes without it as long as a
-// lost stripe is rare and a cover can make up for it. journal/outages.md measures what it costs.
-func (s *sender) spare(now time.Duration) float64 {
-	switch {
-	case !s.long():
-		return 0
-	case s.repeats > 0: // retransmissions carry the oldest entries, which finality waits for
-		s.repeats--
-		return 0.25
-	case s.flapping(now):
-		return 0
-	case !s.belief.lit || now < s.stallingTill || s.format < coverFormat: // a dark link's loss is a guess
-		return 0.033
-	default:
-		return 0
+		s.restTill = s.now() + s.timing.flood*time.Duration(sent.shards())/maxStripeShards
 	}
 }
 
-// stripeShards is the size of a full stripe, a power of two.
-func (s *sender) stripeShards(now time.Duration) int {
-	n := min(s.Options.StripeShards, int(max(stripeTime, s.delay()/stripesPerDelay)/max(s.airtime(1), 1)))
-	if !s.long() {
-		n = min(n, shortStripe)
-	}
-	n = min(s.fitBetweenOutages(now, n), n>>(s.failures/failuresToHalve))
-	n = min(n, s.shardsLeft(now))
-	return 1 << (bits.Len(uint(max(n, 4))) - 1)
+// backlogSent is the bytes that both carriers of the backlog have put on the wire.
+func (o *pacedLink) backlogSent() uint64 {
+	return o.sent[frame.Backlog].Load() + o.sent[frame.Group].Load()
 }

@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-// measuringFormat is the first format with beacons, probes and measurements.
+// measuringFormat is the first format with beacons and measurements.
 const measuringFormat = 2
 
 // beacon is a small datagram from which the far end measures a link's delay. It needs no other
@@ -26,7 +26,7 @@ func (b beacon) shard() frame.Shard {
 	if b.reverse != nil {
 		data = b.reverse.measurement.append(b.reverse.append(data))
 	}
-	return frame.Shard{Lane: frame.Probe, Data: 1, Bytes: append(data, make([]byte, len(data)%2)...)}
+	return frame.Shard{Lane: frame.Beacon, Data: 1, Bytes: append(data, make([]byte, len(data)%2)...)}
 }
 
 func readBeacon(data []byte) (beacon, error) {
@@ -39,32 +39,31 @@ func readBeacon(data []byte) (beacon, error) {
 	return b, r.Err()
 }
 
-// measurement is what a link's receiver has learned from its beacons and probes.
+// measurement is what a link's receiver has learned from its beacons.
 type measurement struct {
 	// seen is what the sender's clock read when it sent the datagrams that are arriving now. It is
 	// zero until a beacon comes.
 	seen  entry.Time
 	delay time.Duration // zero if unknown
-	// rate is the most bits a second that the link carried, or zero if no limit was found.
-	rate int64
-	// Each is how long ago the figure was measured, or maxAge if it never was.
-	delayAge, rateAge time.Duration
+	// delayAge is how long ago the delay was measured, or maxAge if it never was.
+	delayAge time.Duration
 }
 
-var unmeasured = measurement{delayAge: maxAge, rateAge: maxAge}
+var unmeasured = measurement{delayAge: maxAge}
 
+// append ends with the rate that the second release found by probing, and its age, as never measured.
 func (m measurement) append(dst []byte) []byte {
 	dst = appendAge(appendAge(wire.Int(dst, m.seen), m.delay), m.delayAge)
-	return appendAge(wire.Uint(dst, uint64(m.rate)), m.rateAge)
+	return appendAge(wire.Uint(dst, 0), maxAge)
 }
 
 func readMeasurement(r *wire.Reader) measurement {
 	m := measurement{seen: entry.Time(r.Int()), delay: readAge(r), delayAge: readAge(r)}
-	m.rate, m.rateAge = int64(r.Below(math.MaxInt64)), readAge(r)
+	_, _ = r.Uint(), readAge(r)
 	return m
 }
 
-// appendMeasurements adds the record that follows a report from format 2.
+// appendMeasurements adds the record that follows a report.
 func (r *report) appendMeasurements(dst []byte) []byte {
 	dst = append(dst, tagMeasurements)
 	for _, h := range r.inbound {
@@ -73,22 +72,17 @@ func (r *report) appendMeasurements(dst []byte) []byte {
 	return dst
 }
 
-// readMeasurements completes the last of a payload's reports.
-func readMeasurements(r *wire.Reader, reports []*report) {
-	if len(reports) == 0 {
-		r.Fail()
-		return
-	}
-	inbound := reports[len(reports)-1].inbound
+func (r *report) readMeasurements(in *wire.Reader) {
+	inbound := r.inbound
 	for i := range inbound {
-		inbound[i].measurement = readMeasurement(r)
+		inbound[i].measurement = readMeasurement(in)
 	}
 }
 
 // sendBeacon hands the pacer a beacon, once a round.
 func (s *sender) sendBeacon(now time.Duration) {
 	b := beacon{clock: s.Clock(), pace: s.pace}
-	if now < s.nextBeacon || b.clock == 0 {
+	if s.format < measuringFormat || now < s.nextBeacon || b.clock == 0 {
 		return
 	}
 	s.nextBeacon = now + s.timing.round - s.timing.tick/2
@@ -96,7 +90,7 @@ func (s *sender) sendBeacon(now time.Duration) {
 		reverse := in.inboundState(now)
 		b.reverse = &reverse
 	}
-	s.startTrain(&train{shard: b.shard()})
+	s.pacer.sendAtOnce(s.paced, b.shard())
 }
 
 // arrivedBy is the time before which all that we sent had reached the far end, or been lost, when
@@ -108,5 +102,5 @@ func (s *sender) arrivedBy(far *report, now time.Duration) time.Duration {
 	if clock := s.Clock(); h.lit && h.seen > 0 && h.seen <= clock {
 		return now - clock.Sub(h.seen)
 	}
-	return far.made - s.delay() - s.doubt()
+	return far.made - s.delay()
 }

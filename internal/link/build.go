@@ -2,12 +2,22 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
+)
+
+const (
+	// backlogRisk is the accepted chance of losing a backlog stripe, which holds up all later entries for
+	// a round trip. journal/repair.md has its cost in parity.
+	backlogRisk = 1e-5
+	// An outage or a failover wastes the stripe that it cuts. So a stripe takes about stripeTicks at
+	// most, within bounds on its shards.
+	stripeTicks, minStripeShards, maxStripeShards = 5, 32, 1024
 )
 
 // buildJob asks the build loop for one backlog stripe.
@@ -17,10 +27,16 @@ type buildJob struct {
 	labels   []byte // the records that name their incarnations
 	outposts int
 	passes   [][]selection // by priority: each is used up before the next
-	cover    *cover        // takes the room that the passes leave; may be nil
-	shards   int
+	kind     flightKind
+	shards   int // the most of data
 	loss     erasure.Loss
-	spare    float64 // more parity than the loss calls for, as a share of the data
+}
+
+func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
+	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
+	shards := min(int(stripeTicks*s.timing.tick/max(s.airtime(1), 1)), s.shardsLeft(now))
+	job.shards = min(int(float64(max(shards, minStripeShards))*(1-job.loss.Clamp().Rate)), maxStripeShards)
+	return job
 }
 
 // selection is the entries of one stream that should be sent, and the end to start from.
@@ -48,11 +64,17 @@ func (sel *selection) next() entry.Range {
 }
 
 type buildResult struct {
-	stripe  *stripe     // nil if there was nothing to send
-	entries []spans.Set // without those of a cover, which are in flight already
-	cover   *cover      // what is left of the job's
+	stripe  *stripe // nil if there was nothing to send
+	entries []spans.Set
 	full    bool
 	err     error
+}
+
+func (b *buildResult) count() (n entry.Number) {
+	for _, set := range b.entries {
+		n += set.Size()
+	}
+	return n
 }
 
 // stripeBuilder gathers the payload of one job.
@@ -61,28 +83,25 @@ type stripeBuilder struct {
 	job     *buildJob
 	payload []byte
 	room    int
-	record  []byte
 }
 
 // build reads pieces until the stripe is full or nothing is left, and computes its parity.
 func (job *buildJob) build() buildResult {
-	b := stripeBuilder{job: job, room: job.dataShards()*int(job.shardSize) - len(job.labels)}
-	b.entries, b.payload = make([]spans.Set, job.outposts), make([]byte, 0, min(b.room, job.likelyBytes()))
+	b := stripeBuilder{job: job, room: job.shards*int(job.shardSize) - len(job.labels)}
+	b.entries = make([]spans.Set, job.outposts)
 	for _, selections := range job.passes {
-		b.addPieces(selections, b.entries)
-	}
-	if job.cover != nil {
-		b.cover = b.addCover(*job.cover)
+		b.addPieces(selections)
 	}
 	if len(b.payload) > 0 {
 		b.payload = append(b.payload, job.labels...)
-		b.stripe = job.newStripe(frame.Backlog, b.payload, job.parity(job.shardsFor(len(b.payload))))
+		k := job.shardsFor(len(b.payload))
+		b.stripe = job.newStripe(frame.Backlog, b.payload, job.loss.Parity(k, backlogRisk, erasure.MaxShards-k))
 	}
 	return b.buildResult
 }
 
-// addPieces adds the selected entries while they fit, and records them in sent.
-func (b *stripeBuilder) addPieces(selections []selection, sent []spans.Set) {
+// addPieces adds the selected entries while they fit. The first piece always does.
+func (b *stripeBuilder) addPieces(selections []selection) {
 	for len(selections) > 0 && !b.full {
 		i := b.job.pickStream(selections)
 		sel := &selections[i]
@@ -90,8 +109,8 @@ func (b *stripeBuilder) addPieces(selections []selection, sent []spans.Set) {
 		p, err := b.job.streams.Piece(sel.stream, r.First, r.Last, false)
 		if err != nil {
 			b.err, sel.entries = err, nil
-		} else if b.addRecord(func(dst []byte) []byte { return appendPiece(dst, p) }) {
-			sent[sel.stream] = sent[sel.stream].With(p.Range())
+		} else if b.full = len(b.payload) > 0 && len(b.payload)+len(p.Data) > b.room; !b.full {
+			b.payload, b.entries[sel.stream] = appendPiece(b.payload, p), b.entries[sel.stream].With(p.Range())
 			sel.entries = sel.entries.Minus(spans.Set{p.Range()})
 		}
 		if len(sel.entries) == 0 {
@@ -100,60 +119,23 @@ func (b *stripeBuilder) addPieces(selections []selection, sent []spans.Set) {
 	}
 }
 
-// addRecord adds a record if it fits. The first always does.
-func (b *stripeBuilder) addRecord(appendTo func([]byte) []byte) bool {
-	b.record = appendTo(b.record[:0])
-	if b.full = len(b.payload) > 0 && len(b.payload)+len(b.record) > b.room; !b.full {
-		b.payload = append(b.payload, b.record...)
-	}
-	return !b.full
-}
-
-// parity is how many parity shards k data shards get. The spare parity is for bursts of loss that
-// nobody predicted, so any margin for measured bursts counts towards it.
-func (job *buildJob) parity(k int) int {
-	limit := 8*k + 256
-	spared := erasure.Loss{Rate: job.loss.Rate}.Parity(k, backlogRisk, limit) + int(job.spare*float64(k))
-	return min(max(job.loss.Parity(k, backlogRisk, limit), spared), erasure.MaxShards-k)
-}
-
-// dataShards is the most data that fits in a full stripe with its parity.
-func (job *buildJob) dataShards() int {
-	k := job.shards
-	for k > 1 && k+job.parity(k) > job.shards {
-		k -= max(k/64, 1)
-	}
-	return max(min(k, erasure.Room(job.shards, job.parity(k))), job.shards/8, 1)
-}
-
-// likelyBytes estimates the payload's size, so that a small stripe doesn't allocate a full one's
-// buffer.
-func (job *buildJob) likelyBytes() (bytes int) {
-	for _, sel := range slices.Concat(job.passes...) {
-		bytes += 8 * int(min(sel.entries.Size(), 1<<22))
-	}
-	if c := job.cover; c != nil {
-		bytes += 8 * block.Size * (c.width - c.next)
-	}
-	return bytes
-}
-
 // pickStream picks the stream whose next entries are oldest, because finality at the far end waits
 // for the stream that is furthest behind. Streams that are sent newest first come last.
 func (job *buildJob) pickStream(selections []selection) (best int) {
-	var bestStamp entry.Stamp
+	var first order
 	for i := range selections {
 		sel := &selections[i]
-		var stamp entry.Stamp
-		if n := min(sel.next().First, job.streams.Count(sel.stream)); n > 0 {
-			stamp = job.streams.StampNear(sel.stream, n)
-		}
-		if sel.newestFirst {
-			stamp = -stamp
-		}
-		if b := &selections[best]; i == 0 || b.newestFirst && !sel.newestFirst || b.newestFirst == sel.newestFirst && stamp < bestStamp {
-			best, bestStamp = i, stamp
+		if o := (order{sel.newestFirst, stampOf(job.streams, sel.stream, sel.next().First)}); i == 0 || o.compare(first) < 0 {
+			best, first = i, o
 		}
 	}
 	return best
+}
+
+// stampOf is about the stamp of an entry, or of the last before the gap that it lies behind.
+func stampOf(streams Streams, s entry.Outpost, n entry.Number) entry.Stamp {
+	if n = min(n, streams.Count(s)); n == 0 {
+		return 0
+	}
+	return streams.StampNear(s, n)
 }

@@ -10,7 +10,7 @@ import (
 // small is the reference conjunction at a size that takes a second or two. Its
 // stripes are too small for thin parity, and its fixed waits loom larger, so its
 // limits are looser than those of the full size in figures_test.go.
-var small = conjunction{shrink: 8, loss: 0.02, options: Options{StripeShards: 256}}
+var small = conjunction{shrink: 8, loss: 0.02, options: Options{GroupBlocks: 8}}
 
 func atMost(t *testing.T, what string, got, limit time.Duration) {
 	t.Helper()

@@ -21,8 +21,10 @@ type conjunction struct {
 	rate        int64           // of the long links, if not the reference
 	returning   []entry.Outpost // whose channels with Mars come back; earth-1 if nil
 	seed        uint64
-	options     Options
-	during      func(w *world) // called as the links come back
+	// lightTimes is how long each of the stages before the return lasts, if not 3.
+	lightTimes float64
+	options    Options
+	during     func(w *world) // called as the links come back
 	// file changes the network file, atStart the truth from the start, and inBlackout the truth
 	// while Mars is dark.
 	file                func(*network.Network)
@@ -37,11 +39,25 @@ type outcome struct {
 	overCoded   float64 // wire bytes over coded bytes, until the last entry that was needed had left
 	live        time.Duration
 	livePercent float64
+	// trueFloor allows for the true rate, loss and darkness, IP headers and the live entries' coded bytes.
+	trueFloor time.Duration
+	inOrder   float64 // the share of the backlog that could be final after three quarters of the time
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%.1f min (floor %.1f), %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
-		o.took.Minutes(), o.floor.Minutes(), o.wireBytes, o.overCoded, o.live, o.livePercent)
+	return fmt.Sprintf("%.1f min, %.3f times the floor of %.1f, %.0f%% in order, %.2f B an entry, %.3f times the coded bytes, live p99 %v on %.1f%% of the bytes",
+		o.took.Minutes(), o.overFloor(), o.trueFloor.Minutes(), 100*o.inOrder, o.wireBytes, o.overCoded, o.live, o.livePercent)
+}
+
+func (o outcome) overFloor() float64 { return float64(o.took) / float64(o.trueFloor) }
+
+// capacity is the bytes of datagrams that a link would deliver in the next second.
+func (w *world) capacity(id network.LinkID) float64 {
+	m := w.models[id]
+	if now := m.At(w.now()); now.Lit {
+		return float64(now.Rate) / 8 * (1 - m.Weather.Loss) * network.MaxDatagram / (network.MaxDatagram + network.HeaderBytes)
+	}
+	return 0
 }
 
 // shrunk is the reference network with its long links scaled down.
@@ -72,9 +88,10 @@ func (c conjunction) run(t testing.TB) outcome {
 	}
 	w.rate = peakRate / c.shrink
 	light := net.LightTime(earth1, mars)
-	w.run(3 * light)
+	stage := scale(light, cmp.Or(c.lightTimes, 3))
+	w.run(stage)
 	w.setDark(true, mars, earth1, ceres)
-	w.run(3 * light)
+	w.run(stage)
 	if c.inBlackout != nil {
 		c.inBlackout(w)
 	}
@@ -90,7 +107,7 @@ func (c conjunction) run(t testing.TB) outcome {
 			w.grow(s, payments*share(s), inner...)
 		}
 	}
-	w.run(2*light + time.Duration(w.sim.Rand.Int64N(int64(light)))) // anywhere in the dark cycle
+	w.run(stage - light + time.Duration(w.sim.Rand.Int64N(int64(light)))) // anywhere in the dark cycle
 
 	if c.returning == nil {
 		c.returning = []entry.Outpost{earth1}
@@ -126,10 +143,28 @@ func (c conjunction) run(t testing.TB) outcome {
 	heldBefore, sentBefore, liveBefore := held(), w.models[busy].Counters.Sent.Bytes, liveSent()
 	var sentBy []uint64 // each second
 	caughtUp := w.caughtUp()
-	o.took = w.until(20*o.floor, func() bool {
+	var ordered []float64 // each second
+	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
+	before, whole := far.streams(), w.outposts[busy.From].streams()
+	o.took = w.until(40*o.floor, func() bool {
+		if unsent > 0 {
+			unsent += w.rate * (1 - share(mars)) * blockBytes
+			for _, o := range c.returning {
+				unsent -= w.capacity(network.LinkID{From: o, To: mars})
+			}
+			o.trueFloor = w.now() - start + w.models[busy].At(w.now()).Delay
+		}
+		least := 1.0
+		for s := range far.streams() {
+			if s := entry.Outpost(s); s != far.id && whole.Count(s) > before.Count(s) {
+				least = min(least, float64(far.streams().Count(s)-before.Count(s))/float64(whole.Count(s)-before.Count(s)))
+			}
+		}
+		ordered = append(ordered, least)
 		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
 		return caughtUp()
 	})
+	o.inOrder = ordered[len(ordered)*3/4]
 	lastLeft := max(len(sentBy)-1-int((o.floor-sending).Seconds()), 0)
 	o.overCoded = float64(sentBy[lastLeft]) / float64(held()-heldBefore) / blockBytes
 	sent := float64(w.models[busy].Counters.Sent.Bytes - sentBefore)

@@ -60,15 +60,6 @@ func (s *sender) appendContactsVersion(dst []byte, r *report) []byte {
 	return r.contacts.Append(append(dst, tagContactsVersion))
 }
 
-// readContactsVersion completes the last of the reports that have been read.
-func readContactsVersion(r *wire.Reader, reports []*report) {
-	if len(reports) == 0 {
-		r.Fail()
-		return
-	}
-	reports[len(reports)-1].contacts = contacts.ReadVersion(r)
-}
-
 // contactsCopy is how far one link has come with sending a plan.
 type contactsCopy struct {
 	version contacts.Version

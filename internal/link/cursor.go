@@ -7,7 +7,6 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
-	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -23,7 +22,7 @@ const (
 // round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
 // time and nothing else.
 type cursor struct {
-	version byte         // 2 adds what has been learned of each link
+	version byte         // 2 adds what has been learned of each link, and 3 its groups
 	live    entry.Number // own entries up to here have left by the live lane
 	links   []linkCursor
 }
@@ -33,6 +32,7 @@ type linkCursor struct {
 	to      entry.Outpost
 	flights []flight
 	memory  linkMemory
+	groups  []*sentGroup
 }
 
 // Cursor returns the hint that the leader should commit, and then show as Holdings.Cursor.
@@ -51,7 +51,7 @@ func (l *Links) publishCursor() {
 	if !l.live.started {
 		return
 	}
-	c := &cursor{version: min(max(l.format, 1), measuringFormat), live: l.aged[l.Home].Prefix()}
+	c := &cursor{version: min(max(l.format, 1), groupsFormat), live: l.aged[l.Home].Prefix()}
 	for _, s := range l.out {
 		c.links = append(c.links, s.cursor())
 	}
@@ -59,7 +59,7 @@ func (l *Links) publishCursor() {
 }
 
 func (s *sender) cursor() linkCursor {
-	c := linkCursor{to: s.link.To, memory: s.remember()}
+	c := linkCursor{to: s.link.To, memory: s.remember(), groups: s.rememberGroups()}
 	if far := s.far(); far != nil {
 		c.far = &report{from: far.from, rank: far.rank, seq: far.seq, made: far.made, recovering: far.recovering}
 		for _, held := range far.held {
@@ -67,14 +67,14 @@ func (s *sender) cursor() linkCursor {
 		}
 	}
 	for _, f := range s.flights {
-		if !s.long() || f.lane != frame.Backlog || f.end == pending {
+		if !s.long() || f.kind != backlogCopy || f.End == pending {
 			continue
 		}
-		if n := len(c.flights); n == 0 || f.end-c.flights[n-1].start > s.delay()/cursorSteps {
-			c.flights = append(c.flights, flight{start: f.start, entries: make([]spans.Set, len(s.in))})
+		if n := len(c.flights); n == 0 || f.End-c.flights[n-1].Start > s.delay()/cursorSteps {
+			c.flights = append(c.flights, flight{Span: f.Span, entries: make([]spans.Set, len(s.in))})
 		}
 		merged := &c.flights[len(c.flights)-1]
-		merged.end = max(merged.end, f.end)
+		merged.End = max(merged.End, f.End)
 		for stream, sent := range f.entries {
 			merged.entries[stream] = merged.entries[stream].With(sent...)
 		}
@@ -96,10 +96,13 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 		}
 		dst = wire.Uint(dst, len(link.flights))
 		for _, f := range link.flights {
-			dst = appendSets(appendAge(appendAge(dst, now-f.end), f.end-f.start), f.entries)
+			dst = appendSets(appendAge(appendAge(dst, now-f.End), f.End-f.Start), f.entries)
 		}
 		if c.version >= measuringFormat {
 			dst = link.memory.append(dst, now)
+		}
+		if c.version >= groupsFormat {
+			dst = appendGroups(dst, link.groups, now)
 		}
 	}
 	return dst
@@ -109,7 +112,7 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 	if len(data) == 0 {
 		return &cursor{version: 1}, nil
 	}
-	if err := disk.CheckVersion("link cursor", data[0], measuringFormat); err != nil && data[0] != 1 {
+	if err := disk.CheckVersion("link cursor", data[0], groupsFormat); err != nil && data[0] != 1 && data[0] != measuringFormat {
 		return nil, err
 	}
 	r := &wire.Reader{Rest: data[1:]}
@@ -120,12 +123,16 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 			link.far = readReport(r, outposts, written)
 		}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			f := flight{lane: frame.Backlog, end: written - readAge(r)}
-			f.start, f.entries = f.end-readAge(r), readSets(r, outposts)
+			f := flight{kind: backlogCopy}
+			f.End = written - readAge(r)
+			f.Start, f.entries = f.End-readAge(r), readSets(r, outposts)
 			link.flights = append(link.flights, f)
 		}
 		if c.version >= measuringFormat {
 			link.memory = readLinkMemory(r, written)
+		}
+		if c.version >= groupsFormat {
+			link.groups = readGroups(r, outposts, written)
 		}
 		c.links = append(c.links, link)
 	}
@@ -166,6 +173,7 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 			if c.version >= measuringFormat {
 				s.recall(link.memory, now)
 			}
+			s.recallGroups(link.groups, h)
 			for i := range link.flights {
 				s.flights = append(s.flights, &link.flights[i])
 			}

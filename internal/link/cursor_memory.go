@@ -1,9 +1,14 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/erasure"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/kept"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 // linkMemory is what a cursor keeps of a link's measurements. Followers measure too, so it is needed
@@ -36,7 +41,7 @@ func (s *sender) recall(m linkMemory, now time.Duration) {
 }
 
 func (k learned) asMeasurement(now time.Duration) measurement {
-	return measurement{delay: k.delay, delayAge: now - k.delayAt, rate: k.rate, rateAge: now - k.rateAt}
+	return measurement{delay: k.delay, delayAge: now - k.delayAt}
 }
 
 func (m linkMemory) append(dst []byte, now time.Duration) []byte {
@@ -45,6 +50,75 @@ func (m linkMemory) append(dst []byte, now time.Duration) []byte {
 
 func readLinkMemory(r *wire.Reader, written time.Duration) linkMemory {
 	m := readMeasurement(r)
-	k := learned{delay: m.delay, delayAt: written - m.delayAge, rate: m.rate, rateAt: written - m.rateAge}
+	k := learned{delay: m.delay, delayAt: written - m.delayAge}
 	return linkMemory{learned: k, skew: time.Duration(r.Int()), skewSeen: r.Bool()}
+}
+
+// rememberGroups copies what a cursor keeps of the groups that have been sent on a long link: their
+// names, their next positions and their flights.
+func (s *sender) rememberGroups() (groups []*sentGroup) {
+	doubts := s.doubts()
+	for _, g := range s.groups {
+		if !s.long() || g.next == 0 || len(groups) == kept.MaxGroups {
+			continue
+		}
+		c := &sentGroup{layout: g.layout, next: g.next}
+		for _, f := range g.Flights {
+			switch n := len(c.Flights); {
+			case f.End == pending || f.Counted(doubts) == 0:
+			case n > 0 && f.End-c.Flights[n-1].Start <= s.delay()/cursorSteps:
+				last := c.Flights[n-1]
+				last.Shards, last.End = last.Shards+f.Shards, max(last.End, f.End)
+			default:
+				c.Flights = append(c.Flights, new(*f))
+			}
+		}
+		groups = append(groups, c)
+	}
+	return groups
+}
+
+// recallGroups takes over the last leader's groups. Any whose bytes differ here is found out when it
+// is first read.
+func (s *sender) recallGroups(groups []*sentGroup, h *Holdings) {
+	s.groupLabels = h.Names.appendLabels(nil, len(s.in))
+	for _, old := range groups {
+		g := s.newGroup(old.layout.Cell)
+		g.layout, g.next, g.Lacks, g.Flights = old.layout, old.next, old.layout.Shards, old.Flights
+		s.groups = append(s.groups, g)
+	}
+}
+
+// appendGroups gives times in whole seconds, since a conjunction has hundreds of groups.
+func appendGroups(dst []byte, groups []*sentGroup, now time.Duration) []byte {
+	dst = wire.Uint(dst, len(groups))
+	for _, g := range groups {
+		dst = wire.Uint(wire.Uint(g.layout.Append(dst), g.next), len(g.Flights))
+		for _, f := range g.Flights {
+			dst = wire.Uint(wire.Uint(wire.Uint(dst, f.Shards), int(max(now-f.End, 0).Seconds())), int(max(f.End-f.Start, 0).Seconds()))
+		}
+	}
+	return dst
+}
+
+func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*sentGroup) {
+	seconds := func() time.Duration { return time.Duration(r.Below(uint64(maxAge/time.Second))) * time.Second }
+	for range r.Below(kept.MaxGroups + 1) {
+		var encoded [group.NameBytes]byte
+		copy(encoded[:], r.Fixed(len(encoded)))
+		name, ok := group.ReadName(encoded)
+		if !ok || int(name.Stream) >= outposts {
+			r.Fail()
+			return nil
+		}
+		g := &sentGroup{layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
+		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+			f := &policy.Flight{Shards: int(r.Below(math.MaxInt32))}
+			f.End = written - seconds()
+			f.Start = f.End - seconds()
+			g.Flights = append(g.Flights, f)
+		}
+		groups = append(groups, g)
+	}
+	return groups
 }

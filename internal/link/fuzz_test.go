@@ -18,7 +18,8 @@ func FuzzPayload(f *testing.F) {
 	f.Add(appendPiece(nil, fakePiece(earth2, 1, 3)))
 	f.Add(appendWatermark(nil, peer.holdings.Watermarks[0]))
 	f.Add(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now()))
-	f.Add(row{members: []rowMember{memberOf(blockID{earth2, 0}, noise[:40])}, sum: noise[:40]}.append(nil))
+	f.Add([]byte{tagRow, 1, 1, 0, 2, 9, 9, 9, 9, 2, 7, 7})
+	f.Add(keptReport{time.Second, []groupProgress{{1, 2}}}.append(peer.leader.announcer.reports[earth2].append([]byte{tagReport}, w.now())))
 	f.Add([]byte{tagRow, 1, 1, 48, 48}) // cut short before its sum
 	report, plan := peer.leader.announcer.reports[earth2], newPlan(f, clockOrigin, shifted(twoWay(earth1, earth2, 0, 0.2), time.Duration(clockOrigin)))
 	f.Add(plan.Version().Append(append(report.appendMeasurements(report.append([]byte{tagReport}, w.now())), tagContactsVersion)))
@@ -40,7 +41,7 @@ func FuzzPayload(f *testing.F) {
 // FuzzBeacon checks that no figure in a beacon can crash a sender that acts on it, or stop it for good.
 func FuzzBeacon(f *testing.F) {
 	f.Add(beacon{clock: clockOrigin, pace: 1}.shard().Bytes)
-	for _, m := range []measurement{{seen: clockOrigin, delay: time.Minute, rate: 1}, {seen: 1, delay: maxAge}} {
+	for _, m := range []measurement{{seen: clockOrigin, delay: time.Minute}, {seen: 1, delay: maxAge}} {
 		f.Add(beacon{clock: -clockOrigin, pace: 1 << 62, reverse: &inboundState{lit: true, measurement: m}}.shard().Bytes)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -50,7 +51,7 @@ func FuzzBeacon(f *testing.F) {
 		w := newWorld(t, pair(time.Minute, 100_000), 1, 1, Options{})
 		w.rate = 10
 		w.run(3 * time.Minute)
-		shard := frame.Shard{Lane: frame.Probe, Data: 1, Bytes: data}
+		shard := frame.Shard{Lane: frame.Beacon, Data: 1, Bytes: data}
 		w.outposts[earth1].leader.Deliver(frame.NewSealer(earth2Key(w.net, earth1), w.sim.Rand).Seal(shard))
 		w.grow(earth1, 10_000)
 		w.until(time.Hour, w.caughtUp())

@@ -93,6 +93,20 @@ func (b *inbox) has(p block.Piece) bool {
 	return listed(b.pieces, p)
 }
 
+// hasAny reports whether any of some entries are waiting.
+func (b *inbox) hasAny(s entry.Outpost, r entry.Range) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return p.Stream == s && p.First <= r.Last && p.Last() >= r.First })
+}
+
+// hasRoom reports whether a group can be added without crowding out what has not been taken.
+func (b *inbox) hasRoom() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.untakenBytes() < b.limit/2
+}
+
 func listed(pieces []heardPiece, p block.Piece) bool {
 	for i := range pieces {
 		if q := &pieces[i]; q.First == p.First && q.Stream == p.Stream && q.Chain == p.Chain {

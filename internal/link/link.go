@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
@@ -25,6 +27,11 @@ type Config struct {
 	Home    entry.Outpost
 	Keys    map[network.LinkID][32]byte // for each link to or from Home
 	Ledger  Ledger
+	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how
+	// many more bytes they may take, or if it is negative, how many they should give up.
+	FS        vfs.FS
+	Dir       string
+	SpareDisk func() int64
 	// Clock reads the outpost's clock, which the replicas share and which outlasts a failover. It
 	// gives zero while the time is unknown, and must be safe for concurrent use.
 	Clock func() entry.Time
@@ -61,6 +68,8 @@ type Links struct {
 	pacer                        *pacer
 	in                           []*receiver // by the far outpost; nil where there is no link
 	inbox                        *inbox
+	keeper                       *keeper
+	groupBuffer                  []byte // the build loop owns it
 	stopped                      atomic.Bool
 	waitingForwards              atomic.Int32
 	refused                      refusals
@@ -72,7 +81,8 @@ type Links struct {
 	out         []*sender
 	announcer   *announcer
 	routes      *routes
-	schedule    schedule // as of the last tick
+	schedule    schedule                         // as of the last tick
+	misplanned  map[network.LinkID]time.Duration // see judgePlan
 	learned     map[network.LinkID]*learned
 	live        liveSource
 	streams     Streams // as of the last call of refreshHeld
@@ -105,8 +115,9 @@ func Start(c Config) *Links {
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
-		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
+		learned: map[network.LinkID]*learned{}, misplanned: map[network.LinkID]time.Duration{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
+	l.keeper = l.newKeeper()
 	l.pacer = &pacer{links: l, loop: c.Runtime.NewLoop("link-pace")}
 	for _, link := range c.Network.Links {
 		if link.From != c.Home && link.To != c.Home {
@@ -149,7 +160,7 @@ func (l *Links) SetLeading(leading bool) {
 		for _, s := range l.out {
 			s.reset()
 		}
-		l.live = liveSource{}
+		l.live, l.nextReport = liveSource{}, 0
 		l.wake()
 	})
 }
@@ -165,6 +176,9 @@ func (l *Links) Take(maxBytes int) Inbound {
 		in.CommonFormat = Format
 	}
 	in.Advices = l.advices.take()
+	if len(in.Pieces) > 0 {
+		l.keeper.nudge()
+	}
 	if more {
 		l.control.Post(l.wake)
 	}

@@ -209,11 +209,14 @@ func TestASlowReceiverIsNotSentAllTwice(t *testing.T) {
 	w.run(5 * time.Minute)
 	w.outposts[earth2].stalled = true
 	w.grow(earth1, 1e6)
-	w.run(15 * time.Minute)
+	w.run(6 * time.Minute) // until a report comes, an idle link adds extra shards
+	before := w.outbound(earth1, earth2).SentBacklog
+	w.run(9 * time.Minute)
 	w.outposts[earth2].stalled = false
 	w.until(30*time.Second, func() bool { return w.outposts[earth2].streams().Count(earth1) > 1e6 })
-	if sent := w.outbound(earth1, earth2).SentBacklog; sent > 1.8*1e6*blockBytes {
-		t.Errorf("sent %d bytes", sent)
+	// Every live entry gets a second copy.
+	if sent := w.outbound(earth1, earth2).SentBacklog - before; sent > 0.3*1e6*blockBytes {
+		t.Errorf("sent %d more bytes", sent)
 	}
 }
 

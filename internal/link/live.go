@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
@@ -17,9 +18,10 @@ const (
 	// announcementRisk applies to a stripe with only watermarks and reports. It is high because
 	// later stripes repeat them.
 	announcementRisk = 0.05
-	// A stream that fills a block within blockTicks is sent in whole blocks, which take half the
-	// bytes and need no encoding, but wait longer (journal/lanes.md).
-	blockTicks = 4
+	// A stream that fills a block in every tick is sent in whole blocks, which take fewer bytes and need
+	// no encoding. A slower one would wait too long for them (journal/lanes.md). Its rate is smoothed
+	// over smoothTicks.
+	smoothTicks = 4
 	// If more than maxBlocksPerTick are new, the live lane skips them and leaves them to the
 	// backlog lane.
 	maxBlocksPerTick = 64
@@ -47,13 +49,13 @@ type liveSource struct {
 func (l *Links) floodOwnEntries(h *Holdings, now time.Duration) {
 	v, count := &l.live, h.Streams.Count(l.Home)
 	before := min(v.count, count)
-	v.rate += (float64(count-before) - v.rate) / blockTicks
+	v.rate += (float64(count-before) - v.rate) / smoothTicks
 	v.count = count
 	if h.Recovering || count > v.floodedUpTo+maxBlocksPerTick*block.Size {
 		v.floodedUpTo = count
 	}
 	upTo := count
-	if v.rate*blockTicks >= block.Size && now-v.floodedAt < 2*blockTicks*l.timing.tick {
+	if v.rate >= block.Size && now-v.floodedAt < 2*l.timing.tick {
 		upTo = before / block.Size * block.Size // a tick's wait lets the store seal the block
 	}
 	for v.floodedUpTo < upTo {
@@ -95,7 +97,7 @@ type liveLane struct {
 }
 
 func (s *sender) offerLive(p block.Piece) {
-	if s.belief.gap {
+	if s.state == resting {
 		return
 	}
 	switch s.routes.role(s.index, p.Stream) {
@@ -104,7 +106,7 @@ func (s *sender) offerLive(p block.Piece) {
 	case standby:
 		// A standby path hides losses on the quickest one. That isn't worth slowing a backlog, or
 		// sending a heavy stream twice.
-		if s.belief.lit && (s.busy || p.Count == block.Size) {
+		if s.belief.lit && (s.busy() || p.Count == block.Size) {
 			return
 		}
 	case quickest:
@@ -119,18 +121,19 @@ func (s *sender) offerLive(p block.Piece) {
 
 // flushLive sends the next live stripe, if one is due.
 func (s *sender) flushLive(now time.Duration) {
-	overfull := s.shardsFor(s.queuedBytes) >= maxLiveShards
+	queued := s.shardsFor(s.queuedBytes)
+	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {
 		return
 	}
 	period := s.timing.tick
 	switch {
-	case s.long() && s.busy:
+	case s.long() && s.busy():
 		period *= busyTicks
 	case s.long() || !s.belief.lit:
 		period = s.timing.report
 	}
-	if s.belief.gap {
+	if s.state == resting {
 		s.sendGapProbe(now)
 		return
 	}
@@ -149,7 +152,7 @@ func (s *sender) flushLive(now time.Duration) {
 	k := s.shardsFor(len(payload))
 	parity := s.liveParity(k, entries, period/2)
 	st := s.newStripe(frame.Live, payload, parity)
-	if s.long() && s.busy {
+	if s.long() && s.busy() {
 		st.gap = period / 2 / time.Duration(k+parity)
 	} else if s.long() && parity > 0 {
 		st.gap, st.spreadFrom = period/2/time.Duration(parity), k
@@ -173,7 +176,7 @@ func (s *sender) flushLive(now time.Duration) {
 func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
 	loss, risk, limit := s.loss(), liveRisk, 4*k+12
 	switch {
-	case s.busy: // backlog shards come between live ones, and take most of any burst
+	case s.busy(): // backlog shards come between live ones, and take most of any burst
 		loss.Burst *= min(1, float64(s.airtime(k))/float64(spread))
 	case s.long() && entries: // there is room to outlast a burst
 		limit += 96
@@ -181,7 +184,7 @@ func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
 	if !entries {
 		risk = announcementRisk
 	}
-	return loss.Parity(k, risk, limit)
+	return loss.Parity(k, risk, min(int(float64(limit)/(1-loss.Clamp().Rate)), erasure.MaxShards-k))
 }
 
 // takeLive starts a payload with the queued pieces. The flight is nil if there are none.
@@ -189,7 +192,7 @@ func (s *sender) takeLive() (payload []byte, f *flight) {
 	if len(s.queue) == 0 {
 		return nil, nil
 	}
-	f = &flight{lane: frame.Live, entries: make([]spans.Set, len(s.in))}
+	f = &flight{kind: liveCopy, entries: make([]spans.Set, len(s.in))}
 	for len(s.queue) > 0 && s.shardsFor(len(payload)) < maxLiveShards {
 		p := s.queue[0]
 		s.queue[0] = block.Piece{}
@@ -228,6 +231,10 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 			payload = s.appendContactsVersion(r.append(append(payload, tagReport), now), r)
 			if s.format >= measuringFormat {
 				payload = r.appendMeasurements(payload)
+			}
+			// Only a sender that knows of format 3 everywhere can have begun a group.
+			if s.format >= groupsFormat || len(r.kept.groups) > 0 {
+				payload = r.kept.append(payload)
 			}
 		}
 	}

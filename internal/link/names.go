@@ -141,7 +141,7 @@ func (l *Links) followNames(h *Holdings) {
 func (l *Links) forgetFlightsTo(o entry.Outpost) {
 	for _, out := range l.out {
 		if out.link.To == o {
-			out.flights, out.job = nil, nil
+			out.flights, out.groups, out.stripes, out.job = nil, nil, nil, nil
 		}
 	}
 }

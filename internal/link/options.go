@@ -5,25 +5,20 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/link/erasure"
 )
 
 // Options are limits of size and rate. Zero means the production default.
 type Options struct {
-	// StripeShards is the most shards, parity included, in a backlog stripe. Larger stripes need
-	// less parity, but take more memory and waste more at a failover (journal/repair.md).
-	StripeShards int
+	// GroupBlocks is the most blocks in a group, a power of two. Larger groups need a thinner margin
+	// against loss, but finish later. Senders share a backlog only if they agree on it.
+	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
-	// WallRate caps each link, in bytes a wall second. At 60x a 100 Mbit/s
-	// link would otherwise be fed faster than any replica can listen.
-	WallRate int
 }
 
 func (o Options) withDefaults() Options {
-	o.StripeShards = min(cmp.Or(o.StripeShards, 8192), erasure.MaxShards/2)
+	o.GroupBlocks = cmp.Or(o.GroupBlocks, 256)
 	o.InboxBytes = cmp.Or(o.InboxBytes, 64<<20)
-	o.WallRate = cmp.Or(o.WallRate, 32<<20)
 	return o
 }
 

@@ -48,7 +48,7 @@ func narrowCatchUp(t testing.TB, sending time.Duration, during func(*world)) tim
 	for i := range net.Links {
 		net.Links[i].Loss = narrowLoss
 	}
-	w := newWorld(t, net, 1, 1, Options{StripeShards: 8192 / narrowBy})
+	w := newWorld(t, net, 1, 1, Options{GroupBlocks: 256 / narrowBy})
 	w.rate = peakRate / narrowBy
 	for _, o := range w.outposts {
 		o.holdings.Status = o.holdings.Status[:400/narrowBy]

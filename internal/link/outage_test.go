@@ -38,38 +38,3 @@ func TestAShortOutageOfASteadyLinkCostsNoRoundTrip(t *testing.T) {
 	far := w.outposts[earth2]
 	atMost(t, "the worst delay", far.lateness(far.usable, 1), 90*time.Second)
 }
-
-func TestNoRowsAreSentUntilEveryOutpostReadsThem(t *testing.T) {
-	t.Parallel()
-	for format, want := range map[byte]bool{1: false, 2: true} {
-		w := newWorld(t, pair(5*time.Minute, 500_000), 1, 1, Options{})
-		w.format = format
-		w.run(6 * time.Minute)
-		w.grow(earth1, 1e6)
-		rows := false
-		for range 300 {
-			w.run(time.Second)
-			c := w.outposts[earth1].leader.out[0].covers[0]
-			rows = rows || c != nil && c.next > 0
-		}
-		if rows != want {
-			t.Errorf("at format %d, rows were sent: %v", format, rows)
-		}
-	}
-}
-
-func TestACoverEndsWhenARestoreTakesItsEntriesAway(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, pair(5*time.Minute, 500_000), 1, 1, Options{StripeShards: 256})
-	w.rate = 0
-	w.run(6 * time.Minute)
-	w.grow(earth1, 2e6)
-	o := w.outposts[earth1]
-	s := o.leader.out[0]
-	w.until(5*time.Minute, func() bool { return s.covers[0] != nil && s.covers[0].next > 0 })
-	o.holdings.Streams = make(fakeStreams, 2)
-	w.run(time.Minute) // the world fails the test if what is no longer held is asked for
-	if s.covers[0] != nil {
-		t.Error("the cover goes on")
-	}
-}

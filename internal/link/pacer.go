@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 const (
@@ -37,16 +39,18 @@ type pacer struct {
 // pacedLink is one link's token bucket, and its queue for each lane.
 type pacedLink struct {
 	id      network.LinkID
-	pace    atomic.Int64     // the bits a second that the link is thought to carry
-	sent    [2]atomic.Uint64 // bytes on the wire, by lane
-	parity  atomic.Uint64    // how many of those were parity
-	probed  atomic.Uint64    // bytes on the wire in the probe lane
-	waiting atomic.Int64     // backlog shards queued
+	pace    atomic.Int64                   // bits a second
+	sent    [frame.Group + 1]atomic.Uint64 // bytes on the wire, by lane
+	parity  atomic.Uint64                  // how many of those were parity
+	waiting atomic.Int64                   // shards queued in backlog stripes
+	runs    atomic.Int64                   // queued in the Group lane
 	to      atomic.Pointer[[]network.Destination]
 
-	sealer        *frame.Sealer
-	lanes         [2][]*stripe
-	train         *train
+	sealer *frame.Sealer
+	lanes  [frame.Group + 1][]*stripe
+	// shuffle weaves the runs. Taking them in turn could fall in step with a full queue that drops every
+	// nth datagram.
+	shuffle       rand.PCG
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
 	liveAllowance int           // bytes that live may send before the backlog's turn
@@ -71,15 +75,23 @@ func transmission(bytes int, rate float64) time.Duration {
 
 // wakeUp keeps an idle link from making up for the time in which it had nothing to send.
 func (p *pacer) wakeUp(o *pacedLink) {
-	if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog]) == 0 {
+	if len(o.lanes[frame.Live])+len(o.lanes[frame.Backlog])+len(o.lanes[frame.Group]) == 0 {
 		o.clock = max(o.clock, p.links.now()-p.links.Network.Mission(paceStep))
 	}
 }
 
-func (p *pacer) enqueue(o *pacedLink, st *stripe) {
+// countQueued adds what is left of a stripe to its link's figures, or with a sign of -1 takes it away.
+func (o *pacedLink) countQueued(st *stripe, sign int64) {
 	if st.lane == frame.Backlog {
-		o.waiting.Add(int64(st.shards()))
+		o.waiting.Add(sign * int64(st.shards()-st.next))
 	}
+	if st.lane == frame.Group {
+		o.runs.Add(sign)
+	}
+}
+
+func (p *pacer) enqueue(o *pacedLink, st *stripe) {
+	o.countQueued(st, 1)
 	p.loop.Post(func() {
 		p.wakeUp(o)
 		st.id, o.stripes = o.stripes, o.stripes+1
@@ -88,27 +100,30 @@ func (p *pacer) enqueue(o *pacedLink, st *stripe) {
 	})
 }
 
-func (p *pacer) clear(o *pacedLink) {
+// sendAtOnce sends a small datagram ahead of every queue, which then makes up for it.
+func (p *pacer) sendAtOnce(o *pacedLink, shard frame.Shard) {
 	p.loop.Post(func() {
-		for _, st := range o.lanes[frame.Backlog] {
-			o.waiting.Add(int64(st.next - st.shards()))
-		}
-		o.lanes, o.train = [2][]*stripe{}, nil
+		p.wakeUp(o)
+		p.transmit(o, nil, shard)
+		p.run()
 	})
 }
 
-// cancel drops a link's queued stripes, and tells their senders that they are gone.
-func (p *pacer) cancel(o *pacedLink) {
+// clear drops a link's queued stripes.
+func (p *pacer) clear(o *pacedLink) {
 	p.loop.Post(func() {
-		now := p.links.now()
 		for _, st := range slices.Concat(o.lanes[:]...) {
-			if st.lane == frame.Backlog {
-				o.waiting.Add(int64(st.next - st.shards()))
-			}
-			p.links.control.Post(func() { st.sent(now, now) })
+			p.finish(o, st, p.links.now())
 		}
-		o.lanes = [2][]*stripe{}
 	})
+}
+
+// finish takes a stripe off its queue, and tells its sender how much of it has left.
+func (p *pacer) finish(o *pacedLink, st *stripe, now time.Duration) {
+	o.countQueued(st, -1)
+	o.lanes[st.lane] = slices.DeleteFunc(o.lanes[st.lane], func(other *stripe) bool { return other == st })
+	sent, left, shards := st.sent, policy.Span{Start: st.start, End: now}, st.next
+	p.links.control.Post(func() { sent(left, shards) })
 }
 
 func (p *pacer) run() {
@@ -120,20 +135,14 @@ func (p *pacer) run() {
 	for _, o := range p.outbound {
 		o.clock = max(o.clock, now-l.Network.Mission(maxCatch))
 		for o.clock <= now {
-			if p.sendFromTrain(o, now) {
-				continue
-			}
 			st := o.choose(now)
 			if st == nil {
 				break
 			}
 			p.send(o, st, now)
 		}
-		if o.train != nil {
-			next = min(next, max(o.clock, o.train.due))
-		}
 		for _, lane := range o.lanes {
-			if len(lane) > 0 && !o.train.holdsBack(lane[0].lane) {
+			if len(lane) > 0 {
 				next = min(next, max(o.clock, lane[0].due))
 			}
 		}
@@ -153,33 +162,37 @@ func (p *pacer) run() {
 	}
 }
 
-// choose puts the live lane first, up to its share.
+// choose puts the live lane first, up to its share, and backlog stripes before groups.
 func (o *pacedLink) choose(now time.Duration) *stripe {
-	var ready [2]*stripe
-	for lane, queue := range o.lanes {
-		if len(queue) > 0 && queue[0].due <= now && !o.train.holdsBack(queue[0].lane) {
-			ready[lane] = queue[0]
-		}
+	live, stripes, runs := o.lanes[frame.Live], o.lanes[frame.Backlog], o.lanes[frame.Group]
+	switch {
+	case len(live) > 0 && live[0].due <= now && (len(stripes)+len(runs) == 0 || o.liveAllowance >= 0):
+		return live[0]
+	case len(stripes) > 0:
+		return stripes[0]
+	case len(runs) > 0:
+		return runs[o.shuffle.Uint64()%uint64(len(runs))]
+	default:
+		return nil
 	}
-	if ready[frame.Live] != nil && (ready[frame.Backlog] == nil || o.liveAllowance >= 0) {
-		return ready[frame.Live]
-	}
-	return ready[frame.Backlog]
 }
 
-// midStripe reports whether either lane has sent only part of a stripe.
+// midStripe reports whether either lane of stripes has sent only part of one.
 func (o *pacedLink) midStripe() bool {
-	return slices.ContainsFunc(o.lanes[:], func(queue []*stripe) bool { return len(queue) > 0 && queue[0].next > 0 })
+	return slices.ContainsFunc(o.lanes[:frame.Backlog+1], func(queue []*stripe) bool { return len(queue) > 0 && queue[0].next > 0 })
 }
 
-// transmit sends a datagram to each destination, and gives the bytes that all the copies cost.
-func (p *pacer) transmit(o *pacedLink, to []network.Destination, datagram []byte) (bytes int) {
+// transmit sends a shard to each destination, and gives the bytes that all the copies cost.
+func (p *pacer) transmit(o *pacedLink, to []network.Destination, shard frame.Shard) (bytes int) {
 	if to == nil {
 		to = *o.to.Load()
 	}
+	datagram := o.sealer.Seal(shard)
 	for _, destination := range to {
 		bytes += p.links.Send(o.id, destination, datagram)
 	}
+	o.clock += transmission(bytes, o.rate())
+	o.sent[shard.Lane].Add(uint64(bytes))
 	return bytes
 }
 
@@ -191,18 +204,16 @@ func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
 		}
 	}
 	shard := st.shard(st.next)
-	datagram := o.sealer.Seal(shard)
-	bytes := p.transmit(o, st.to, datagram)
-
-	o.clock += transmission(bytes, o.rate())
-	o.sent[st.lane].Add(uint64(bytes))
-	if shard.Index >= shard.Data {
+	bytes := p.transmit(o, st.to, shard)
+	if shard.Index >= shard.Data+shard.Group.Shards { // one of the two is zero
 		o.parity.Add(uint64(bytes))
 	}
 	if st.lane == frame.Live {
 		o.liveAllowance = max(o.liveAllowance-bytes, -fullDatagram)
 	} else {
 		o.liveAllowance = min(o.liveAllowance+liveShare*bytes, liveShare*fullDatagram)
+	}
+	if st.lane == frame.Backlog {
 		o.waiting.Add(-1)
 	}
 
@@ -210,9 +221,6 @@ func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
 		st.due += st.gap
 	}
 	if st.next == st.shards() {
-		o.lanes[st.lane][0] = nil
-		o.lanes[st.lane] = o.lanes[st.lane][1:]
-		sent, start := st.sent, st.start
-		p.links.control.Post(func() { sent(start, now) })
+		p.finish(o, st, now)
 	}
 }

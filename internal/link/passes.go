@@ -1,11 +1,11 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 const (
@@ -17,72 +17,67 @@ const (
 	gapFloods = 5
 )
 
-// evidence is what was last observed of a link, if that says anything about a channel that is now
-// in a planned gap, or in a pass. Darkness in a gap says nothing about a pass, and light in a pass
-// says nothing about a gap. An observation must also lie well inside its gap or pass, because
-// darkness is noticed late and the delay is not exact.
-func (l *Links) evidence(id network.LinkID, gapNow bool, now time.Duration) (belief, bool) {
+// evidence is what was last observed of a link, if that says anything about a pass. Darkness in a
+// gap does not. It must also lie well inside its pass, because it is noticed late and the delay is not
+// exact.
+func (l *Links) evidence(id network.LinkID, now time.Duration) (belief, bool) {
 	seen, ok := l.lastObserved(id, now)
-	if !ok || seen.lit && !gapNow {
+	if !ok || seen.lit {
 		return seen, ok
 	}
-	if l.schedule.gap(id, seen.asOf) != gapNow {
-		return seen, false
-	}
 	began := l.schedule.began(id, seen.asOf)
-	if seen.lit {
-		seen.since = max(seen.since, began)
-		return seen, seen.asOf-seen.since > 2*l.timing.silence
-	}
-	if seen.since >= began {
-		return seen, true
-	}
-	seen.since = began
-	return seen, gapNow || seen.asOf-began > l.timing.silence
+	inside := seen.since >= began || seen.asOf-began > l.timing.silence
+	seen.since = max(seen.since, began)
+	return seen, inside && !l.schedule.gap(id, seen.asOf)
 }
 
-// keepToPlan starts and ends a link's rest in a planned gap. It reports whether it did either.
-func (s *sender) keepToPlan(now time.Duration) (changed bool) {
-	s.writeOffMissed(now)
-	if s.resting == s.belief.gap {
-		return false
+// judgePlan stops obeying the plan on a channel that is heard well inside a planned gap. It is obeyed
+// again once a whole gap has passed with no light, and the next pass has been heard.
+func (l *Links) judgePlan(now time.Duration) {
+	plan := l.schedule
+	if plan.ignored = nil; plan.contacts == nil {
+		clear(l.misplanned)
+		return
 	}
-	s.resting = s.belief.gap
-	// A receiver gives up on a stripe long before the next pass, so one that is cut short is useless.
-	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.end == pending })
-	s.pacer.cancel(s.paced)
-	s.liveLane, s.job, s.busy, s.restTill, s.cycle = liveLane{}, nil, false, 0, cycle{}
-	return true
+	for _, link := range l.Network.Links {
+		id, back := link.ID(), network.LinkID{From: link.To, To: link.From}
+		seen, _ := l.lastObserved(id, now)
+		wrongAt, wrong := l.misplanned[id]
+		if !seen.lit || !wrong && !plan.gap(id, seen.asOf) {
+			continue
+		}
+		began := plan.began(id, seen.asOf)
+		if !plan.gap(id, seen.asOf) {
+			if began > -pending && plan.began(id, began-1) > wrongAt {
+				delete(l.misplanned, id)
+			}
+		} else if seen.asOf-max(seen.since, began) > 2*l.timing.silence {
+			if !wrong && link.To == l.Home {
+				l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.Network.Name(link.From))
+			}
+			l.misplanned[id], l.misplanned[back] = max(wrongAt, seen.asOf), max(l.misplanned[back], seen.asOf)
+		}
+	}
 }
 
-// writeOffMissed ends the flights that were lost to darkness around a planned gap, which is no
-// outage. They are those that left while the opposite link was missing from its last pass, and those
-// that were sent into the gap and met darkness. All others wait for a report, however long the gap.
-func (s *sender) writeOffMissed(now time.Duration) {
+// missedPass is the end of the opposite link's last pass, if that was dark. A gap is no outage, so
+// all else that left before it waits for a report, however long the gap.
+func (s *sender) missedPass(now time.Duration) (missed policy.Span, ok bool) {
 	back := network.LinkID{From: s.link.To, To: s.Home}
 	dark, ok := s.lastObserved(back, now)
 	over := s.schedule.gap(back, dark.asOf)
 	if !ok || dark.lit || !over && !s.belief.gap {
-		return
+		return missed, false
 	}
-	end := dark.asOf
-	if over {
-		end = s.schedule.began(back, end)
+	if missed.End = dark.asOf; over {
+		missed.End = s.schedule.began(back, dark.asOf)
 	}
-	start, edge := max(dark.since, s.schedule.began(back, end-1)), s.timing.edge+s.link.Jitter
-	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
-		if f.unplanned {
-			return s.belief.gap && f.end > dark.since-edge && f.start < dark.asOf
-		}
-		return end-start > 2*edge && f.end > start-edge && f.start < end
-	})
+	missed.Start = max(dark.since, s.schedule.began(back, missed.End-1))
+	return missed, missed.End-missed.Start > 2*(s.timing.edge+s.link.Jitter)
 }
 
 // passLeft is how long the link can go on sending before a planned gap.
 func (s *sender) passLeft(now time.Duration) time.Duration {
-	if s.schedule.gap(s.link.ID(), now) {
-		return pending // it is lit against the plan, for nobody knows how long
-	}
 	return s.schedule.passEnd(s.link, now) - now
 }
 

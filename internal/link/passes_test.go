@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/link/frame"
 )
 
 // The tests here use passes of minutes, on links with a light time of hop.
@@ -162,7 +161,7 @@ func TestWhatLeftBeforeAGapIsNotTakenForLost(t *testing.T) {
 		if s.farHolds(earth1).Prefix() >= sent {
 			t.Fatal("a report already shows the end of the pass")
 		}
-		if known := s.farHolds(earth1).With(s.inFlight(earth1, frame.Live)...).With(s.inFlight(earth1, frame.Backlog)...); known.Prefix() < sent {
+		if known := s.farHolds(earth1).With(s.inFlight(earth1, -pending).all()...); known.Prefix() < sent {
 			t.Errorf("only %v counts as sent, want up to %d", known, sent)
 		}
 	}

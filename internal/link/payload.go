@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/spans"
@@ -21,7 +22,7 @@ const (
 	tagReport
 	tagStage
 	tagIncarnation
-	tagRow
+	tagRow // only the second release sends it
 )
 
 // tagMeasurements follows a report, from format 2.
@@ -33,8 +34,11 @@ const (
 	tagContactsChunk   byte = 13
 )
 
-// tagAdviceChunk is from format 3.
-const tagAdviceChunk byte = 14
+// These are from format 3. tagKept follows a report.
+const (
+	tagKept        byte = 8
+	tagAdviceChunk byte = 14
+)
 
 type payload struct {
 	pieces     []block.Piece
@@ -42,7 +46,6 @@ type payload struct {
 	reports    []*report
 	chunks     []chunk
 	advices    []advice.Chunk
-	rows       []row // these point into the stripe
 	labels
 }
 
@@ -126,22 +129,41 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 		case tagReport:
 			p.reports = append(p.reports, readReport(r, outposts, written))
 		case tagContactsVersion:
-			readContactsVersion(r, p.reports)
+			p.lastReport(r).contacts = contacts.ReadVersion(r)
 		case tagContactsChunk:
 			p.chunks = append(p.chunks, readChunk(r))
 		case tagAdviceChunk:
 			p.advices = append(p.advices, readAdviceChunk(r, outposts))
 		case tagMeasurements:
-			readMeasurements(r, p.reports)
+			p.lastReport(r).readMeasurements(r)
+		case tagKept:
+			p.lastReport(r).kept = readKeptReport(r)
 		case tagStage:
 			readLabel(r, &p.stages, outposts)
 		case tagIncarnation:
 			readLabel(r, &p.incarnations, outposts)
 		case tagRow:
-			p.rows = append(p.rows, readRow(r, outposts))
+			skipRow(r)
 		default:
 			r.Fail()
 		}
 	}
 	return p, r.Err()
+}
+
+// lastReport is the report that a record completes. The reader fails if there is none.
+func (p *payload) lastReport(r *wire.Reader) *report {
+	if len(p.reports) == 0 {
+		r.Fail()
+		return &report{}
+	}
+	return p.reports[len(p.reports)-1]
+}
+
+// skipRow passes over parity across stripes. Its sender also retransmits whatever it would repair.
+func skipRow(r *wire.Reader) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		_, _, _, _ = r.Uint(), r.Uint(), r.Uint(), r.Fixed(4)
+	}
+	r.Bytes()
 }

@@ -4,64 +4,87 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
-// plan lists the entries that the far end may lack, or returns nil if there are none.
+const (
+	// A link that may be dark repeats its stripes copiesPerDelay times in a light time. More repeats
+	// deliver them sooner when the link returns, and cost bytes (journal/repair.md).
+	copiesPerDelay = 8
+	// A steady link that is less than thirdCopyUse full sends live entries a third time, thirdCopyAfter
+	// the second. The first two leave within 20 s, so one short outage could take both.
+	thirdCopyUse   = 0.25
+	thirdCopyAfter = 40 * time.Second
+)
+
+// plan cuts what the far end may lack into groups, and makes jobs for the next stripes of the
+// entries that are left over. Stripes go ahead of groups, so lost live entries never wait for a
+// backlog.
 //
-// The first pass is entries that are not on their way at all. The second is entries that only the
-// live lane has carried: sending them again when there is room means that a lost live stripe costs
-// seconds instead of a round trip. What room is left guards the entries in flight against
-// outages: by repeating them while the link can't be trusted, and otherwise by a cover.
-func (s *sender) plan(now time.Duration) *buildJob {
+// First come entries that are not on their way at all. If there is room, those follow that only the live
+// lane has carried, so that a lost live stripe costs seconds instead of a round trip. Last come spare
+// copies.
+func (s *sender) plan(now time.Duration) {
 	if far := s.far(); far != nil && far.recovering && !s.labelled {
-		return nil // the far end would refuse unlabelled payloads, which would cost a round trip
+		s.groups = nil
+		return // the far end would refuse unlabelled payloads, which would cost a round trip
 	}
-	unheard := !s.belief.lit || s.flapping(now) || now-s.announcer.arrived[s.link.To] > 4*s.timing.slack || s.promiseAtRisk()
-	if !unheard {
-		s.cycle = cycle{}
-	}
-	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in)}
-	var first, again, cycling []selection
-	awaited := make([]spans.Set, len(s.in)) // in flight on the backlog lane, and not yet reported
+	var lacking, unsent []selection
+	flights := make([]*flown, len(s.in))
 	for i := range s.aged {
 		stream := entry.Outpost(i)
 		if !s.maySend(stream) {
 			continue
 		}
-		lacking := s.due(stream).Minus(s.farHolds(stream))
-		if len(lacking) == 0 {
-			continue
-		}
-		sel := selection{stream: stream, newestFirst: s.takesNewEnd(stream)}
-		unsent := lacking.Minus(s.inFlight(stream, frame.Backlog))
-		fresh := unsent.Minus(s.inFlight(stream, frame.Live))
-		first, again = sel.appendTo(first, fresh), sel.appendTo(again, unsent.Minus(fresh))
-		awaited[stream] = lacking.Minus(unsent)
-		if s.cycle.sent != nil {
-			cycling = sel.appendTo(cycling, awaited[stream].Minus(s.cycle.sent[stream]))
+		if entries := s.due(stream).Minus(s.farHolds(stream)); len(entries) > 0 {
+			sel := selection{stream: stream, entries: entries, newestFirst: s.takesNewEnd(stream)}
+			lacking, flights[stream] = append(lacking, sel), s.inFlight(stream, -pending)
+			trusted := flights[stream]
+			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest
+				trusted = s.inFlight(stream, now-s.spacing())
+			}
+			sel.entries = entries.Minus(trusted.all())
+			unsent = append(unsent, sel)
 		}
 	}
-	var repeats [][]selection
-	if s.flapping(now) {
-		repeats = s.repeatDoubtful(now, awaited)
-	} else if !unheard && len(first) == 0 {
-		job.cover = s.nextCover(awaited, now)
+	grouped := s.regroup(unsent)
+	room := s.lastReason != policy.Short && s.lastReason != policy.Lap
+	var first, again, spare []selection
+	for _, sel := range lacking {
+		rest, flown := sel.entries.Minus(grouped[sel.stream]), flights[sel.stream]
+		once := rest.Minus(flown[backlogCopy]).Minus(flown[spareCopy])
+		never := once.Minus(flown[liveCopy])
+		if first = sel.appendTo(first, never); room {
+			again = sel.appendTo(again, once.Minus(never))
+		}
+		if now >= s.nextSpare {
+			spare = sel.appendTo(spare, s.needsSpare(sel.stream, rest, flown[spareCopy], room, now))
+		}
 	}
-	if len(repeats) == 0 && len(cycling) > 0 {
-		repeats = [][]selection{cycling}
+	if len(first)+len(again) > 0 {
+		s.stripes = append(s.stripes, s.newBuildJob(backlogCopy, now, first, again))
 	}
-	job.passes = append([][]selection{first, again}, repeats...)
-	if unheard && len(cycling) == 0 && now >= s.cycle.next {
-		least := max(s.delay()/cyclesPerDelay, s.timing.flood)
-		dither := time.Duration(s.Runtime.Uint64() % uint64(least/2))
-		s.cycle = cycle{next: now + least + dither, sent: make([]spans.Set, len(s.in))}
+	if len(spare) > 0 {
+		s.stripes = append(s.stripes, s.newBuildJob(spareCopy, now, spare))
+		if !room { // larger stripes need less parity
+			s.nextSpare = now + s.timing.flood - s.timing.round/2
+		}
 	}
-	if len(first)+len(again)+len(repeats) == 0 && job.cover == nil {
+}
+
+// needsSpare is the part of some entries in flight that is due for a spare copy.
+func (s *sender) needsSpare(stream entry.Outpost, entries, spared spans.Set, room bool, now time.Duration) spans.Set {
+	switch {
+	case s.state == silent || s.promiseAtRisk() || s.long() && s.state == shaken && room:
+		return entries.Minus(s.inFlight(stream, now-s.spacing()).all())
+	case s.long() && s.state == shaken:
+		return entries.Minus(spared).Minus(s.inFlight(stream, now-s.spacing()).all())
+	case room && s.use.fraction < thirdCopyUse && s.delay() > 3*thirdCopyAfter:
+		return entries.Minus(spared).Minus(s.inFlight(stream, now-thirdCopyAfter).all())
+	default:
 		return nil
 	}
-	return job
 }
 
 func (s *sender) maySend(stream entry.Outpost) bool {
@@ -113,7 +136,7 @@ func (s *sender) missedByLive(stream entry.Outpost) spans.Set {
 	if stream == s.Home {
 		held = held.UpTo(s.live.floodedUpTo)
 	}
-	return held.Minus(s.inFlight(stream, frame.Live))
+	return held.Minus(s.inFlight(stream, -pending)[liveCopy])
 }
 
 // takesNewEnd reports whether a better link may be working through the same backlog, in which case

@@ -16,7 +16,7 @@ import (
 // These bound the memory that one link's incoming stripes can take.
 const (
 	maxAssemblies    = 64
-	maxAssemblyBytes = 36 << 20 // three of the largest, in progress or waiting for a loop
+	maxAssemblyBytes = 36 << 20 // three of the second release's largest, in progress or waiting for a loop
 )
 
 // receiver is this replica's end of one inbound link. It collects shards into stripes.
@@ -27,15 +27,14 @@ type receiver struct {
 	lightTime atomic.Int64  // the link's, as well as the control loop knows it
 	longerBy  time.Duration // than the opposite link's delay, in the network file
 	clock     func() entry.Time
+	keeper    *keeper
 
 	mu         sync.Mutex
 	opener     *frame.Opener
 	litSince   time.Duration
 	lastHeard  time.Duration // starts at the present, so that a new process takes the link as lit
 	assemblies []*assembly   // roughly by last use
-	abandoned  []shortfall   // not yet logged
 	delayGauge
-	rateGauge
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
@@ -61,7 +60,7 @@ type shards struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
 	r.lightTime.Store(int64(link.Delay))
@@ -89,14 +88,10 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if now-r.lastHeard > r.silence {
-		r.abandon(len(r.assemblies))
+		r.assemblies = nil
 		return inboundState{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp(), measurement: r.measurement(now)}
 	}
-	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
-	if r.overloaded {
-		h.loss = erasure.Loss{Rate: max(r.gentleLoss, r.link.Loss), Burst: r.link.Burst}.Clamp()
-	}
-	return h
+	return inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
 }
 
 // reverseState is the opposite link's state as its receiver last gave it in a beacon, or nil.
@@ -148,9 +143,12 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error
 		r.opener.Outage()
 	}
 	r.lastHeard = now
-	r.count(datagram, now)
-	if shard.Lane == frame.Probe {
-		return nil, r.hearProbeLane(shard, now)
+	if shard.Lane == frame.Beacon {
+		return nil, r.hearBeacon(shard, now)
+	}
+	if shard.Lane == frame.Group {
+		r.keeper.add(shard, now)
+		return nil, nil
 	}
 
 	a := r.assemblyOf(shard, now)
@@ -192,37 +190,7 @@ func (r *receiver) makeRoom(bytes int, now time.Duration) {
 		bytes -= len(a.data)
 		drop++
 	}
-	r.abandon(drop)
-}
-
-// abandon drops the first n stripes.
-func (r *receiver) abandon(n int) {
-	for _, a := range r.assemblies[:n] {
-		if a.missing > 0 && a.first.Lane == frame.Backlog && len(r.abandoned) < maxAssemblies {
-			r.abandoned = append(r.abandoned, shortfall{a.first.Data, a.first.Parity, a.missing})
-		}
-	}
-	r.assemblies = slices.Delete(r.assemblies, 0, n)
-}
-
-// shortfall is a backlog stripe that never got enough shards.
-type shortfall struct{ data, parity, lacked int }
-
-// reportAbandoned logs the backlog stripes that were lost. An outage or a failover normally loses
-// one.
-func (l *Links) reportAbandoned() {
-	for _, r := range l.in {
-		if r == nil {
-			continue
-		}
-		r.mu.Lock()
-		lost := r.abandoned
-		r.abandoned = nil
-		r.mu.Unlock()
-		for _, short := range lost {
-			l.warn("a backlog stripe stayed incomplete", "from", l.Network.Name(r.link.From), "data", short.data, "parity", short.parity, "lacked", short.lacked)
-		}
-	}
+	r.assemblies = slices.Delete(r.assemblies, 0, drop)
 }
 
 func (a *assembly) add(s frame.Shard) (fresh bool) {
@@ -261,9 +229,6 @@ func (l *Links) unpack(r *receiver, a *assembly) {
 			erasure.Repair(a.data, a.have, a.parity)
 		}
 		p, err := readPayload(a.data, len(l.in), r.sentAt(a.began))
-		if err == nil {
-			p.pieces, p.rows = append(p.pieces, l.solveRows(p.rows)...), nil
-		}
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)
 			if err != nil {

@@ -25,7 +25,7 @@ func (l *Links) timedRoutes(r *routes, now time.Duration) []timedRoute {
 	if !slices.ContainsFunc(links, func(link network.Link) bool { return l.schedule.covers(link.ID(), now) }) {
 		return nil
 	}
-	search := departureSearch{routes: r, schedule: l.schedule, outposts: len(l.in), at: now}
+	search := departureSearch{routes: r, schedule: l.schedule, outposts: len(l.in)}
 	routes, here := make([]timedRoute, len(links)), search.latest(l.Home, now, noLink)
 	for _, s := range l.out {
 		route := &routes[s.index]
@@ -47,7 +47,6 @@ type departureSearch struct {
 	*routes
 	schedule schedule
 	outposts int
-	at       time.Duration // the time of the beliefs
 }
 
 const noLink = -1
@@ -77,8 +76,7 @@ func (d departureSearch) lastLit(link int, t time.Duration) time.Duration {
 	if b.outage() {
 		t = min(t, b.since-1)
 	}
-	litInGap := b.lit && t >= b.since && d.schedule.gap(id, d.at)
-	if litInGap || !d.schedule.gap(id, t) {
+	if !d.schedule.gap(id, t) {
 		return t
 	}
 	return d.schedule.began(id, t)

@@ -26,6 +26,7 @@ type report struct {
 	held       []spans.Set // by stream
 	inbound    []inboundState
 	status     []byte
+	kept       keptReport       // it travels in a record of its own
 	contacts   contacts.Version // of the committed plan; it travels in a record of its own
 }
 

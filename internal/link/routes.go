@@ -36,27 +36,24 @@ func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok
 	return belief{lit: h.lit, since: at - h.lasted, asOf: at}, ok
 }
 
-// believe decides whether a link is lit. It is taken to follow the contact plan unless there is
-// evidence against that.
+// believe decides whether a link is lit. It is dark in a planned gap.
 func (l *Links) believe(id network.LinkID, now time.Duration) belief {
-	gap := l.schedule.gap(id, now)
-	b := l.weighEvidence(id, gap, now)
-	if gap && !b.lit {
+	if l.schedule.gap(id, now) {
 		return belief{gap: true, since: now, asOf: now}
 	}
-	return b
+	return l.weighEvidence(id, now)
 }
 
 // weighEvidence chooses between what is known of a link and of its opposite. A sender learns the
 // state of the opposite link a whole light time sooner than that of its own, and the two nearly
 // always change together. So the opposite link decides, until the far end's report shows that this
 // link differs.
-func (l *Links) weighEvidence(id network.LinkID, gap bool, now time.Duration) belief {
-	own, haveOwn := l.evidence(id, gap, now)
-	opposite, haveOpposite := l.evidence(network.LinkID{From: id.To, To: id.From}, gap, now)
+func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
+	own, haveOwn := l.evidence(id, now)
+	opposite, haveOpposite := l.evidence(network.LinkID{From: id.To, To: id.From}, now)
 	switch {
 	case !haveOpposite && !haveOwn:
-		return belief{lit: !gap}
+		return belief{lit: true}
 	case !haveOwn:
 		return opposite
 	case !haveOpposite || own.asOf >= opposite.asOf:

@@ -13,7 +13,9 @@ import (
 // speak for counts as a pass, so with no plan there is one endless pass.
 type schedule struct {
 	contacts *contacts.Plan
-	origin   entry.Time // the outpost's time when the links' clock read zero
+	// ignored has the links on which the plan has been wrong. They have no gaps.
+	ignored map[network.LinkID]time.Duration
+	origin  entry.Time // the outpost's time when the links' clock read zero
 }
 
 // maxJoined bounds the search for either end of a pass. An end that is further away than this many
@@ -21,11 +23,11 @@ type schedule struct {
 const maxJoined = 64
 
 // newSchedule ignores the plan while the outpost's time is unknown.
-func newSchedule(plan *contacts.Plan, clock entry.Time, now time.Duration) schedule {
+func newSchedule(plan *contacts.Plan, ignored map[network.LinkID]time.Duration, clock entry.Time, now time.Duration) schedule {
 	if clock == 0 {
 		return schedule{}
 	}
-	return schedule{contacts: plan, origin: clock.Add(-now)}
+	return schedule{contacts: plan, ignored: ignored, origin: clock.Add(-now)}
 }
 
 func (c schedule) local(t entry.Time) time.Duration {
@@ -35,17 +37,26 @@ func (c schedule) local(t entry.Time) time.Duration {
 	return min(t.Sub(c.origin), pending)
 }
 
+// of is the plan that a link obeys, or nil.
+func (c schedule) of(id network.LinkID) *contacts.Plan {
+	if _, wrong := c.ignored[id]; wrong {
+		return nil
+	}
+	return c.contacts
+}
+
 func (c schedule) covers(id network.LinkID, t time.Duration) bool {
-	return c.contacts.Covers(id, c.origin.Add(t))
+	return c.of(id).Covers(id, c.origin.Add(t))
 }
 
 func (c schedule) gap(id network.LinkID, t time.Duration) bool {
-	return c.contacts.Gap(id, c.origin.Add(t))
+	return c.of(id).Gap(id, c.origin.Add(t))
 }
 
 // began is the start of the gap or pass that a link is in at t.
 func (c schedule) began(id network.LinkID, t time.Duration) time.Duration {
 	at := c.origin.Add(t)
+	c.contacts = c.of(id)
 	from, until := c.contacts.Period()
 	if c.contacts.Gap(id, at) {
 		if last, ok := c.contacts.Latest(id, at); ok {
@@ -69,6 +80,7 @@ func (c schedule) began(id network.LinkID, t time.Duration) time.Duration {
 // passEnd is the end of the pass that a link is in at t.
 func (c schedule) passEnd(link network.Link, t time.Duration) time.Duration {
 	at := c.origin.Add(t)
+	c.contacts = c.of(link.ID())
 	for i := 0; i < maxJoined && at != contacts.Forever && !c.contacts.Gap(link.ID(), at); i++ {
 		at = c.contacts.Window(link, at).End
 	}
@@ -76,12 +88,16 @@ func (c schedule) passEnd(link network.Link, t time.Duration) time.Duration {
 }
 
 // contact is the plan's best guess at a link's rate and delay at t. In a gap that is the last
-// contact, whose datagrams may still be arriving, but no faster than the network file says.
+// contact, whose datagrams may still be arriving, but no faster than the network file says. A
+// link that ignores the plan goes no slower than the file says.
 func (c schedule) contact(link network.Link, t time.Duration) (contacts.Contact, bool) {
 	id, at := link.ID(), c.origin.Add(t)
 	last, ok := c.contacts.Latest(id, at)
 	if ok && last.End <= at {
 		last.Rate = min(last.Rate, link.Rate)
+	}
+	if c.of(id) == nil {
+		last.Rate = max(last.Rate, link.Rate)
 	}
 	return last, ok && c.contacts.Covers(id, at)
 }

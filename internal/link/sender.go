@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -17,16 +17,15 @@ type sender struct {
 	*Links
 	shardSize
 	aim
-	link        network.Link
-	index       int // in Network.Links
-	paced       *pacedLink
-	belief      belief
-	use         usage
-	current     conditions // as of the last tick
-	pace        int64      // bits a second: the current rate, within Options.WallRate
-	lastCeiling int64      // the stated rate at the last tick, likewise
-	outages
-	resting bool // in a planned gap
+	link    network.Link
+	index   int // in Network.Links
+	paced   *pacedLink
+	part    int // its rank among the links to the far end
+	use     usage
+	current conditions // as of the last tick
+	pace    int64      // bits a second: the stated rate, within what an emulator can carry
+	trust
+	nextBeacon time.Duration
 	leaderState
 }
 
@@ -35,30 +34,41 @@ type leaderState struct {
 	flights []*flight
 	liveLane
 	backlogLane
-	probing
+	groupLane
 }
 
-// flight is entries that have been queued or sent, too recently for any report to show whether
-// they arrived. They are not retransmitted while the flight lasts.
+// flight is a stripe's entries, which were queued or sent too recently for any report to show
+// whether they arrived.
 type flight struct {
-	lane       frame.Lane
-	start, end time.Duration // both are pending until the last shard has left
-	entries    []spans.Set   // by stream
-	unplanned  bool          // it was launched in a planned gap
-	sizedFor   float64       // the loss that a full backlog stripe expected, or else zero
-	covered    int           // how many of outageLengths its entries have been guarded against
+	kind        flightKind
+	policy.Span             // pending until the last shard has left
+	entries     []spans.Set // by stream
 }
+
+// flightKind says which copy of its entries a flight is.
+type flightKind int
 
 const (
-	pending time.Duration = math.MaxInt64 / 2
+	liveCopy flightKind = iota
+	backlogCopy
+	spareCopy // sent in case an outage took the others
+)
+
+const (
+	pending = policy.Queued
 	// maxFlights is only reached when reports have stopped. The oldest flights are then forgotten,
 	// so their entries are sent again.
 	maxFlights = 4096
 )
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
-	s := &sender{Links: l, shardSize: shardSizeOf(link), link: link, index: slices.Index(l.Network.Links, link), belief: belief{lit: true}}
-	s.paced = l.pacer.newPacedLink(link, key)
+	s := &sender{Links: l, shardSize: shardSizeOf(link), link: link, index: slices.Index(l.Network.Links, link)}
+	for _, other := range l.Network.Links[:s.index] {
+		if other.To == link.To {
+			s.part++
+		}
+	}
+	s.belief.lit, s.paced = true, l.pacer.newPacedLink(link, key)
 	s.startAiming()
 	s.followConditions(l.now())
 	return s
@@ -107,84 +117,26 @@ func (s *sender) airtime(shards int) time.Duration {
 	return transmission(shards*s.wireBytes(), s.paced.rate())
 }
 
-// observe updates what is believed of the link, and ends the flights that are
-// over. It reports whether the link has gone dark or come back.
-func (s *sender) observe(now time.Duration) (changed bool) {
-	was := s.belief
-	if b := s.believe(s.link.ID(), now); b.gap {
-		s.belief = b
-	} else if b = s.weighOpposite(b, now); !s.awaitsBeacon(b, now) {
-		s.belief = b
-	}
-	if changed = was.outage() != s.belief.outage(); changed {
-		if !was.gap && !s.belief.gap {
-			s.noteChange(now)
-		}
-		if s.leading {
-			s.Log.Info("link changed", "to", s.Network.Name(s.link.To), "dark", s.belief.outage())
-		}
-	}
-	// Whatever was sent while the link was dark is lost, which we learn a light time later and
-	// which ends its flight. So a dark link keeps cycling through one light time's worth of the
-	// oldest backlog, and whenever the link returns, that backlog is already on its way.
-	dark := s.belief
-	if s.belief.lit {
-		dark = belief{lit: was.lit, gap: was.gap, since: was.since, asOf: s.belief.since}
-	}
-	dark.asOf -= s.doubt()
-	edge := s.outageEdge(now)
-	shown := time.Duration(math.MinInt64)
-	if far := s.far(); far != nil {
-		shown = s.arrivedBy(far, now) - far.lag - 2*s.link.Jitter - s.timing.slackOn(s.link)
-	}
-	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
-		if f.end < shown {
-			s.checkDelivery(f)
-			return true
-		}
-		return dark.outage() && f.end > dark.since-edge && f.start < dark.asOf+edge
-	})
-	return changed
-}
-
-// checkDelivery compares a flight with the far end's report, which must show it by now.
-//
-// Stripes shrink while they keep failing. An outage can be too short to be noticed and too long
-// for parity to cover, but small stripes get through between such outages.
-func (s *sender) checkDelivery(f *flight) {
-	const maxShrink, maxRepeats = 7, 4
-	if f.lane != frame.Backlog {
+// landStripes ends the flights that the far end's report must show by now. What it doesn't show is
+// then sent again.
+func (s *sender) landStripes(now time.Duration) {
+	far := s.far()
+	if far == nil {
 		return
 	}
-	var sent, missing entry.Number
-	for stream, entries := range f.entries {
-		sent, missing = sent+entries.Size(), missing+entries.Minus(s.far().held[stream]).Size()
-	}
-	change := -1
-	if missing > 0 {
-		change, s.repeats = 1, min(s.repeats+1, maxRepeats)
-		s.noteLoss(f)
-		s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To),
-			"missing", missing, "of", sent, "mission_age", (s.now() - f.end).Round(time.Second))
-	}
-	// If the loss has turned out higher than expected, the stripe had too little parity, and its
-	// size was not to blame.
-	if s.loss().Rate <= 1.25*f.sizedFor {
-		s.failures = min(max(s.failures+change, 0), failuresToHalve*maxShrink)
-	}
+	shown := s.arrivedBy(far, now) - far.lag - 2*s.link.Jitter - s.timing.slackOn(s.link)
+	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End < shown })
 }
 
-// launch hands a stripe to the pacer. done runs once its last shard has left, unless a change of
-// leadership discards the stripe first.
+// launch hands a stripe to the pacer. done runs once it has left or been dropped.
 func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
-		f.start, f.end = pending, pending
-		f.unplanned = s.schedule.gap(s.link.ID(), s.now())
+		f.Start, f.End = pending, pending
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
-	st.sent = func(start, end time.Duration) {
+	st.sent = func(left policy.Span, _ int) {
 		if f != nil {
-			f.start, f.end = start, end
+			f.Span = left
 		}
 		done()
 	}
@@ -192,21 +144,30 @@ func (s *sender) launch(st *stripe, f *flight, done func()) {
 	s.pacer.enqueue(s.paced, st)
 }
 
-// inFlight is a stream's entries in the flights of one lane.
-func (s *sender) inFlight(stream entry.Outpost, lane frame.Lane) spans.Set {
-	var ranges []entry.Range
+// flown is a stream's entries in flight, by kind.
+type flown [spareCopy + 1]spans.Set
+
+func (f *flown) all() spans.Set { return spans.Of(slices.Concat(f[:]...)...) }
+
+// inFlight is a stream's entries in the flights that ended after a time.
+func (s *sender) inFlight(stream entry.Outpost, since time.Duration) *flown {
+	var all flown
 	for _, f := range s.flights {
-		if f.lane != lane {
+		if f.End < since {
 			continue
 		}
+		ranges := &all[f.kind]
 		for _, r := range f.entries[stream] {
 			// Most flights carry on from the last, and joining them here saves sorting thousands.
-			if n := len(ranges); n > 0 && ranges[n-1].Last+1 == r.First {
-				ranges[n-1].Last = r.Last
+			if n := len(*ranges); n > 0 && (*ranges)[n-1].Last+1 == r.First {
+				(*ranges)[n-1].Last = r.Last
 			} else {
-				ranges = append(ranges, r)
+				*ranges = append(*ranges, r)
 			}
 		}
 	}
-	return spans.Of(ranges...)
+	for kind, ranges := range all {
+		all[kind] = spans.Of(ranges...)
+	}
+	return &all
 }

@@ -8,7 +8,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
-	"meridian.example/meridian/internal/link/spans"
 )
 
 // Status is a replica's view of its links. It is refreshed about every ten mission seconds. Only
@@ -38,7 +37,7 @@ type OutboundStatus struct {
 	Delay, FileDelay time.Duration
 	Rate, FileRate   int64 // bits a second
 	// Bytes sent by this process, headers included. Parity is a part of the first two.
-	SentLive, SentBacklog, SentProbe, SentParity uint64
+	SentLive, SentBacklog, SentBeacons, SentParity uint64
 }
 
 // OutpostStatus summarizes the newest report from another outpost.
@@ -75,12 +74,9 @@ type usage struct {
 	fraction       float64
 }
 
-func (u *usage) observe(entries []spans.Set, bytes int) {
+func (u *usage) observe(entries entry.Number, bytes int) {
 	const keep = 0.9
-	u.entries, u.bytes = keep*u.entries, keep*u.bytes+float64(bytes)
-	for _, set := range entries {
-		u.entries += float64(set.Size())
-	}
+	u.entries, u.bytes = keep*u.entries+float64(entries), keep*u.bytes+float64(bytes)
 }
 
 func (u *usage) bytesPerEntry() float64 {
@@ -110,10 +106,10 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	o, u := s.paced, &s.use
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
-		Delay: s.delay(), Rate: s.current.rate, FileDelay: s.link.Delay, FileRate: s.link.Rate,
-		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.sent[frame.Backlog].Load(), SentParity: o.parity.Load(), SentProbe: o.probed.Load(),
+		Delay: s.delay(), Rate: s.deliveredRate(s.link, now), FileDelay: s.link.Delay, FileRate: s.link.Rate,
+		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.backlogSent(), SentParity: o.parity.Load(), SentBeacons: o.sent[frame.Beacon].Load(),
 	}
-	if sent := d.SentLive + d.SentBacklog + d.SentProbe; now-u.at >= s.timing.round {
+	if sent := d.SentLive + d.SentBacklog + d.SentBeacons; now-u.at >= s.timing.round {
 		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.current.rate))
 		u.sent, u.at = sent, now
 	}
@@ -122,16 +118,19 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 		if stream := entry.Outpost(i); s.wanted(stream) {
 			lacking := s.due(stream).Minus(s.farHolds(stream))
 			if !d.Dark {
-				lacking = lacking.Minus(s.inFlight(stream, frame.Backlog)).Minus(s.inFlight(stream, frame.Live))
+				lacking = lacking.Minus(s.inFlight(stream, -pending).all())
 			}
 			d.BacklogEntries += uint64(lacking.Size())
 		}
+	}
+	if !d.Dark {
+		d.BacklogEntries -= min(s.groupsUnderWay(), d.BacklogEntries)
 	}
 	d.BytesPerEntry = u.bytesPerEntry()
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	if d.BacklogEntries > 0 {
 		k := s.shardsFor(int(d.BacklogBytes))
-		d.CatchUp = s.delay() + s.airtime(k+s.loss().Parity(k, backlogRisk, 2*k))
+		d.CatchUp = s.delay() + s.airtime(int(float64(k)/(1-s.loss().Clamp().Rate)))
 	}
 	return d
 }

@@ -6,21 +6,27 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/policy"
 )
 
-// stripe is a payload cut into shards, with its parity.
+// stripe is a payload cut into shards, with its parity. In the Group lane it is a run of a group's
+// shards, all in data.
 type stripe struct {
 	lane         frame.Lane
 	size         int
 	data, parity []byte
+	group        group.Name
+	first        int // the position of a run's first shard
 	// gap is the least time before each shard from spreadFrom on, so that one
 	// burst of loss can't take them all.
 	gap        time.Duration
 	spreadFrom int
 	// to, if set, replaces the link's current destinations.
 	to []network.Destination
-	// sent runs on the control loop after the last shard.
-	sent func(start, end time.Duration)
+	// sent runs on the control loop once the stripe has left or been dropped, with how many of
+	// its shards left and when.
+	sent func(left policy.Span, shards int)
 
 	id         uint16
 	next       int
@@ -52,6 +58,9 @@ func (z shardSize) newStripe(lane frame.Lane, payload []byte, parity int) *strip
 func (st *stripe) shards() int { return (len(st.data) + len(st.parity)) / st.size }
 
 func (st *stripe) shard(i int) frame.Shard {
+	if st.lane == frame.Group {
+		return frame.Shard{Lane: st.lane, Group: st.group, Index: st.first + i, Bytes: st.data[i*st.size:][:st.size]}
+	}
 	s := frame.Shard{Lane: st.lane, Stripe: st.id, Index: i, Data: len(st.data) / st.size, Parity: len(st.parity) / st.size}
 	if i < s.Data {
 		s.Bytes = st.data[i*st.size:][:st.size]

@@ -15,6 +15,7 @@ func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
 	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
 	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
 	l.announcer.hearReport(l.report(h, now), now)
+	l.keeper.view.Store(&keeperView{l.held, l.leading})
 }
 
 // heldIn is the entries of each stream that are held, behind a gap too.
@@ -59,7 +60,7 @@ func (l *Links) tick() {
 	l.followNames(h)
 	l.followContacts(h, now)
 	l.followAdvices(h)
-	l.schedule = newSchedule(h.Contacts, l.Clock(), now)
+	l.schedule = newSchedule(h.Contacts, l.misplanned, l.Clock(), now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {
 		l.resume(h, now)
@@ -69,11 +70,11 @@ func (l *Links) tick() {
 		l.refreshHeld(h, now)
 		l.forward(now)
 	}
+	l.keeper.nudge()
 	l.learn(now)
 	changed := false
 	for _, s := range l.out {
 		changed = s.observe(now) || changed
-		changed = s.keepToPlan(now) || changed
 	}
 	round := now >= l.nextRound
 	if round {
@@ -83,7 +84,7 @@ func (l *Links) tick() {
 		l.sharedFormat.Store(uint32(l.format))
 		l.inbox.repeatWatermarks()
 		l.wake()
-		l.reportAbandoned()
+		l.judgePlan(now)
 	}
 	if round || changed {
 		l.routes = l.newRoutes(now)
@@ -98,7 +99,7 @@ func (l *Links) tick() {
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
 		s.takeAim(now)
-		s.feedProbeLane(now)
+		s.sendBeacon(now)
 		s.flushLive(now)
 		s.feedBacklog(now, round || changed)
 	}

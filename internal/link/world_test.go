@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
@@ -76,6 +78,7 @@ type replica struct {
 	*Links
 	process *loop.Process
 	slot    int
+	disk    vfs.FS
 }
 
 type birth struct {
@@ -143,10 +146,12 @@ func testKeys(net *network.Network) map[network.LinkID][32]byte {
 	return keys
 }
 
-func (o *outpost) start() *replica {
+func (o *outpost) start() *replica { return o.startOn(vfs.NewMem()) }
+
+func (o *outpost) startOn(fs vfs.FS) *replica {
 	p := o.sim.NewProcess()
-	return &replica{process: p, slot: len(o.replicas), Links: Start(Config{
-		Runtime: p, Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Entrance: readEntrance, Options: o.options,
+	return &replica{disk: fs, process: p, slot: len(o.replicas), Links: Start(Config{
+		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Entrance: readEntrance, Options: o.options,
 		Clock:   func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
@@ -186,7 +191,7 @@ func (o *outpost) elect() {
 func (o *outpost) killLeader(gap time.Duration) {
 	o.leader.process.Kill()
 	o.leader.Stop()
-	restarted := o.start()
+	restarted := o.startOn(o.leader.disk)
 	restarted.slot = o.leader.slot
 	o.leader, o.replicas = nil, append(o.replicas[1:], restarted)
 	o.after(gap, o.elect)

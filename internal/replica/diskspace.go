@@ -76,3 +76,7 @@ func (d *diskSpace) alarm() string {
 	}
 	return fmt.Sprintf("a replica has only %d MiB free, and payments are turned away until a majority has %d MiB", least>>20, d.low>>20)
 }
+
+// beyondReserve is how many bytes a replica's disk has above twice the low level, which may be negative.
+// Data that can be sent again may use only those.
+func (d *diskSpace) beyondReserve(slot int) int64 { return d.free[slot].Load() - 2*d.low }

@@ -140,7 +140,7 @@ func newWorld(t testing.TB, sim *loop.Sim, net *network.Network) *world {
 	w.options = replica.Options{
 		StepLimit: 2000,
 		Group:     raftgroup.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, RetainBytes: 8 << 10, CatchUpBytes: 4 << 20, ChunkBytes: 8 << 10},
-		Link:      link.Options{StripeShards: 256},
+		Link:      link.Options{GroupBlocks: 4},
 		Ledger: ledger.Options{
 			SnapshotWork: 20_000,
 			Store:        streamstore.Options{RunBlocks: 2, SegmentRuns: 2, ParkFileBytes: 8 << 10, CacheBlocks: 8},

@@ -1,5 +1,5 @@
-// Package erasure is a Reed-Solomon code for stripes of thousands of shards,
-// and the sizing of its parity.
+// Package erasure is a Reed-Solomon code for thousands of shards, in two layouts: stripes
+// with a fixed count of parity, and groups with no end to it. It also sizes parity.
 //
 // It is the additive FFT code of Lin, Chung and Han. The reedsolomon library
 // has that code too, but keeps 74 MiB of tables for it, so only the library's
@@ -8,14 +8,13 @@
 // Shards lie back to back in one slice, and their size must be even.
 package erasure
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // MaxShards is the most data and parity shards that a stripe may have together.
 const MaxShards = 1 << 14
-
-// Room is how many data shards fit beside m parity shards in a transform of n
-// points. A stripe with more takes twice the time and memory to repair.
-func Room(n, m int) int { return n - powerOfTwo(m) }
 
 func powerOfTwo(n int) int { return 1 << bits.Len(uint(max(n, 1)-1)) }
 
@@ -52,44 +51,52 @@ func Repair(data []byte, have []bool, parity [][]byte) {
 		}
 	}
 	n := powerOfTwo(len(known))
-	locator := f.locate(known, n)
+	missing := make([]int, n)
+	for i, shard := range known {
+		if shard == nil {
+			missing[i] = 1
+		}
+	}
+	locator := f.distances(missing)
 
 	// The codeword times the locator is known everywhere, and where the
 	// locator is zero its derivative is the lost shard times a constant.
 	work := make([]byte, n*size)
 	for i, shard := range known {
 		if shard != nil {
-			f.exp[locator[i]].factor().addProduct(work[i*size:][:size], shard)
+			f.power(locator[i]).addProduct(work[i*size:][:size], shard)
 		}
 	}
 	f.interpolate(work, size, 0)
-	for i := 1; i < n; i++ {
-		low := i & -i
-		add(work[(i-low)*size:i*size], work[i*size:][:low*size])
-	}
+	derive(work, size)
 	f.evaluate(work, size, 0)
 	for i, ok := range have {
 		if !ok {
-			inverse := f.exp[(units-locator[width+i])%units]
-			inverse.factor().addProduct(data[i*size:][:size], work[(width+i)*size:][:size])
+			f.power(-locator[width+i]).addProduct(data[i*size:][:size], work[(width+i)*size:][:size])
 		}
 	}
 }
 
-// locate gives, for each position, the logarithm of the product of its
-// distances to the other missing positions. That is a convolution under XOR.
-func (f *field) locate(known [][]byte, n int) []int {
-	missing, logs := make([]int, n), make([]int, n)
+// derive adds to a polynomial its derivative. Where the polynomial is zero, that leaves the derivative.
+func derive(coefficients []byte, size int) {
+	for i := 1; i*size < len(coefficients); i++ {
+		low := i & -i
+		add(coefficients[(i-low)*size:i*size], coefficients[i*size:][:low*size])
+	}
+}
+
+// distances gives, for each position, the logarithm of the product of its
+// distances to the other positions that are marked with 1. That is a convolution under XOR.
+func (f *field) distances(marked []int) []int {
+	n := len(marked)
+	marked, logs := slices.Clone(marked), make([]int, n)
 	for i := range n {
-		if i < len(known) && known[i] == nil {
-			missing[i] = 1
-		}
 		logs[i] = int(f.log[f.point(i)])
 	}
-	hadamard(missing)
+	hadamard(marked)
 	hadamard(logs)
 	for i := range logs {
-		logs[i] *= missing[i]
+		logs[i] *= marked[i]
 	}
 	hadamard(logs)
 	for i := range logs {
@@ -137,11 +144,5 @@ func (f *field) interpolate(shards []byte, size, at int) {
 
 // twist adds each high shard, times the given point, to its low shard.
 func (f *field) twist(low, high []byte, size, point int) {
-	c := f.point(point).factor()
-	if c.v == 0 { // both halves of a shard get the same treatment, so one call does all
-		size = len(low)
-	}
-	for i := 0; i < len(low); i += size {
-		c.addProduct(low[i:][:size], high[i:][:size])
-	}
+	f.point(point).factor().addProducts(low, high, size)
 }

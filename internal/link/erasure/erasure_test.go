@@ -56,7 +56,7 @@ func TestParityIsFixed(t *testing.T) {
 func TestParityKeepsFailuresBelowTheRisk(t *testing.T) {
 	const trials, risk = 4000, 0.01
 	r := rand.New(rand.NewPCG(1, 1))
-	for _, loss := range []Loss{{0.02, 1}, {0.3, 1}, {0.02, 20}, {0.1, 20}} {
+	for _, loss := range []Loss{{0.02, 1}, {0.3, 1}, {0.02, 20}, {0.1, 20}, {0.9, 1}} {
 		for _, k := range []int{1, 5, 64, 65, 1000} {
 			m, failures := loss.Parity(k, risk, MaxShards), 0
 			l := loss.Clamp()

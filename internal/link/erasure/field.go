@@ -96,4 +96,17 @@ func (c factor) addProduct(dst, src []byte) {
 	kernel.GalMulSliceXor(c.u^c.v, src[half:], dst[half:])
 }
 
+// addProducts is addProduct for shards that lie back to back.
+func (c factor) addProducts(dst, src []byte, size int) {
+	if c.v == 0 { // both halves of a shard get the same treatment, so one call does all
+		size = len(dst)
+	}
+	for i := 0; i < len(dst); i += size {
+		c.addProduct(dst[i:][:size], src[i:][:size])
+	}
+}
+
+// power is the element with the given logarithm, which may be negative.
+func (f *field) power(log int) factor { return f.exp[(log%units+units)%units].factor() }
+
 func add(dst, src []byte) { subtle.XORBytes(dst, dst, src) }

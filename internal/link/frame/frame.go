@@ -23,12 +23,14 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/erasure"
+	"meridian.example/meridian/internal/link/group"
 )
 
 const (
 	version     = 1
-	clearBytes  = 14 // version:1 from:1 session:8 counter:4
-	headerBytes = 9  // lane:1 stripe:2 index:2 data:2 parity:2
+	clearBytes  = 14                  // version:1 from:1 session:8 counter:4
+	headerBytes = 9                   // lane:1 stripe:2 index:2 data:2 parity:2
+	groupBytes  = 3 + group.NameBytes // lane:1 position:2 name, in place of the header
 	tagBytes    = 16
 	maxSessions = 8 // a failover leaves two in flight, and the rest allow for rapid changes of leader
 
@@ -39,6 +41,8 @@ const (
 
 	// Overhead is what a datagram adds to its shard.
 	Overhead = clearBytes + headerBytes + tagBytes
+	// GroupOverhead is the same in the Group lane.
+	GroupOverhead = clearBytes + groupBytes + tagBytes
 	// MaxShard is the size of the largest shard.
 	MaxShard = (network.MaxDatagram - Overhead) &^ 1
 )
@@ -56,8 +60,10 @@ type Lane uint8
 const (
 	Live Lane = iota
 	Backlog
-	// Probe has the datagrams that measure the link, from format 2. They make no stripes.
-	Probe
+	// Beacon has the datagrams that measure the link, from format 2. They make no stripes.
+	Beacon
+	// Group has the shards of groups, from format 3.
+	Group
 )
 
 // Shard is what one datagram carries.
@@ -67,7 +73,9 @@ type Shard struct {
 	Stripe       uint16 // counts up within the session, and wraps
 	Index        int    // data shards first, then parity
 	Data, Parity int    // how many shards of each kind the stripe has
-	Bytes        []byte
+	// Group takes the place of Stripe, Data and Parity in the Group lane. Index is then a position.
+	Group group.Name
+	Bytes []byte
 }
 
 // Key is a link's secret and what its datagrams are bound to.
@@ -120,17 +128,21 @@ func (s *Sealer) Seal(shard Shard) []byte {
 		s.session, s.counter = s.random.Uint64(), 0
 		s.aead = s.key.session(s.session)
 	}
-	d := append(make([]byte, 0, Overhead+len(shard.Bytes)), version, byte(s.key.Link.From))
+	d := append(make([]byte, 0, GroupOverhead+len(shard.Bytes)), version, byte(s.key.Link.From))
 	d = binary.LittleEndian.AppendUint64(d, s.session)
 	d = binary.LittleEndian.AppendUint32(d, s.counter)
 	s.counter++
 	d = append(d, byte(shard.Lane))
-	for _, v := range [...]int{int(shard.Stripe), shard.Index, shard.Data, shard.Parity} {
-		d = binary.LittleEndian.AppendUint16(d, uint16(v))
+	if shard.Lane == Group {
+		d = shard.Group.Append(binary.LittleEndian.AppendUint16(d, uint16(shard.Index)))
+	} else {
+		for _, v := range [...]int{int(shard.Stripe), shard.Index, shard.Data, shard.Parity} {
+			d = binary.LittleEndian.AppendUint16(d, uint16(v))
+		}
 	}
 	d = append(d, shard.Bytes...)
 	s.aead.Seal(d[clearBytes:clearBytes], nonce(d), d[clearBytes:], d[:clearBytes])
-	return d[:cap(d)]
+	return d[:len(d)+tagBytes]
 }
 
 // Sender is the outpost that a datagram claims to come from.
@@ -201,11 +213,19 @@ func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
 
 func readShard(session uint64, plain []byte) (Shard, error) {
 	field := func(i int) int { return int(binary.LittleEndian.Uint16(plain[1+2*i:])) }
+	if Lane(plain[0]) == Group && len(plain) > groupBytes {
+		name, ok := group.ReadName([group.NameBytes]byte(plain[3:]))
+		s := Shard{Lane: Group, Session: session, Index: field(0), Group: name, Bytes: plain[groupBytes:]}
+		if !ok || !name.Has(s.Index) || len(s.Bytes)%2 != 0 {
+			return Shard{}, wire.ErrMalformed
+		}
+		return s, nil
+	}
 	s := Shard{
 		Lane: Lane(plain[0]), Session: session, Stripe: uint16(field(0)),
 		Index: field(1), Data: field(2), Parity: field(3), Bytes: plain[headerBytes:],
 	}
-	if n := s.Data + s.Parity; s.Lane > Probe || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
+	if n := s.Data + s.Parity; s.Lane > Beacon || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
 		return Shard{}, wire.ErrMalformed
 	}
 	return s, nil
@@ -218,11 +238,6 @@ func (o *Opener) Loss() erasure.Loss { return o.meter.estimate() }
 // counted as loss, and the estimate starts again from the prior.
 func (o *Opener) Outage() {
 	o.meter = newMeter(o.meter.prior, o.meter.outageRun)
-	o.Skip()
-}
-
-// Skip leaves the last few seconds' datagrams out of the loss estimate.
-func (o *Opener) Skip() {
 	for _, s := range o.sessions {
 		s.interrupted = true
 	}

@@ -47,8 +47,11 @@ func (m *meter) count(heard bool) {
 	}
 	keep := 1 - m.sample.total/memory
 	mean := m.sample.total * m.past.lost / m.past.total
-	if root := math.Sqrt(mean) + 3*math.Sqrt(m.past.dispersion()); m.sample.lost > root*root {
-		keep = min(keep, sampleSize/m.past.total) // the link has got worse, so older samples count for little
+	// A link that loses most of its datagrams is better judged by those that it doesn't.
+	arrived, expected := m.sample.total-m.sample.lost, m.sample.total-mean
+	spread := 3 * math.Sqrt(m.past.dispersion()*expected/m.sample.total)
+	if math.Abs(math.Sqrt(m.sample.lost)-math.Sqrt(mean)) > spread || math.Abs(math.Sqrt(arrived)-math.Sqrt(expected)) > spread {
+		keep = min(keep, sampleSize/m.past.total) // the link has changed, so older samples count for little
 	}
 	m.past = tally{m.past.total*keep + m.sample.total, m.past.lost*keep + m.sample.lost, m.past.squares*keep + m.sample.squares}
 	m.sample = tally{}
@@ -58,5 +61,6 @@ func (m *meter) count(heard bool) {
 // more than too much.
 func (m *meter) estimate() erasure.Loss {
 	d := m.past.dispersion()
-	return erasure.Loss{Rate: (m.past.lost + math.Sqrt(m.past.lost*d)) / m.past.total, Burst: (d + 1) / 2}.Clamp()
+	standardError := math.Sqrt(m.past.lost*d) * (1 - m.past.lost/m.past.total)
+	return erasure.Loss{Rate: (m.past.lost + standardError) / m.past.total, Burst: (d + 1) / 2}.Clamp()
 }

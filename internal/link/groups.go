@@ -1,0 +1,292 @@
+package link
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/policy"
+	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+const (
+	groupsFormat = 3
+	// The smallest group has 1/groupSizes of the blocks of the largest, and up to 1/urgentSizes it is
+	// urgent. Small groups lie where the live lane has left gaps.
+	groupSizes, urgentSizes = 64, 8
+	// A link weaves as many groups as take 1/weavesPerDelay of its light time, up to maxWeave. An outage
+	// then takes a little from each, which a few extra shards make up for. The price is that the
+	// receiver gets them all at once (journal/groups.md).
+	weavesPerDelay, maxWeave = 4, 16
+	// A run is the shards that are made at once. It is as many as leave in runTicks, within bounds that
+	// trade memory against reading the group again for each run of parity.
+	runTicks, minRun, maxRun = 3, 16, 512
+)
+
+// groupLane is the groups that the far end lacks, in the order in which they should finish.
+type groupLane struct {
+	groups      []*sentGroup
+	groupLabels []byte // that end each of them
+	oversize    map[group.Cell]bool
+	policy      policy.Policy
+	forecast    policy.Forecast
+	lastReason  policy.Reason
+	landedBy    *report
+}
+
+type sentGroup struct {
+	policy.Group
+	cell   group.Cell
+	layout *group.Layout // nil until the group has been read. Lacks is then an estimate
+	next   int           // the position after the last shard that was made
+	order  order
+}
+
+// order sorts the oldest groups first, or those that this link takes from the new end last.
+type order struct {
+	newestFirst bool
+	stamp       entry.Stamp
+}
+
+func (a order) compare(b order) int {
+	switch {
+	case a.newestFirst && b.newestFirst:
+		return cmp.Compare(b.stamp, a.stamp)
+	case a.newestFirst:
+		return 1
+	case b.newestFirst:
+		return -1
+	}
+	return cmp.Compare(a.stamp, b.stamp)
+}
+
+// begun reports whether the far end has any of the group, or is expected to.
+func (g *sentGroup) begun(doubts []policy.Span) bool {
+	return g.layout != nil && (g.Lacks < g.layout.Shards || g.Counted(doubts) > 0)
+}
+
+func (s *sender) groupShardSize() int { return (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1 }
+
+func (s *sender) estimatedShards(blocks int) int {
+	return min(s.shardsFor(int(s.use.bytesPerEntry()*float64(blocks*block.Size))), group.MaxShards)
+}
+
+func (s *sender) runShards() int {
+	shards := min(max(int(runTicks*s.timing.tick/max(s.airtime(1), 1)), minRun), maxRun)
+	return 1 << (bits.Len(uint(shards)) - 1)
+}
+
+func (s *sender) weave() int {
+	byDelay := s.delay() / weavesPerDelay / max(s.airtime(s.estimatedShards(s.Options.GroupBlocks)), 1)
+	// A fast link must also have enough queued to outlast the reading of a group.
+	return min(max(int(byDelay)+1, int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
+}
+
+func (s *sender) sendable(g *sentGroup) bool {
+	stream := g.cell.Stream
+	return s.format >= groupsFormat && bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
+		s.held[stream].Covers(g.cell.Entries()) && !s.farHolds(stream).Covers(g.cell.Entries())
+}
+
+// regroup cuts the unsent part of each stream into groups, and returns the entries that are in any
+// group. A group that has begun keeps its cell. The others may join into larger ones.
+func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
+	grouped = make([]spans.Set, len(s.in))
+	idle, doubts := map[group.Cell]*sentGroup{}, s.doubts()
+	s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool {
+		if !s.sendable(g) {
+			return true
+		}
+		if !g.begun(doubts) {
+			idle[g.cell] = g
+			return true
+		}
+		grouped[g.cell.Stream] = append(grouped[g.cell.Stream], g.cell.Entries())
+		return false
+	})
+	if !bytes.Equal(s.labels, s.groupLabels) || len(s.groups)+len(idle) == 0 && len(unsent) == 0 {
+		s.groupLabels, s.oversize = s.labels, nil
+	}
+	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.Options.GroupBlocks, Oversize: s.oversize}
+	newestFirst := make([]bool, len(s.in))
+	for _, sel := range unsent {
+		if newestFirst[sel.stream] = sel.newestFirst; s.format < groupsFormat {
+			continue
+		}
+		grouped[sel.stream] = spans.Of(grouped[sel.stream]...)
+		for _, cell := range grid.Cut(sel.stream, sel.entries.Minus(grouped[sel.stream])) {
+			g := idle[cell]
+			if g == nil {
+				g = s.newGroup(cell)
+			}
+			s.groups, grouped[sel.stream] = append(s.groups, g), append(grouped[sel.stream], cell.Entries())
+		}
+	}
+	for stream := range grouped {
+		grouped[stream] = spans.Of(grouped[stream]...)
+	}
+	for _, g := range s.groups {
+		g.order = order{newestFirst[g.cell.Stream], stampOf(s.streams, g.cell.Stream, g.cell.Entries().First)}
+	}
+	slices.SortStableFunc(s.groups, func(a, b *sentGroup) int { return a.order.compare(b.order) })
+	return grouped
+}
+
+func (s *sender) newGroup(cell group.Cell) *sentGroup {
+	urgent := cell.Blocks() <= s.Options.GroupBlocks/urgentSizes
+	return &sentGroup{cell: cell, Group: policy.Group{Lacks: s.estimatedShards(cell.Blocks()), Urgent: urgent}}
+}
+
+// landGroups gives the groups what a new report says of them.
+func (s *sender) landGroups(now time.Duration) {
+	if s.state == silent {
+		// No report that may yet come could show these as still on their way.
+		tooOld := now - 2*max(s.delay(), farthest) - s.timing.slack
+		for _, g := range s.groups {
+			g.Flights = slices.DeleteFunc(g.Flights, func(f *policy.Flight) bool { return f.Start >= s.entered && f.End < tooOld })
+		}
+	}
+	far := s.far()
+	if far == s.landedBy || far == nil || far.kept.age >= maxAge || len(s.groups) == 0 {
+		return
+	}
+	s.landedBy = far
+	landed := s.arrivedBy(far, now) - far.kept.age - 2*s.link.Jitter - s.timing.tick
+	if h, _ := far.inboundState(s.Home); !h.lit {
+		landed -= h.lasted // the delay may have grown since, and what left later may yet arrive
+	}
+	lacks := far.kept.byHash()
+	for _, g := range s.groups {
+		if g.layout != nil && !far.held[g.cell.Stream].Covers(g.cell.Entries()) {
+			g.Report(lacks(g.layout.Name), landed)
+		} else if g.layout != nil {
+			g.Report(0, landed)
+		}
+	}
+}
+
+// policyLink is what the policy may know of the link.
+func (s *sender) policyLink(now time.Duration) policy.Link {
+	return policy.Link{
+		Loss: s.forecast.Follow(s.loss(), s.roundTrip(), now), Delay: s.delay(), Silences: s.doubts(), Silent: s.state == silent,
+		Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
+	}
+}
+
+// feedGroups has the next run of shards made, if the weave has room for it.
+func (s *sender) feedGroups(now time.Duration) {
+	link := s.policyLink(now)
+	if int(s.paced.runs.Load()) >= link.Weave {
+		return
+	}
+	ruled := make([]*policy.Group, len(s.groups))
+	for i, g := range s.groups {
+		ruled[i] = &g.Group
+	}
+	choice := s.policy.Next(ruled, link, now)
+	if s.lastReason = choice.Reason; choice.Reason == policy.Nothing {
+		return
+	}
+	switch g := s.groups[choice.Group]; {
+	case !s.sendable(g):
+		s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool { return !s.sendable(g) })
+		s.feedGroups(now)
+	case g.layout == nil:
+		s.survey(g)
+	default:
+		s.sendRun(g, choice, link)
+	}
+}
+
+func (s *sender) source() group.Source {
+	streams := s.streams
+	record := func(dst []byte, stream entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
+		p, err := streams.Piece(stream, first, last, false)
+		return appendPiece(dst, p), p.Last(), err
+	}
+	return group.Source{Record: record, Trailer: s.labels, ShardSize: s.groupShardSize(), Buffer: &s.groupBuffer}
+}
+
+// survey reads a group for its name and size.
+func (s *sender) survey(g *sentGroup) {
+	source := s.source()
+	s.build(func() func() {
+		layout, err := source.Survey(g.cell)
+		return func() {
+			if s.dropIfUnread(g, err) {
+				return
+			}
+			s.use.observe(entry.Number(g.cell.Blocks()*block.Size), layout.Shards*source.ShardSize)
+			g.layout, g.Lacks = layout, layout.Shards
+			if far := s.far(); far != nil {
+				g.Lacks = far.kept.byHash()(layout.Name)
+			}
+			if g.Lacks < layout.Shards { // someone has sent the data, and perhaps parity from the usual places
+				g.next = layout.Shards + 1 + int(s.Runtime.Uint64()%(1<<15))
+			}
+		}
+	})
+}
+
+// dropIfUnread forgets a group that could not be read. The next plan cuts its entries afresh.
+func (s *sender) dropIfUnread(g *sentGroup, err error) bool {
+	switch {
+	case err == nil:
+		return false
+	case errors.Is(err, group.ErrOversize):
+		if s.planDue = true; s.oversize == nil {
+			s.oversize = map[group.Cell]bool{}
+		}
+		s.oversize[g.cell] = true
+	case errors.Is(err, group.ErrChanged):
+		s.planDue = true
+	default:
+		s.damaged(err)
+	}
+	s.groups = slices.DeleteFunc(s.groups, func(other *sentGroup) bool { return other == g })
+	return true
+}
+
+func (s *sender) sendRun(g *sentGroup, choice policy.Choice, link policy.Link) {
+	if !g.begun(link.Silences) {
+		g.next = 0 // nothing is thought to have arrived, and data costs a tenth as much to make as parity
+	}
+	source, layout := s.source(), g.layout
+	run := layout.NextRun(g.next, choice.Shards, s.part)
+	s.build(func() func() {
+		shards, err := source.Shards(layout, run)
+		return func() {
+			if s.dropIfUnread(g, err) {
+				return
+			}
+			f := g.Sent(choice, link, run.Count, s.now())
+			g.next = run.First + run.Count
+			st := &stripe{lane: frame.Group, size: source.ShardSize, data: shards, group: layout.Name, first: run.First}
+			st.sent = func(left policy.Span, shards int) {
+				f.Span, f.Shards = left, shards
+				s.backlogLeft()
+			}
+			s.pacer.enqueue(s.paced, st)
+			s.restIfDark(st)
+		}
+	})
+}
+
+// groupsUnderWay estimates how many of the groups' entries have arrived or will.
+func (s *sender) groupsUnderWay() (entries uint64) {
+	arrives, doubts := 1-s.loss().Rate, s.doubts()
+	for _, g := range s.groups {
+		if g.layout != nil {
+			short := max(float64(g.Lacks)-arrives*g.Counted(doubts), 0)
+			entries += uint64((1 - short/float64(g.layout.Shards)) * float64(g.cell.Blocks()*block.Size))
+		}
+	}
+	return entries
+}

@@ -1,0 +1,273 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/kept"
+	"meridian.example/meridian/internal/link/spans"
+)
+
+const (
+	// Shards wait in memory until the next tick or until there are flushBytes of them. Beyond
+	// maxArrivalBytes the disk has fallen behind, and they are dropped.
+	flushBytes, maxArrivalBytes = 1 << 20, 24 << 20
+	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
+	// a disk that is nearly full they shrink to minKeptBytes, which still holds a weave.
+	maxKeptBytes, minKeptBytes = 4 << 30, 128 << 20
+)
+
+// keeper is this replica's end of all groups. It keeps their shards on a loop of its own, and hands
+// each group to the inbox once it is whole and there is room.
+type keeper struct {
+	*Links
+	wake    func()
+	working atomic.Bool // it has groups, or has not yet looked for any
+	handing atomic.Bool // a group is on its way to the inbox
+	view    atomic.Pointer[keeperView]
+
+	mu       sync.Mutex
+	arrivals arrivals
+	progress []groupProgress
+	// uncounted is when the oldest shard came that progress leaves out, or pending if there is none.
+	uncounted time.Duration
+
+	// The keeper's loop owns these.
+	store  *kept.Store
+	spare  arrivals
+	heldAt time.Duration // when a group was last found to be committed
+}
+
+// keeperView is what the control loop last showed the keeper.
+type keeperView struct {
+	held    []spans.Set
+	leading bool
+}
+
+type arrivals struct {
+	shards []frame.Shard
+	bytes  []byte
+	since  time.Duration
+}
+
+func (l *Links) newKeeper() *keeper {
+	k := &keeper{Links: l, uncounted: -maxAge}
+	k.wake = loop.Trigger(l.Runtime.NewLoop("link-keep"), k.work)
+	k.working.Store(true)
+	return k
+}
+
+// add takes a copy of a shard. Any goroutine may call it.
+func (k *keeper) add(shard frame.Shard, now time.Duration) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	a := &k.arrivals
+	if len(a.bytes) > maxArrivalBytes {
+		k.refused.overflow.Add(1)
+		k.warn("dropping shards, since the disk has fallen behind")
+		return
+	}
+	if len(a.shards) == 0 {
+		a.since, k.uncounted = now, min(k.uncounted, now)
+		k.working.Store(true)
+	}
+	a.bytes = append(a.bytes, shard.Bytes...)
+	shard.Bytes = a.bytes[len(a.bytes)-len(shard.Bytes):]
+	if a.shards = append(a.shards, shard); len(a.bytes) > flushBytes {
+		k.wake()
+	}
+}
+
+// nudge has the keeper do what is due, if it has any groups.
+func (k *keeper) nudge() {
+	if k.working.Load() {
+		k.wake()
+	}
+}
+
+func (k *keeper) work() {
+	view, now := k.view.Load(), k.now()
+	if k.stopped.Load() || view == nil {
+		return
+	}
+	if k.store == nil {
+		k.store = kept.Open(k.FS, k.Dir, now)
+	}
+	useless := func(c group.Cell) bool {
+		return int(c.Stream) >= len(view.held) || view.held[c.Stream].Covers(c.Entries())
+	}
+	k.store.Drop(func(g *kept.Group) bool {
+		if useless(g.Cell) {
+			k.heldAt = now
+		}
+		return useless(g.Cell) || g.Handed >= maxOffers && k.lostFromInbox(g, now)
+	})
+
+	k.mu.Lock()
+	a := k.arrivals
+	k.arrivals = k.spare
+	k.mu.Unlock()
+	for _, shard := range a.shards {
+		if !useless(shard.Group.Cell) {
+			k.store.Add(shard.Group, shard.Index, shard.Bytes, now)
+		}
+	}
+	k.spare = arrivals{shards: a.shards[:0], bytes: a.bytes[:0]}
+	if err := k.store.Flush(k.diskLimit()); err != nil {
+		k.warn("cannot keep shards on disk, so they must be sent again", "err", err)
+	}
+	if !k.handing.Load() && k.inbox.hasRoom() {
+		k.handOn(view, now)
+	}
+	k.publish()
+}
+
+func (k *keeper) diskLimit() int64 {
+	if k.SpareDisk == nil {
+		return maxKeptBytes
+	}
+	return min(max(k.store.Bytes()+min(k.SpareDisk(), maxKeptBytes), minKeptBytes), maxKeptBytes)
+}
+
+// lostFromInbox reports whether a group that was handed on has left the inbox without being committed.
+func (k *keeper) lostFromInbox(g *kept.Group, now time.Duration) bool {
+	return now-g.HandedAt > k.timing.commitTimeout && !k.inbox.hasAny(g.Stream, g.Entries())
+}
+
+// wanted reports whether a whole group should be rebuilt. A follower leaves that work to the leader,
+// unless the leader has passed the group over or stopped, and so seems to lack it.
+func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool {
+	if g.Handed > 0 {
+		return k.lostFromInbox(g, now)
+	}
+	if view.leading {
+		return true
+	}
+	after := g.Entries().Last + 1
+	passed := view.held[g.Stream].Covers(entry.Range{First: after, Last: after})
+	return now-g.Touched > k.timing.commitTimeout && (passed || now-k.heldAt > k.timing.commitTimeout)
+}
+
+// handOn rebuilds one group. Woven groups finish at about the same time, and the store must park any
+// that comes early. So each waits a little for earlier ones of its stream that are still arriving.
+func (k *keeper) handOn(view *keeperView, now time.Duration) {
+	first := slices.Repeat([]*kept.Group{nil}, len(view.held))
+	var ready []*kept.Group
+	for _, g := range k.store.Groups {
+		whole := g.Lacks == 0 && k.wanted(g, view, now)
+		if whole {
+			ready = append(ready, g)
+		}
+		arriving := g.Lacks > 0 && now-g.Touched < 2*k.timing.report
+		if f := first[g.Stream]; (whole || arriving) && (f == nil || g.Entries().First < f.Entries().First) {
+			first[g.Stream] = g
+		}
+	}
+	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
+		return g == first[g.Stream] || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
+	})
+	if i < 0 {
+		return
+	}
+	g := ready[i]
+	data, err := k.store.Rebuild(g)
+	if err != nil {
+		k.warn("a group's kept shards were damaged, so more must be sent", "stream", k.Network.Name(g.Stream), "first", g.Entries().First)
+		return
+	}
+	g.Handed, g.HandedAt = g.Handed+1, now
+	p, err := readPayload(data, len(k.in), now)
+	if err != nil {
+		k.refuse(err)
+		return
+	}
+	k.handing.Store(true)
+	k.control.Post(func() {
+		k.accept(payload{pieces: p.pieces, labels: p.labels}, frame.Backlog)
+		k.handing.Store(false)
+		k.wake()
+	})
+}
+
+func (k *keeper) publish() {
+	progress := make([]groupProgress, len(k.store.Groups))
+	for i, g := range k.store.Groups {
+		progress[i] = groupProgress{g.Hash, g.Lacks}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch k.progress, k.uncounted = progress, pending; {
+	case len(k.arrivals.shards) > 0:
+		k.uncounted = k.arrivals.since
+	case len(progress) == 0:
+		k.working.Store(false)
+		k.store.Rest()
+		k.arrivals, k.spare = arrivals{}, arrivals{}
+	}
+}
+
+// keptReport is what a report says of the groups that its outpost has begun and not committed.
+type keptReport struct {
+	// age is how long before the report the count was made. It is maxAge while the disk is being read.
+	age    time.Duration
+	groups []groupProgress
+}
+
+type groupProgress struct {
+	hash  uint32
+	lacks int
+}
+
+func (k *keeper) report(now time.Duration) keptReport {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return keptReport{min(max(now-k.uncounted, 0), maxAge), k.progress}
+}
+
+// byHash gives a function from any group to the shards that it lacks.
+func (r keptReport) byHash() func(group.Name) int {
+	lacks := make(map[uint32]int, len(r.groups))
+	for _, g := range r.groups {
+		lacks[g.hash] = g.lacks
+	}
+	return func(n group.Name) int {
+		if shards, ok := lacks[n.Hash]; ok {
+			return min(shards, n.Shards)
+		}
+		return n.Shards
+	}
+}
+
+// append adds the record that follows a report, if there is anything to say.
+func (r keptReport) append(dst []byte) []byte {
+	if r.age == 0 && len(r.groups) == 0 {
+		return dst
+	}
+	dst = wire.Uint(appendAge(append(dst, tagKept), r.age), len(r.groups))
+	for _, g := range r.groups {
+		dst = wire.Uint(binary.LittleEndian.AppendUint32(dst, g.hash), g.lacks)
+	}
+	return dst
+}
+
+func readKeptReport(in *wire.Reader) keptReport {
+	r := keptReport{age: readAge(in)}
+	for range in.Below(kept.MaxGroups + 1) {
+		r.groups = append(r.groups, groupProgress{readHash(in), int(in.Below(group.MaxShards + 1))})
+	}
+	return r
+}
+
+func readHash(in *wire.Reader) uint32 {
+	var hash [4]byte
+	copy(hash[:], in.Fixed(len(hash)))
+	return binary.LittleEndian.Uint32(hash[:])
+}

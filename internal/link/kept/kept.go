@@ -1,0 +1,214 @@
+// Package kept stores the shards of unfinished groups on disk, until each has enough.
+//
+// Shards can be sent again, so nothing here is synced, and any file may be lost or damaged. That
+// only raises what its group lacks. A Store is not safe for concurrent use.
+package kept
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"io"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/link/erasure"
+	"meridian.example/meridian/internal/link/group"
+)
+
+const (
+	// MaxGroups bounds the memory of a Store, at 8 KiB a group, and the size of reports.
+	MaxGroups = 1024
+	// recordOverhead is a shard's position and its checksum.
+	recordOverhead = 2 + disk.SumSize
+	version        = 1
+)
+
+// ErrDamaged means that a group could not be rebuilt, and lacks shards again.
+var ErrDamaged = errors.New("kept shards are damaged")
+
+// Key is a group's name with the size of its shards.
+type Key struct {
+	group.Name
+	ShardSize int
+}
+
+func (k Key) fileName() string {
+	return hex.EncodeToString(binary.LittleEndian.AppendUint16(k.Append([]byte{version}), uint16(k.ShardSize)))
+}
+
+func parseFileName(name string) (Key, bool) {
+	b, err := hex.DecodeString(name)
+	if err != nil || len(b) != 1+group.NameBytes+2 || b[0] != version {
+		return Key{}, false
+	}
+	n, ok := group.ReadName([group.NameBytes]byte(b[1:]))
+	k := Key{n, int(binary.LittleEndian.Uint16(b[1+group.NameBytes:]))}
+	return k, ok && k.ShardSize > 0 && k.ShardSize%2 == 0 && k.ShardSize < 1<<11
+}
+
+// Group is what is kept of one group.
+type Group struct {
+	Key
+	Lacks int
+	// Touched is when the last shard of use came.
+	Touched time.Duration
+	// Handed counts the caller's uses of the rebuilt group, the last of them at HandedAt.
+	Handed   int
+	HandedAt time.Duration
+
+	have      big.Int // a bit for each position
+	written   int64
+	unwritten []byte
+}
+
+// Store is a folder with a file for each group.
+type Store struct {
+	// Groups is in the order of first arrival. The caller must not change the list.
+	Groups []*Group
+
+	fs        vfs.FS
+	dir       string
+	byKey     map[Key]*Group
+	rebuilder erasure.Rebuilder
+	buffer    []byte
+}
+
+// Open reads what an earlier process kept. The folder is made only when it is first needed.
+func Open(fs vfs.FS, dir string, now time.Duration) *Store {
+	s := &Store{fs: fs, dir: dir, byKey: map[Key]*Group{}}
+	names, _ := fs.List(dir) // a folder that can't be read keeps nothing
+	slices.Sort(names)
+	for _, name := range names {
+		if key, ok := parseFileName(name); ok {
+			s.read(s.group(key, now))
+		} else {
+			_ = fs.Remove(fs.PathJoin(dir, name))
+		}
+	}
+	return s
+}
+
+func (s *Store) path(g *Group) string { return s.fs.PathJoin(s.dir, g.fileName()) }
+
+func (s *Store) group(key Key, now time.Duration) *Group {
+	g := s.byKey[key]
+	if g == nil {
+		g = &Group{Key: key, Lacks: key.Shards, Touched: now}
+		s.byKey[key], s.Groups = g, append(s.Groups, g)
+	}
+	return g
+}
+
+// count notes a shard, and reports whether it is of use.
+func (g *Group) count(position int) bool {
+	if g.Lacks == 0 || !g.Has(position) || g.have.Bit(position) == 1 {
+		return false
+	}
+	g.have.SetBit(&g.have, position, 1)
+	g.Lacks--
+	return true
+}
+
+// Add takes a copy of a shard. It stays in memory until Flush.
+func (s *Store) Add(name group.Name, position int, shard []byte, now time.Duration) {
+	if g := s.group(Key{name, len(shard)}, now); g.count(position) {
+		record := append(binary.LittleEndian.AppendUint16(g.unwritten, uint16(position)), shard...)
+		g.unwritten, g.Touched = disk.Seal(record, len(g.unwritten)), now
+	}
+}
+
+// Flush writes what was added. It first drops the stalest groups, until the rest fit in limit bytes
+// and MaxGroups. A group that can't be written is dropped too.
+func (s *Store) Flush(limit int64) (err error) {
+	for len(s.Groups) > MaxGroups || len(s.Groups) > 0 && s.Bytes() > limit {
+		stalest := slices.MinFunc(s.Groups, func(a, b *Group) int { return int(a.Touched - b.Touched) })
+		s.Drop(func(g *Group) bool { return g == stalest })
+	}
+	s.Drop(func(g *Group) bool {
+		failed := s.write(g)
+		if failed != nil {
+			err = failed
+		}
+		return failed != nil
+	})
+	return err
+}
+
+func (s *Store) write(g *Group) error {
+	if len(g.unwritten) == 0 {
+		return nil
+	}
+	if g.written == 0 {
+		if err := s.fs.MkdirAll(s.dir, 0o700); err != nil {
+			return err
+		}
+	}
+	f, err := s.fs.OpenReadWrite(s.path(g), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(g.unwritten, g.written)
+	g.written, g.unwritten = g.written+int64(len(g.unwritten)), nil
+	return errors.Join(err, f.Close())
+}
+
+// Bytes is the size of all that is kept.
+func (s *Store) Bytes() (bytes int64) {
+	for _, g := range s.Groups {
+		bytes += g.written + int64(len(g.unwritten))
+	}
+	return bytes
+}
+
+// Drop forgets the groups that meet a test.
+func (s *Store) Drop(test func(*Group) bool) {
+	s.Groups = slices.DeleteFunc(s.Groups, func(g *Group) bool {
+		if !test(g) {
+			return false
+		}
+		delete(s.byKey, g.Key)
+		_ = s.fs.Remove(s.path(g)) // one that stays is found at the next start
+		return true
+	})
+}
+
+// read counts a group's shards afresh from its file, and returns those that are intact.
+func (s *Store) read(g *Group) (positions []int, shards [][]byte) {
+	size, n := g.ShardSize+recordOverhead, 0
+	if f, err := s.fs.Open(s.path(g)); err == nil {
+		// A file has more records than its group has shards only if some were damaged.
+		s.buffer = slices.Grow(s.buffer[:0], 2*g.Shards*size)[:2*g.Shards*size]
+		n, _ = io.ReadFull(f, s.buffer)
+		_ = f.Close()
+	}
+	g.have, g.Lacks, g.written, g.unwritten = big.Int{}, g.Shards, int64(n/size*size), nil
+	for record := range slices.Chunk(s.buffer[:g.written], size) {
+		if content, err := disk.Unseal("kept shard", record); err == nil && g.count(int(binary.LittleEndian.Uint16(content))) {
+			positions, shards = append(positions, int(binary.LittleEndian.Uint16(content))), append(shards, content[2:])
+		}
+	}
+	return positions, shards
+}
+
+// Rebuild gives the data of a group that lacks nothing and has been flushed. The data is valid until
+// the next call.
+func (s *Store) Rebuild(g *Group) ([]byte, error) {
+	positions, shards := s.read(g)
+	if g.Lacks == 0 {
+		if data := s.rebuilder.Rebuild(positions, shards); group.Hash(data, g.ShardSize) == g.Hash {
+			return data, nil
+		}
+	}
+	if g.Lacks == 0 || g.written+int64(g.Lacks*(g.ShardSize+recordOverhead)) > int64(len(s.buffer)) {
+		s.Drop(func(other *Group) bool { return other == g })
+	}
+	return nil, ErrDamaged
+}
+
+// Rest frees the buffers, which take 22 MB after a group of the largest size.
+func (s *Store) Rest() { s.rebuilder, s.buffer = erasure.Rebuilder{}, nil }

@@ -1,0 +1,33 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/link/erasure"
+)
+
+// caution is how far below its best of the last round trip a link's share is expected to stay.
+const caution = 0.9
+
+// Forecast is the loss to count on. Reports are a round trip old, and a bad spell may be over by the
+// time that they show it. Counting on too much loss wastes the link, while counting on too little only
+// means that groups are topped up. So a steep rise is followed only once it has lasted a round trip.
+type Forecast struct {
+	lows []sample // each lower than all that came after it
+}
+
+type sample struct {
+	rate float64
+	at   time.Duration
+}
+
+// Follow takes the loss as it is now reported, and returns the forecast.
+func (f *Forecast) Follow(loss erasure.Loss, roundTrip, now time.Duration) erasure.Loss {
+	f.lows = slices.DeleteFunc(f.lows, func(s sample) bool { return s.rate >= loss.Rate || s.at < now-roundTrip })
+	f.lows = append(f.lows, sample{loss.Rate, now})
+	if most := 1 - caution*(1-f.lows[0].rate); loss.Rate > most {
+		return erasure.Loss{Rate: most}
+	}
+	return loss
+}

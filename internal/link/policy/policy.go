@@ -1,0 +1,229 @@
+// Package policy decides which group of a backlog a link sends more shards of. It has one rule: send
+// what is surest to be needed (R18).
+//
+// The receiver keeps every shard, and every shard is fresh. So a wrong guess here changes the order in
+// which groups finish, and wastes only what a group gets beyond its need.
+//
+// The package does no I/O and reads no clock. The caller keeps the groups, oldest first. It adds a
+// Flight for each Choice that it sends, and gives each report's news to Group.Report.
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/link/erasure"
+)
+
+const (
+	// A group is sent enough to be whole at enough standard deviations of loss, and is short again
+	// only below barely. The gap keeps a wavering estimate from asking for a shard at a time.
+	enough, barely = 3.5, 2.5
+	// A margin costs at most 1/dearest of its group, or a few shards. Where the loss is so heavy that
+	// this binds, a round trip is short beside the whole catch-up.
+	dearest, few = 50, 16
+	// Extra shards are added 1/extraSteps of a group at a time. With the weave, one step covers an
+	// outage of 30 s (journal/groups.md).
+	extraSteps = 10
+	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
+	// goes round at most lapsPerDelay times. That spreads a small backlog's copies over time.
+	extrasPerDelay, lapsPerDelay = 16, 8
+)
+
+// Queued is the time of a flight that has not left yet.
+const Queued time.Duration = math.MaxInt64 / 2
+
+// Span is a stretch of sending time.
+type Span struct{ Start, End time.Duration }
+
+// Flight is shards that no report has shown yet.
+type Flight struct {
+	Shards int
+	Span
+}
+
+// Group is what a sender knows of one group.
+type Group struct {
+	Lacks   int // by the last report
+	Flights []*Flight
+	// Urgent groups share the link with the oldest, so that live entries don't wait for the backlog.
+	Urgent bool
+
+	lap    int // the last lap in which owed was set
+	owed   int // shards still to send in that lap
+	nextAt time.Duration
+}
+
+// Report takes what the group lacked once all that left before a time had landed.
+func (g *Group) Report(lacks int, landed time.Duration) {
+	g.Lacks = lacks
+	g.Flights = slices.DeleteFunc(g.Flights, func(f *Flight) bool { return f.End < landed })
+}
+
+// Counted is how many of the flight's shards left outside the silences.
+func (f *Flight) Counted(silences []Span) float64 {
+	share := 1.0
+	for _, s := range silences {
+		if overlap := min(f.End, s.End) - max(f.Start, s.Start); overlap >= 0 {
+			share -= float64(overlap+1) / float64(f.End-f.Start+1)
+		}
+	}
+	return max(share, 0) * float64(f.Shards)
+}
+
+// Counted is the sum over the group's flights.
+func (g *Group) Counted(silences []Span) (shards float64) {
+	for _, f := range g.Flights {
+		shards += f.Counted(silences)
+	}
+	return shards
+}
+
+func (g *Group) queued() bool {
+	return slices.ContainsFunc(g.Flights, func(f *Flight) bool { return f.End == Queued })
+}
+
+// Link is what is believed of the link.
+type Link struct {
+	Loss  erasure.Loss
+	Delay time.Duration
+	// Silences are when the link may have been dark, in order. Silent means that the last goes on.
+	Silences []Span
+	Silent   bool
+	// Extras allows shards that are probably not needed, which pays where a round trip is long.
+	Extras bool
+	Weave  int // how many groups are sent at once
+	Run    int // the most shards in a Choice
+}
+
+// need is how many shards must be sent for a group to be whole, with a margin of some deviations.
+func (l Link) need(g *Group, deviations float64) float64 {
+	if g.Lacks == 0 {
+		return 0
+	}
+	margin := min(l.Loss.Deviation(g.Lacks)+1, float64(g.Lacks/dearest+few)/enough) * deviations
+	return (float64(g.Lacks) + margin) / (1 - l.Loss.Clamp().Rate)
+}
+
+// shortfall is how many more shards a group needs, beyond those in flight.
+func (l Link) shortfall(g *Group) int {
+	if counted := g.Counted(l.Silences); counted < l.need(g, barely) || g.queued() {
+		return max(int(math.Ceil(l.need(g, enough)-counted)), 0)
+	}
+	return 0
+}
+
+// Reason is why a group was chosen.
+type Reason int
+
+// The reasons, surest first.
+const (
+	Nothing Reason = iota // nothing is worth sending
+	Short                 // it would lack shards even if all in flight landed as expected
+	Lap                   // nothing is known of the link, and it is this group's turn
+	Extra                 // no group is short, and this one has the least to spare
+)
+
+// Choice is what to send next.
+type Choice struct {
+	Reason Reason
+	Group  int // an index into the groups
+	Shards int
+}
+
+// Policy is one link's memory of going round its backlog.
+type Policy struct {
+	lap      int
+	lapping  bool
+	firstLap int // of this silence
+	nextLap  time.Duration
+}
+
+// Interrupt ends the silence as far as laps go, as when the link rests between passes.
+func (p *Policy) Interrupt() { p.lapping = false }
+
+// Next chooses what to send. It changes nothing that matters unless Sent follows.
+func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
+	if !l.Silent {
+		p.lapping = false
+	} else if c, decided := p.goRound(groups, l, now); decided {
+		return c
+	}
+	if c := weave(groups, l, Short, l.shortfall); c.Reason != Nothing || !l.Extras {
+		return c
+	}
+	best, least := Choice{}, math.Inf(1)
+	for i, g := range groups {
+		if g.Lacks == 0 || now < g.nextAt {
+			continue
+		}
+		if spare := g.Counted(l.Silences) / l.need(g, enough); spare < least {
+			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
+		}
+	}
+	return best
+}
+
+// goRound sends each group its need in turn, since the link may be lit and no report can say what has
+// arrived. The first lap only finishes what was under way. No other begins until the silence has
+// lasted a light time, as the ordinary rule does better in a short one.
+func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, decided bool) {
+	if !p.lapping {
+		p.lap++
+		p.lapping, p.firstLap, p.nextLap = true, p.lap, now+l.Delay
+	}
+	owed := func(g *Group) int { return g.owed }
+	for {
+		for _, g := range groups {
+			need := int(math.Ceil(l.need(g, enough)))
+			if g.lap != p.lap {
+				if g.lap, g.owed = p.lap, need; p.lap == p.firstLap {
+					g.owed = l.shortfall(g)
+				}
+			}
+			g.owed = min(g.owed, need)
+		}
+		if c = weave(groups, l, Lap, owed); c.Reason != Nothing || now < p.nextLap {
+			return c, c.Reason != Nothing || p.lap > p.firstLap
+		}
+		p.lap, p.nextLap = p.lap+1, now+l.Delay/lapsPerDelay+1
+	}
+}
+
+// weave picks the oldest group that wants shards and is not being sent already. Urgent groups come
+// first, for up to half of the weave.
+func weave(groups []*Group, l Link, why Reason, wants func(*Group) int) (c Choice) {
+	urgent := 0
+	for _, g := range groups {
+		if g.Urgent && g.queued() {
+			urgent++
+		}
+	}
+	best := -1
+	for i, g := range groups {
+		rank := 0
+		if !g.queued() {
+			if rank = 1; g.Urgent && 2*urgent < l.Weave {
+				rank = 2
+			}
+		}
+		if rank > best {
+			if shards := wants(g); shards > 0 {
+				best, c = rank, Choice{why, i, min(shards, l.Run)}
+			}
+		}
+	}
+	return c
+}
+
+// Sent records that some shards of a choice have been queued. The caller sets the flight's Span once
+// they have left.
+func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
+	f := &Flight{shards, Span{Queued, Queued}}
+	g.Flights, g.owed = append(g.Flights, f), max(g.owed-shards, 0)
+	if c.Reason == Extra {
+		g.nextAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
+	}
+	return f
+}
