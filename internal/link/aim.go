@@ -40,7 +40,7 @@ func (s *sender) takeAim(now time.Duration) {
 	inTouch := far != nil && s.belief.lit && now-s.announcer.arrived[s.link.To] <= s.timing.flood+s.timing.silence
 	to := s.destinations(inTouch)
 	s.paced.to.Store(&to)
-	if !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {
+	if s.leading && !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {
 		s.reportDirectly(now)
 	}
 }

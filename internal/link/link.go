@@ -25,6 +25,7 @@ type Config struct {
 	Runtime loop.Runtime
 	Network *network.Network
 	Home    entry.Outpost
+	Slot    int
 	Keys    map[network.LinkID][32]byte // for each link to or from Home
 	Ledger  Ledger
 	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how

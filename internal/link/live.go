@@ -236,6 +236,9 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 			if s.format >= groupsFormat || len(r.kept.groups) > 0 {
 				payload = r.kept.append(payload)
 			}
+			if s.format >= rollCallFormat {
+				payload = r.appendMissed(payload)
+			}
 		}
 	}
 	return payload

@@ -39,15 +39,15 @@ type pacer struct {
 // pacedLink is one link's token bucket, and its queue for each lane.
 type pacedLink struct {
 	id      network.LinkID
-	pace    atomic.Int64                   // bits a second
-	sent    [frame.Group + 1]atomic.Uint64 // bytes on the wire, by lane
-	parity  atomic.Uint64                  // how many of those were parity
-	waiting atomic.Int64                   // shards queued in backlog stripes
-	runs    atomic.Int64                   // queued in the Group lane
+	pace    atomic.Int64                  // bits a second
+	sent    [frame.Call + 1]atomic.Uint64 // bytes on the wire, by lane
+	parity  atomic.Uint64                 // how many of those were parity
+	waiting atomic.Int64                  // shards queued in backlog stripes
+	runs    atomic.Int64                  // queued in the Group lane
 	to      atomic.Pointer[[]network.Destination]
 
-	sealer *frame.Sealer
-	lanes  [frame.Group + 1][]*stripe
+	sealer, callSealer *frame.Sealer
+	lanes              [frame.Group + 1][]*stripe
 	// shuffle weaves the runs. Taking them in turn could fall in step with a full queue that drops every
 	// nth datagram.
 	shuffle       rand.PCG
@@ -59,7 +59,7 @@ type pacedLink struct {
 func (p *pacer) newPacedLink(link network.Link, key frame.Key) *pacedLink {
 	l := p.links
 	o := &pacedLink{
-		id: link.ID(), sealer: frame.NewSealer(key, l.Runtime),
+		id: link.ID(), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
 	}
 	p.outbound = append(p.outbound, o)
 	return o
@@ -187,7 +187,11 @@ func (p *pacer) transmit(o *pacedLink, to []network.Destination, shard frame.Sha
 	if to == nil {
 		to = *o.to.Load()
 	}
-	datagram := o.sealer.Seal(shard)
+	sealer := o.sealer
+	if shard.Lane == frame.Call {
+		sealer = o.callSealer
+	}
+	datagram := sealer.Seal(shard)
 	for _, destination := range to {
 		bytes += p.links.Send(o.id, destination, datagram)
 	}

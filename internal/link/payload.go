@@ -34,9 +34,10 @@ const (
 	tagContactsChunk   byte = 13
 )
 
-// These are from format 3. tagKept follows a report.
+// These are from format 3. tagKept and tagMissed follow a report.
 const (
 	tagKept        byte = 8
+	tagMissed      byte = 9
 	tagAdviceChunk byte = 14
 )
 
@@ -136,6 +137,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			p.advices = append(p.advices, readAdviceChunk(r, outposts))
 		case tagMeasurements:
 			p.lastReport(r).readMeasurements(r)
+		case tagMissed:
+			p.lastReport(r).readMissed(r)
 		case tagKept:
 			p.lastReport(r).kept = readKeptReport(r)
 		case tagStage:

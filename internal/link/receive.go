@@ -28,6 +28,7 @@ type receiver struct {
 	longerBy  time.Duration // than the opposite link's delay, in the network file
 	clock     func() entry.Time
 	keeper    *keeper
+	callers   int // the far end's replicas
 
 	mu         sync.Mutex
 	opener     *frame.Opener
@@ -35,6 +36,7 @@ type receiver struct {
 	lastHeard  time.Duration // starts at the present, so that a new process takes the link as lit
 	assemblies []*assembly   // roughly by last use
 	delayGauge
+	roll roll
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
@@ -60,7 +62,7 @@ type shards struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, keeper: l.keeper, silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, callers: len(l.Network.Outposts[link.From].Replicas), silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
 	r.lightTime.Store(int64(link.Delay))
@@ -87,11 +89,12 @@ func priorLoss(link network.Link) erasure.Loss {
 func (r *receiver) inboundState(now time.Duration) inboundState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
 	if now-r.lastHeard > r.silence {
-		r.assemblies = nil
-		return inboundState{from: r.link.From, lasted: now - r.lastHeard, loss: priorLoss(r.link).Clamp(), measurement: r.measurement(now)}
+		r.assemblies, h.lit, h.lasted, h.loss = nil, false, now-r.lastHeard, priorLoss(r.link).Clamp()
 	}
-	return inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
+	h.missed = r.roll.missed(r.callers, h.loss.Rate)
+	return h
 }
 
 // reverseState is the opposite link's state as its receiver last gave it in a beacon, or nil.
@@ -137,6 +140,9 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error
 	shard, err := r.opener.Open(datagram, now)
 	if err != nil {
 		return nil, err
+	}
+	if shard.Lane == frame.Call {
+		return nil, r.roll.hear(shard.Bytes[0])
 	}
 	if now-r.lastHeard > r.silence {
 		r.litSince, r.ahead = now, nil

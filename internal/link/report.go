@@ -36,6 +36,7 @@ type inboundState struct {
 	lit    bool
 	lasted time.Duration // for how long that had been so
 	loss   erasure.Loss
+	missed slots // the far replicas whose calls don't arrive
 	measurement
 }
 

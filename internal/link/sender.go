@@ -2,6 +2,7 @@ package link
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -25,6 +26,8 @@ type sender struct {
 	current conditions // as of the last tick
 	pace    int64      // bits a second: the stated rate, within what an emulator can carry
 	trust
+	caller
+	heardAt    atomic.Int64 // see Unanswered
 	nextBeacon time.Duration
 	leaderState
 }

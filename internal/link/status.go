@@ -107,7 +107,7 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
 		Delay: s.delay(), Rate: s.deliveredRate(s.link, now), FileDelay: s.link.Delay, FileRate: s.link.Rate,
-		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.backlogSent(), SentParity: o.parity.Load(), SentBeacons: o.sent[frame.Beacon].Load(),
+		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.backlogSent(), SentParity: o.parity.Load(), SentBeacons: o.sent[frame.Beacon].Load() + o.sent[frame.Call].Load(),
 	}
 	if sent := d.SentLive + d.SentBacklog + d.SentBeacons; now-u.at >= s.timing.round {
 		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.current.rate))

@@ -90,6 +90,10 @@ func (l *Links) tick() {
 		l.routes = l.newRoutes(now)
 		l.publishStatus(now)
 	}
+	for _, s := range l.out {
+		s.takeAim(now)
+		s.call(now)
+	}
 	if !l.leading {
 		return
 	}
@@ -98,7 +102,6 @@ func (l *Links) tick() {
 	}
 	l.floodOwnEntries(h, now)
 	for _, s := range l.out {
-		s.takeAim(now)
 		s.sendBeacon(now)
 		s.flushLive(now)
 		s.feedBacklog(now, round || changed)

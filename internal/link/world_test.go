@@ -70,6 +70,7 @@ type outpost struct {
 	seen       []progress    // by stream: held at all
 	usable     []progress    // by stream: held without a gap
 
+	mute          slots // the replicas whose datagrams are all lost
 	receiverDown  bool
 	copiesNothing bool // its replicas pass no datagrams to each other, as in the first release
 }
@@ -146,12 +147,18 @@ func testKeys(net *network.Network) map[network.LinkID][32]byte {
 	return keys
 }
 
-func (o *outpost) start() *replica { return o.startOn(vfs.NewMem()) }
+func (o *outpost) start() *replica { return o.startOn(vfs.NewMem(), len(o.replicas)) }
 
-func (o *outpost) startOn(fs vfs.FS) *replica {
+func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
 	p := o.sim.NewProcess()
-	return &replica{disk: fs, process: p, slot: len(o.replicas), Links: Start(Config{
-		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Keys: testKeys(o.net), Ledger: o, Send: o.send, Entrance: readEntrance, Options: o.options,
+	send := func(id network.LinkID, to network.Destination, datagram []byte) int {
+		if o.mute&(1<<slot) != 0 {
+			return len(datagram) + network.HeaderBytes
+		}
+		return o.send(id, to, datagram)
+	}
+	return &replica{disk: fs, process: p, slot: slot, Links: Start(Config{
+		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Slot: slot, Keys: testKeys(o.net), Ledger: o, Send: send, Entrance: readEntrance, Options: o.options,
 		Clock:   func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
 		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
@@ -191,8 +198,7 @@ func (o *outpost) elect() {
 func (o *outpost) killLeader(gap time.Duration) {
 	o.leader.process.Kill()
 	o.leader.Stop()
-	restarted := o.startOn(o.leader.disk)
-	restarted.slot = o.leader.slot
+	restarted := o.startOn(o.leader.disk, o.leader.slot)
 	o.leader, o.replicas = nil, append(o.replicas[1:], restarted)
 	o.after(gap, o.elect)
 }

@@ -26,6 +26,11 @@ func (r *Replica) linkSigns() (signs []linkSign) {
 			signs = append(signs, linkSign{"doesn't hear " + r.net.Name(l.From), func() time.Duration { return r.links.Unheard(l.From) }})
 		}
 	}
+	for _, l := range r.net.Links {
+		if l.From == r.home {
+			signs = append(signs, linkSign{"isn't heard by " + r.net.Name(l.To), func() time.Duration { return r.links.Unanswered(l.To) }})
+		}
+	}
 	return signs
 }
 

@@ -76,7 +76,7 @@ func Start(c Config) (*Replica, error) {
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
 	r.links = link.Start(link.Config{
-		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
+		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
 		Send: c.SendDatagram, Flush: c.FlushDatagrams, Damaged: func(err error) { _ = r.Check(err) },
 		Entrance: here.entrance, Wake: r.stepper.onWork, Forward: group.forwardToLeader,

@@ -32,7 +32,9 @@ const (
 	headerBytes = 9                   // lane:1 stripe:2 index:2 data:2 parity:2
 	groupBytes  = 3 + group.NameBytes // lane:1 position:2 name, in place of the header
 	tagBytes    = 16
-	maxSessions = 8 // a failover leaves two in flight, and the rest allow for rapid changes of leader
+	// A failover leaves two sessions in flight, and six more allow for rapid changes of leader. Each
+	// replica has another for its calls.
+	maxSessions = 8 + network.MaxReplicas
 
 	// A session's key seals at most sessionLimit datagrams. That is QUIC's limit for AES-GCM with
 	// packets of up to 2 KiB (RFC 9001, appendix B.1.1). From renewFrom on, Renew ends the session.
@@ -64,6 +66,9 @@ const (
 	Beacon
 	// Group has the shards of groups, from format 3.
 	Group
+	// Call has the datagrams by which any replica shows that it can reach the far end, from format 3.
+	// They have a session of their own, and say nothing of the link's loss.
+	Call
 )
 
 // Shard is what one datagram carries.
@@ -202,10 +207,14 @@ func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
 		o.sessions = append(o.sessions[:i], &session{id: id, aead: aead, window: newWindow(counter, now)})
 	}
 	s := o.sessions[i]
-	if !s.admit(counter, &o.meter) {
+	m := &o.meter
+	if Lane(plain[0]) == Call {
+		m = new(o.meter)
+	}
+	if !s.admit(counter, m) {
 		return Shard{}, ErrRepeated
 	}
-	s.settle(now, o.disorder, &o.meter)
+	s.settle(now, o.disorder, m)
 	copy(o.sessions[1:], o.sessions[:i])
 	o.sessions[0] = s
 	return readShard(id, plain)
@@ -225,7 +234,7 @@ func readShard(session uint64, plain []byte) (Shard, error) {
 		Lane: Lane(plain[0]), Session: session, Stripe: uint16(field(0)),
 		Index: field(1), Data: field(2), Parity: field(3), Bytes: plain[headerBytes:],
 	}
-	if n := s.Data + s.Parity; s.Lane > Beacon || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
+	if n := s.Data + s.Parity; s.Lane > Call || s.Lane == Group || s.Data == 0 || s.Index >= n || n > erasure.MaxShards || len(s.Bytes)%2 != 0 {
 		return Shard{}, wire.ErrMalformed
 	}
 	return s, nil

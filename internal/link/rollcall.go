@@ -1,0 +1,126 @@
+package link
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/link/frame"
+)
+
+// Every replica, leader or not, calls its slot on each link, and the far end reports the slots that it
+// misses while it hears others. So a leader that alone can't reach an outpost finds out, and can hand
+// over (R19). Calls neither light a link nor count towards its loss.
+const (
+	rollCallFormat = 3
+	callBytes      = frame.Overhead + 2 + network.HeaderBytes
+	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost. All
+	// replicas' together take at most 1/callShare of a link, which fits in the pace's headroom.
+	callWall  = 250 * time.Millisecond
+	callShare = 1000
+	// A slot is missed once a peer has been heard minMissedCalls times since, or as many more as keep
+	// the chance that loss alone explains it below falseMiss.
+	minMissedCalls = 4
+	falseMiss      = 1e-6
+)
+
+// slots has a bit for each replica of an outpost.
+type slots uint8
+
+func missedCallsAt(loss float64) int {
+	return max(int(math.Log(falseMiss)/math.Log(min(loss, 0.99))), minMissedCalls)
+}
+
+// caller is one replica's state for calling on a link.
+type caller struct {
+	nextCall time.Duration
+	// callingSince is when this process last began to call without a break.
+	callingSince time.Duration
+	checked      *report
+}
+
+func (s *sender) callPeriod() time.Duration {
+	period := s.timing.tick
+	if s.long() {
+		period = s.timing.round
+	}
+	bytes := callBytes * len(s.Network.Outposts[s.Home].Replicas) * len(*s.paced.to.Load())
+	return max(period, s.Network.Mission(callWall), transmission(callShare*bytes, s.paced.rate()))
+}
+
+// call sends this replica's call if one is due, and notes whether a new report has heard them.
+func (s *sender) call(now time.Duration) {
+	period := s.callPeriod()
+	if s.format >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
+		if now > s.nextCall+period || s.callingSince == 0 {
+			s.callingSince = now
+		}
+		s.nextCall = now + period - s.timing.tick/2
+		s.pacer.sendAtOnce(s.paced, frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), 0}})
+	}
+	far := s.far()
+	if far == s.checked {
+		return
+	}
+	s.checked = far
+	// Calls that this process never made, as before a restart, say nothing of its way to the far end.
+	h, _ := far.inboundState(s.Home)
+	judged := s.callingSince > 0 && s.arrivedBy(far, now) > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
+	if !judged || h.missed&(1<<s.Slot) == 0 {
+		s.heardAt.Store(int64(now))
+	}
+}
+
+// Unanswered is the mission time since this replica last got a report from an outpost that did not miss
+// its calls. This outpost must have a link to that one. Any goroutine may call it.
+func (l *Links) Unanswered(to entry.Outpost) time.Duration {
+	i := slices.IndexFunc(l.out, func(s *sender) bool { return s.link.To == to })
+	if i < 0 {
+		return l.now()
+	}
+	return l.now() - time.Duration(l.out[i].heardAt.Load())
+}
+
+// roll has, for each slot and each of its peers, the calls of the peer since the slot's own last.
+type roll [network.MaxReplicas][network.MaxReplicas]int
+
+func (r *roll) hear(slot byte) error {
+	if int(slot) >= len(r) {
+		return wire.ErrMalformed
+	}
+	for other := range r {
+		r[other][slot]++
+	}
+	clear(r[slot][:])
+	return nil
+}
+
+func (r *roll) missed(replicas int, loss float64) (missed slots) {
+	for slot := range replicas {
+		if slices.Max(r[slot][:]) >= missedCallsAt(loss) {
+			missed |= 1 << slot
+		}
+	}
+	return missed
+}
+
+// appendMissed adds the record that follows a report that misses any slot.
+func (r *report) appendMissed(dst []byte) []byte {
+	if !slices.ContainsFunc(r.inbound, func(h inboundState) bool { return h.missed != 0 }) {
+		return dst
+	}
+	dst = append(dst, tagMissed)
+	for _, h := range r.inbound {
+		dst = append(dst, byte(h.missed))
+	}
+	return dst
+}
+
+func (r *report) readMissed(in *wire.Reader) {
+	for i := range r.inbound {
+		r.inbound[i].missed = slots(in.Byte())
+	}
+}

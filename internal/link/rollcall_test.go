@@ -1,0 +1,60 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+// unanswered lists the slots at earth-1 that have had no sign of being heard for a time.
+func (w *world) unanswered(since time.Duration) (slots []int) {
+	for _, r := range w.outposts[earth1].replicas {
+		if r.Unanswered(earth2) > since {
+			slots = append(slots, r.slot)
+		}
+	}
+	return slots
+}
+
+func TestAReplicaThatAloneIsCutOffFindsOut(t *testing.T) {
+	t.Parallel()
+	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {
+		for slot := range 2 { // the leader, and a follower
+			w := production(t, 2, delay, true, nil)
+			w.run(3*delay + 2*time.Minute)
+			near := w.outposts[earth1]
+			near.mute = 1 << slot
+			w.until(limit+15*time.Second, func() bool { return len(w.unanswered(15*time.Second)) > 0 })
+			if w.run(time.Minute); len(w.unanswered(15*time.Second)) != 1 || w.unanswered(15 * time.Second)[0] != slot {
+				t.Errorf("slot %d is cut off, and %v are unanswered", slot, w.unanswered(15*time.Second))
+			}
+			if h, _ := w.outposts[earth2].leader.announcer.reports[earth2].inboundState(earth1); h.lit != (slot != 0) {
+				t.Errorf("with slot %d cut off, lit is %v", slot, h.lit)
+			}
+			near.mute = 0
+			w.until(limit, func() bool { return len(w.unanswered(15*time.Second)) == 0 })
+		}
+	}
+}
+
+func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
+	t.Parallel()
+	const delay = 3 * time.Minute
+	w := production(t, 2, delay, true, func(l *network.Link) {
+		if l.From == earth1 {
+			l.Loss = 0.4
+		}
+	})
+	w.run(3 * delay)
+	outageAt(time.Minute, 5*time.Minute, forwardOnly)(w)
+	near := w.outposts[earth1]
+	w.after(10*time.Minute, near.replicas[2].process.Pause)
+	w.after(14*time.Minute, near.replicas[2].process.Resume)
+	w.run(14*time.Minute + 20*time.Second)
+	for range 20 * 60 {
+		if w.run(time.Second); len(w.unanswered(45*time.Second)) > 0 {
+			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(45*time.Second))
+		}
+	}
+}
