@@ -172,6 +172,16 @@ func (s *sender) landGroups(now time.Duration) {
 	}
 }
 
+// hasRoom reports whether the link has nothing surer to send than extra copies.
+func (s *sender) hasRoom() bool { return s.lastReason != policy.Short && s.lastReason != policy.Lap }
+
+// starved reports whether a long link has a backlog and delivers so little that live stripes would take
+// much of it. Live entries then wait to fill a small group, which takes half the bytes.
+func (s *sender) starved() bool {
+	const starvingLoss = 0.75
+	return s.long() && !s.hasRoom() && s.loss().Rate > starvingLoss
+}
+
 // policyLink is what the policy may know of the link.
 func (s *sender) policyLink(now time.Duration) policy.Link {
 	return policy.Link{

@@ -97,7 +97,7 @@ type liveLane struct {
 }
 
 func (s *sender) offerLive(p block.Piece) {
-	if s.state == resting {
+	if s.state == resting || s.starved() {
 		return
 	}
 	switch s.routes.role(s.index, p.Stream) {

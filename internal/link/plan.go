@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -40,16 +39,19 @@ func (s *sender) plan(now time.Duration) {
 		if entries := s.due(stream).Minus(s.farHolds(stream)); len(entries) > 0 {
 			sel := selection{stream: stream, entries: entries, newestFirst: s.takesNewEnd(stream)}
 			lacking, flights[stream] = append(lacking, sel), s.inFlight(stream, -pending)
-			trusted := flights[stream]
-			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest
-				trusted = s.inFlight(stream, now-s.spacing())
+			trusted := flights[stream].all()
+			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest live ones
+				trusted = s.inFlight(stream, now-s.spacing())[liveCopy]
 			}
-			sel.entries = entries.Minus(trusted.all())
+			sel.entries = entries.Minus(trusted)
 			unsent = append(unsent, sel)
 		}
 	}
 	grouped := s.regroup(unsent)
-	room := s.lastReason != policy.Short && s.lastReason != policy.Lap
+	if s.starved() {
+		return
+	}
+	room := s.hasRoom()
 	var first, again, spare []selection
 	for _, sel := range lacking {
 		rest, flown := sel.entries.Minus(grouped[sel.stream]), flights[sel.stream]
