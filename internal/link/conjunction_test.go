@@ -23,6 +23,7 @@ type conjunction struct {
 	seed        uint64
 	// lightTimes is how long each of the stages before the return lasts, if not 3.
 	lightTimes float64
+	farOnly    bool // the catch-up ends when the far end of the busy link holds all, whatever others lack
 	options    Options
 	during     func(w *world) // called as the links come back
 	// file changes the network file, atStart the truth from the start, and inBlackout the truth
@@ -143,6 +144,9 @@ func (c conjunction) run(t testing.TB) outcome {
 	heldBefore, sentBefore, liveBefore := held(), w.models[busy].Counters.Sent.Bytes, liveSent()
 	var sentBy []uint64 // each second
 	caughtUp := w.caughtUp()
+	if c.farOnly {
+		caughtUp = w.caughtUpAt(far)
+	}
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
 	before, whole := far.streams(), w.outposts[busy.From].streams()

@@ -38,6 +38,7 @@ type groupLane struct {
 	policy      policy.Policy
 	forecast    policy.Forecast
 	lastReason  policy.Reason
+	cutAt       int // policy.Repeats at the last cut
 	landedBy    *report
 }
 
@@ -100,6 +101,9 @@ func (s *sender) sendable(g *sentGroup) bool {
 func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	grouped = make([]spans.Set, len(s.in))
 	idle, doubts := map[group.Cell]*sentGroup{}, s.doubts()
+	if s.cutAt != s.policy.Repeats { // all is about to be sent again anyway
+		s.cutAt, doubts = s.policy.Repeats, []policy.Span{{Start: -pending, End: pending}}
+	}
 	s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool {
 		if !s.sendable(g) {
 			return true
@@ -205,6 +209,8 @@ func (s *sender) feedGroups(now time.Duration) {
 		return
 	}
 	switch g := s.groups[choice.Group]; {
+	case s.cutAt != s.policy.Repeats:
+		s.planDue = true
 	case !s.sendable(g):
 		s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool { return !s.sendable(g) })
 		s.feedGroups(now)

@@ -32,7 +32,7 @@ const (
 	maxLiveBytes  = 8 << 20
 	// While a backlog drains, live stripes are sent busyTicks apart. That delays live entries, but
 	// larger stripes need less parity, which shortens the catch-up (journal/lanes.md).
-	busyTicks = 12
+	busyTicks = 20
 )
 
 // liveSource tracks which entries the live lanes have been given.

@@ -47,7 +47,7 @@ func TestFullTrouble(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/%.0f-million", test.name, payments/1e6), func(t *testing.T) {
 				t.Parallel()
 				c := test.c
-				c.shrink, c.loss, c.payments, c.lightTimes = 1, 0.02, payments, 1.3
+				c.shrink, c.loss, c.payments, c.lightTimes, c.farOnly = 1, 0.02, payments, 1.3, true
 				o := c.run(t)
 				if t.Log(t.Name(), o); o.overFloor() > test.limit || o.live > test.live {
 					t.Errorf("want at most %.2f times the floor, and a live p99 of %v", test.limit, test.live)

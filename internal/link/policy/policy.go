@@ -138,6 +138,8 @@ type Policy struct {
 	lapping  bool
 	firstLap int // of this silence
 	nextLap  time.Duration
+	// Repeats counts the laps that started the backlog over. That is the time to cut it afresh.
+	Repeats int
 }
 
 // Interrupt ends the silence as far as laps go, as when the link rests between passes.
@@ -187,7 +189,7 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 		if c = weave(groups, l, Lap, owed); c.Reason != Nothing || now < p.nextLap {
 			return c, c.Reason != Nothing || p.lap > p.firstLap
 		}
-		p.lap, p.nextLap = p.lap+1, now+l.Delay/lapsPerDelay+1
+		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
 	}
 }
 
