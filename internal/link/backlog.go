@@ -81,7 +81,7 @@ func (s *sender) buildStripe(job *buildJob) {
 				s.fullStripe, s.planDue, s.stripes = true, true, nil
 			}
 			s.use.observe(b.count(), len(b.stripe.data))
-			s.launch(b.stripe, &flight{kind: job.kind, entries: b.entries}, s.backlogLeft)
+			s.launch(b.stripe, &flight{kind: job.kind, entries: b.entries, expected: job.loss.Rate}, s.backlogLeft)
 			s.restIfDark(b.stripe)
 		}
 	})

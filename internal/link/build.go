@@ -34,6 +34,7 @@ type buildJob struct {
 
 func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
 	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
+	job.loss.Rate = max(job.loss.Rate, s.wary)
 	shards := min(int(stripeTicks*s.timing.tick/max(s.airtime(1), 1)), s.shardsLeft(now))
 	job.shards = min(int(float64(max(shards, minStripeShards))*(1-job.loss.Clamp().Rate)), maxStripeShards)
 	return job

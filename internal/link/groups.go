@@ -190,7 +190,7 @@ func (s *sender) starved() bool {
 func (s *sender) policyLink(now time.Duration) policy.Link {
 	return policy.Link{
 		Loss: s.forecast.Follow(s.loss(), s.roundTrip(), now), Delay: s.delay(), Silences: s.doubts(), Silent: s.state == silent,
-		Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
+		Outage: s.lastOutage(), Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
 	}
 }
 
@@ -211,6 +211,7 @@ func (s *sender) feedGroups(now time.Duration) {
 	switch g := s.groups[choice.Group]; {
 	case s.cutAt != s.policy.Repeats:
 		s.planDue = true
+	case choice.Reason == policy.Extra && s.paced.runs.Load() > 1: // it would slow the last runs that are needed
 	case !s.sendable(g):
 		s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool { return !s.sendable(g) })
 		s.feedGroups(now)

@@ -12,17 +12,6 @@ import (
 // fullSending is how long the full conjunction's coded bytes take at 2 Mbit/s.
 var fullSending = time.Duration(fullConjunction * (1 - share(mars)) * blockBytes * 8 / 2e6 * float64(time.Second))
 
-// rhythm is a channel that is lit and dark by turns.
-type rhythm struct {
-	lit, dark time.Duration
-	way       direction
-}
-
-func (r rhythm) start(w *world) {
-	outageAt(r.lit, r.dark, r.way)(w)
-	w.after(r.lit+r.dark, func() { r.start(w) })
-}
-
 // floor is light time plus the time that the link is lit for long enough to carry the coded bytes,
 // which alone would take sending, with their IP headers and what is lost.
 func (r rhythm) floor(light, sending time.Duration, loss float64) time.Duration {

@@ -30,6 +30,17 @@ func outageAt(start, lasting time.Duration, way direction) func(*world) {
 	}
 }
 
+// rhythm is a channel that is lit and dark by turns.
+type rhythm struct {
+	lit, dark time.Duration
+	way       direction
+}
+
+func (r rhythm) start(w *world) {
+	outageAt(r.lit, r.dark, r.way)(w)
+	w.after(r.lit+r.dark, func() { r.start(w) })
+}
+
 func TestAShortOutageOfASteadyLinkCostsNoRoundTrip(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, pair(5*time.Minute, 2e6), 1, 1, Options{})

@@ -35,6 +35,9 @@ type sender struct {
 // leaderState is the part of a sender that is discarded when leadership changes.
 type leaderState struct {
 	flights []*flight
+	// wary is the loss that backlog stripes expect because some have failed. The measured loss is an
+	// average, and a slow link takes more than that from a burst.
+	wary float64
 	liveLane
 	backlogLane
 	groupLane
@@ -46,6 +49,7 @@ type flight struct {
 	kind        flightKind
 	policy.Span             // pending until the last shard has left
 	entries     []spans.Set // by stream
+	expected    float64     // the loss that a backlog stripe was sized for
 }
 
 // flightKind says which copy of its entries a flight is.
@@ -128,7 +132,26 @@ func (s *sender) landStripes(now time.Duration) {
 		return
 	}
 	shown := s.arrivedBy(far, now) - far.lag - 2*s.link.Jitter - s.timing.slackOn(s.link)
-	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End < shown })
+	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
+		if f.End < shown && f.kind == backlogCopy {
+			s.checkDelivery(f, far)
+		}
+		return f.End < shown
+	})
+}
+
+// checkDelivery has the next stripes expect half as much to arrive as one that failed. Each that
+// arrives wins a little back.
+func (s *sender) checkDelivery(f *flight, far *report) {
+	const regain = 1.05
+	for stream, sent := range f.entries {
+		if missing := sent.Minus(far.held[stream]).Size(); missing > 0 {
+			s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
+			s.wary = max(s.wary, (1+f.expected)/2)
+			return
+		}
+	}
+	s.wary = max(1-(1-s.wary)*regain, 0)
 }
 
 // launch hands a stripe to the pacer. done runs once it has left or been dropped.

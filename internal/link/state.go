@@ -117,16 +117,20 @@ func (s *sender) weighSilences(now time.Duration) {
 		})
 }
 
-// spacing is how far apart two copies of an entry must leave for one outage not to take both.
-func (s *sender) spacing() time.Duration {
-	least := max(s.delay()/copiesPerDelay, s.timing.flood)
-	for _, dark := range slices.Backward(s.silences) {
-		// It is quicker to learn of a longer outage than to outlast it.
+// lastOutage is how long the last recent outage took, or zero. It leaves out any that is quicker to
+// learn of than to outlast.
+func (s *sender) lastOutage() time.Duration {
+	for _, dark := range slices.Backward(s.doubts()) {
 		if lasted := dark.End - dark.Start; dark.End < s.belief.asOf && lasted < s.delay()*3/4 {
-			return max(least, lasted+s.timing.edge)
+			return lasted + s.timing.edge
 		}
 	}
-	return least
+	return 0
+}
+
+// spacing is how far apart two copies of an entry must leave for one outage not to take both.
+func (s *sender) spacing() time.Duration {
+	return max(s.delay()/copiesPerDelay, s.timing.flood, s.lastOutage())
 }
 
 // breakOff drops all that is queued, at either end of a planned gap.

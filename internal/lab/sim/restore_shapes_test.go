@@ -214,7 +214,7 @@ func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
 	for _, m := range w.outposts[near] {
 		m.diskFree = full
 	}
-	w.await(10*time.Second, "the alarm", func() bool { return w.leader(near).alarmed(replica.AlarmDisk) })
+	w.await(10*time.Second, "the alarm", func() bool { return w.leader(near) != nil && w.leader(near).alarmed(replica.AlarmDisk) })
 	issued := w.count[far]
 	w.require(w.rebuildFar(nil).Recovered == issued, "entries were lost")
 	for _, m := range w.outposts[near] {

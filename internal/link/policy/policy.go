@@ -52,6 +52,7 @@ type Group struct {
 
 	lap    int // the last lap in which owed was set
 	owed   int // shards still to send in that lap
+	sent   int // shards, ever
 	nextAt time.Duration
 }
 
@@ -91,6 +92,8 @@ type Link struct {
 	// Silences are when the link may have been dark, in order. Silent means that the last goes on.
 	Silences []Span
 	Silent   bool
+	// Outage is how long the next outage is likely to last, or zero if none is expected.
+	Outage time.Duration
 	// Extras allows shards that are probably not needed, which pays where a round trip is long.
 	Extras bool
 	Weave  int // how many groups are sent at once
@@ -112,6 +115,26 @@ func (l Link) shortfall(g *Group) int {
 		return max(int(math.Ceil(l.need(g, enough)-counted)), 0)
 	}
 	return 0
+}
+
+// exposed is the most shards of a group that one outage may have taken, of which no silence can have
+// told yet. ongoing means that the same outage would take any that left now.
+func (l Link) exposed(g *Group, now time.Duration) (most float64, ongoing bool) {
+	for _, first := range g.Flights {
+		if l.Outage == 0 || first.End < now-l.Delay {
+			continue
+		}
+		start, shards := min(first.Start, now), 0
+		for _, f := range g.Flights {
+			if at := min(f.Start, now); at >= start && at < start+l.Outage {
+				shards += f.Shards
+			}
+		}
+		if float64(shards) > most {
+			most, ongoing = float64(shards), now < start+l.Outage
+		}
+	}
+	return most, ongoing
 }
 
 // Reason is why a group was chosen.
@@ -152,7 +175,7 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 	} else if c, decided := p.goRound(groups, l, now); decided {
 		return c
 	}
-	if c := weave(groups, l, Short, l.shortfall); c.Reason != Nothing || !l.Extras {
+	if c := weave(groups, l, Short, true, l.shortfall); c.Reason != Nothing || !l.Extras {
 		return c
 	}
 	best, least := Choice{}, math.Inf(1)
@@ -160,7 +183,8 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 		if g.Lacks == 0 || now < g.nextAt {
 			continue
 		}
-		if spare := g.Counted(l.Silences) / l.need(g, enough); spare < least {
+		exposed, ongoing := l.exposed(g, now)
+		if spare := (g.Counted(l.Silences) - exposed) / l.need(g, enough); spare < least && !ongoing {
 			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
 		}
 	}
@@ -175,6 +199,17 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 		p.lap++
 		p.lapping, p.firstLap, p.nextLap = true, p.lap, now+l.Delay
 	}
+	// Later laps keep one order, so that no group waits longer than a lap. An urgent one goes once
+	// besides, when it is new.
+	unsent := func(g *Group) int {
+		if !g.Urgent || p.lap == p.firstLap {
+			return 0
+		}
+		return int(math.Ceil(l.need(g, enough))) - g.sent
+	}
+	if c = weave(groups, l, Short, true, unsent); c.Reason != Nothing {
+		return c, true
+	}
 	owed := func(g *Group) int { return g.owed }
 	for {
 		for _, g := range groups {
@@ -186,16 +221,16 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 			}
 			g.owed = min(g.owed, need)
 		}
-		if c = weave(groups, l, Lap, owed); c.Reason != Nothing || now < p.nextLap {
+		if c = weave(groups, l, Lap, p.lap == p.firstLap, owed); c.Reason != Nothing || now < p.nextLap {
 			return c, c.Reason != Nothing || p.lap > p.firstLap
 		}
 		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
 	}
 }
 
-// weave picks the oldest group that wants shards and is not being sent already. Urgent groups come
-// first, for up to half of the weave.
-func weave(groups []*Group, l Link, why Reason, wants func(*Group) int) (c Choice) {
+// weave picks the oldest group that wants shards and is not being sent already. Urgent groups may
+// come first, for up to half of the weave.
+func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Group) int) (c Choice) {
 	urgent := 0
 	for _, g := range groups {
 		if g.Urgent && g.queued() {
@@ -206,7 +241,7 @@ func weave(groups []*Group, l Link, why Reason, wants func(*Group) int) (c Choic
 	for i, g := range groups {
 		rank := 0
 		if !g.queued() {
-			if rank = 1; g.Urgent && 2*urgent < l.Weave {
+			if rank = 1; urgentFirst && g.Urgent && 2*urgent < l.Weave {
 				rank = 2
 			}
 		}
@@ -223,7 +258,10 @@ func weave(groups []*Group, l Link, why Reason, wants func(*Group) int) (c Choic
 // they have left.
 func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
 	f := &Flight{shards, Span{Queued, Queued}}
-	g.Flights, g.owed = append(g.Flights, f), max(g.owed-shards, 0)
+	g.Flights, g.sent = append(g.Flights, f), g.sent+shards
+	if c.Reason == Lap {
+		g.owed = max(g.owed-shards, 0)
+	}
 	if c.Reason == Extra {
 		g.nextAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
 	}
