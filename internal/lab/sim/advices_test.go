@@ -30,7 +30,7 @@ func (w *world) stall(home entry.Outpost) {
 			opener := frame.NewOpener(key, erasure.Loss{}, 0, 1)
 			w.stalled[l.ID()] = func(datagram []byte) bool {
 				shard, err := opener.Open(slices.Clone(datagram), 0)
-				return err != nil || shard.Lane != frame.Live && shard.Lane != frame.Probe
+				return err != nil || shard.Lane != frame.Live && shard.Lane != frame.Beacon
 			}
 		}
 	}
