@@ -23,7 +23,7 @@ type conjunction struct {
 	seed        uint64
 	// lightTimes is how long each of the stages before the return lasts, if not 3.
 	lightTimes float64
-	farOnly    bool // the catch-up ends when the far end of the busy link holds all, whatever others lack
+	farOnly    bool // the catch-up ends when the far end of the busy link holds what the near end held
 	options    Options
 	during     func(w *world) // called as the links come back
 	// file changes the network file, atStart the truth from the start, and inBlackout the truth
@@ -145,7 +145,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	var sentBy []uint64 // each second
 	caughtUp := w.caughtUp()
 	if c.farOnly {
-		caughtUp = w.caughtUpAt(far)
+		caughtUp = far.caughtUpWith(w.outposts[busy.From])
 	}
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
@@ -203,4 +203,13 @@ const failoverGap = 9 * time.Second
 
 func (w *world) lightTimes(n float64) time.Duration {
 	return time.Duration(n * float64(w.net.LightTime(earth1, mars)))
+}
+
+// caughtUpWith gives a test of whether an outpost holds all that another holds now.
+func (o *outpost) caughtUpWith(other *outpost) func() bool {
+	var counts []entry.Number
+	for _, held := range other.streams() {
+		counts = append(counts, held.Prefix())
+	}
+	return func() bool { return o.holdsAll(counts) }
 }

@@ -21,7 +21,7 @@ func (w *world) deliver(sending time.Duration) (took, floor time.Duration) {
 	link, _ := w.net.Link(outward)
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
 	w.grow(earth1, unsent/blockBytes)
-	caughtUp := w.caughtUpAt(w.outposts[earth2])
+	caughtUp := w.outposts[earth2].caughtUpWith(w.outposts[earth1])
 	took = w.until(200*sending+4*link.Delay, func() bool {
 		if unsent > 0 {
 			unsent += w.rate*share(earth1)*blockBytes - w.capacity(outward)

@@ -48,9 +48,10 @@ type pacedLink struct {
 
 	sealer, callSealer *frame.Sealer
 	lanes              [frame.Group + 1][]*stripe
-	// shuffle weaves the runs. Taking them in turn could fall in step with a full queue that drops every
-	// nth datagram.
-	shuffle       rand.PCG
+	// Runs take turns, a shard each. A fixed order could fall in step with a full queue that drops every nth
+	// datagram, so they are shuffled for each round.
+	turn          int
+	shuffle       *rand.Rand
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
 	liveAllowance int           // bytes that live may send before the backlog's turn
@@ -59,7 +60,7 @@ type pacedLink struct {
 func (p *pacer) newPacedLink(link network.Link, key frame.Key) *pacedLink {
 	l := p.links
 	o := &pacedLink{
-		id: link.ID(), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
+		id: link.ID(), shuffle: rand.New(new(rand.PCG)), sealer: frame.NewSealer(key, l.Runtime), callSealer: frame.NewSealer(key, l.Runtime),
 	}
 	p.outbound = append(p.outbound, o)
 	return o
@@ -171,7 +172,12 @@ func (o *pacedLink) choose(now time.Duration) *stripe {
 	case len(stripes) > 0:
 		return stripes[0]
 	case len(runs) > 0:
-		return runs[o.shuffle.Uint64()%uint64(len(runs))]
+		if o.turn >= len(runs) {
+			o.turn = 0
+			o.shuffle.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+		}
+		o.turn++
+		return runs[o.turn-1]
 	default:
 		return nil
 	}

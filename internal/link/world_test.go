@@ -338,15 +338,13 @@ func (w *world) grow(s entry.Outpost, entries float64, holders ...entry.Outpost)
 }
 
 // caughtUp gives a test of whether every outpost holds all that exists now.
-func (w *world) caughtUp() func() bool { return w.caughtUpAt(w.outposts...) }
-
-func (w *world) caughtUpAt(outposts ...*outpost) func() bool {
+func (w *world) caughtUp() func() bool {
 	var counts []entry.Number
 	for _, o := range w.outposts {
 		counts = append(counts, o.streams().Count(o.id))
 	}
 	return func() bool {
-		for _, o := range outposts {
+		for _, o := range w.outposts {
 			for s, count := range counts {
 				if o.streams().Count(entry.Outpost(s)) < count {
 					return false

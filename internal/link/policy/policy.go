@@ -23,13 +23,16 @@ const (
 	// A margin costs at most 1/dearest of its group, or a few shards. Where the loss is so heavy that
 	// this binds, a round trip is short beside the whole catch-up.
 	dearest, few = 50, 16
-	// Extra shards are added 1/extraSteps of a group at a time. With the weave, one step covers an
-	// outage of 30 s (journal/groups.md).
+	// Extra shards are added 1/extraSteps of a group at a time. Finer steps read it more often.
 	extraSteps = 10
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
 	// goes round at most lapsPerDelay times. That spreads a small backlog's copies over time.
 	extrasPerDelay, lapsPerDelay = 16, 8
 )
+
+// guardedOutages are the lengths of outage that extra shards make up for first. Each costs its length once
+// for every weave in flight (journal/groups.md).
+var guardedOutages = [...]time.Duration{35 * time.Second, 130 * time.Second}
 
 // Queued is the time of a flight that has not left yet.
 const Queued time.Duration = math.MaxInt64 / 2
@@ -50,10 +53,11 @@ type Group struct {
 	// Urgent groups share the link with the oldest, so that live entries don't wait for the backlog.
 	Urgent bool
 
-	lap    int // the last lap in which owed was set
-	owed   int // shards still to send in that lap
-	sent   int // shards, ever
-	nextAt time.Duration
+	lap  int // the last lap in which owed was set
+	owed int // shards still to send in that lap
+	sent int // shards, ever
+	// neededAt is when the group was last sent anything but extras, and nextAt when it may have more of those.
+	neededAt, nextAt time.Duration
 }
 
 // Report takes what the group lacked once all that left before a time had landed.
@@ -117,21 +121,20 @@ func (l Link) shortfall(g *Group) int {
 	return 0
 }
 
-// exposed is the most shards of a group that one outage may have taken, of which no silence can have
-// told yet. ongoing means that the same outage would take any that left now.
-func (l Link) exposed(g *Group, now time.Duration) (most float64, ongoing bool) {
+// exposed is the most shards of a group that one outage of some length may have taken, among those that
+// left since a time. ongoing means that the same outage would take any that left now.
+func (g *Group) exposed(outage time.Duration, silences []Span, since, now time.Duration) (most float64, ongoing bool) {
 	for _, first := range g.Flights {
-		if l.Outage == 0 || first.End < now-l.Delay {
+		if outage == 0 || first.End < since {
 			continue
 		}
-		start, shards := min(first.Start, now), 0
+		start, shards := min(first.Start, now), 0.0
 		for _, f := range g.Flights {
-			if at := min(f.Start, now); at >= start && at < start+l.Outage {
-				shards += f.Shards
-			}
+			left := Flight{f.Shards, Span{min(f.Start, now), min(f.End, now)}}
+			shards += min(float64(f.Shards)-left.Counted([]Span{{start, start + outage}}), f.Counted(silences))
 		}
-		if float64(shards) > most {
-			most, ongoing = float64(shards), now < start+l.Outage
+		if shards > most {
+			most, ongoing = shards, now < start+outage
 		}
 	}
 	return most, ongoing
@@ -178,12 +181,33 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 	if c := weave(groups, l, Short, true, l.shortfall); c.Reason != Nothing || !l.Extras {
 		return c
 	}
-	best, least := Choice{}, math.Inf(1)
+	return l.extra(groups, now)
+}
+
+// extra first makes every group proof against one short outage, and then against a longer one. The
+// last sent go first, since a report would take longest to ask for them. After that it
+// adds to the group that would have the least to spare after an outage like the last.
+func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
+	for _, outage := range guardedOutages {
+		for i, g := range groups {
+			if now < g.nextAt || best.Reason == Extra && g.neededAt < groups[best.Group].neededAt {
+				continue
+			}
+			exposed, ongoing := g.exposed(outage, l.Silences, math.MinInt64, now)
+			if left := g.Counted(l.Silences) - exposed; left < l.need(g, barely) && !ongoing {
+				best = Choice{Extra, i, min(int(l.need(g, enough)-left)+1, l.Run)}
+			}
+		}
+		if best.Reason == Extra {
+			return best
+		}
+	}
+	least := math.Inf(1)
 	for i, g := range groups {
 		if g.Lacks == 0 || now < g.nextAt {
 			continue
 		}
-		exposed, ongoing := l.exposed(g, now)
+		exposed, ongoing := g.exposed(l.Outage, l.Silences, now-l.Delay, now) // a silence would have shown an earlier one
 		if spare := (g.Counted(l.Silences) - exposed) / l.need(g, enough); spare < least && !ongoing {
 			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
 		}
@@ -264,6 +288,8 @@ func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
 	}
 	if c.Reason == Extra {
 		g.nextAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
+	} else {
+		g.neededAt = now
 	}
 	return f
 }
