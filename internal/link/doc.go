@@ -14,10 +14,10 @@
 // parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
 // (unpack in receive.go, using package erasure).
 //
-// An outage takes whole stripes. A link with room sends parity across the stripes in flight
-// (cover.go), from which the far end rebuilds them (row.go). When the opposite link shows an outage,
-// what was sent into it goes again at once, and later stripes are fitted between outages
-// (outage.go). Whatever is still lost shows as a gap in a report, and is sent again (plan.go).
+// The bulk of a backlog goes in groups instead, of which every shard that arrives counts (R18).
+// Package group cuts and codes them, package policy chooses which to send (groups.go), and package
+// kept stores them at the far end (keeper.go). What is lost of a stripe shows as a gap in a report, and
+// is sent again (plan.go). state.go says how far a sender trusts its link.
 //
 // Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
 // paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
@@ -26,9 +26,10 @@
 //
 // # How links are measured
 //
-// The stated delay and rate are first guesses. Senders add beacons (beacon.go) and probes
-// (probe.go), receivers measure from them (gauge.go), and reports spread the results (learn.go).
-// conditions.go gives the best that is known. A wrong measurement costs only time.
+// The stated delay is a first guess. Senders add beacons (beacon.go), receivers measure from them
+// (gauge.go), and reports spread the results (learn.go). conditions.go gives the best that is known.
+// A wrong measurement costs only time. Every replica also calls on each link, to find out if it alone
+// can't be heard (rollcall.go).
 //
 // # How a contact plan is followed
 //
@@ -38,7 +39,8 @@
 //
 // # What the caller must do
 //
-// Every replica runs a Links and hears every datagram, but only the leader sends. The caller must:
+// Every replica runs a Links and hears every datagram, but only the leader sends entries.
+// The caller must:
 //
 //   - pass every datagram that arrives to Deliver;
 //   - show only committed state in Holdings, which the links poll;
