@@ -20,7 +20,7 @@ type backlogLane struct {
 
 // busy reports whether a backlog is filling the link.
 func (s *sender) busy() bool {
-	return s.fullStripe || s.paced.runs.Load() > int64(s.weave()/2)
+	return s.fullStripe || s.paced.runs.Load() > 0
 }
 
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where

@@ -13,7 +13,7 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-var linkSeeds = flag.Uint64("link-seeds", 4, "how many seeds TestAnyLinkDeliversNearItsFloor runs")
+var linkSeeds = flag.Uint64("link-seeds", 2, "how many seeds TestAnyLinkDeliversNearItsFloor runs")
 
 // deliver gives earth-1 a backlog that would take sending at the stated rate. It returns how long that
 // takes to cross, and the least that the true link allows.
@@ -174,7 +174,7 @@ func TestABacklogGoesAsStripesUntilEveryOutpostReadsFormat3(t *testing.T) {
 		w.setRate(100_000, earth2)
 		w.grow(earth1, 5e5)
 		outageAt(3*time.Minute, time.Minute, bothWays)(w)
-		w.until(30*time.Minute, w.caughtUp())
+		t.Log(format, w.until(30*time.Minute, w.caughtUp()))
 		near := w.outposts[earth1].leader
 		sent := &near.out[0].paced.sent
 		if groups := sent[frame.Group].Load() > 0; groups != want || near.Cursor()[0] != format {

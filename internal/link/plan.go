@@ -64,6 +64,9 @@ func (s *sender) plan(now time.Duration) {
 			spare = sel.appendTo(spare, s.needsSpare(sel.stream, rest, flown[spareCopy], room, now))
 		}
 	}
+	if len(first) == 0 {
+		s.wary = 0
+	}
 	if len(first)+len(again) > 0 {
 		s.stripes = append(s.stripes, s.newBuildJob(backlogCopy, now, first, again))
 	}

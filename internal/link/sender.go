@@ -35,7 +35,7 @@ type sender struct {
 // leaderState is the part of a sender that is discarded when leadership changes.
 type leaderState struct {
 	flights []*flight
-	// wary is the loss that backlog stripes expect because some have failed. The measured loss is an
+	// wary is the loss that backlog stripes expect while some that failed are sent again. The measured loss is an
 	// average, and a slow link takes more than that from a burst.
 	wary float64
 	liveLane
@@ -143,11 +143,11 @@ func (s *sender) landStripes(now time.Duration) {
 // checkDelivery has the next stripes expect half as much to arrive as one that failed. Each that
 // arrives wins a little back.
 func (s *sender) checkDelivery(f *flight, far *report) {
-	const regain = 1.05
+	const regain, most = 1.1, 0.96
 	for stream, sent := range f.entries {
 		if missing := sent.Minus(far.held[stream]).Size(); missing > 0 {
 			s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
-			s.wary = max(s.wary, (1+f.expected)/2)
+			s.wary = max(s.wary, min((1+f.expected)/2, most))
 			return
 		}
 	}
