@@ -90,11 +90,12 @@ func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
 	w.must(err)
 	w.destroy(far)
 	w.restore(far, nil, ledger.Restore{})
-	refused, served := 0, 0
+	refused, served, waiting := 0, 0, 0
 	w.await(time.Minute, "reads to be served", func() bool {
 		for _, m := range w.outposts[far] {
+			waiting++
 			m.replica.ReadAsync(func(l *ledger.Ledger, err error) {
-				if errors.Is(err, replica.ErrHalted) {
+				if waiting--; errors.Is(err, replica.ErrHalted) {
 					refused++
 				} else if err == nil {
 					served++
@@ -105,6 +106,7 @@ func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
 		}
 		return served > 10
 	})
+	w.await(time.Minute, "the last reads, which could show the next payment", func() bool { return waiting == 0 })
 	w.require(refused > 0, "no read was turned away")
 	w.wait(w.pay(account, w.richAccount(near), 4321)) // unlike any payment whose key was lost
 	w.finish()

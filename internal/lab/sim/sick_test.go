@@ -286,6 +286,7 @@ func TestABadSectorIsRebuilt(t *testing.T) {
 
 func TestReadErrorsAtEveryReplicaDestroyNothing(t *testing.T) {
 	w, find := storedWorld(t)
+	w.sim.Run(5 * time.Second) // for a snapshot to list the key files, since opening deletes any other
 	ids, before := map[*machine]uint64{}, map[*machine]map[string]int64{}
 	for _, m := range w.outposts[far] {
 		ids[m], before[m] = m.raftID(), m.sizes(".keys")
@@ -293,7 +294,7 @@ func TestReadErrorsAtEveryReplicaDestroyNothing(t *testing.T) {
 	}
 	w.sim.Run(15 * time.Second)
 	for _, m := range w.outposts[far] {
-		w.require(strings.Contains(m.replica.Standing().Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files", m)
+		w.require(strings.Contains(m.replica.Standing().Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files: %v became %v", m, before[m], m.sizes(".keys"))
 	}
 	w.finish()
 	for m, id := range ids {
