@@ -23,11 +23,13 @@ const (
 // batching delay, or as soon as it has enough batches or bytes. The delay is
 // gatherFactor times the amount by which commit latency exceeds quickCommit, up to
 // maxGather, so a busy machine does fewer, larger fsyncs. A lone client never waits.
-// The values trade median latency against CPU, and were measured in journal/bottlenecks.md.
+// While commits take under slowCommit, a command also waits for the one before it, which needs no timer.
+// The values trade median latency against CPU, and were measured in journal/bottlenecks.md and journal/wake-ups.md.
 const (
-	quickCommit           = 750 * time.Microsecond
+	quickCommit           = 500 * time.Microsecond
 	gatherFactor          = 3
 	maxGather             = 6 * time.Millisecond
+	slowCommit            = maxGather / 2
 	enoughBatches         = 64
 	enoughBytes           = 8 << 10
 	smallCommandsInFlight = 2
@@ -109,8 +111,12 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt bool, done func(ledg
 	}
 }
 
-// mayLeave reports whether the queue need not wait for the timer. The caller has the lock.
-func (p *proposer) mayLeave() bool { return !p.holding || p.prompt || len(p.queue) >= enoughBatches }
+// mayLeave reports whether the queue need wait for neither the timer nor the last command. The caller has the lock.
+func (p *proposer) mayLeave() bool {
+	return !p.holding && !p.awaitsLast() || p.prompt || len(p.queue) >= enoughBatches
+}
+
+func (p *proposer) awaitsLast() bool { return p.inFlight > 0 && p.commitTime < slowCommit }
 
 // take removes the next command's batches from the queue, if one is due.
 func (p *proposer) take() ledger.Proposals {
@@ -124,7 +130,11 @@ func (p *proposer) take() ledger.Proposals {
 		return nil
 	}
 	now := p.now()
-	if p.crowded && !p.prompt && now < p.holdUntil && n < enoughBatches && size < enoughBytes {
+	switch {
+	case p.prompt || n >= enoughBatches || size >= enoughBytes:
+	case p.awaitsLast():
+		return nil
+	case p.crowded && now < p.holdUntil:
 		p.hold(p.holdUntil - now)
 		return nil
 	}
