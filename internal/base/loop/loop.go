@@ -40,6 +40,14 @@ type Runtime interface {
 	Spare(f func()) bool
 }
 
+// Run is Post, except that it may run the task before it returns, which saves waking a thread.
+// So the caller must hold no lock, and must be able to wait for as long as the task takes.
+func Run(l Loop, task func()) {
+	if own, ok := l.(*realLoop); !ok || !own.borrow(task) {
+		l.Post(task)
+	}
+}
+
 // Every runs task on l again and again, with a pause of d before each run.
 func Every(l Loop, d time.Duration, task func()) {
 	var again func()

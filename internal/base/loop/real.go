@@ -95,8 +95,10 @@ func (r *Real) NewLoop(name string) Loop {
 }
 
 type realLoop struct {
-	mu      sync.Mutex
-	queue   []func()
+	mu    sync.Mutex
+	queue []func()
+	// busy says that some goroutine is running the loop's tasks.
+	busy    bool
 	wake    chan struct{}
 	stopped <-chan struct{}
 }
@@ -104,13 +106,54 @@ type realLoop struct {
 func (l *realLoop) Post(task func()) {
 	l.mu.Lock()
 	l.queue = append(l.queue, task)
-	first := len(l.queue) == 1
+	first := len(l.queue) == 1 && !l.busy
 	l.mu.Unlock()
 	if first {
-		select {
-		case l.wake <- struct{}{}:
-		default:
+		l.signal()
+	}
+}
+
+func (l *realLoop) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// borrow runs task on the caller's goroutine if the loop is idle, and reports whether it was.
+func (l *realLoop) borrow(task func()) bool {
+	l.mu.Lock()
+	idle := !l.busy && len(l.queue) == 0 && !l.stopping()
+	l.busy = l.busy || idle
+	l.mu.Unlock()
+	if idle {
+		task()
+		l.release()
+	}
+	return idle
+}
+
+// release leaves whatever was posted meanwhile to the loop's own goroutine.
+func (l *realLoop) release() {
+	l.mu.Lock()
+	l.busy = false
+	awaited := len(l.queue) > 0 || l.stopping()
+	l.mu.Unlock()
+	if awaited {
+		l.signal()
+	}
+}
+
+// awaitBorrower returns once no task is running.
+func (l *realLoop) awaitBorrower() {
+	for {
+		l.mu.Lock()
+		busy := l.busy
+		l.mu.Unlock()
+		if !busy {
+			return
 		}
+		<-l.wake
 	}
 }
 
@@ -119,6 +162,7 @@ func (l *realLoop) After(d time.Duration, task func()) {
 }
 
 func (l *realLoop) run() {
+	defer l.awaitBorrower()
 	var tasks []func()
 	for {
 		select {
@@ -127,16 +171,25 @@ func (l *realLoop) run() {
 		case <-l.wake:
 		}
 		l.mu.Lock()
-		tasks, l.queue = l.queue, tasks[:0]
+		if l.busy { // the borrower will signal again
+			l.mu.Unlock()
+			continue
+		}
+		tasks, l.queue, l.busy = l.queue, tasks[:0], true
 		l.mu.Unlock()
-		for i, task := range tasks {
-			select {
-			case <-l.stopped:
-				return
-			default:
-			}
-			task()
+		for i := 0; i < len(tasks) && !l.stopping(); i++ {
+			tasks[i]()
 			tasks[i] = nil
 		}
+		l.release()
+	}
+}
+
+func (l *realLoop) stopping() bool {
+	select {
+	case <-l.stopped:
+		return true
+	default:
+		return false
 	}
 }

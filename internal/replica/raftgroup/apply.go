@@ -99,7 +99,7 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 			}
 		}
 		g.applied.Store(index)
-		r.post(applied)
+		g.runSoon(r.unlessStopped(applied))
 		return nil
 	}, func() {
 		for _, p := range own {

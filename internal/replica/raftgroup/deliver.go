@@ -1,6 +1,7 @@
 package raftgroup
 
-// Deliver takes a message from the replica in slot from. It keeps msg, and never changes it.
+// Deliver takes a message from the replica in slot from. It keeps msg, and never changes it. If the
+// Raft loop is idle the message is handled within the call, so the caller must hold no lock.
 func (g *Group) Deliver(from int, msg []byte) {
 	if !g.isPeer(from) || g.halted.Load() {
 		return
@@ -16,7 +17,7 @@ func (g *Group) Deliver(from int, msg []byte) {
 		return
 	}
 	g.inbound.Add(size)
-	g.post(func() {
+	g.runSoon(func() {
 		g.inbound.Add(-size)
 		if err == nil {
 			err = g.receive(from, e)

@@ -106,6 +106,9 @@ func Start(c Config) (*Group, error) {
 // post runs a task on the Raft loop, and then whatever Raft has to do as a result.
 func (g *Group) post(task func()) { g.raftLoop.Post(func() { g.do(task) }) }
 
+// runSoon is post by loop.Run, for the tasks that every command waits for.
+func (g *Group) runSoon(task func()) { loop.Run(g.raftLoop, func() { g.do(task) }) }
+
 func (g *Group) after(d time.Duration, task func()) { g.raftLoop.After(d, func() { g.do(task) }) }
 
 func (g *Group) do(task func()) {

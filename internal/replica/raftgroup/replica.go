@@ -102,12 +102,14 @@ func (r *replica) startRaft() {
 func (r *replica) leading() bool { return r.soft.RaftState == raft.StateLeader }
 
 // post runs a task on the Raft loop unless the replica has stopped by then.
-func (r *replica) post(task func()) {
-	r.g.post(func() {
+func (r *replica) post(task func()) { r.g.post(r.unlessStopped(task)) }
+
+func (r *replica) unlessStopped(task func()) func() {
+	return func() {
 		if r.g.replica == r {
 			task()
 		}
-	})
+	}
 }
 
 // report passes on an error from any loop.

@@ -70,7 +70,7 @@ func (r *replica) startWrite() {
 			return
 		}
 		r.g.config.Monitor.Wrote(began)
-		r.post(func() {
+		r.g.runSoon(r.unlessStopped(func() {
 			r.log.Publish(record)
 			r.announceSynced()
 			r.writing = false
@@ -78,7 +78,7 @@ func (r *replica) startWrite() {
 			if !r.g.trust.current {
 				r.g.updateTrust()
 			}
-		})
+		}))
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,11 +35,23 @@ type sender struct {
 	hangUp  context.CancelFunc
 	queue   [][]byte
 	queued  int
+	// idle is set while the connection is open and its goroutine is not writing.
+	idle *writer
 }
+
+// A message of up to maxDirect bytes is written by its caller if the lane is idle. Waking the lane's
+// goroutine would take longer than that (journal/wake-ups.md).
+const maxDirect = 8 << 10
 
 func (s *sender) enqueue(msg []byte) {
 	s.mu.Lock()
-	if s.queued < maxQueued {
+	if s.idle != nil && len(s.queue) == 0 && len(msg) <= maxDirect {
+		if s.idle.sendNow(msg) {
+			s.mu.Unlock()
+			return
+		}
+		s.idle = nil
+	} else if s.queued < maxQueued {
 		s.queue = append(s.queue, msg)
 		s.queued += len(msg) + messageOverhead
 	}
@@ -48,13 +62,13 @@ func (s *sender) enqueue(msg []byte) {
 	}
 }
 
-// take removes and returns the queued messages. The queue reuses the memory of spent.
+// take removes and returns the queued messages, and takes the writer back. The queue reuses the memory of spent.
 func (s *sender) take(spent [][]byte) [][]byte {
 	clear(spent)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	batch := s.queue
-	s.queue, s.queued = spent[:0], 0
+	s.queue, s.queued, s.idle = spent[:0], 0, nil
 	return batch
 }
 
@@ -78,11 +92,7 @@ func (s *sender) run() {
 		address := s.address
 		s.hangUp = hangUp
 		s.mu.Unlock()
-		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: t.config.Credentials.PeerClient(s.slot)}
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			err = s.write(ctx, conn.(*tls.Conn))
-		}
+		err := s.connect(ctx, address)
 		hangUp()
 		if s.lane == raftgroup.LaneControl && t.ctx.Err() == nil && cause(err) != logged {
 			logged = cause(err)
@@ -102,34 +112,80 @@ func (s *sender) run() {
 	}
 }
 
-// write sends the queue until the connection fails, and then closes it.
-func (s *sender) write(ctx context.Context, conn *tls.Conn) error {
+// connect sends on one connection until that fails.
+func (s *sender) connect(ctx context.Context, address string) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s.socket.Store(conn.NetConn().(*net.TCPConn))
-	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	s.transport.running.Go(func() { fail(awaitKeepAlives(conn)) })
+	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(connecting, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	socket := &socket{TCPConn: conn.(*net.TCPConn)}
+	secure := tls.Client(socket, s.transport.config.Credentials.PeerClient(s.slot))
+	if err := secure.HandshakeContext(connecting); err != nil {
+		return err
+	}
+	if err := socket.stopWaiting(); err != nil {
+		return err
+	}
+	s.socket.Store(socket.TCPConn)
+	s.transport.running.Go(func() { fail(awaitKeepAlives(secure)) })
+	return s.write(ctx, &writer{bufio.NewWriterSize(secure, bufferSize), socket})
+}
 
-	// A bufio.Writer keeps its first error for Flush.
-	out := bufio.NewWriterSize(conn, bufferSize)
-	_ = out.WriteByte(version)
+// write sends what is queued, and lends w to enqueue whenever it has sent all of that.
+func (s *sender) write(ctx context.Context, w *writer) error {
+	_ = w.WriteByte(version)
 	var batch [][]byte
 	for {
 		batch = s.take(batch)
-		for _, msg := range batch {
-			_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(msg))))
-			_, _ = out.Write(msg)
-		}
-		clear(batch)
-		if err := out.Flush(); err != nil {
+		if err := w.send(batch); err != nil {
 			return err
 		}
+		clear(batch)
+		s.mu.Lock()
+		s.idle = w
+		s.mu.Unlock()
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// writer frames messages for one connection. A bufio.Writer keeps its first error for Flush.
+type writer struct {
+	*bufio.Writer
+	socket *socket
+}
+
+func (w *writer) begin(msg []byte) {
+	_, _ = w.Write(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(msg))))
+}
+
+// send waits until the kernel has taken the messages.
+func (w *writer) send(batch [][]byte) error {
+	for _, msg := range batch {
+		w.begin(msg)
+		for part := range slices.Chunk(msg, bufferSize) {
+			_, _ = w.Write(part)
+			if err := w.socket.drain(); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(w.Flush(), w.socket.drain())
+}
+
+// sendNow never waits, and reports whether it has left nothing for send to do.
+func (w *writer) sendNow(msg []byte) bool {
+	w.begin(msg)
+	_, _ = w.Write(msg)
+	return w.Flush() == nil && len(w.socket.unsent) == 0
 }
 
 func awaitKeepAlives(conn net.Conn) error {

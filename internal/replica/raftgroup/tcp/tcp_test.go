@@ -126,3 +126,24 @@ func TestOtherNetworksReplicaIsRefused(t *testing.T) {
 		t.Fatalf("accepted: error %v, %d messages", err, len(b.messages))
 	}
 }
+
+// The messages are small enough for Send to write, until the socket is full in the middle of one.
+func TestSendNeverWaitsForAFullSocketAndLosesNothing(t *testing.T) {
+	a, b, _, _ := pair(t)
+	reach(t, a, 1, b, raftgroup.LaneLog, []byte("first"))
+	a.Send(1, raftgroup.LaneLog, []byte("stall"))
+	const count = 1500 // 10 MB, which is more than the kernel holds and less than the queue does
+	message := func(i int) []byte { return bytes.Repeat([]byte{byte(i), byte(i >> 8), 0}, 2000+i%500) }
+	for i := range count {
+		a.Send(1, raftgroup.LaneLog, message(i))
+	}
+	b.stall <- struct{}{}
+	for string(<-b.messages) != "stall" {
+		continue
+	}
+	for i := range count {
+		if got := <-b.messages; !bytes.Equal(got, message(i)) {
+			t.Fatalf("message %d starts with %x, and has %d bytes", i, got[:3], len(got))
+		}
+	}
+}
