@@ -17,7 +17,10 @@ const growthPercent = 200
 // GovernMemory tunes the garbage collector of a process that runs one replica,
 // until ctx ends. It aims at memoryGoal. If the accounts need more than that,
 // it raises the limit, as a fixed one would have the collector run without pause.
-// GOMEMLIMIT in the environment turns it off.
+//
+// Neither variable of Go's runtime is set by default, since these values keep the promised 512 MiB. GOMEMLIMIT
+// turns this off, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
+// memory at light load, and 800 gained nothing in acknowledgements (journal/wake-ups.md).
 func GovernMemory(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
