@@ -117,9 +117,18 @@ as `bench capacity` does, and that is three times the bar. A caller that sends o
 
 Something must still read the text before protojson, which takes `"12.00"` for 12 and builds every row of an
 oversize batch. We expected the standard library's tokens to be cheap enough for that. They more than doubled the time to read
-a batch, from 4.1 µs a payment to 9.3. `precheckJSON` finds only strings, braces and colons, and a fuzz test compares it with `encoding/json`.
+a batch, from 4.1 µs a payment to 9.3. So we scanned for strings, braces and colons ourselves.
 
-The library is no longer in the binary. It stays in `go.mod` as an indirect requirement of chromedp, which drives the console's tests.
+## JSON without reflection
+
+Banks that don't use Go send JSON, and a prototype cut the leader's CPU for their batches by 68%. So the four messages of `Pay` and `PayBatch` left protojson again.
+This time there is no fallback, and so no second path: each message has one reader or printer. They use `jsontext`, the tokenizer behind Go's `encoding/json/v2`, which also replaced our scan.
+Strings point into the body, and rows share one allocation, as in protobuf. The schema is repeated by hand, so a property test draws messages from its descriptors, damages their text, and compares with protojson.
+
+| `BenchmarkJSONBatch`, ns a payment, one run at a load of 38 | protojson | Now |
+|---|---|---|
+| Reading | 2,974 | 452 |
+| Printing | 2,724 | 106 |
 
 ## Failover
 

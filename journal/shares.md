@@ -100,6 +100,30 @@ A holder met the target with or without yielding, so its two misses on the busy 
 fell from between 6 and 21 to between 1.2 and 1.6 in two runs. The third run missed the target, at 2.1 and 2.3. During it the host held
 the machine's CPUs back for 16 s in all, against under 1 s in the other two. With yielding, peak memory was at most 422 MiB.
 
+## A plain design, which lost
+
+All this takes 1,675 lines and six meters, and holds a gateway to 50,000 rows a second beside a light token. So we tried the textbook design: for each token a `rate.Limiter` for its work and a
+`semaphore.Weighted` for its bytes, at which calls wait for up to a second, and turns between tokens in the proposer. Staff got a hundred times a holder's rate, and commands were cut to 32 KB
+so that the queue would form where the turns are. It knew nothing of waste or of other tokens, and was 249 lines shorter. Deadlines, connections and gzip need the same code in either.
+Commit PLAINHASH has its package, and the patch that wires it in.
+
+Others' payment p99 in ms, on a quiet 32-core machine, three runs in turns of 2 s alone and 4 s beside the habit. Alone it was 2.1 to 4.1, and the limit is three times that.
+
+| Habit | Kept | Plain |
+|---|---|---|
+| A holder's long memos | **9.8**, 5.0, 4.8 | 4.5, 5.3, 4.4 |
+| A holder's single payments | 3.8, 5.1, 3.8 | **11.6**, 5.9, 4.7 |
+| A gateway's balances | 3.6, 3.8, 3.7 | **98, 123, 110** |
+| A gateway's single payments | 4.8, 5.5, 4.0 | **58, 55, 56** |
+| A gateway's gzip bodies | 3.1, 4.2, **19.5** | **23, 15, 26** |
+| A gateway's long memos | 6.2, **10.7, 6.8** | **8.4, 8.9, 10.5** |
+| A gateway's refused batches | 6.0, 5.9, 4.1 | **11.1, 9.8, 9.9** |
+| A gateway's statements | 4.2, 5.2, 4.5 | 6.7, 6.8, 6.3 |
+| A lone gateway's batches, million a second | 1.08, 1.19, 1.19 | 0.88, 0.94, 0.92 |
+
+It does for holders. For a gateway, no fixed rate is both its honest full speed and harmless to others, and turns at the log don't help a call that is waiting for a core.
+The short commands also cost a lone gateway a fifth of its speed. The kept design missed in 4 runs of 24, which are short enough for one stall to be the p99, and the plain one in 16.
+
 ## Decisions
 
 | Question | Chosen | Instead of |
