@@ -105,7 +105,7 @@ the machine's CPUs back for 16 s in all, against under 1 s in the other two. Wit
 All this takes 1,675 lines and six meters, and holds a gateway to 50,000 rows a second beside a light token. So we tried the textbook design: for each token a `rate.Limiter` for its work and a
 `semaphore.Weighted` for its bytes, at which calls wait for up to a second, and turns between tokens in the proposer. Staff got a hundred times a holder's rate, and commands were cut to 32 KB
 so that the queue would form where the turns are. It knew nothing of waste or of other tokens, and was 249 lines shorter. Deadlines, connections and gzip need the same code in either.
-Commit PLAINHASH has its package, and the patch that wires it in.
+Commit c7f079d has its package, and the patch that wires it in.
 
 Others' payment p99 in ms, on a quiet 32-core machine, three runs in turns of 2 s alone and 4 s beside the habit. Alone it was 2.1 to 4.1, and the limit is three times that.
 
