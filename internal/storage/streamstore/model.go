@@ -83,7 +83,7 @@ func (v *state) model(e block.Epoch) (_ *block.Model, err error) {
 	}
 	if latest := v.now.Load(); int(e.ID) <= len(latest.sealed.models) {
 		m.ready, err = latest.loadModel(e)
-	} else {
+	} else if _, err = v.model(block.EpochOf(e.TrainTo - 1)); err == nil { // training needs it, and it may need the same lock
 		v.store.training.Lock()
 		defer v.store.training.Unlock()
 		err = m.train(v, e, e.TrainTo, math.MaxInt)
