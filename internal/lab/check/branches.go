@@ -13,10 +13,12 @@ func (b Branch) extends(prefix Branch) bool {
 	return len(b) >= len(prefix) && slices.Equal(b[:len(prefix)], prefix)
 }
 
-// checkOverruling requires that no outpost outlasted a life whose restore was undone.
+// checkOverruling requires that no outpost outlasted a life whose restore was undone. A life that
+// began during that restore, and had not served by its end, may have replaced one that had already accepted it.
 func (lr *lossReview) checkOverruling(l *Life) {
 	for home, lives := range lr.lives {
-		if l.overruled && (len(lives) == 1 || lives[len(lives)-2].ended < l.served) {
+		last := lives[len(lives)-1]
+		if l.overruled && (last.index == 0 || last.served < l.served || l.index > 0 && lives[last.index-1].ended < lr.lives[l.home][l.index-1].ended) {
 			lr.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", lr.checker.network.Name(l.home), lr.checker.network.Name(entry.Outpost(home)))
 		}
 	}
