@@ -10,9 +10,9 @@ has passed it, and Earth knows that long before Mars holds it.
 
 | Option | Outcome |
 |---|---|
-| Send the entries that pay Mars first | Worked out, not built. About 5.6% of the reference payments go from elsewhere to Mars: 27 million, or 115 MB at 4.2 bytes and 8 minutes of the link. That is 30 minutes in all, and grows with the blackout and with Mars's share. Picked out of their blocks they need their numbers too, can't be checked against a chain, and are sent again with those blocks, which adds 6% or more to the catch-up. Mars would still have to be told that it has them all, which is an advice's header |
+| Send the entries that pay Mars first | Worked out, not built. About 5.4% of the reference payments go from elsewhere to Mars: 26 million, or 110 MB at 4.2 bytes and 8 minutes of the link. That is 30 minutes in all, and grows with the blackout and with Mars's share. Picked out of their blocks they need their numbers too, can't be checked against a chain, and are sent again with those blocks, which adds over 6% to the catch-up. Mars would still have to be told that it has them all, which is an advice's header |
 | Clear credits by watermarks that are heard and not yet usable | It would serve Earth sooner too, but a trial forked twice in restores. A lost outpost's late datagram was spent after the cut was proposed, and a payment was spent whose own funding nobody held. Both are tests now: `TestAnAdviceThatArrivesDuringAClosing`, and the pair of holders in `TestOutpostsAreLostJustAfterAnAdviceWasSpent` |
-| One total for each account, up to a stamp | Built. Its size depends on the accounts alone, about 4.5 bytes each |
+| One total for each account, up to a stamp | Built. Its size depends on the accounts alone, at 4 or 5 bytes each |
 
 Totals count from the genesis, so a chunk needs no earlier one, and repeats, losses and two authors need no rule but "the greater".
 
@@ -53,11 +53,12 @@ just as a restore was decided, and it took two lives that had begun meanwhile fo
 
 ## Figures
 
-`bench conjunction` on a 32-core host with a load average near 100, one verified run each, before the backlog went in groups.
+`bench conjunction` on a 32-core host with a load average near 100, one verified run each. Only the second row has the backlog in groups.
 
 | Run | `credits_s` | `credits_excess_p99_s` | `catchup_s` |
 |---|---|---|---|
 | A sixteenth of everything: `--payments 30240000 --link-rate 0.125 --accounts 3750 --rate 25` | 23.0 min | 89 s | 143 min |
+| The same | 22.6 min | 133 s | 142 min |
 | `--payments 60000000` | 23.8 min | 249 s, in a run whose acknowledgements took up to 3.5 wall s, or 210 s | 65 min |
 
 In production mode, behind 200,000 payments on 32 kbit/s, wages were spendable within 8 s of Mars's restart and final after 178 s.
