@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
@@ -53,10 +54,16 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 		}
 		r.enter("load", "sending %s payments a wall second, one a request", grouped(uint64(r.wallRate())))
 		samples := newSampler(expected(r.network))
-		l := r.startLoad(traffic{rate: r.wallRate(), batch: 1, accepted: samples.offer})
-		earners := r.newPayees(network.Mars)
-		paid, returned, err := r.demoBlackout(l, earners, dark, planned)
+		everyday, earners := traffic{rate: r.wallRate(), batch: 1, accepted: samples.offer}, r.newPayees(network.Mars)
+		began, err := r.demoPayday(r.startLoad(everyday), earners, dark, planned)
+		if err != nil {
+			return err
+		}
+		// Payday's batches would swamp the figures of everyday payments, so those are timed from here.
+		paid, l := time.Now(), r.startLoad(everyday)
+		returned, err := r.demoBlackout(l, dark)
 		r.abortOn(err)
+		r.report.Figures.add("dark_s", r.network.Mission(returned.Sub(began)).Seconds())
 		earlier := r.highestAcknowledged()
 		r.sleep(demoLit)
 		if err := l.stop(); err != nil {
@@ -87,9 +94,8 @@ func Demo(ctx context.Context, o Options, planned bool) (*Report, error) {
 	}})
 }
 
-// demoBlackout returns when the last wages were paid, and when Mars's links came back.
-func (r *rig) demoBlackout(l *load, earners *payees, dark time.Duration, planned bool) (paid, returned time.Time, err error) {
-	mars := r.network.Name(network.Mars)
+// demoPayday darkens Mars, ends the load and pays the wages. It returns when the blackout began.
+func (r *rig) demoPayday(l *load, earners *payees, dark time.Duration, planned bool) (began time.Time, err error) {
 	effect := "It still takes payments, but once its last word has arrived, nothing more becomes final"
 	if planned {
 		effect = "It still takes payments, and the others keep finalizing theirs"
@@ -98,28 +104,29 @@ func (r *rig) demoBlackout(l *load, earners *payees, dark time.Duration, planned
 		r.sleep(demoLit)
 	}
 	if err == nil {
-		err = r.faults("blackout", mars)
+		err = r.faults("blackout", r.network.Name(network.Mars))
 	}
-	if err != nil {
-		return paid, returned, err
+	if err = errors.Join(err, l.stop()); err != nil {
+		return began, err
 	}
-	began := time.Now()
+	began = time.Now()
 	r.enter("dark", "Mars goes dark. %s", effect)
-	r.say("it is payday: %s more payments, in batches", grouped(demoWages))
-	if err := r.startLoad(traffic{rate: demoWagesRate, batch: capacityBatch, payments: demoWages, accepted: earners.offer}).wait(); err != nil {
-		return paid, returned, err
-	}
-	paid = time.Now()
+	r.say("it is payday: %s payments, in batches", grouped(demoWages))
+	return began, r.startLoad(traffic{rate: demoWagesRate, batch: capacityBatch, payments: demoWages, accepted: earners.offer}).wait()
+}
+
+// demoBlackout crashes a leader during the rest of the blackout, and returns when Mars's links came back.
+func (r *rig) demoBlackout(l *load, dark time.Duration) (returned time.Time, err error) {
+	end := time.Now().Add(dark)
 	r.sleep(dark / 4)
 	l.outposts[network.Earth1].takeGap()
 	if err := r.interrupt(network.Earth1, "kill", "restart", dark/4); err != nil {
-		return paid, returned, err
+		return returned, err
 	}
 	gap := l.outposts[network.Earth1].takeGap()
 	r.report.Figures.add("kill_gap_ms", milliseconds(gap))
 	r.say("earth-1 was silent for %v, and its old leader is back as a follower", gap.Round(time.Millisecond))
-	r.sleep(time.Until(paid.Add(dark)))
-	r.report.Figures.add("dark_s", r.network.Mission(time.Since(began)).Seconds())
+	r.sleep(time.Until(end))
 	r.enter("catch-up", "Mars's links return, at %d kbit/s. Light takes %v of mission time to get there", demoLinkRate/1000, r.network.LightTime(network.Earth1, network.Mars))
-	return paid, time.Now(), r.faults("restore", mars)
+	return time.Now(), r.faults("restore", r.network.Name(network.Mars))
 }
