@@ -35,15 +35,17 @@ And the Go client took a stuck replica that named the new leader for one that wa
 - **Loss** doesn't show in heartbeats, because TCP sends them again and the next packet usually reveals the gap at once. At 5% the round trip rose by
   a few milliseconds while the clients' p99 rose tenfold. The kernel's count of resent segments shows it within a second.
   Over one second, an idle path between two followers carried too few packets, and a follower at 5% was never named. The share is now taken over 100 at least.
+- **A lack of CPU** hardly delays a timer. Beside eight busy loops a leader's waits stayed near the limit, and it kept the lead at a p99 of 300 ms.
+  The kernel's figure for how long its threads wait for a core is now added in.
 - **The reason** was first the largest wait. Pauses and a lack of CPU were then blamed on the disk, since a write that spans a pause is long too.
 
 ## Not moving the lead for nothing
 
 A replica is compared with a majority of the others, and not with the best one. If only one peer is quicker, a commit waits as long whoever leads.
 
-A peer counts by its mean over ten seconds if that is worse than its last second. Otherwise, among machines that all stall now and then, each would
-be sick in turn. That backfired on separate machines: a peer that had just restarted had 180 ms of replay in its mean, and a leader with 50 ms
-of delay was kept for 6.5 s. The first three seconds after a start are now left out. The factor went from four to three as well, since healthy
+A peer also counts by its last ten seconds. Otherwise, among machines that all stall now and then, each would
+be sick in turn. We first took the mean, which backfired on separate machines: a peer that had just restarted had 180 ms of replay in it, and a leader with 50 ms
+of delay was kept for 6.5 s. Leaving out the first seconds after a start was not enough, as a restart shows in the other replicas' figures too. The upper quartile overlooks any one episode. The factor went from four to three as well, since healthy
 machines waited 8.5 ms and four times that, with the margin, came within 13 ms of the fault.
 
 Overload was the hard case. All that replicas do alike is still slower at a leader whose threads are queueing: 138 and 456 ms, against 8 at its followers. From
@@ -63,10 +65,19 @@ Links are ranked by counting signs, and not by the time since the last one. With
 the link just now, and so does one that alone got the last datagram. `TestTheLeadStaysWhenNoMachineIsSick` has both.
 
 Ranking by what a replica hears was not enough for a leader that is cut off from one outpost. With no receiver, the far end keeps writing to the
-leader alone, so no replica hears it. With one, all do. Only the far end knows whom it hears.
+leader alone, so no replica hears it. With one, all do. Only the far end knows whom it hears. Its word was first counted like any other sign, and on
+separate machines the leader still stayed. A dark link's reports are ten seconds apart, so four took 34 s, and with no receiver they went to the cut-off leader alone. Now a
+report stands until the next, and a sender that misses the far leader's calls writes to every replica. In the simulator finality is back in 12 s.
 
 If leading is itself what makes a replica slow, no hand-over helps. The back-off made four in the first minute and none in the second
 (`TestHandOversThatDoNotHelpGrowRare`). It counts from a replica's last hand-over, and not as more evidence to collect, so a second real fault is met as quickly as the first.
+
+## What is still missed
+
+- A disk capped at 2 MiB/s stalls only when a burst uses up its allowance, for 700 ms every few seconds. That was found after 3 to 13 s. Counting long stalls
+  double would find it sooner, and move the lead more on a noisy host. Not tried.
+- With 50 ms of delay, one of two leaders was kept for 15 s. The other networks' machines were noisy at the time, so its peers may have looked slow too. We don't know.
+- Fifteen replicas on two cores made four hand-overs in 15 minutes, two of them for an apply loop that waited 0.8 s. Each process wants too little there to count as busy.
 
 ## One heartbeat
 

@@ -38,6 +38,10 @@ func (s *sender) takeAim(now time.Duration) {
 	}
 	// Reports come at least once in each flood, over any path that works.
 	inTouch := far != nil && s.belief.lit && now-s.announcer.arrived[s.link.To] <= s.timing.flood+s.timing.silence
+	// A leader whose calls are missed may not hear us either, and its followers must learn that.
+	if in, leader := s.in[s.link.To], s.entrance.Leader; in != nil && leader >= 0 && in.inboundState(now).missed&(1<<leader) != 0 {
+		inTouch = false
+	}
 	to := s.destinations(inTouch)
 	s.paced.to.Store(&to)
 	if s.leading && !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {

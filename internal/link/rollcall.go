@@ -70,18 +70,21 @@ func (s *sender) call(now time.Duration) {
 	h, _ := far.inboundState(s.Home)
 	judged := s.callingSince > 0 && s.arrivedBy(far, now) > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
 	if !judged || h.missed&(1<<s.Slot) == 0 {
-		s.heardAt.Store(int64(now))
+		s.missedAt.Store(0)
+	} else {
+		s.missedAt.CompareAndSwap(0, int64(now))
 	}
 }
 
-// Unanswered is the mission time since this replica last got a report from an outpost that did not miss
-// its calls. This outpost must have a link to that one. Any goroutine may call it.
+// Unanswered is the mission time for which an outpost's reports have missed this replica's calls, or 0 if its
+// newest did not. This outpost must have a link to that one. Any goroutine may call it.
 func (l *Links) Unanswered(to entry.Outpost) time.Duration {
-	i := slices.IndexFunc(l.out, func(s *sender) bool { return s.link.To == to })
-	if i < 0 {
-		return l.now()
+	for _, s := range l.out {
+		if since := s.missedAt.Load(); s.link.To == to && since != 0 {
+			return l.now() - time.Duration(since)
+		}
 	}
-	return l.now() - time.Duration(l.out[i].heardAt.Load())
+	return 0
 }
 
 // roll has, for each slot and each of its peers, the calls of the peer since the slot's own last.

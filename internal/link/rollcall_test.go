@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-// unanswered lists the slots at earth-1 that have had no sign of being heard for a time.
+// unanswered lists the slots at earth-1 whose calls have been missed for a time.
 func (w *world) unanswered(since time.Duration) (slots []int) {
 	for _, r := range w.outposts[earth1].replicas {
 		if r.Unanswered(earth2) > since {
@@ -53,8 +53,8 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	w.after(14*time.Minute, near.replicas[2].process.Resume)
 	w.run(14*time.Minute + 20*time.Second)
 	for range 20 * 60 {
-		if w.run(time.Second); len(w.unanswered(45*time.Second)) > 0 {
-			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(45*time.Second))
+		if w.run(time.Second); len(w.unanswered(0)) > 0 {
+			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(0))
 		}
 	}
 }

@@ -27,7 +27,7 @@ type sender struct {
 	pace    int64      // bits a second: the stated rate, within what an emulator can carry
 	trust
 	caller
-	heardAt    atomic.Int64 // see Unanswered
+	missedAt   atomic.Int64 // see Unanswered
 	nextBeacon time.Duration
 	leaderState
 }

@@ -14,11 +14,11 @@ const (
 	// It is sick once its slow rounds outnumber the others by sickRounds, and well once they no longer outnumber
 	// them. A stall shows for a span, so it takes three stalls in a row.
 	sickRounds = 25
-	// The others' waits count for usualRounds, so that on machines which all stall now and then, none is sick for its turn.
-	// The first settlingRounds after a start or a cut are left out, since a replica catches up in them.
-	usualRounds, settlingRounds = 100, 30
+	// The others count by the worst quarter of their last usualRounds too. So on machines that all stall now and
+	// then, none is sick for its turn, while one episode such as a restart is overlooked.
+	usualRounds = 100
 	// A replica is out of touch on a link once it has had no sign, in missedSigns different seconds in which a peer had one.
-	missedSigns = 4
+	missedSigns = 3
 	signRounds  = int(time.Second / Round)
 )
 
@@ -31,7 +31,7 @@ type Verdict struct {
 	// Slow says that it has kept making others wait far longer than a majority does. Waited is a running mean of its slow rounds.
 	Slow   bool
 	Waited Waits
-	// usual is the greater of its wait now and its mean wait over usualRounds.
+	// usual is the greater of its wait now and the wait that it exceeded in a quarter of usualRounds.
 	usual time.Duration
 }
 
@@ -46,7 +46,7 @@ func (v *Verdict) Sick() bool { return v.Stuck() || len(v.OutOfTouch) > 0 || v.S
 func (v *Verdict) Cause() Cause {
 	const knockOn = 6
 	longest := slices.Max(v.Waited[:])
-	if knockOn*v.Waited[Unscheduled] > longest || v.Figures.CPU.Queued > starvedFor {
+	if knockOn*v.Waited[Unscheduled] > longest {
 		return Unscheduled
 	}
 	return Cause(slices.Index(v.Waited[:], longest))
@@ -92,10 +92,8 @@ type Judge struct {
 type record struct {
 	Verdict
 	waits []time.Duration // of up to usualRounds
-	// inTouch counts the rounds in a row in which it has had figures and a round trip.
-	inTouch int
-	score   int
-	links   []touch
+	score int
+	links []touch
 }
 
 // touch is what a Judge remembers of one of a replica's link counters.
@@ -128,19 +126,14 @@ func (j *Judge) Look(figures []*Figures) []Verdict {
 
 func (r *record) take(f *Figures) {
 	if r.Figures = f; f == nil {
-		r.waits, r.links, r.inTouch = nil, nil, 0
+		r.waits, r.links = nil, nil
 		return
 	}
-	if r.inTouch++; f.Waits[RoundTrip] >= span {
-		r.inTouch = 0
-	}
-	if r.usual = f.Waits.Total(); r.inTouch > settlingRounds {
-		r.waits = append(r.waits[max(len(r.waits)-usualRounds+1, 0):], min(r.usual, span))
-		var sum time.Duration
-		for _, d := range r.waits {
-			sum += d
-		}
-		r.usual = max(r.usual, sum/time.Duration(len(r.waits)))
+	r.waits = append(r.waits[max(len(r.waits)-usualRounds+1, 0):], f.Waits.Total())
+	if r.usual = f.Waits.Total(); len(r.waits) > usualRounds/4 {
+		sorted := slices.Clone(r.waits)
+		slices.Sort(sorted)
+		r.usual = max(r.usual, sorted[len(sorted)-1-usualRounds/4])
 	}
 	if len(r.links) != len(f.Links) {
 		r.links = make([]touch, len(f.Links))

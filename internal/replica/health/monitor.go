@@ -138,6 +138,10 @@ func (m *Monitor) Wrote(began time.Duration) {
 	m.waits[LogWrites].add(now, float64(now-began), float64(now-began))
 }
 
+// turnsPerPayment is about how often a payment needs one of the leader's threads to get a core. The monitor's own timer
+// hardly feels a lack of CPU, since the kernel favours a thread that has slept.
+const turnsPerPayment = 10
+
 // Figures gives all but the waits on the way to peers.
 func (m *Monitor) Figures() *Figures {
 	m.mu.Lock()
@@ -147,6 +151,7 @@ func (m *Monitor) Figures() *Figures {
 		mean, _ := m.waits[c].mean(now)
 		f.Waits[c] = time.Duration(mean)
 	}
+	f.Waits[Unscheduled] += turnsPerPayment * m.cpu.Queued
 	for _, w := range m.loops {
 		switch stalled := m.stalled(w); {
 		case m.stuck(w) && (f.Stuck == "" || stalled > f.Stalled):
