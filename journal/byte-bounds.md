@@ -50,4 +50,7 @@ turned away at that token's share. Random memos still arrive faster than one cor
 A whole network under `bench conjunction` holds more than one replica in a benchmark does. While the dark phase outruns ingesting, a leader has a full
 inbox of 64 MiB, stripes being assembled, and its unsealed blocks. With `--random-memos 0.6` its live heap reached 400 MB, and the process 554 MiB. With all five
 habits, whose models and trainers add up to 100 MB, it reached 537 MiB. The collector's limit was half as much again as the live heap, which passes 512 MiB
-from 330 MB on. It is now a quarter more. The encoder also no longer tries habits on long memos, and a trainer's tables grow by doubling. The same run with memos then peaked at 501 MiB.
+from 330 MB on. It is now a quarter more. The encoder also no longer tries habits on long memos, and a trainer's tables grow by doubling. A dark phase with memos then peaked at 501 MiB.
+
+That is not enough. Later runs on an overloaded host reached 531 MiB with memos and 524 with habits. Still to try: a smaller inbox, one budget for it and the
+unsealed and cached blocks, and one trainer at a time in place of two.

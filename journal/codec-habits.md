@@ -139,6 +139,20 @@ These apply only to traffic with habits.
 - **A young stream's disk.** Each epoch stores up to 3 MB, and the first seven are short. At 10 million payments in four streams the history took 11.0 bytes a payment, where
   version 1 took 9.0 at 23 million in five. From 2,048 blocks on, a model adds at most 0.4 bytes.
 
+## Conjunctions on real processes
+
+One run each of `bench conjunction --outposts 4`, and each was verified. The busy host had two to four times more work than cores, so only its memory means much.
+
+| | Host | Over the floor | `ack_p99_ms` | `statement_p99_ms` | Peak MiB |
+|---|---|---|---|---|---|
+| `--payments 25000000 --shares 5,5,5,85` | Idle | 1.28 | 66 | 14 | 441 |
+| `--payments 1000000 --random-memos 0.6 --replicas 1 --rate 100` | Busy | 1.28 | 26 | 379 | **531** |
+| `--payments 10000000 --replicas 1 --rate 20 --speed 300`, with all five habits | Busy | 3.4 | 68 | 309 | 440 |
+
+With three replicas, runs with habits and with random memos both passed the time that we had allowed them on the idle host, and gave no figures. On the busy one,
+a replica with habits peaked at **524 MiB** before we stopped the run. [The heaps that we profiled](byte-bounds.md#floods-with-habits-or-long-memos) were largest while the dark phase outran ingesting.
+
+## The three prototypes
 
 They are in `internal/storage/block/rivals*_test.go` at 60ee9e0, "Prototype three codecs that learn what payments
 repeat". Each writes real bytes, and every block measured was decoded and compared. They code only
