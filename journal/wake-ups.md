@@ -75,3 +75,20 @@ Raft tells the ledger of each command as it is queued, and another loop decodes 
 The two changes were not timed apart. What is left is mostly cache misses on accounts and keys.
 
 Decoding every command as it is appended would hide it behind the sync too, but would hold up to 32 MB of commands at seven times their size. Two commands' space is enough.
+
+## Beside the second release
+
+All of it together has been compared only on a host at a load average of 50 to 79, in turns. The capacity runs had 8 cores, which other work shared, and every `bench` run was verified.
+
+| One outpost | Second release | Now | Target |
+|---|---|---|---|
+| A lone median, ms | 2.20, 1.75, 1.81 | 1.96, 1.65, 1.30 | 0.75 times |
+| Batches, thousand a second | 515, 573, 580 | 606, 600, 881 | 1.4 times |
+| Single payments, thousand a second | 18, 25, 33 | 18, 18, 28 | 1.3 times |
+| The same with `--join` | | 46, 40, 62 | |
+| The leader's CPU for a payment in a JSON batch, µs | 9.4, 9.7, 9.6 | 4.6, 4.8, 5.1 | 0.35 times |
+| At 8,400 a second: cores | 2.3, 2.7, 5.3 | 2.5, 2.1, 3.5 | 0.75 times |
+| The median there, ms | 12.4, 6.9, 2.2 | 7.7, 9.0, 4.0 | No higher |
+
+Only the JSON row is steady enough to judge, and it misses. Nothing here made a saturated leader's single payments cheaper, since three quarters of that is net/http with the handlers.
+Gathering from 500 µs trades the median for CPU, and a quiet host has yet to show that the median is no higher than the second release's.
