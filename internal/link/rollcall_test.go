@@ -58,3 +58,18 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 		}
 	}
 }
+
+// With no receiver, reports go to the far leader alone. If that is cut off, no replica would learn so.
+func TestEveryReplicaIsWrittenToOnceTheirLeadersCallsAreMissed(t *testing.T) {
+	t.Parallel()
+	w := production(t, 2, time.Second, false, nil)
+	w.run(2 * time.Minute)
+	destinations := func() int { return len(*w.outposts[earth2].leader.out[0].paced.to.Load()) }
+	if destinations() != 1 {
+		t.Fatalf("%d replicas are written to while all is well", destinations())
+	}
+	w.outposts[earth1].mute = 1 << w.outposts[earth1].leader.slot
+	if w.run(6 * time.Second); destinations() != 3 {
+		t.Fatalf("%d replicas are written to", destinations())
+	}
+}
