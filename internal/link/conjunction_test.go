@@ -147,6 +147,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	if c.farOnly {
 		caughtUp = far.caughtUpWith(w.outposts[busy.From])
 	}
+	slowed := false
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
 	before, whole := far.streams(), w.outposts[busy.From].streams()
@@ -165,6 +166,7 @@ func (c conjunction) run(t testing.TB) outcome {
 			}
 		}
 		ordered = append(ordered, least)
+		slowed = slowed || w.models[busy].Weather.Rate != 0
 		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
 		return caughtUp()
 	})
@@ -175,7 +177,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
 	o.livePercent = 100 * float64(max(liveSent(), liveBefore)-liveBefore) / sent
 	for id, m := range w.models {
-		if m.Counters.Overflow.Datagrams > 0 && m.Weather.Rate == 0 {
+		if m.Counters.Overflow.Datagrams > 0 && !slowed {
 			t.Errorf("%v overflowed its queue %d times", id, m.Counters.Overflow.Datagrams)
 		}
 	}

@@ -125,7 +125,7 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 			continue
 		}
 		grouped[sel.stream] = spans.Of(grouped[sel.stream]...)
-		for _, cell := range grid.Cut(sel.stream, sel.entries.Minus(grouped[sel.stream])) {
+		for _, cell := range grid.Cut(sel.stream, grid.Widen(sel.entries).Within(s.held[sel.stream]).Minus(grouped[sel.stream])) {
 			g := idle[cell]
 			if g == nil {
 				g = s.newGroup(cell)

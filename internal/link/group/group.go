@@ -9,6 +9,7 @@ package group
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,6 +61,19 @@ func (g Grid) Cut(stream entry.Outpost, entries spans.Set) (cells []Cell) {
 		}
 	}
 	return cells
+}
+
+// Widen moves the start of each long range back onto the grid. A few blocks are then sent needlessly, but
+// the oldest entries of a backlog, which all others wait for, are not left out of every group.
+func (g Grid) Widen(entries spans.Set) spans.Set {
+	least := entry.Number(g.Least) * block.Size
+	wide := slices.Clone(entries)
+	for i, r := range wide {
+		if r.Last-r.First >= 2*least {
+			wide[i].First -= (r.First - 1) % least
+		}
+	}
+	return spans.Of(wide...)
 }
 
 // Name tells a group's shards from all others.

@@ -25,6 +25,9 @@ func TestCutTakesTheLargestAlignedCells(t *testing.T) {
 	if want := [][2]int{{4, 4}, {8, 8}, {16, 16}, {32, 4}, {36, 4}}; !slices.Equal(got, want) {
 		t.Errorf("cut %v, want %v", got, want)
 	}
+	if wide := grid.Widen(entries); wide[0].First != 2*block.Size+1 {
+		t.Errorf("widened to %v", wide)
+	}
 }
 
 // sourceOf has a block's record be about size random bytes, which depend on the seed.
