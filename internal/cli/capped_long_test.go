@@ -195,9 +195,10 @@ func (c *capped) awaitFinal(position uint64) {
 func TestCappedCatchUp(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		name                   string
-		receiver, firstRelease bool
-		before, midway         func(*capped)
+		name           string
+		receiver       bool
+		release        func(testing.TB) string // that Mars runs, if not this one
+		before, midway func(*capped)
 	}{
 		{name: "receiver and leader killed", receiver: true, midway: (*capped).killMarsLeader},
 		{name: "receiver killed", receiver: true, midway: func(c *capped) {
@@ -205,12 +206,13 @@ func TestCappedCatchUp(t *testing.T) {
 			c.awaitStatus("ALARM at mars: receiver")
 		}},
 		{name: "no receiver and leader killed", midway: (*capped).killMarsLeader},
-		{name: "first release and a replica down", firstRelease: true, before: (*capped).killMarsLeader},
+		{name: "first release and a replica down", release: labtest.FirstRelease, before: (*capped).killMarsLeader},
+		{name: "second release and leader killed", release: labtest.SecondRelease, midway: (*capped).killMarsLeader},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			o, program := newOperator(t), labtest.Binary(t)
-			if test.firstRelease {
-				program = labtest.FirstRelease(t)
+			if test.release != nil {
+				program = test.release(t)
 			}
 			c := newCapped(o, test.receiver, program)
 			payments := uint64(*cappedPayments)

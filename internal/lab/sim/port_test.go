@@ -50,7 +50,7 @@ func (p port) sendDatagram(id network.LinkID, to network.Destination, datagram [
 
 func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) {
 	w := p.from.w
-	if p.from.process != p.process || slices.Contains(w.severed, id) {
+	if p.from.process != p.process || p.from.unheard || slices.Contains(w.severed, id) {
 		return
 	}
 	if w.tap != nil {

@@ -37,6 +37,7 @@ var sicknesses = []sickness{
 	{"it sends 250 ms late", "round trips", func(m *machine) { m.sendDelay = 250 * ms }},
 	{"it is paused for 300 ms in each second", "paused", (*machine).stutter},
 	{"it hears no link", "doesn't hear", func(m *machine) { m.missesUntil = m.w.sim.Now() + time.Hour }},
+	{"no link hears it", "isn't heard by", func(m *machine) { m.unheard = true }},
 }
 
 // hang stops one of the replica's loops, as a read that never returns would.
@@ -65,7 +66,7 @@ func (m *machine) stutter() {
 
 // cure undoes the sicknesses that revive and heal don't.
 func (m *machine) cure() {
-	m.sendDelay, m.stutters, m.missesUntil = 0, false, 0
+	m.sendDelay, m.stutters, m.missesUntil, m.unheard = 0, false, 0, false
 	if m.process != nil {
 		m.process.Release()
 	}

@@ -103,6 +103,7 @@ type machine struct {
 	cpu       health.CPU
 	// It misses the datagrams that arrive before missesUntil, though its outpost's other replicas receive them.
 	missesUntil time.Duration
+	unheard     bool // all that it sends on links is lost
 
 	process *loop.Process // nil while it is down
 	sockets loop.Loop
