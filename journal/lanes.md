@@ -27,7 +27,8 @@ The second copy also closes the seam of a catch-up. Once the old entries are sen
 the last round trip of live ones, a few megabytes, so a live group lost meanwhile costs nothing.
 
 At 4,000 entries a second p99 was 10.7 s, and at 16,000 it was 9.1 s with earth-1>mars 63% used.
-Heavy streams go in whole blocks as they are stored, which accounts for the extra wait.
+Heavy streams go in whole blocks as they are stored, which accounts for the extra wait. From 1,024 entries a second that wait was up to 5 s, which
+showed on 1.3 s links. It now begins at 4,096, and adds 1 s there (`TestABusyStreamDoesNotWaitForWholeBlocks`).
 
 ## The live lane during a catch-up
 
@@ -37,7 +38,7 @@ Heavy streams go in whole blocks as they are stored, which accounts for the extr
 | **Every 12 s, spread over 6** | 1.8% | 22.3 s | 169.4 min |
 
 The target for p99 is 60 s, so the spare seconds buy catch-up time. On real processes, with 25
-million payments on a machine at four times its cores in load, p99 was 36.8 s.
+million payments on a machine at four times its cores in load, p99 was 36.8 s. With [groups](groups.md) they are 20 s apart, for 1.4% of the bytes and a p99 of 27 s.
 
 Relays pass a live piece on as they hear it, without waiting to commit it. Earth-1 has a gap in
 Mars's stream for much of a catch-up, and could not otherwise relay it at all.

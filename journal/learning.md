@@ -1,5 +1,7 @@
 # Learning a link's delay and rate
 
+The delay is still learned this way. Probes and slowing down have given way to [groups](groups.md), and `FullSlow` now runs on those.
+
 The first release believed the network file. With a true delay 2 minutes above the file's, a catch-up took
 434 minutes in place of 175, because every stripe was judged lost just before its report could show it.
 At half the file's rate it took 532 where 330 would do.

@@ -1,5 +1,7 @@
 # Repairing outages without a round trip
 
+[Groups](groups.md) have since replaced covers, rhythms and shrinking stripes. The third copy remains.
+
 A stripe's parity covered two seconds of darkness. Anything longer lost whole stripes, and the sender learned of
 it 22 or 44 minutes later. In the middle of a catch-up that costs only the stripes. Near the end it costs the wait,
 while the link stands idle. A flapping link also lost a 47-second stripe at each edge of every outage.

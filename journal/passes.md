@@ -89,3 +89,9 @@ them ahead of the gap's own entries, which would otherwise all wait behind the h
 A link that is lit in a gap can't be known sooner than a light time, unless the backlog is sent blind, which is what the plan is there to stop.
 Half the rate is the worst case: every stripe of the first backlog is lost, and that pass is over before it is made up. A measured rate is therefore kept for later
 contacts that state the same rate. If it were forgotten at each one, a plan that always overstates would never deliver in passes shorter than a round trip.
+
+## A plan that stays wrong
+
+A link used to be used in a gap only while it was heard there. With passes of 15 minutes that all came 20 late, and 22 minutes of light time, each was over before it was heard,
+and nothing was ever final. The tests had missed it with their light time of 3 minutes. Now one such sighting sets the plan's gaps aside until a whole gap has been dark, which also
+removed the cases for light in a gap from routes and flights. A plan that states too low a rate is still obeyed, since only sending more could show that it is wrong.

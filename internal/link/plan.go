@@ -81,7 +81,7 @@ func (s *sender) plan(now time.Duration) {
 // needsSpare is the part of some entries in flight that is due for a spare copy.
 func (s *sender) needsSpare(stream entry.Outpost, entries, spared spans.Set, room bool, now time.Duration) spans.Set {
 	switch {
-	case s.state == silent || s.promiseAtRisk() || s.long() && s.state == shaken && len(s.groups) == 0:
+	case s.state == silent || s.promiseAtRisk() || s.long() && s.state == shaken && room:
 		return entries.Minus(s.inFlight(stream, now-s.spacing()).all())
 	case s.long() && s.state == shaken:
 		return entries.Minus(spared).Minus(s.inFlight(stream, now-s.spacing()).all())

@@ -1,0 +1,79 @@
+# Keeping every shard that arrives
+
+A backlog stripe that was one shard short was worth nothing. So the sender had to guess the rate, the loss and the outages in advance, and it had
+nine ways to repair and a prober ([learning](learning.md), [outages](outages.md)). On real processes it still stalled for good at a sixteenth of
+the stated rate, and idled for half an hour at 40% loss. Now the receiver keeps shards, and [the guesses](../docs/formats/links.md#what-a-sender-does) only set the order.
+
+## Stripes against groups
+
+The design with stripes is the parent of b6be259. Figures are mission minutes from the link simulation, one run each:
+`go test -tags long -timeout 2h -v -run FullTrouble ./internal/link`. The floor allows for the true rate, loss and darkness, IP headers and live entries.
+
+| The true link | Full size: floor | Groups | In order at three quarters | 60 million: floor | Stripes | Groups |
+|---|---|---|---|---|---|---|
+| As stated | 159.9 | 170.1 | 69% | 39.1 | not comparable | 41.8 |
+| Both links | 90.7 | 98.5 | 32% | | | |
+| Half the rate | 299.7 | 347.6 | 56% | 56.4 | 89.2 | 89.6 |
+| A twentieth | | not run | | | Not done in 613 | Did not finish running |
+| A tenth for 30 minutes | 187.1 | 201.9 | 63% | 66.3 | 109.2 | 91.7 |
+| 40% loss | 248.2 | 272.1 | 70% | 50.0 | 107.4 | 58.4 |
+| Lit for 4 minutes, dark for 2 | 228.4 | 275.1 | 0% | 47.1 | 66.9 | 67.0 |
+| The same, one way | 228.4 | 269.8 | 50% | 47.1 | 90.4 | 67.0 |
+| The return path is dark for 90 minutes | 159.9 | 174.5 | 68% | | | |
+
+The runs were made as the design settled, so they are not all of one commit. Those with stripes also waited for Ceres's newest entries, which takes 46 minutes.
+At full size stripes had taken 169.8 minutes as stated, 95.5 with both links, 355.2 at half the rate and 269.7 when flapping, or 287.4 one way. So groups are level on a good link and far better on a lossy one.
+When flapping, live p99 fell from 21 minutes to 5. It is 82 minutes at 40% loss at full size, and 17 with 60 million flapping one way. Wire over coded rose from 1.105 to 1.113.
+
+A backlog of 60 million has all left before the first report comes, so blind extras decide its time, and it misses the limits of `TestFullTrouble` when slow or flapping. On real processes,
+with as many minutes of backlog at 250 kbit/s, half the rate took 75.7 minutes and flapping 74.6, until every outpost had it all. Both verified.
+The code did not shrink: without tests the links grew from 6,700 lines to 7,800.
+
+## Choices
+
+| Choice | Why, and what else was weighed |
+|---|---|
+| A datagram names its stream and cell, with a hash of 4 bytes | With only a hash of 8, the receiver can't tell that a group is committed, or which comes first. It would need a list of finished names. The name costs 0.4% |
+| The pace never falls | Any slowing is undone a round trip late, which held a healthy link back for 98 minutes. The price is that a slow link drops live datagrams too, so they need parity by the share that arrives |
+| A steep rise in loss is counted on only after a round trip | Not measured alone. On paper, following a dip to a tenth at once sends each group ten times over for 30 minutes, after the dip has ended |
+| A group of which nothing is thought to have arrived starts from its data again | Always-fresh shards made every lap after the first all parity. A run of 512 takes 7 ms and a reading of the whole group, or about a third of a core at 60x. The price falls on a lossy link with no return path, whose laps then overlap |
+| Runs are woven a shard at a time, in a shuffled round | A fixed round can fall in step with a full queue. A random pick made an outage's toll uneven, and a 30 s outage cost 6.3 minutes in place of 0.8 |
+| Followers rebuild a group only if the leader passes it over | Rebuilding takes 27 ms for 5 MB on a busy host, and nearly all of it would be thrown away |
+| Two links still start from opposite ends | Alternate groups were not built. A link can't know for 44 minutes whether the other is back, and a lone link that took every other group would make nothing final meanwhile |
+
+## Extra shards
+
+A sender can't know of an outage at the end of its backlog for 22 or 44 minutes, so it adds shards blindly. On the narrow channel of [outages](outages.md), in minutes lost:
+
+| Extras go to | 30 s, at the very end | 2 minutes one way, 4 minutes before it |
+|---|---|---|
+| Covers, as before | 2.2 | 5.3 |
+| The group with the least to spare, a tenth at a time | 7.8 | 14.2 |
+| Each group in turn, as much as one outage could have taken of it, newest entries first | 0.8 | 16.0 |
+| **The same, the last sent first** | **0.8** | **8.4** |
+
+The last groups of a backlog are woven with few others, so an outage takes more of each. And the last to be sent are often top-ups of the oldest. A wider weave would
+cheapen all this, but its groups reach the store together, which costs time at 60x. Only 16 was measured.
+
+## What went wrong on the way
+
+- **Spare copies kept groups from forming.** In a silence, entries with a recent copy in flight were left out of groups, and so got another copy. That took 8.6% of the link.
+- **Small groups never joined.** Each lap of a small backlog left shards of them in flight. They now join at the start of a lap.
+- **Joining changed the order.** A small group went first in one lap, and last in the next as part of a large one, so it waited two laps. Later laps now keep one order.
+- **A wrong floor.** With 60 million payments both designs took 46 minutes for a floor of 39. Ceres's newest entries need 46 minutes of light to reach Mars by Earth.
+- **A slow link takes more from a burst than its average loss.** Stripes that were sized by the average failed again and again. A stripe that is sent again now expects half as much to arrive.
+  When that lasted beyond the retransmission, a link that was dark half the time filled itself with parity and never caught up.
+- **Dropping the repeats of stripes while groups wait** was meant to leave more for extras. It gained nothing, and the last few entries of a backlog then waited a round trip on a slow link.
+- **Live stripes took 12% of a slow link** once it counted as idle while it sent extras.
+
+## Order on a flapping link
+
+At 4 minutes lit and 2 dark, nothing is in order at three quarters of the catch-up. A first pass counts on the loss while lit, so each group lacks a third.
+Its top-up leaves 22 minutes later and falls into the dark one time in three, so some old group always waits. Counting on the lit share would waste a third of
+the link in rhythms that are longer than the weave. Sending each small top-up twice, an outage apart, should fix it cheaply. Neither was built.
+
+## Calls
+
+A follower's datagrams had to say nothing of the link, or a leader that alone is cut off would look lit. So calls have their own lane and session. The far end counts a
+peer's calls and not time, so that an outage misses nobody. A replica disregards a verdict on a time when it was not calling. Otherwise every restart would raise
+an alarm one round trip later.
