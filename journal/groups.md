@@ -13,7 +13,7 @@ The design with stripes is the parent of b6be259. Figures are mission minutes fr
 |---|---|---|---|---|---|---|
 | As stated | 159.9 | 170.1 | 69% | 39.1 | not comparable | 41.8 |
 | Both links | 90.7 | 98.5 | 32% | | | |
-| Half the rate | 299.7 | 347.6 | 56% | 56.4 | 89.2 | 89.6 |
+| Half the rate | 299.7 | 347.6 | 56% | 56.4 | 89.2 | 70.3 |
 | A twentieth | | not run | | | Not done in 613 | Did not finish running |
 | A tenth for 30 minutes | 187.1 | 201.9 | 63% | 66.3 | 109.2 | 91.7 |
 | 40% loss | 248.2 | 272.1 | 70% | 50.0 | 107.4 | 58.4 |
