@@ -67,7 +67,7 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 			continue
 		}
 		w.outposts[id.To][to].receive(delay, func(r *replica.Replica) {
-			if r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+			if !w.outposts[id.To][to].unheard && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
 				w.inject(id.To, 0, arrived)
 			}
 		})
