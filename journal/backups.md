@@ -86,3 +86,9 @@ File times would not do: a restart rewrites the last record, a paused replica st
 A backup indexes the log and then reads the entries, which were checked only by their own checksum and term. With entries of one size, a recycled
 segment has a sound entry at every old offset. The index now keeps each entry's checksum, at 8 more bytes an entry with padding, and a mismatch
 starts the copy again. The old test staged this with entries of mixed sizes and never read them.
+
+## A damaged mark
+
+A damaged `owner` first counted as none. The storm test then cut it short on a young replica and rebooted the machine, so that neither the
+content nor the witness could prove anything, and one damaged file needed an operator. Every other file's damage ends in a rebuild. Taking a
+damaged mark for the replica's own would be a guess, so the mark is now kept twice.

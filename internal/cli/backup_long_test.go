@@ -119,6 +119,13 @@ func TestUpgradeTakesYoungDataOnlyWithProof(t *testing.T) {
 		}
 	}
 
+	// Once it is marked, damage to the mark needs no operator, even with a reboot.
+	u.run("fault stop mars/1", 0, "")
+	u.check(os.Truncate(filepath.Join(u.folder("mars/1"), "data", "owner"), 9))
+	u.check(witness.Forget(filepath.Join(u.folder("mars/1"), "data")))
+	u.run("fault restart mars/1", 0, "")
+	u.awaitVoters()
+
 	// A backup of such data can be restored, and says what it can't prove.
 	u.loseDisks("mars/1", "mars/2", "mars/3")
 	u.run("backup restore young --replica mars/1", 1, "too young to prove")

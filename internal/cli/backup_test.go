@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -179,7 +180,7 @@ func TestForeignDataIsRefused(t *testing.T) {
 
 	// Earlier releases wrote no mark.
 	for _, dir := range []string{"rehearsal/mars-1", ".meridian/earth-2", ".meridian/mars-1"} {
-		o.check(os.Remove(o.path(dir + "/data/owner")))
+		o.check(errors.Join(os.Remove(o.path(dir+"/data/owner")), os.Remove(o.path(dir+"/data/owner.copy"))))
 	}
 	o.requireForeign("rehearsal/mars-1/data", "another network's genesis")
 	o.requireForeign(".meridian/earth-2/data", "it is another outpost's")

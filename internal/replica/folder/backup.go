@@ -100,7 +100,7 @@ func (r *Replica) backUp(to string, export func(*Backup) error) (b Backup, err e
 	if !hasData(r.DataDir) {
 		return b, fmt.Errorf("%s has no data in %s", r.Name(), r.DataDir)
 	}
-	marked, err := r.checkMark(r.DataDir)
+	marks, err := r.checkMark(r.DataDir)
 	if err != nil {
 		return b, err
 	}
@@ -113,7 +113,7 @@ func (r *Replica) backUp(to string, export func(*Backup) error) (b Backup, err e
 		return b, err
 	}
 	b = r.backupAt(filepath.Join(to, DataFolder))
-	if err = export(&b); err == nil && !marked {
+	if err = export(&b); err == nil && marks == 0 {
 		err = r.checkContent(&b) // the copy, since the replica may be changing its own
 	}
 	if err == nil {
@@ -199,7 +199,7 @@ func (r *Replica) ReadBackup(dir string) (Backup, error) {
 		return b, fmt.Errorf("%w, nor a data folder within a replica's folder", err)
 	}
 	b = r.backupAt(data)
-	if marked, err := r.checkMark(data); marked || err != nil {
+	if marks, err := r.checkMark(data); marks > 0 || err != nil {
 		return b, err
 	}
 	if err := r.owns(dir+" is in the folder of a replica", owner{around.Network, around.Outpost}); err != nil {
@@ -239,7 +239,7 @@ func (r *Replica) Restore(from Backup, command []byte) (aside string, err error)
 // hasData reports whether a data folder has anything but its mark.
 func hasData(dir string) bool {
 	files, _ := os.ReadDir(dir) // what can't be listed can't be used either
-	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != ownerFile })
+	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return !slices.Contains(ownerFiles, f.Name()) })
 }
 
 // SetDataAside renames the data in a stopped replica's folder, and gives its new
@@ -248,8 +248,8 @@ func hasData(dir string) bool {
 func SetDataAside(dir string) (aside string, err error) {
 	data := filepath.Join(dir, DataFolder)
 	if !hasData(data) {
-		for _, path := range []string{filepath.Join(data, ownerFile), data} {
-			if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		for _, name := range slices.Concat(ownerFiles, []string{""}) { // and then the folder itself
+			if err := os.Remove(filepath.Join(data, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return "", err
 			}
 		}

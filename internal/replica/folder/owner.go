@@ -18,8 +18,9 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
-// ownerFile is a data folder's mark. Releases before format 3 neither read it nor remove it.
-const ownerFile = "owner"
+// ownerFiles each hold a data folder's mark. There are two because no peer can say whose a folder is, so damage
+// to an only copy would need an operator. Releases before format 3 neither read them nor remove them.
+var ownerFiles = []string{"owner", "owner.copy"}
 
 // owner names the network, by its identity, and the outpost that stored data belongs to.
 type owner struct{ network, outpost string }
@@ -29,7 +30,12 @@ func ownerOf(n *network.Network, home entry.Outpost) owner { return owner{identi
 func (r *Replica) owner() owner { return ownerOf(r.Network, r.Home) }
 
 func (o owner) mark(data string) error {
-	return disk.WriteFile(vfs.Default, filepath.Join(data, ownerFile), version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost))
+	for _, name := range ownerFiles {
+		if err := disk.WriteFile(vfs.Default, filepath.Join(data, name), version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // owns fails unless o is the replica's own network and outpost. what begins the error's text.
@@ -43,16 +49,22 @@ func (r *Replica) owns(what string, o owner) error {
 	return nil
 }
 
-// checkMark fails if a data folder is marked as another's. A damaged mark counts as none.
-func (r *Replica) checkMark(data string) (marked bool, err error) {
-	content, err := disk.ReadFile(vfs.Default, filepath.Join(data, ownerFile), version)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+// checkMark fails if a data folder is marked as another's. It counts the copies of the mark that are intact.
+func (r *Replica) checkMark(data string) (marks int, err error) {
+	for _, name := range ownerFiles {
+		content, err := disk.ReadFile(vfs.Default, filepath.Join(data, name), version)
+		if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+			continue
+		}
+		if in := (wire.Reader{Rest: content}); err == nil {
+			err = r.owns(data+" holds the data", owner{string(in.Bytes()), string(in.Bytes())})
+		}
+		if err != nil {
+			return 0, err
+		}
+		marks++
 	}
-	in := wire.Reader{Rest: content}
-	return true, r.owns(data+" holds the data", owner{string(in.Bytes()), string(in.Bytes())})
+	return marks, nil
 }
 
 // checkGenesis fails if the content of a data folder shows that it is another's. It reports
@@ -98,8 +110,8 @@ func (r *Replica) AdoptData() error { return r.claim(func() error { return nil }
 
 // claim calls unproven if the content neither proves nor disproves that the data is the replica's own.
 func (r *Replica) claim(unproven func() error) error {
-	marked, err := r.checkMark(r.DataDir)
-	if err == nil && !marked {
+	marks, err := r.checkMark(r.DataDir)
+	if err == nil && marks == 0 {
 		var proved bool
 		if proved, err = r.checkGenesis(r.DataDir); errors.Is(err, disk.ErrCorrupt) || err == nil && !proved {
 			err = unproven()
@@ -108,7 +120,7 @@ func (r *Replica) claim(unproven func() error) error {
 	switch {
 	case errors.Is(err, ledger.ErrForeign):
 		return fmt.Errorf("%w; move it away, and start %s with its own data or an empty folder", err, r.Name())
-	case marked || err != nil:
+	case marks == len(ownerFiles) || err != nil:
 		return err
 	}
 	if err = makeDir(r.DataDir); err == nil {

@@ -40,13 +40,13 @@ func TestClaimData(t *testing.T) {
 		"another's mark":  {func(mark string) error { return ownerOf(a.Network, network.Earth1).mark(filepath.Dir(mark)) }, ledger.ErrForeign},
 	} {
 		r := create(t).load(network.Mars, 0)
-		if err := c.change(filepath.Join(r.DataDir, ownerFile)); err != nil {
+		if err := c.change(filepath.Join(r.DataDir, ownerFiles[0])); err != nil {
 			t.Fatal(err)
 		}
 		err := r.ClaimData()
-		marked, after := r.checkMark(r.DataDir)
-		if !errors.Is(err, c.want) || !errors.Is(after, c.want) || err == nil && !marked {
-			t.Errorf("%s: got %v, and then %v with marked %v", name, err, after, marked)
+		marks, after := r.checkMark(r.DataDir)
+		if !errors.Is(err, c.want) || !errors.Is(after, c.want) || err == nil && marks != len(ownerFiles) {
+			t.Errorf("%s: got %v, and then %v with %d marks", name, err, after, marks)
 		}
 	}
 }
