@@ -65,41 +65,51 @@ func perEntry(b *testing.B, name string, stage func(b *testing.B) int) {
 	})
 }
 
-// BenchmarkStages times the stages of a catch-up, each by itself, and beside them their floors: the
-// least that this processor takes for what a stage can't avoid.
+// BenchmarkStages times the stages of a catch-up, each by itself. docs/performance.md has the figures.
 func BenchmarkStages(b *testing.B) {
 	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: 60000, Outposts: 5})
-	view, origin := backlog(b, people), Origin(people.Outposts())
-	merge, err := NewMerge(view, origin.Counts, nil)
+	view, counts := backlog(b, people), make([]entry.Number, people.Outposts())
+	merge, err := NewMerge(view, counts, nil)
 	check(b, err)
 	step, _, err := merge.Append(nil, Endless, benchStep)
 	check(b, err)
-	entries := step.Unpack(nil)
-	last := block.Of(view.Count(0)) - batchBlocks
+	var own []entry.Entry
+	check(b, view.Scan(0, entry.Range{First: 1, Last: 16 * block.Size}, func(entries []entry.Entry) { own = append(own, entries...) }))
 
 	perEntry(b, "decode", func(b *testing.B) int {
 		var space entry.Packed
 		for k := range uint64(256) {
-			_, err := view.PackedBlock(0, last-k, &space)
+			_, err := view.PackedBlock(0, block.Of(view.Count(0))-1-k, &space)
 			check(b, err)
 		}
 		return 256 * block.Size
 	})
 	perEntry(b, "train", func(b *testing.B) int {
 		const blocks = 512
-		trainer := block.NewestFormat.NewTrainer(block.EpochOf(4 * blocks))
-		check(b, view.Scan(0, entry.Range{First: 1, Last: blocks * block.Size}, trainer.Add))
+		trainer, space := block.NewestFormat.NewTrainer(block.EpochOf(4*blocks)), make([]entry.Entry, block.Size)
+		for k := range uint64(blocks) {
+			entries, err := view.ReadBlock(0, k, space)
+			check(b, err)
+			trainer.Add(entries)
+		}
 		trainer.Model()
 		return blocks * block.Size
 	})
 	perEntry(b, "index", func(*testing.B) int {
-		for part := range slices.Chunk(entries, block.Size) {
+		for part := range slices.Chunk(own, block.Size) {
 			index.SetOf(part)
 		}
-		return benchStep
+		return len(own)
 	})
-	perEntry(b, "hash-floor", func(*testing.B) int {
-		sha256.Sum256(step)
+	packed := packedStreams{Streams: view, blocks: map[[2]uint64]entry.Packed{}}
+	perEntry(b, "merge", func(b *testing.B) int {
+		merge, err := NewMerge(packed, counts, func(func()) bool { return false })
+		check(b, err)
+		var lot entry.Packed
+		for range benchStep / finalAtOnce {
+			lot, _, err = merge.Append(lot[:0], Endless, finalAtOnce)
+			check(b, err)
+		}
 		return benchStep
 	})
 	var flows Flows
@@ -108,24 +118,72 @@ func BenchmarkStages(b *testing.B) {
 		flows.Take()
 		return benchStep
 	})
-	// The floor has its rows looked up beforehand, and checks nothing.
+	perEntry(b, "finalize", func(b *testing.B) int { return finalize(b, people, view) })
+	b.Run("floor", func(b *testing.B) { floors(b, step, &flows) })
+}
+
+// packedStreams decodes each block only once.
+type packedStreams struct {
+	Streams
+	blocks map[[2]uint64]entry.Packed
+}
+
+func (p packedStreams) PackedBlock(s entry.Outpost, k uint64, _ *entry.Packed) (_ entry.Packed, err error) {
+	key := [2]uint64{uint64(s), k}
+	if p.blocks[key] == nil {
+		p.blocks[key], err = p.Streams.PackedBlock(s, k, new(entry.Packed))
+	}
+	return p.blocks[key], err
+}
+
+// floors times only what no design of a stage could avoid, for one step's entries. Nothing is
+// checked, and accounts are looked up beforehand.
+func floors(b *testing.B, step entry.Packed, flows *Flows) {
 	type move struct {
-		from, to uint32
-		amount   entry.Amount
+		from, to uint16
+		amount   uint32
 	}
 	var moves []move
-	for _, e := range entries {
-		moves = append(moves, move{flows.row(e.From), flows.row(e.To), e.Amount})
+	for h := range step.Headers() {
+		moves = append(moves, move{uint16(flows.row(h.From())), uint16(flows.row(h.To())), uint32(h.Amount())})
 	}
-	perEntry(b, "sum-floor", func(*testing.B) int {
-		all := flows.sums
+	space, rows := make([]byte, len(step)), new([1 << 16]sums)
+	// The format codes four symbols for each entry, in two chains of table look-ups.
+	perEntry(b, "decode", func(*testing.B) int {
+		var table [1024]uint16
+		for i := range table {
+			table[i] = uint16(i * 643)
+		}
+		var even, odd uint16
 		for _, m := range moves {
-			all[m.from].out += uint64(m.amount)
-			all[m.to].in += uint64(m.amount)
+			even, odd = table[(even+m.from)%1024], table[(odd+m.to)%1024]
+			even, odd = table[(even+m.to)%1024], table[(odd+m.from)%1024]
+		}
+		copy(space, step)
+		space[0] = byte(even + odd)
+		return len(moves)
+	})
+	perEntry(b, "index", func(*testing.B) int {
+		for _, m := range moves {
+			space[m.from], space[m.to] = 1, 1
 		}
 		return len(moves)
 	})
-	perEntry(b, "finalize", func(b *testing.B) int { return finalize(b, people, view) })
+	perEntry(b, "merge", func(*testing.B) int {
+		copy(space, step)
+		return len(moves)
+	})
+	perEntry(b, "sum", func(*testing.B) int {
+		for _, m := range moves {
+			rows[m.from].out += uint64(m.amount)
+			rows[m.to].in += uint64(m.amount)
+		}
+		return len(moves)
+	})
+	perEntry(b, "hash", func(*testing.B) int {
+		sha256.Sum256(step)
+		return len(moves)
+	})
 }
 
 // finalize decodes, merges, sums and hashes all of the streams.
