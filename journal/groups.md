@@ -66,6 +66,25 @@ cheapen all this, but its groups reach the store together, which costs time at 6
 - **Dropping the repeats of stripes while groups wait** was meant to leave more for extras. It gained nothing, and the last few entries of a backlog then waited a round trip on a slow link.
 - **Live stripes took 12% of a slow link** once it counted as idle while it sent extras.
 
+## Stripes on a slow link, during an upgrade
+
+Until every outpost reads format 3 a backlog goes as stripes, and nothing learns the rate. The test of that has a link at a fifth of its rate, one outage,
+and a limit of 30 minutes. It came to take 33, and its limit was raised. That hid a real loss, since the design with probes took 16 to 18 minutes. The limit is back.
+Minutes over six seeds:
+
+| Change, to a stripe that follows a failed one | Minutes |
+|---|---|
+| None | 30 to 37 |
+| Stay wary while any stripe is in flight | 27 to 35 |
+| Accept a risk of 1% or 5% | 30 to 39 |
+| Expect a third as much to arrive, in place of half | 33 to 38 |
+| Halve the measured share, if that is lower than the expected one | 27 to 34 |
+| Win back 2% for each stripe that arrives, in place of 10%, and stay wary while any is in flight | 31 to 35 |
+| Three times as long, as every other stripe is too | 36 to 42 |
+| **Halve the measured share, win back 2%, and three times as long** | **20 to 24** |
+
+Winning back quickly made the next stripes fail again, and short stripes spent half of the link on their margin. Neither fix shows alone.
+
 ## Order on a flapping link
 
 At 4 minutes lit and 2 dark, nothing is in order at three quarters of the catch-up. A first pass counts on the loss while lit, so each group lacks a third.

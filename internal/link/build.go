@@ -18,6 +18,9 @@ const (
 	// An outage or a failover wastes the stripe that it cuts. So a stripe takes about stripeTicks at
 	// most, within bounds on its shards.
 	stripeTicks, minStripeShards, maxStripeShards = 5, 32, 1024
+	// waryStretch lengthens stripes after one has failed. So few of their shards are data that the margin
+	// of parity would otherwise take half of the link (journal/groups.md).
+	waryStretch = 3
 )
 
 // buildJob asks the build loop for one backlog stripe.
@@ -35,7 +38,11 @@ type buildJob struct {
 func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
 	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
 	job.loss.Rate = max(job.loss.Rate, s.wary)
-	shards := min(int(stripeTicks*s.timing.tick/max(s.airtime(1), 1)), s.shardsLeft(now))
+	airtime := stripeTicks * s.timing.tick
+	if s.wary > 0 {
+		airtime *= waryStretch
+	}
+	shards := min(int(airtime/max(s.airtime(1), 1)), s.shardsLeft(now))
 	job.shards = min(int(float64(max(shards, minStripeShards))*(1-job.loss.Clamp().Rate)), maxStripeShards)
 	return job
 }

@@ -174,7 +174,7 @@ func TestABacklogGoesAsStripesUntilEveryOutpostReadsFormat3(t *testing.T) {
 		w.setRate(100_000, earth2)
 		w.grow(earth1, 5e5)
 		outageAt(3*time.Minute, time.Minute, bothWays)(w)
-		t.Log(format, w.until(2*time.Hour, w.caughtUp()))
+		t.Log(format, w.until(30*time.Minute, w.caughtUp()))
 		near := w.outposts[earth1].leader
 		sent := &near.out[0].paced.sent
 		if groups := sent[frame.Group].Load() > 0; groups != want || near.Cursor()[0] != format {

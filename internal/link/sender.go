@@ -140,14 +140,14 @@ func (s *sender) landStripes(now time.Duration) {
 	})
 }
 
-// checkDelivery has the next stripes expect half as much to arrive as one that failed. Each that
-// arrives wins a little back.
+// checkDelivery has the next stripes expect half as much to arrive as one that failed, or as is now measured.
+// Each that arrives wins a little back.
 func (s *sender) checkDelivery(f *flight, far *report) {
-	const regain, most = 1.1, 0.96
+	const regain, most = 1.02, 0.96 // journal/groups.md
 	for stream, sent := range f.entries {
 		if missing := sent.Minus(far.held[stream]).Size(); missing > 0 {
 			s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
-			s.wary = max(s.wary, min((1+f.expected)/2, most))
+			s.wary = max(s.wary, min((1+max(f.expected, s.loss().Rate))/2, most))
 			return
 		}
 	}
