@@ -3,11 +3,13 @@ package cli_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -88,7 +90,10 @@ func TestABackupProvesThatItIsWhole(t *testing.T) {
 
 	// With no checksum, as in an older backup, the index must still be the log's last.
 	older := regexp.MustCompile(`checksum = \d+\n`).ReplaceAllString(text, "")
-	o.write(description, older[:len(older)-2])
+	head, last, _ := strings.Cut(older, "index = ")
+	index, err := strconv.Atoi(strings.TrimSpace(last))
+	o.check(err)
+	o.write(description, fmt.Sprintln(head+"index =", index-1))
 	o.run(restore, 1, "should end at")
 	o.requireUnchanged(".meridian/earth-1/data", before)
 	o.write(description, older)
