@@ -13,15 +13,28 @@ func (b Branch) extends(prefix Branch) bool {
 	return len(b) >= len(prefix) && slices.Equal(b[:len(prefix)], prefix)
 }
 
-// checkOverruling requires that no outpost outlasted a life whose restore was undone. A life that
-// began during that restore, and had not served by its end, may have replaced one that had already accepted it.
+// checkOverruling requires that no outpost outlasted a life whose restore was undone.
 func (lr *lossReview) checkOverruling(l *Life) {
 	for home, lives := range lr.lives {
-		last := lives[len(lives)-1]
-		if l.overruled && (last.index == 0 || last.served < l.served || l.index > 0 && lives[last.index-1].ended < lr.lives[l.home][l.index-1].ended) {
+		if l.overruled && lr.tookPart(lives[len(lives)-1], l) {
 			lr.checker.Fail(RuleLoss, "a restore of %s was undone, though %s survived", lr.checker.network.Name(l.home), lr.checker.network.Name(entry.Outpost(home)))
 		}
 	}
+}
+
+// tookPart reports whether peer must know of the restore that opened l. One that began during that
+// restore may have replaced a life that had already accepted it, so that takes evidence.
+func (lr *lossReview) tookPart(peer, l *Life) bool {
+	began := lr.began(peer)
+	return began <= lr.began(l) || peer.served < l.served || began < l.served && peer.knew[l.openedBy]
+}
+
+// began is when the life before l ended, or 0.
+func (r *Restores) began(l *Life) int64 {
+	if l.index == 0 {
+		return 0
+	}
+	return r.lives[l.home][l.index-1].ended
 }
 
 // checkBranch requires that no life gave up a closing that its backup knew of.
@@ -31,8 +44,15 @@ func (lr *lossReview) checkBranch(l *Life) {
 	}
 }
 
-// Opened records the closings that came before the one which opened the life.
-func (l *Life) Opened(after Branch) { l.branch, l.opened = after, true }
+// Opened records the closing which opened the life, and those that came before it.
+func (l *Life) Opened(after Branch, by uint64) { l.branch, l.openedBy, l.opened = after, by, true }
+
+// Knew records closings that the life had accepted or learned.
+func (l *Life) Knew(closings ...uint64) {
+	for _, id := range closings {
+		l.knew[id] = true
+	}
+}
 
 // Overruled records that the final history does not descend from the restore that opened the life.
 // That takes the loss of every outpost, and then backups that all lack it, or an operator who chooses another branch.

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 var (
@@ -145,6 +146,21 @@ func TestACreditMayBeSpentOnAnAdvice(t *testing.T) {
 	r.Cleared(0, 11)
 	if r.judge(t); len(r.Findings()) > 0 {
 		t.Error(r.Findings())
+	}
+}
+
+// Bob has spent 40 of an advised 50 when a closing takes back the rest.
+func TestAClosingLeavesOnlyTheAdvisedMoneyThatWasSpent(t *testing.T) {
+	for left, legal := range map[entry.Amount]bool{39: false, 40: true, 41: false} {
+		r := goodRun()
+		r.advised()
+		r.Lineage = closing.Lineage{{ID: 1}}
+		r.reads[1].Cleared, r.reads[1].Ahead, r.reads[1].Available = 0, left, left-40
+		if r.judge(t); !legal {
+			wantFinding(t, r.Checker, RuleLinearizable, "earth-1:2")
+		} else if len(r.Findings()) > 0 {
+			t.Error(r.Findings())
+		}
 	}
 }
 

@@ -178,11 +178,14 @@ func withoutImpliedReads(calls []porcupine.Operation) []porcupine.Operation {
 // how many of its entries have been applied.
 type accountState struct {
 	local entry.Amount
+	// drawn is the most that it has ever spent of other outposts' credits.
+	drawn entry.Amount
 	Reach
 	applied int
 }
 
-// model is the specification. Only in a run with closings may advised money be withdrawn.
+// model is the specification. Only in a run with closings may advised money be withdrawn,
+// and what is left of it must then have been spent.
 func (w *watchedAccount) model(account entry.Account, closings bool) porcupine.Model {
 	// Entries take effect in the order of their numbers, which prunes the search.
 	var numbers []entry.Number
@@ -199,7 +202,7 @@ func (w *watchedAccount) model(account entry.Account, closings bool) porcupine.M
 			if read, ok := call.(BalanceRead); ok {
 				final, reach := w.creditsAt(Reach{Final: read.Final}), Reach{read.Final, read.Cleared}
 				legal := read.Final >= s.Final && read.Available == s.local+final+read.Ahead && w.creditsAt(reach) >= w.creditsAt(s.Reach)
-				withdrawn := closings && read.Cleared == 0 && read.Ahead > 0
+				withdrawn := closings && read.Cleared == 0 && read.Ahead > 0 && read.Available >= 0 && final+read.Ahead <= s.drawn
 				legal = legal && (withdrawn || final+read.Ahead == w.creditsAt(reach))
 				if s.Final = read.Final; !closings {
 					s.Cleared = read.Cleared
@@ -221,6 +224,7 @@ func (w *watchedAccount) model(account entry.Account, closings bool) porcupine.M
 			if t.To == account {
 				s.local += t.Amount
 			}
+			s.drawn = max(s.drawn, -s.local)
 			return legal, s
 		},
 	}

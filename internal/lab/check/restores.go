@@ -31,6 +31,8 @@ type Life struct {
 	served, ended int64
 	// branch is the restores before its own, if that is known to have opened it.
 	branch            Branch
+	openedBy          uint64
+	knew              map[uint64]bool // by closing
 	opened, overruled bool
 	backup            Backup
 	copies            []Copy // of its stream, as it ended
@@ -113,7 +115,7 @@ func (c *Checker) NewRestores() *Restores {
 }
 
 func (r *Restores) begin(home entry.Outpost) {
-	r.lives[home] = append(r.lives[home], &Life{home: home, index: len(r.lives[home]), served: never, ended: never})
+	r.lives[home] = append(r.lives[home], &Life{home: home, index: len(r.lives[home]), served: never, ended: never, knew: map[uint64]bool{}})
 }
 
 // Life gives an outpost's current life.

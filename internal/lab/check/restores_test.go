@@ -122,10 +122,49 @@ func TestAnEntryIsNotSafeAtAPeerThatIsLostToo(t *testing.T) {
 	}
 }
 
+// Ann's outpost serves after a restore, and is lost again with all knowledge of it. The peer is lost once, at some point.
+func TestARestoreMayBeUndoneOnlyIfAllWhoTookPartAreLost(t *testing.T) {
+	const closing = 7
+	for name, c := range map[string]struct {
+		peerLost, peerServes int64 // Ann's outpost is lost at 20 and serves at 40
+		peerKnew             uint64
+		survived             bool
+	}{
+		"the peer was lost after the restore":          {50, 70, 0, false},
+		"during it, and came back knowing nothing":     {30, 70, 0, false},
+		"during it, and accepted another closing":      {30, 70, closing + 1, false},
+		"during it, and its next life accepted it":     {30, 70, closing, true},
+		"during it, and served again before it was up": {30, 35, 0, true},
+		"before it": {10, 70, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker := New(network.Scaled(2, 3))
+			r := checker.NewRestores()
+			r.Lose(0, 20, nil)
+			undone := r.Life(0)
+			undone.Opened(nil, closing)
+			undone.Serves(40)
+			undone.Overruled()
+			r.Lose(0, 60, nil)
+			r.Lose(1, c.peerLost, nil)
+			r.Life(1).Serves(c.peerServes)
+			r.Life(1).Knew(c.peerKnew)
+			if _, err := r.Settle(nil, nil); err != nil {
+				t.Fatal(err)
+			}
+			if c.survived {
+				wantFinding(t, checker, RuleLoss, "earth-2 survived")
+			} else if len(checker.Findings()) > 0 {
+				t.Error(checker.Findings())
+			}
+		})
+	}
+}
+
 // givesWay has the restored life open on another branch than its backup's.
 func (r *lossRun) givesWay(had, stands Branch) {
 	r.Life(0).backup.Branch = had
-	r.Life(0).Opened(stands)
+	r.Life(0).Opened(stands, 9)
 }
 
 func TestARestoreMayCostNothingElse(t *testing.T) {

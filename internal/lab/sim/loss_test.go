@@ -187,6 +187,10 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
+		s.users.lives[m].Knew(branchOf(now.Lineage)...)
+		if accepted := now.Answer.Accepted; accepted != nil {
+			s.users.lives[m].Knew(accepted.ID)
+		}
 		if now.Serves() {
 			s.users.lives[m].Serves(s.tick())
 			s.serves(m, now.Lineage)
@@ -214,7 +218,7 @@ func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
 	site.lineage, site.open = lineage, true
 	for i, c := range slices.Backward(lineage) {
 		if _, opens := c.Cut(m.home); opens {
-			s.users.lives[m].Opened(branch[:i])
+			s.users.lives[m].Opened(branch[:i], c.ID)
 			return
 		}
 	}
