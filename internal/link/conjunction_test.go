@@ -147,7 +147,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	if c.farOnly {
 		caughtUp = far.caughtUpWith(w.outposts[busy.From])
 	}
-	slowed := false
+	slowed := map[network.LinkID]bool{}
 	var ordered []float64 // each second
 	start, unsent := w.now(), sending.Seconds()*float64(link.Rate)/8
 	before, whole := far.streams(), w.outposts[busy.From].streams()
@@ -166,7 +166,9 @@ func (c conjunction) run(t testing.TB) outcome {
 			}
 		}
 		ordered = append(ordered, least)
-		slowed = slowed || w.models[busy].Weather.Rate != 0
+		for id, m := range w.models {
+			slowed[id] = slowed[id] || m.Weather.Rate != 0
+		}
 		sentBy = append(sentBy, w.models[busy].Counters.Sent.Bytes-sentBefore)
 		return caughtUp()
 	})
@@ -177,7 +179,7 @@ func (c conjunction) run(t testing.TB) outcome {
 	o.wireBytes, o.live = sent/float64(held()-heldBefore), far.lateness(far.seen, 0.99)
 	o.livePercent = 100 * float64(max(liveSent(), liveBefore)-liveBefore) / sent
 	for id, m := range w.models {
-		if m.Counters.Overflow.Datagrams > 0 && !slowed {
+		if m.Counters.Overflow.Datagrams > 0 && !slowed[id] {
 			t.Errorf("%v overflowed its queue %d times", id, m.Counters.Overflow.Datagrams)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/policy"
 )
 
 var linkSeeds = flag.Uint64("link-seeds", 2, "how many seeds TestAnyLinkDeliversNearItsFloor runs")
@@ -180,6 +181,22 @@ func TestABacklogGoesAsStripesUntilEveryOutpostReadsFormat3(t *testing.T) {
 		if groups := sent[frame.Group].Load() > 0; groups != want || near.Cursor()[0] != format {
 			t.Errorf("at format %d it sent groups %v, and wrote cursor version %d", format, groups, near.Cursor()[0])
 		}
+	}
+}
+
+func TestGroupsEndWhenARestoreTakesTheirEntriesAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(5*time.Minute, 500_000), 1, 1, Options{GroupBlocks: 8})
+	w.rate = 0
+	w.run(6 * time.Minute)
+	w.grow(earth1, 2e6)
+	o := w.outposts[earth1]
+	s := o.leader.out[0]
+	w.until(5*time.Minute, func() bool { return s.lastReason == policy.Extra })
+	o.holdings.Streams = make(fakeStreams, 2)
+	w.run(time.Minute) // the world fails the test if what is no longer held is asked for
+	if len(s.groups) > 0 {
+		t.Errorf("%d groups go on", len(s.groups))
 	}
 }
 

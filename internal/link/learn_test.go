@@ -110,3 +110,31 @@ func TestRoutesFollowTheLearnedDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkIsFoundInOtherConditions(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		delay       time.Duration
+		rate        int64
+		loss, burst float64
+	}{
+		"a sixth of its rate": {time.Minute, 167_000, 0.02, 1},
+		"lossy too":           {time.Minute, 500_000, 0.1, 1},
+		"bursts":              {time.Minute, 500_000, 0.02, 20},
+		"short":               {time.Second, 500_000, 0.02, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := pair(test.delay, 1e6)
+			for i := range net.Links {
+				net.Links[i].Loss, net.Links[i].Burst = test.loss, test.burst
+			}
+			w := newWorld(t, net, 1, 1, Options{GroupBlocks: 32})
+			w.run(2 * time.Minute)
+			w.setRate(test.rate, earth2)
+			w.grow(earth1, 1e8)
+			w.run(7 * time.Minute)
+			w.outposts[earth1].knows(outward, test.delay, test.rate)
+		})
+	}
+}
