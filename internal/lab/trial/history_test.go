@@ -11,6 +11,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
@@ -219,6 +221,19 @@ func (b *book) ownAt(number uint64) int {
 func (b *book) available(number, position uint64) int64 {
 	own := b.own[b.ownAt(number)]
 	return own.in - own.out + b.finalAt(position).remote
+}
+
+// ahead is what an advice adds to that (R15): the history's credits from other outposts that are
+// beyond position, and stamped up to the advice's time. through is nil if the answer named no advice.
+func (b *book) ahead(position uint64, through *timestamppb.Timestamp) int64 {
+	if through == nil {
+		return 0
+	}
+	stamp := through.AsTime().UnixNano()
+	if i := sort.Search(len(b.postings), func(i int) bool { return b.postings[i].stamp > stamp }); i > 0 {
+		return max(b.postings[i-1].remote-b.finalAt(position).remote, 0)
+	}
+	return 0
 }
 
 // during reports whether fits holds at some moment of a call: with all that was

@@ -62,8 +62,10 @@ func (tr *trial) readBalance(s *site, at replica, account entry.Account) *api.Ba
 		all := b.finalAt(r.position)
 		right := got.FinalMinor == final.in-final.out && in >= 0 && in <= all.in-final.in && out >= 0 && out <= all.out-final.out
 		if right && account.Home() == s.home {
-			right = b.during(s, call, func(own standing) bool {
-				return got.GetAvailableMinor() == b.available(own.number, got.FinalPosition) && out == own.out-final.out && got.Frozen == own.frozen
+			ahead := b.ahead(got.FinalPosition, got.ClearedThrough)
+			spent, _ := strconv.ParseInt(got.SpentAheadMinor, 10, 64)
+			right = got.ClearedAheadMinor+spent == ahead && b.during(s, call, func(own standing) bool {
+				return got.GetAvailableMinor() == b.available(own.number, got.FinalPosition)+ahead && out == own.out-final.out && got.Frozen == own.frozen
 			})
 		}
 		tr.require(right, reads, "%s showed {%v}, which fits no moment of %+v", at.name, got, call)

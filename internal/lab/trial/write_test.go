@@ -187,6 +187,10 @@ func (tr *trial) accepted(w *write, row int, final uint64) uint64 {
 	if s.watches(f.from) && f.amount > 0 {
 		tr.expect(func(r *replay) {
 			had := r.books[f.from].available(number-1, final)
+			if had < f.amount {
+				had += r.books[f.from].ahead(final, a.ClearedThrough)
+				tr.count("checked: debits that needed an advice", 1)
+			}
 			tr.require(had >= f.amount, funded, "%s took %d from %s, which had %d with %d entries final", a.Id, f.amount, tr.account(f.from), had, final)
 			if r.books[f.from].available(number-1, 0) < f.amount {
 				tr.count("checked: debits that needed a remote credit", 1)
