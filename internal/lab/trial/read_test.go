@@ -64,7 +64,7 @@ func (tr *trial) readBalance(s *site, at replica, account entry.Account) *api.Ba
 		if right && account.Home() == s.home {
 			ahead := b.ahead(got.FinalPosition, got.ClearedThrough)
 			spent, _ := strconv.ParseInt(got.SpentAheadMinor, 10, 64)
-			right = got.ClearedAheadMinor+spent == ahead && b.during(s, call, func(own standing) bool {
+			right = got.ClearedAheadMinor == min(ahead, got.GetAvailableMinor()) && spent == ahead-got.ClearedAheadMinor && b.during(s, call, func(own standing) bool {
 				return got.GetAvailableMinor() == b.available(own.number, got.FinalPosition)+ahead && out == own.out-final.out && got.Frozen == own.frozen
 			})
 		}

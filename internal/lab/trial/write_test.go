@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -190,6 +191,10 @@ func (tr *trial) accepted(w *write, row int, final uint64) uint64 {
 			if had < f.amount {
 				had += r.books[f.from].ahead(final, a.ClearedThrough)
 				tr.count("checked: debits that needed an advice", 1)
+				// A replay names the newest advice that was spent, which may be later than its own debit.
+				postings := r.books[f.from].postings
+				i := slices.IndexFunc(postings, func(m posting) bool { return m.stream == s.home && m.number == number })
+				tr.require(a.Replayed || i >= 0 && a.ClearedThrough.AsTime().UnixNano() < postings[i].stamp, funded, "%s spent an advice that is not before it: {%v}", a.Id, a)
 			}
 			tr.require(had >= f.amount, funded, "%s took %d from %s, which had %d with %d entries final", a.Id, f.amount, tr.account(f.from), had, final)
 			if r.books[f.from].available(number-1, 0) < f.amount {

@@ -33,9 +33,15 @@ func TestClaimData(t *testing.T) {
 		change func(mark string) error
 		want   error
 	}{
-		"an empty folder": {func(mark string) error { return os.RemoveAll(filepath.Dir(mark)) }, nil},
-		"no mark":         {os.Remove, nil},
-		"a damaged mark":  {func(mark string) error { return os.Truncate(mark, 9) }, nil},
+		"an empty folder":    {func(mark string) error { return os.RemoveAll(filepath.Dir(mark)) }, nil},
+		"no mark":            {os.Remove, nil},
+		"a damaged mark":     {func(mark string) error { return os.Truncate(mark, 9) }, nil},
+		"no copies":          {func(mark string) error { return errors.Join(os.Remove(mark), os.Remove(mark+".copy")) }, nil},
+		"two damaged copies": {func(mark string) error { return errors.Join(os.Truncate(mark, 9), os.Truncate(mark+".copy", 9)) }, nil},
+		"another's copy": {func(mark string) error {
+			other := t.TempDir()
+			return errors.Join(ownerOf(a.Network, network.Earth1).mark(other), os.Rename(filepath.Join(other, ownerFiles[1]), mark+".copy"))
+		}, ledger.ErrForeign},
 		"a later version": {func(mark string) error { return disk.WriteFile(vfs.Default, mark, 99, []byte("?")) }, disk.ErrVersion},
 		"another's mark":  {func(mark string) error { return ownerOf(a.Network, network.Earth1).mark(filepath.Dir(mark)) }, ledger.ErrForeign},
 	} {
