@@ -99,3 +99,10 @@ wait went from 1.7 to 2.5 s in 11 cuts to 1.2 to 2.1 s in 5. Whether this is wha
 Treating EIO as damage at once would empty all three replicas when shared storage fails. Halting, as before, never mends a sector. So the
 replica closes its folder and tries the file each second. It is silent meanwhile, so no two can each find the other well. The file is renamed and not
 deleted: a new file could get the same sector, and if the others turn out to have bad sectors in their copies, it may hold what they lack.
+
+## A second shared channel halved single payments
+
+Giving up on a stuck replica added a channel to the `select` in which every call waits, beside the one that says the replica has ended. A bisect of
+`capacity --outposts 1 --batch 1` put a fall from 72,000 a second to 41,000 at that commit, and leaving the channel out undid it. We take the cause to be the
+two channels' locks, which 512 waiters share, but did not profile it. Ending now raises the same latch. On a busy host, in two turns, the second release took
+48,600 and 46,700 a second, two channels 28,800 and 27,300, and one channel 49,300 and 49,900.

@@ -80,6 +80,10 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
+	go func() {
+		<-n.ended
+		n.givingUp.fix()
+	}()
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
@@ -171,6 +175,7 @@ func await[T any](ctx context.Context, n *Node, unsettled error, call func(done 
 		err   error
 	}
 	var zero T
+	// Waiting on a second channel that all calls share halves the rate of single payments (journal/sick-machines.md).
 	givenUp := n.givingUp.raised()
 	select {
 	case <-givenUp:
@@ -184,8 +189,6 @@ func await[T any](ctx context.Context, n *Node, unsettled error, call func(done 
 		return r.value, r.err
 	case <-ctx.Done():
 		return zero, errors.Join(unsettled, ctx.Err())
-	case <-n.ended:
-		return zero, unsettled
 	case <-givenUp:
 		return zero, unsettled
 	}

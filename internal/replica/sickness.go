@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -112,14 +113,26 @@ func (r *Replica) releaseCallers() {
 	}
 }
 
-// latch is a flag that goroutines can wait on. Only one at a time may set it.
+// latch is a flag that goroutines can wait on.
 type latch struct {
-	on      bool
-	channel atomic.Pointer[chan struct{}]
+	mu        sync.Mutex
+	on, fixed bool
+	channel   atomic.Pointer[chan struct{}]
+}
+
+// fix turns the flag on for good.
+func (l *latch) fix() {
+	l.mu.Lock()
+	l.fixed = true
+	l.mu.Unlock()
+	l.set(true)
 }
 
 // set must be called before raised.
 func (l *latch) set(on bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	on = on || l.fixed
 	switch was := l.channel.Load(); {
 	case on && !l.on:
 		close(*was)

@@ -209,7 +209,8 @@ func TestUnreadFeedsBlockOnlyTheirToken(t *testing.T) {
 func TestAHolderHasSoManyFeeds(t *testing.T) {
 	t.Parallel()
 	const share = 128
-	n := rig.Start(t, rig.Options{Node: rig.Real})
+	// Of three replicas on a starved host, one can lose its majority for a moment, which ends its feeds.
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
 	secret := holderToken(n, 1)
 	for range share {
