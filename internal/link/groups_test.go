@@ -260,6 +260,9 @@ func TestABusyStreamDoesNotWaitForWholeBlocks(t *testing.T) {
 
 // Passes that come 20 minutes late are over before a light time of 22 can tell of them.
 func TestAPlanThatIsAlwaysWrongIsNotObeyed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs on one thread, and takes 20 minutes under the race detector")
+	}
 	t.Parallel()
 	const delay, rate = 22 * time.Minute, 100_000
 	planned := passes(0, 15*time.Minute, 40*time.Minute, delay, func() int64 { return rate })
