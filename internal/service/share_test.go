@@ -209,10 +209,11 @@ func TestUnreadFeedsBlockOnlyTheirToken(t *testing.T) {
 func TestAHolderHasSoManyFeeds(t *testing.T) {
 	t.Parallel()
 	const share = 128
-	// Of three replicas on a starved host, one can lose its majority for a moment, which ends its feeds.
-	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
+	n := rig.Start(t, rig.Options{Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
-	secret := holderToken(n, 1)
+	// Scans are charged by the wall clock, so on a starved host an ordinary holder runs out of time
+	// before it runs out of feeds. A raised share buys more time, and no more feeds.
+	secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Share: token.Share{Burst: 100_000, PerSecond: 1_000_000}})
 	for range share {
 		startFeed(t, n, secret, `{"account":"earth-1:1"}`)
 	}
