@@ -3,6 +3,7 @@ package loop
 import (
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -33,7 +34,7 @@ func (s *Sim) Now() time.Duration { return s.now }
 // After schedules f outside any process.
 func (s *Sim) After(d time.Duration, f func()) {
 	s.serial++
-	heap.Push(&s.events, event{at: s.now + max(d, 0), serial: s.serial, run: f})
+	s.events.add(event{at: s.now + max(d, 0), serial: s.serial, run: f})
 }
 
 // Run lets d pass.
@@ -47,7 +48,7 @@ func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
 			s.now = end
 			return false
 		}
-		e := heap.Pop(&s.events).(event)
+		e := s.events.take()
 		s.now = e.at
 		e.run()
 	}
@@ -147,12 +148,11 @@ func (l *simLoop) schedule() {
 
 // next runs what was queued when the loop woke, as a goroutine would.
 func (l *simLoop) next() {
-	for n := len(l.queue); n > 0 && !l.process.dead && !l.process.paused && !l.held; n-- {
-		task := l.queue[0]
-		l.queue[0] = nil
-		l.queue = l.queue[1:]
-		task()
+	done := 0
+	for n := len(l.queue); done < n && !l.process.dead && !l.process.paused && !l.held; done++ {
+		l.queue[done]()
 	}
+	l.queue = slices.Delete(l.queue, 0, done)
 	l.scheduled = false
 	if !l.process.dead {
 		l.schedule()
@@ -165,7 +165,22 @@ type event struct {
 	run    func()
 }
 
+// events is a heap. add and take use heap.Fix, since heap.Push and heap.Pop allocate for each event.
 type events []event
+
+func (h *events) add(e event) {
+	*h = append(*h, e)
+	heap.Fix(h, len(*h)-1)
+}
+
+func (h *events) take() event {
+	first, last := (*h)[0], len(*h)-1
+	(*h)[0], (*h)[last] = (*h)[last], event{}
+	if *h = (*h)[:last]; last > 0 {
+		heap.Fix(h, 0)
+	}
+	return first
+}
 
 func (h events) Len() int      { return len(h) }
 func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }

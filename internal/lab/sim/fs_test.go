@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"bytes"
 	"os"
-	"runtime/debug"
+	goruntime "runtime"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -34,22 +34,38 @@ func likeOS(f vfs.File, err error) (vfs.File, error) {
 
 type osLikeFile struct {
 	vfs.File
-	closed, withLedger bool
+	// closedBy is nil while the file is open.
+	closedBy stack
 }
 
 func (f *osLikeFile) Close() error {
-	f.closed, f.withLedger = true, calledBy("/internal/ledger.(*Ledger).Close(")
+	f.closedBy = callers()
 	return f.File.Close()
 }
 
 func (f *osLikeFile) ReadAt(p []byte, offset int64) (int, error) {
 	switch {
-	case !f.closed:
+	case f.closedBy == nil:
 		return f.File.ReadAt(p, offset)
-	case f.withLedger && calledBy("/internal/link."):
+	case f.closedBy.has("/internal/ledger.(*Ledger).Close") && callers().has("/internal/link."):
 		return 0, os.ErrClosed
 	}
 	panic("read of a closed file")
 }
 
-func calledBy(name string) bool { return bytes.Contains(debug.Stack(), []byte(name)) }
+// A stack is kept as program counters, because printing one takes a lock that all tests share.
+type stack []uintptr
+
+func callers() stack {
+	s := make(stack, 64)
+	return s[:goruntime.Callers(2, s)]
+}
+
+func (s stack) has(function string) bool {
+	for frames := goruntime.CallersFrames(s); ; {
+		frame, more := frames.Next()
+		if found := strings.Contains(frame.Function, function); found || !more {
+			return found
+		}
+	}
+}
