@@ -86,12 +86,12 @@ func (l *Links) flood(p block.Piece) {
 
 // liveLane is one link's state for sending new entries and announcements.
 type liveLane struct {
-	queue          []block.Piece
-	queuedBytes    int
-	sending        *stripe
-	nextFlush      time.Duration
-	nextFlood      time.Duration
-	nextRelay      time.Duration // of other outposts' reports
+	queue       []block.Piece
+	queuedBytes int
+	sending     *stripe
+	nextFlush   time.Duration
+	announcing
+	standbyLoad
 	contactsCopy   contactsCopy
 	adviceRotation rotation
 }
@@ -104,9 +104,10 @@ func (s *sender) offerLive(p block.Piece) {
 	case unneeded:
 		return
 	case standby:
-		// A standby path hides losses on the quickest one. That isn't worth slowing a backlog, or
-		// sending a heavy stream twice.
-		if s.belief.lit && (s.busy() || p.Count == block.Size) {
+		// A standby path hides losses on the quickest one. That isn't worth slowing a backlog,
+		// sending a heavy stream twice, or crowding a short link.
+		now := s.now()
+		if s.weighStandby(p, now); s.belief.lit && (s.busy() || p.Count == block.Size) || s.crowded(now) {
 			return
 		}
 	case quickest:
@@ -201,47 +202,6 @@ func (s *sender) takeLive() (payload []byte, f *flight) {
 		f.entries[p.Stream] = f.entries[p.Stream].With(p.Range())
 	}
 	return payload, f
-}
-
-// appendAnnouncements adds watermarks and reports to a payload. They go often on the two quickest
-// paths to the far end, and occasionally on every link, so that they arrive even when beliefs
-// about the links are wrong.
-func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
-	all, relay := now >= s.nextFlood, now >= s.nextRelay
-	if all {
-		s.nextFlood = now + s.timing.flood
-	}
-	if relay {
-		s.nextRelay = now + s.timing.round
-	}
-	for i, r := range s.announcer.reports {
-		origin := entry.Outpost(i)
-		own := origin == s.Home
-		if !own && !all && s.routes.role(s.index, origin) == unneeded {
-			continue
-		}
-		for _, m := range s.announcer.watermarks[2*i:][:2] {
-			if m != nil {
-				payload = appendWatermark(payload, *m)
-			}
-		}
-		// A neighbour on a short link needs our report at once, or it would retransmit what we
-		// have just received.
-		if r != nil && origin != s.link.To && (all || relay || own && !s.long() && r.made == now) {
-			payload = s.appendContactsVersion(r.append(append(payload, tagReport), now), r)
-			if s.format >= measuringFormat {
-				payload = r.appendMeasurements(payload)
-			}
-			// Only a sender that knows of format 3 everywhere can have begun a group.
-			if s.format >= groupsFormat || len(r.kept.groups) > 0 {
-				payload = r.kept.append(payload)
-			}
-			if s.format >= rollCallFormat {
-				payload = r.appendMissed(payload)
-			}
-		}
-	}
-	return payload
 }
 
 func (l *Links) damaged(err error) {

@@ -122,7 +122,7 @@ func (l *Links) followNames(h *Holdings) {
 		// The report that tells of the closing must leave ahead of the new incarnation's entries.
 		l.nextReport = 0
 		for _, out := range l.out {
-			out.nextFlood = 0
+			out.announcing = announcing{}
 			out.queue = slices.DeleteFunc(out.queue, func(p block.Piece) bool {
 				if p.Stream == s {
 					out.queuedBytes -= len(p.Data)

@@ -69,6 +69,8 @@ func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 // to an outpost with no lit link can still be ranked.
 const darkCost = 1000 * time.Hour
 
+const sharingFormat = 3
+
 // routes is the quickest paths, given which links are believed lit.
 type routes struct {
 	links   []network.Link
@@ -77,12 +79,15 @@ type routes struct {
 	cost    distances
 	light   distances    // if all links were lit
 	timed   []timedRoute // by index in links, or nil with no contact plan
+	roles   [][]role     // by index in links and then by origin, for this outpost's own links
+	// shared means that equally quick links share the origins. Until format 3 the first takes them all.
+	shared bool
 }
 
 type distances [][]time.Duration
 
 func (l *Links) newRoutes(now time.Duration) *routes {
-	r := &routes{links: l.Network.Links}
+	r := &routes{links: l.Network.Links, shared: l.format >= sharingFormat}
 	for _, link := range r.links {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
 		r.delays = append(r.delays, l.conditions(link, now).delay)
@@ -92,6 +97,12 @@ func (l *Links) newRoutes(now time.Duration) *routes {
 		r.light = l.routes.light
 	} else {
 		r.light = r.shortest(len(l.in), func(i int) time.Duration { return r.links[i].Delay + 1 })
+	}
+	r.roles = make([][]role, len(r.links))
+	for _, s := range l.out {
+		for origin := range entry.Outpost(len(l.in)) {
+			r.roles[s.index] = append(r.roles[s.index], r.findRole(s.index, origin))
+		}
 	}
 	return r
 }
@@ -136,7 +147,9 @@ const (
 	quickest
 )
 
-func (r *routes) role(link int, origin entry.Outpost) role {
+func (r *routes) role(link int, origin entry.Outpost) role { return r.roles[link][origin] }
+
+func (r *routes) findRole(link int, origin entry.Outpost) role {
 	switch {
 	case r.timed == nil:
 		return r.steadyRole(link, origin)
@@ -160,7 +173,7 @@ func (r *routes) steadyRole(link int, origin entry.Outpost) role {
 		if other.To != to || !useful(other.From) {
 			continue
 		}
-		if cmp.Or(cmp.Compare(cost[other.From]+r.linkCost(i), mine), cmp.Compare(i, link)) < 0 {
+		if cmp.Or(cmp.Compare(cost[other.From]+r.linkCost(i), mine), cmp.Compare(r.turn(i, origin), r.turn(link, origin))) < 0 {
 			better++
 			// Short links mostly fan out what one long link brought, and fail when it does. So a
 			// long link competes for standby only with other long links (journal/lanes.md).
@@ -177,6 +190,14 @@ func (r *routes) steadyRole(link int, origin entry.Outpost) role {
 	default:
 		return unneeded
 	}
+}
+
+// turn orders the equally quick links into an outpost. Every sender must come to the same order.
+func (r *routes) turn(link int, origin entry.Outpost) int {
+	if r.shared {
+		return int(r.links[link].From ^ origin)
+	}
+	return link
 }
 
 // outranks reports whether link a, and not link b, sends a shared backlog oldest first. The faster

@@ -59,6 +59,7 @@ type outpost struct {
 	holdings   Holdings
 	replicas   []*replica
 	leader     *replica
+	share      float64 // of the traffic
 	owed       float64
 	watermarks map[int]StreamWatermark
 	statuses   map[entry.Outpost]PeerStatus
@@ -109,7 +110,7 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 		}
 		n := len(net.Outposts)
 		o := &outpost{
-			world: w, id: entry.Outpost(i), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
+			world: w, id: entry.Outpost(i), share: share(entry.Outpost(i)), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
 			watermarks: map[int]StreamWatermark{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
 		}
 		w.outposts = append(w.outposts, o)
@@ -249,7 +250,7 @@ func (o *outpost) commit(in Inbound) {
 		o.statuses[n.From] = n
 	}
 	count := streams.Count(o.id)
-	if o.owed += o.rate * share(o.id); o.owed >= 1 && !o.holdings.Recovering {
+	if o.owed += o.rate * o.share; o.owed >= 1 && !o.holdings.Recovering {
 		born := entry.Range{First: count + 1, Last: count + entry.Number(o.owed)}
 		o.owed -= float64(born.Last - count)
 		streams[o.id], o.births, count = streams[o.id].With(born), append(o.births, birth{born, now}), born.Last
