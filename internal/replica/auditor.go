@@ -11,9 +11,9 @@ import (
 	"meridian.example/meridian/internal/link"
 )
 
-// auditEvery is the wall time between comparisons of hashes with one peer. Each one
-// replays a little history, so it trades CPU against how soon a fork is noticed.
-const auditEvery = time.Second
+// auditEvery is the wall time between comparisons of hashes with one peer, and auditsAtOnce how many peers
+// get one in that time. Each replays a little history, so they trade CPU against how soon a fork is noticed.
+const auditEvery, auditsAtOnce = time.Second, 8
 
 // auditor compares other outposts' statuses with this one's own history, and commits a fork if they contradict it (R5).
 type auditor struct {
@@ -113,7 +113,7 @@ func (a *auditor) difference(l *ledger.Ledger, own *ledger.Summary, heard link.P
 	if now < pending.nextAt {
 		return nil
 	}
-	pending.nextAt = now + auditEvery
+	pending.nextAt = now + auditEvery*time.Duration(1+len(a.claims)/auditsAtOnce)
 	if chain, err := chainOf(own.View, a.home, peer.Held[a.home]); a.check(err) == nil && chain != peer.chains[a.home] {
 		return &ledger.Fork{Own: true, Why: name + " holds other entries of this outpost's stream than it does itself, so its disks are from the past"}
 	}

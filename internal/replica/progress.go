@@ -26,7 +26,7 @@ func explainProgress(net *network.Network, statuses []OutpostStatus) {
 		for s := range entry.Outpost(len(o.Held)) {
 			if home := &statuses[s]; len(home.Held) > 0 && home.Held[s] > o.Held[s] {
 				age := o.Clock.Sub(entry.Time(o.Watermarks[s])) + home.Lead
-				o.Behind[s] = age-overdueAfter > net.LightTime(s, at)
+				o.Behind[s] = age > overdueAfter && age-overdueAfter > net.LightTime(s, at)
 			}
 		}
 	}

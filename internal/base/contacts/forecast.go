@@ -31,8 +31,17 @@ type Route struct {
 
 // Route finds the quickest way for a datagram that is ready at t. It may wait at relays.
 func (f Forecast) Route(from, to entry.Outpost, t entry.Time) Route {
-	var best [entry.MaxOutposts]Route
-	var done [entry.MaxOutposts]bool
+	var best [entry.MaxOutposts + 1]Route
+	f.search(&best, from, to, t)
+	return best[to]
+}
+
+// nowhere is an outpost that no link reaches, so a search for it finds the way to all the others.
+const nowhere = entry.MaxOutposts
+
+// search fills in the best routes, nearest first, until it has the one to an outpost.
+func (f Forecast) search(best *[nowhere + 1]Route, from, to entry.Outpost, t entry.Time) {
+	var done [len(best)]bool
 	for o := range best {
 		best[o].Arrival = Forever
 	}
@@ -51,7 +60,6 @@ func (f Forecast) Route(from, to entry.Outpost, t entry.Time) Route {
 			}
 		}
 	}
-	return best[to]
 }
 
 // extend continues a route over a link, if that arrives sooner than best does.

@@ -177,9 +177,11 @@ func without(samples []sample, homes ...entry.Outpost) []sample {
 func (r *rig) timeFinality(samples []sample) (*finalityTimes, error) {
 	var lookups errgroup.Group
 	lookups.SetLimit(16)
+	floors := make([][]time.Duration, len(samples))
 	for i := range samples {
 		s := &samples[i]
 		lookups.Go(func() (err error) {
+			floors[i] = r.truth.finalityFloors(r.network, s.home, r.missionTime(s.due))
 			s.position, err = r.position(s.home, s.number)
 			return err
 		})
@@ -188,10 +190,6 @@ func (r *rig) timeFinality(samples []sample) (*finalityTimes, error) {
 		return nil, err
 	}
 	times := &finalityTimes{atPayee: newDurations(), between: make([][]durations, len(r.sites))}
-	floors := make([][]time.Duration, len(samples))
-	for i, s := range samples {
-		floors[i] = r.truth.finalityFloors(r.network, s.home, r.missionTime(s.due))
-	}
 	for at := range r.outposts() {
 		times.excessAt = append(times.excessAt, newDurations())
 		for payer := range r.outposts() {

@@ -33,7 +33,7 @@ type Options struct {
 func (o Options) withDefaults(streams int) Options {
 	if o.PointEvery == 0 {
 		// A point's size grows with the square of the outposts.
-		o.PointEvery = entry.Position(max(1<<14, 256*streams*streams))
+		o.PointEvery = entry.Position(max(shortReplay, 256*streams*streams))
 	}
 	if o.BalancesEvery == 0 {
 		o.BalancesEvery = 1 << 21
@@ -73,13 +73,14 @@ type Archive struct {
 	streams          int
 	options          Options
 	points, balances vfs.File
+	waypoints        *waypoints
 }
 
 // OpenArchive opens or creates the archive in dir, which must reach as far as tip.
 // It deletes the files of any earlier or later rewind.
 func OpenArchive(fs vfs.FS, dir string, o Options, tip Tip) (*Archive, error) {
 	streams := len(tip.Counts)
-	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o.withDefaults(streams)}
+	a := &Archive{fs: fs, dir: dir, rewinds: tip.Rewinds, streams: streams, options: o.withDefaults(streams), waypoints: new(waypoints)}
 	err := disk.MakeDir(fs, dir)
 	if err == nil {
 		err = a.open()
@@ -232,7 +233,12 @@ func (a *Archive) AtPosition(streams Streams, tip Point, position entry.Position
 	if err != nil || from.Position == position {
 		return from, err
 	}
-	return replay(streams, from, Endless, position)
+	from = a.waypoints.nearest(from, position)
+	p, err := replay(streams, from, Endless, position)
+	if err == nil && p.Position-from.Position > shortReplay {
+		a.waypoints.keep(p)
+	}
+	return p, err
 }
 
 // AtStamp replays the history to its last entry at or below stamp, but not past tip.

@@ -23,7 +23,7 @@ func (a *Archive) Rewind(streams Streams, from Tip, position entry.Position) (_ 
 		return nil, tip, err
 	}
 	next := *a
-	next.rewinds = tip.Rewinds
+	next.rewinds, next.waypoints = tip.Rewinds, new(waypoints)
 	if err := next.open(); err != nil {
 		return nil, tip, err
 	}
