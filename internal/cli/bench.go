@@ -200,11 +200,13 @@ type catchUpCommand struct {
 	BothLinks bool            `help:"Mars's channel with Ceres returns too."`
 	Duty      time.Duration   `placeholder:"10h" help:"The channel is up for only this much of each mission day."`
 	DarkRate  float64         `placeholder:"N" help:"Payments a wall second in the dark (default: as many as are answered)."`
-	Trouble   []bench.Trouble `enum:"kill-sender,kill-receiver,blackout,wipe,drift,slow,flap,hiccup" help:"Any of kill-sender, kill-receiver, blackout, drift, slow, flap and hiccup during the catch-up, and wipe at full backlog."`
+	Trouble   []bench.Trouble `enum:"kill-sender,kill-receiver,blackout,wipe,drift,slow,dip,lossy,flap,hiccup,deaf" help:"Any of kill-sender, kill-receiver, blackout, drift, slow, dip, lossy, flap, hiccup and deaf during the catch-up, and wipe at full backlog."`
 	TrueDelay time.Duration   `placeholder:"24m" help:"With drift, the channel's real delay (default: 2 minutes more than the network file's)."`
 	FlapLit   time.Duration   `placeholder:"4m" help:"With flap, the mission time for which the channel is lit."`
 	FlapDark  time.Duration   `placeholder:"2m" help:"With flap, the mission time for which it is then dark."`
 	HiccupAt  time.Duration   `placeholder:"1h" help:"With hiccup, the mission time from the channel's return to its 30 s of darkness (default: about halfway through sending the backlog)."`
+	SlowBy    int64           `placeholder:"2" help:"With slow, what the channel's rate is divided by."`
+	OneWay    bool            `help:"Blackout, flap and hiccup darken only the links towards Mars."`
 }
 
 func (c *catchUpCommand) Run(ctx context.Context, env *Env) error {
@@ -220,10 +222,13 @@ func (c *catchUpCommand) Run(ctx context.Context, env *Env) error {
 			return usagef("--%s must be from 1s to 30 days, and needs --trouble %s", f.name, f.trouble)
 		}
 	}
+	if c.SlowBy != 0 && (c.SlowBy < 2 || c.SlowBy > 1000 || !slices.Contains(c.Trouble, bench.Slow)) {
+		return usagef("--slow-by must be from 2 to 1000, and needs --trouble slow")
+	}
 	return c.measure(ctx, env, c.options, func(ctx context.Context, o bench.Options) (*bench.Report, error) {
 		return bench.Conjunction(ctx, o, bench.ConjunctionOptions{
 			Planned: c.Planned, Drain: c.Drain, BothLinks: c.BothLinks, Duty: c.Duty, DarkRate: c.DarkRate, Trouble: c.Trouble,
-			TrueDelay: c.TrueDelay, FlapLit: c.FlapLit, FlapDark: c.FlapDark, HiccupAt: c.HiccupAt,
+			TrueDelay: c.TrueDelay, FlapLit: c.FlapLit, FlapDark: c.FlapDark, HiccupAt: c.HiccupAt, SlowBy: c.SlowBy, OneWay: c.OneWay,
 		})
 	})
 }

@@ -45,6 +45,9 @@ type ConjunctionOptions struct {
 	TrueDelay         time.Duration // of Drift; by default 2 minutes more than the network file's
 	FlapLit, FlapDark time.Duration
 	HiccupAt          time.Duration // after the channel's return; by default halfway through sending the backlog
+
+	SlowBy int64 // what Slow divides the rate by; 2 if zero
+	OneWay bool  // Blackout, Flap and Hiccup darken only the links towards Mars
 }
 
 // conjunction is one run of the scenario.
@@ -63,14 +66,17 @@ type conjunction struct {
 	plannedEnd time.Time
 
 	darkening sync.Mutex
-	outages   int // that are under way
+	outages   map[string]int // that are under way, by link
 }
 
 // Conjunction builds up a backlog while Mars is dark, and times the catch-up.
 func Conjunction(ctx context.Context, o Options, variant ConjunctionOptions) (*Report, error) {
 	o.setDefaults()
 	o.Batch = cmp.Or(o.Batch, capacityBatch)
-	c := &conjunction{ConjunctionOptions: variant}
+	c := &conjunction{ConjunctionOptions: variant, outages: map[string]int{}}
+	if c.SlowBy = 1; c.has(Slow) {
+		c.SlowBy = cmp.Or(variant.SlowBy, usualSlowBy)
+	}
 	c.FlapLit, c.FlapDark = cmp.Or(c.FlapLit, usualFlapLit), cmp.Or(c.FlapDark, usualFlapDark)
 	if c.Planned {
 		c.DarkRate = cmp.Or(c.DarkRate, plannedRate)

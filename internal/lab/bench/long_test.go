@@ -53,3 +53,16 @@ func TestRandomFaults(t *testing.T) {
 	report, err := Replay(t.Context(), reference(t), dir)
 	fields(t, report, err, "linearized_calls")
 }
+
+func TestConjunctionOnALossyLinkThatFlapsOneWay(t *testing.T) {
+	o := small(t, 4, 1)
+	o.Payments = 50_000
+	report, err := Conjunction(t.Context(), o, ConjunctionOptions{
+		Trouble: []Trouble{Slow, Lossy, Flap}, SlowBy: 20, OneWay: true, FlapLit: time.Minute, FlapDark: 20 * time.Second,
+	})
+	fields(t, report, err, "catchup_s", "catchup_over_floor")
+	// Mars lacks at least 35,000 payments of 2 bytes or more, and 60 kbit/s arrive, 20 s later.
+	if floor := report.Figures.Get("catchup_floor_s").(float64); floor < 29 {
+		t.Errorf("the floor is %v s", floor)
+	}
+}

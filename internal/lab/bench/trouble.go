@@ -20,7 +20,10 @@ const (
 	Blackout     Trouble = "blackout"      // the channel goes dark again for a while
 	Wipe         Trouble = "wipe"          // a replica loses its disk at full backlog
 	Drift        Trouble = "drift"         // the channel returns with another delay
-	Slow         Trouble = "slow"          // the channel returns at half its rate
+	Slow         Trouble = "slow"          // the channel returns at a fraction of its rate
+	Dip          Trouble = "dip"           // its rate falls to a tenth for a while
+	Lossy        Trouble = "lossy"         // it returns with heavy loss
+	Deaf         Trouble = "deaf"          // only its links from Mars go dark, for a long while
 	Flap         Trouble = "flap"          // the channel is lit and dark by turns
 	Hiccup       Trouble = "hiccup"        // the channel goes dark for a moment
 )
@@ -32,6 +35,16 @@ const (
 	usualDrift     = 2 * time.Minute
 	usualFlapLit   = 4 * time.Minute
 	usualFlapDark  = 2 * time.Minute
+	dipAt          = 10 * time.Minute
+	dipLength      = 30 * time.Minute
+	deafAt         = 30 * time.Minute
+	deafLength     = 90 * time.Minute
+)
+
+// How much Slow and Dip divide the rate by, and the percentage that Lossy loses.
+const (
+	usualSlowBy, dipBy = 2, 10
+	heavyLoss          = 40
 )
 
 // leaderDown is wall time.
@@ -43,6 +56,12 @@ func (c *conjunction) has(trouble Trouble) bool { return slices.Contains(c.Troub
 // replica can have measured either before the catch-up.
 func (c *conjunction) changeChannel() error {
 	c.slack += c.network.Wall(4 * c.TrueDelay)
+	if c.has(Dip) {
+		c.slack += c.network.Wall(dipLength)
+	}
+	if c.has(Deaf) {
+		c.slack += c.network.Wall(deafLength)
+	}
 	for _, l := range c.channel {
 		name := c.network.FormatLink(l.ID())
 		if delay := c.TrueDelay; c.has(Drift) {
@@ -53,13 +72,35 @@ func (c *conjunction) changeChannel() error {
 				return err
 			}
 		}
-		if c.has(Slow) {
-			if _, err := c.fault("rate", name, fmt.Sprint(max(l.Rate/2, network.MinRate))); err != nil {
+		if c.has(Lossy) {
+			if _, err := c.fault("loss", name, fmt.Sprint(heavyLoss)); err != nil {
 				return err
 			}
 		}
 	}
+	if c.has(Slow) {
+		// The slack so far allows for one catch-up at the file's rate.
+		c.slack += c.network.Wall(time.Duration(c.SlowBy) * c.guessSending(uint64(c.payments)))
+		return c.divideRate(c.SlowBy)
+	}
 	return nil
+}
+
+// divideRate gives the returning links a fraction of the network file's rate.
+func (c *conjunction) divideRate(by int64) error {
+	for i, l := range c.channel {
+		if _, err := c.fault("rate", c.returning[i], fmt.Sprint(max(l.Rate/by, network.MinRate))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conjunction) linkNames(links []network.Link) (names []string) {
+	for _, l := range links {
+		names = append(names, c.network.FormatLink(l.ID()))
+	}
+	return names
 }
 
 // undoTrouble puts back the links of a network that outlives the run, even after an interrupt.
@@ -70,11 +111,14 @@ func (c *conjunction) undoTrouble() {
 		}
 	}
 	undo("restore", c.network.Name(c.mars), "")
-	for _, name := range c.returning {
+	for i, name := range c.returning {
+		if c.has(Lossy) {
+			undo("loss", name, fmt.Sprint(100*c.channel[i].Loss))
+		}
 		if c.has(Drift) {
 			undo("delay", name, "0")
 		}
-		if c.has(Slow) {
+		if c.has(Slow) || c.has(Dip) {
 			undo("rate", name, "0")
 		}
 	}
@@ -98,7 +142,28 @@ func (c *conjunction) makeTrouble(over <-chan struct{}, start time.Time, sending
 		}
 		begin(func() error { return c.darken(over, start.Add(c.network.Wall(at)), hiccupLength) })
 	}
+	if c.has(Dip) {
+		begin(func() error {
+			return c.during(over, start.Add(c.network.Wall(dipAt)), dipLength,
+				func() error { return c.divideRate(c.SlowBy * dipBy) }, func() error { return c.divideRate(c.SlowBy) })
+		})
+	}
+	if c.has(Deaf) {
+		begin(func() error { return c.darkenLinks(over, start.Add(c.network.Wall(deafAt)), deafLength, c.outward()) })
+	}
 	troubles.Wait()
+}
+
+// during waits until start, and then has a fault on for some mission time.
+func (c *conjunction) during(over <-chan struct{}, start time.Time, lasting time.Duration, do, undo func() error) error {
+	if !sleepUntil(over, start) {
+		return nil
+	}
+	if err := do(); err != nil {
+		return err
+	}
+	sleepUntil(over, start.Add(c.network.Wall(lasting)))
+	return undo()
 }
 
 // cycle keeps the channel lit and dark by turns.
@@ -113,25 +178,34 @@ func (c *conjunction) cycle(over <-chan struct{}, start time.Time, lit, dark tim
 
 // darken waits until start, and then has the channel dark for some mission time.
 func (c *conjunction) darken(over <-chan struct{}, start time.Time, lasting time.Duration) error {
-	if !sleepUntil(over, start) {
-		return nil
+	if c.OneWay {
+		return c.darkenLinks(over, start, lasting, c.inward())
 	}
-	c.say("the channel is dark for %v of mission time", lasting)
-	if err := c.countOutages(1); err != nil {
-		return err
-	}
-	sleepUntil(over, start.Add(c.network.Wall(lasting)))
-	return c.countOutages(-1)
+	return c.darkenLinks(over, start, lasting, c.channel)
 }
 
-// countOutages keeps the channel dark until the last of any overlapping outages has ended.
-func (c *conjunction) countOutages(change int) error {
+func (c *conjunction) darkenLinks(over <-chan struct{}, start time.Time, lasting time.Duration, links []network.Link) error {
+	names := c.linkNames(links)
+	return c.during(over, start, lasting, func() error {
+		c.say("%v are dark for %v of mission time", names, lasting)
+		return c.countOutages(names, 1)
+	}, func() error { return c.countOutages(names, -1) })
+}
+
+// countOutages keeps each link dark until the last of any overlapping outages has ended.
+func (c *conjunction) countOutages(links []string, change int) error {
 	c.darkening.Lock()
 	defer c.darkening.Unlock()
-	if c.outages += change; c.outages > 0 {
-		return c.faults("blackout", c.returning...)
+	for _, name := range links {
+		action := "restore"
+		if c.outages[name] += change; c.outages[name] > 0 {
+			action = "blackout"
+		}
+		if err := c.faults(action, name); err != nil {
+			return err
+		}
 	}
-	return c.faults("restore", c.returning...)
+	return nil
 }
 
 // spreadTrouble spaces the kills and the blackout evenly over the time that the catch-up should take.
