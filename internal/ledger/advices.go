@@ -22,6 +22,8 @@ type adviser struct {
 	recovery *recoveryState
 
 	author advising.Author
+	// coverage is that of the chunks that are in force.
+	coverage advice.Coverage
 	// recount is set until the final credits include those from before Format3.
 	recount *advising.Recount
 }
@@ -43,7 +45,7 @@ func (ad *adviser) sound() bool {
 // follow takes in a step, before its work begins.
 func (ad *adviser) follow(next *Step) error {
 	if !ad.sound() {
-		ad.accounts.Withdraw()
+		ad.withdraw()
 		return ad.plan(&Step{})
 	}
 	for _, chunk := range next.Advices {
@@ -51,12 +53,19 @@ func (ad *adviser) follow(next *Step) error {
 		// A debit must sort after the credits that it spends, so the own watermark must have passed them.
 		if err == nil && c.Receiver == ad.home && c.Lineage == ad.recovery.Lineage.ID() && c.Through <= ad.order.Watermark && c.Through >= ad.streams.tip.Stamp {
 			ad.accounts.Clear(c.Header, credits)
+			ad.coverage = ad.coverage.With(c)
 		}
 	}
 	if next.Lineage != ad.recovery.Lineage.ID() { // the leader judged reports by another lineage
 		return nil
 	}
 	return ad.plan(next)
+}
+
+// withdraw takes back the advised money that is unspent.
+func (ad *adviser) withdraw() {
+	ad.accounts.Withdraw()
+	ad.coverage = nil
 }
 
 func (ad *adviser) plan(next *Step) error {
@@ -100,6 +109,9 @@ func (ad *adviser) install(s *summed, reached entry.Stamp) {
 	ad.author.Install(&s.Result)
 	ad.accounts.CountCredits(s.recounted)
 	ad.recount = s.recount
+	if !ad.coverage.Passes(reached) {
+		ad.coverage = nil
+	}
 	if short, by := ad.accounts.Confirm(reached); by != nil {
 		ad.recovery.fork(fmt.Sprintf("%s advised more credits for account %s:%d than the final history has", ad.names[by.Author], ad.names[ad.home], short.Number()))
 	}
@@ -111,12 +123,20 @@ func (ad *adviser) countAgain() {
 	ad.recount = advising.NewRecount(ad.streams.tip.Point)
 }
 
-// advices gives the advices that the outpost stands by.
-func (ad *adviser) advices() [][]advice.Chunk {
+// Advising is a Summary's part about credit advices (R15).
+type Advising struct {
+	// Behind has a bit for each outpost that advices are written for, and Advices the chunks of the newest for each.
+	Behind  uint64
+	Advices [][]advice.Chunk
+	// Cleared is a stamp up to which advices have made every own account's credits spendable, or 0.
+	Cleared entry.Stamp
+}
+
+func (ad *adviser) summary() Advising {
 	if !ad.sound() {
-		return nil
+		return Advising{}
 	}
-	return ad.author.Advices()
+	return Advising{Behind: ad.author.Behind(), Advices: ad.author.Advices(), Cleared: ad.coverage.Through()}
 }
 
 // reliedOn gives the history as far as the outpost must keep it: what is final, and what a debit has relied on.

@@ -80,6 +80,7 @@ func (x *conjunction) end(balance entry.Amount) {
 	}
 	x.wantMoney(balance, 0, 0)
 	want(x.t, "the advised time", x.m.balance(miner).Ahead.Through, 0)
+	want(x.t, "the time up to which all accounts have cleared", x.m.Summary().Cleared, 0)
 }
 
 func (x *conjunction) promise() {
@@ -99,6 +100,8 @@ func TestACreditSpentOnAnAdviceIsNeverCountedAgain(t *testing.T) {
 	x.m.untilSnapshot()
 	x.m.crash()
 	x.wantMoney(50, 50, 250)
+	h, _ := x.read(first)
+	want(t, "the time up to which all accounts have cleared", x.m.Summary().Cleared, h.Through)
 
 	x.m.step(x.e.entries(accountsEach + 1))
 	want(t, "the credit, held and not final", x.m.row(earth, accountsEach+1).State, ledger.StateSpendable)
@@ -214,6 +217,7 @@ func TestAnAdviceFromBeforeAClosingIsDropped(t *testing.T) {
 	must(t, x.m.control(ledger.Control{Move: &closing.Move{Learn: cut}}))
 	x.m.step(s)
 	want(t, "halted", x.m.Summary().Halted, false)
+	want(t, "the time up to which all accounts have cleared", x.m.Summary().Cleared, 0)
 	x.wantMoney(opening, 0, 0)
 }
 

@@ -35,7 +35,7 @@ func (rc *recoverer) move(m *closing.Move) error {
 		s.Closing.Promised = *m.Promise
 		s.Closing.AtPromise = entry.Watermark{Count: rc.streams.ownCount(), Time: rc.order.Watermark}
 		s.deferFork()
-		rc.accounts.Withdraw()
+		rc.adviser.withdraw()
 	case m.Accept != nil:
 		s.Closing.Accepted = m.Accept
 	case m.Superseded:

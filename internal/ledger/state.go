@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger/advising"
 	"meridian.example/meridian/internal/ledger/money"
@@ -27,6 +28,7 @@ type smallState struct {
 	ContactsVersion contacts.Version  `json:",omitzero"`
 	CommonFormat    Format            `json:",omitzero"`
 	Drafts          []advising.Draft  `json:",omitempty"`
+	Coverage        advice.Coverage   `json:",omitempty"`
 	Recount         *advising.Recount `json:",omitempty"`
 }
 
@@ -35,7 +37,7 @@ func (l *Ledger) smallState() smallState {
 	return smallState{
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
 		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
-		Drafts: l.adviser.author.Drafts, Recount: l.adviser.recount,
+		Drafts: l.adviser.author.Drafts, Coverage: l.adviser.coverage, Recount: l.adviser.recount,
 		CommonFormat: l.streams.commonFormat,
 	}
 }
@@ -45,7 +47,7 @@ func (l *Ledger) setSmallState(s smallState) {
 	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard}
 	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
 	l.streams.commonFormat = s.CommonFormat
-	l.adviser.recount = s.Recount
+	l.adviser.coverage, l.adviser.recount = s.Coverage, s.Recount
 	s.membership, s.format = l.membership, l.format
 	*l.recovery = s.recoveryState
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"time"
 
-	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
@@ -39,9 +38,8 @@ type Summary struct {
 	Contacts *contacts.Plan
 	// Accounts counts the accounts of all outposts.
 	Accounts int
-	// Advices has the chunks of the newest advice for each outpost that is far behind.
-	Advices [][]advice.Chunk
-	Fork    string
+	Advising
+	Fork string
 	// ForkEnding means that the outposts to blame for the Fork are being restored, which will end it.
 	ForkEnding bool
 	Halted     bool
@@ -83,7 +81,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.catchingUp(), Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
-	s.Accounts, s.Advices = l.accounts.Len(), l.adviser.advices()
+	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

@@ -15,21 +15,45 @@ import (
 // holding the entries that the chunk sums up.
 const (
 	advicesFormat = 3
-	// maxWaitingAdvices bounds the chunks that wait for Take. Later ones are dropped, and come again.
-	maxWaitingAdvices = 1024
+	// maxTakenAdvices bounds the chunks in one step.
+	maxTakenAdvices = 1024
 )
 
 // adviceShares keeps advices and their parity under 1% of a link. Large ones then come less often.
-var adviceShares = chunkShares{round: 140, repeat: 140}
+// A busy link sends a small one in every second live stripe (journal/advices.md).
+var adviceShares = chunkShares{round: 140, repeat: 140, ticks: 3 * busyTicks / 2}
 
 // advices is the chunks that this replica has heard, or that its outpost has written.
 type advices struct {
 	lineage uint64
-	// passing is by receiver, and then by index. A chunk that is missing has no Header.
-	passing [entry.MaxOutposts][]advice.Chunk
+	passing [entry.MaxOutposts]newestChunks // by receiver
 
-	mu      sync.Mutex
-	waiting []advice.Chunk // for this outpost
+	mu sync.Mutex
+	// waiting is for this outpost. A follower keeps them too, in case the leader is lost before it commits them.
+	waiting newestChunks
+}
+
+// newestChunks is by index. A chunk that is missing has no Header.
+type newestChunks []advice.Chunk
+
+func (list *newestChunks) keep(c advice.Chunk) {
+	*list = append(*list, make([]advice.Chunk, max(c.Index+1-len(*list), 0))...)
+	if old := &(*list)[c.Index]; old.Header == nil || c.Through > old.Through {
+		*old = c
+	}
+}
+
+// remove drops the chunks that unwanted picks.
+func (list *newestChunks) remove(unwanted func(advice.Chunk) bool) {
+	end := 0
+	for i, c := range *list {
+		if c.Header == nil || unwanted(c) {
+			(*list)[i] = advice.Chunk{}
+		} else {
+			end = i + 1
+		}
+	}
+	*list = (*list)[:end]
 }
 
 func readAdviceChunk(r *wire.Reader, outposts int) advice.Chunk {
@@ -44,28 +68,24 @@ func (l *Links) acceptAdvice(c advice.Chunk) {
 	switch a := &l.advices; {
 	case c.Lineage != a.lineage || c.Author == l.Home:
 	case c.Receiver != l.Home:
-		a.keep(c)
-	case l.leading:
+		a.passing[c.Receiver].keep(c)
+	default:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if len(a.waiting) < maxWaitingAdvices {
-			a.waiting = append(a.waiting, c)
-		}
-	}
-}
-
-func (a *advices) keep(c advice.Chunk) {
-	list := &a.passing[c.Receiver]
-	*list = append(*list, make([]advice.Chunk, max(c.Index+1-len(*list), 0))...)
-	if old := &(*list)[c.Index]; old.Header == nil || c.Through > old.Through {
-		*old = c
+		a.waiting.keep(c)
 	}
 }
 
 func (a *advices) take() (chunks []advice.Chunk) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	chunks, a.waiting = a.waiting, nil
+	a.waiting.remove(func(c advice.Chunk) bool {
+		if len(chunks) == maxTakenAdvices {
+			return false
+		}
+		chunks = append(chunks, c)
+		return true
+	})
 	return chunks
 }
 
@@ -73,23 +93,21 @@ func (a *advices) take() (chunks []advice.Chunk) {
 func (l *Links) followAdvices(h *Holdings) {
 	a := &l.advices
 	a.lineage = h.Names.Lineage.ID()
+	outdated := func(c advice.Chunk) bool { return c.Author == l.Home || !l.adviceNeeded(c.Header) }
 	for to := range l.in {
-		needed := 0
-		for i := range a.passing[to] {
-			if c := &a.passing[to][i]; c.Header == nil || c.Author == l.Home || !l.adviceNeeded(c.Header) {
-				*c = advice.Chunk{}
-			} else {
-				needed = i + 1
-			}
-		}
-		a.passing[to] = a.passing[to][:needed]
+		a.passing[to].remove(outdated)
 	}
 	for _, chunks := range h.Advices {
 		if len(chunks) > 0 && l.adviceNeeded(chunks[0].Header) {
 			for _, c := range chunks {
-				a.keep(c)
+				a.passing[c.Receiver].keep(c)
 			}
 		}
+	}
+	if !l.leading {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.waiting.remove(outdated)
 	}
 }
 
@@ -121,6 +139,10 @@ func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
 		}
 	}
 	chunks = slices.DeleteFunc(chunks, func(c advice.Chunk) bool { return c.Header == nil })
+	// Leaders that each last less than a round would otherwise never come to its end.
+	if r := &s.adviceRotation; !r.started && len(chunks) > 0 {
+		r.started, r.next = true, int(s.Runtime.Uint64()%uint64(len(chunks)))
+	}
 	return s.rotate(&s.adviceRotation, adviceShares, len(chunks), func(dst []byte, i int) []byte {
 		return wire.Bytes(append(dst, tagAdviceChunk), chunks[i].Encoded)
 	}, payload, now)

@@ -80,3 +80,43 @@ func TestNoAdviceIsSentUntilEveryOutpostReadsFormat3(t *testing.T) {
 	w.format = 3
 	w.until(3*time.Minute, w.advised(chunks))
 }
+
+// A round of this advice takes ten minutes, and no leader lasts one.
+func TestALargeAdviceOutlastsTheSendersLeaders(t *testing.T) {
+	w := newWorld(t, pair(time.Minute, 200_000), 3, 1, Options{})
+	w.rate = 0
+	w.run(5 * time.Minute)
+	advised := w.advised(w.advise(earth1, earth2, 1<<40, 25_000))
+	for leaders := 0; !advised(); leaders++ {
+		if leaders == 100 {
+			t.Fatal("some chunks have never been sent")
+		}
+		w.outposts[earth1].killLeader(time.Second)
+		w.run(50 * time.Second)
+	}
+}
+
+func TestAChunkOutlastsTheLeaderThatHeardIt(t *testing.T) {
+	const delay = time.Minute
+	w := newWorld(t, pair(delay, 2_000_000), 3, 1, Options{})
+	w.run(5 * delay)
+	chunks := w.advise(earth1, earth2, 1<<40, 10)
+	w.run(10 * time.Second)
+	w.outposts[earth1].holdings.Advices = nil
+	w.outposts[earth2].killLeader(2 * delay)
+	w.until(3*delay, w.advised(chunks))
+}
+
+func TestABusyLinkSendsAnAdviceInEverySecondStripe(t *testing.T) {
+	const delay, rounds = 5 * time.Minute, 15
+	w := newWorld(t, pair(delay, 2_000_000), 1, 1, Options{})
+	w.run(3 * delay)
+	w.grow(earth1, 100e6, earth1)
+	chunks, far := w.advise(earth1, earth2, 1<<40, 9000), w.outposts[earth2]
+	w.run(2 * delay)
+	far.advices = nil
+	w.run(rounds * 2 * busyTicks * time.Second)
+	if got := float64(len(far.advices)) / float64(len(chunks)); got < rounds-1 || got > rounds+1 {
+		t.Errorf("%.1f rounds have come, want %d", got, rounds)
+	}
+}

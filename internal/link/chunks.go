@@ -10,15 +10,16 @@ import "time"
 const maxStripeChunks = 64
 
 // chunkShares limits a rotation. A round takes at most 1/round of the link while it is sent, and
-// the rounds together 1/repeat.
-type chunkShares struct{ round, repeat time.Duration }
+// the rounds together 1/repeat. They start at least ticks apart.
+type chunkShares struct{ round, repeat, ticks time.Duration }
 
 // rotation is how far one link has come with sending a list of chunks.
 type rotation struct {
+	started bool
 	next    int
-	began   time.Duration // when this round's first chunk was sent
-	airtime time.Duration // of this round so far
-	due     time.Duration // when the next chunk may be sent
+	due     time.Duration // when that chunk may be sent
+	again   time.Duration // when the next round may start, going by the ticks
+	spent   time.Duration // the same, going by this round's airtime so far
 }
 
 // appendChunks adds the chunks that are due to a live payload.
@@ -26,22 +27,21 @@ func (s *sender) appendChunks(payload []byte, now time.Duration) []byte {
 	return s.appendAdviceChunks(s.appendContactsChunks(payload, now), now)
 }
 
-// rotate adds those of count chunks that are due. A round starts at most once in timing.flood.
+// rotate adds those of count chunks that are due. Chunks that join the list's end belong to the last round.
 func (s *sender) rotate(r *rotation, shares chunkShares, count int, appendChunk func(dst []byte, index int) []byte, payload []byte, now time.Duration) []byte {
 	// The allowance builds up between stripes, but only for as long as they can be apart.
 	r.due = max(r.due, now-busyTicks*s.timing.tick)
 	for sent := 0; count > 0 && r.due <= now && sent < maxStripeChunks; sent++ {
-		if r.next == 0 {
-			r.began, r.airtime = now, 0
+		if r.next >= count || !r.started {
+			if now < max(r.again, r.spent) {
+				break
+			}
+			r.started, r.next, r.again, r.spent = true, 0, now+shares.ticks*s.timing.tick, now
 		}
-		if before := len(payload); r.next < count { // the list may have shrunk
-			payload = appendChunk(payload, r.next)
-			airtime := s.airtime(len(payload)-before) / time.Duration(s.shardSize)
-			r.due, r.airtime = r.due+shares.round*airtime, r.airtime+airtime
-		}
-		if r.next++; r.next >= count {
-			r.next, r.due = 0, r.began+max(s.timing.flood, shares.repeat*r.airtime)
-		}
+		before := len(payload)
+		payload = appendChunk(payload, r.next)
+		airtime := s.airtime(len(payload)-before) / time.Duration(s.shardSize)
+		r.next, r.due, r.spent = r.next+1, r.due+shares.round*airtime, r.spent+shares.repeat*airtime
 	}
 	return payload
 }

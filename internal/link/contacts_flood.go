@@ -16,7 +16,7 @@ import (
 const chunkBytes = 1024
 
 // contactsShares lets the first copy of a plan cross quickly, and keeps its repeats cheap.
-var contactsShares = chunkShares{round: 10, repeat: 100}
+var contactsShares = chunkShares{round: 10, repeat: 100, ticks: 60}
 
 // chunk is a part of an encoded contact plan.
 type chunk struct {

@@ -13,14 +13,14 @@ import (
 
 // In mission time.
 const (
-	// backlogsEvery is how often the leader looks for outposts that are far behind.
+	// backlogsEvery is how often a replica looks for outposts that are far behind.
 	backlogsEvery = 10 * time.Second
 	// reportSlack allows for commits and reports, beyond light time.
 	reportSlack = 30 * time.Second
 )
 
-// backlogs reads from the other outposts' statuses what the leader's steps need for writing advices (R15).
-// A wrong choice of who is behind costs only time or bytes.
+// backlogs reads from the other outposts' reports what steps need for writing advices (R15). Followers do
+// so too, so that a new leader knows at once. A wrong choice of who is behind costs only time or bytes.
 type backlogs struct {
 	place
 	leading func() bool
@@ -31,16 +31,17 @@ type backlogs struct {
 	latest atomic.Pointer[backlogView]
 }
 
-// backlogView is ledger.Step's Behind and Seconded, as they were under a lineage.
+// backlogView is what the reports said under a lineage. heard and behind have a bit for each outpost.
 type backlogView struct {
-	lineage, behind uint64
-	seconded        entry.Number
+	lineage, heard, behind uint64
+	seconded               entry.Number
 }
 
 // fill adds what is known to a step, with the chunks that the links have brought.
 func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary) {
+	step.Behind = own.Behind // until there is news of them
 	if v := b.latest.Load(); v != nil && v.lineage == step.Lineage && step.CommonFormat >= ledger.Format3 {
-		step.Behind, step.Seconded = v.behind, v.seconded
+		step.Behind, step.Seconded = b.nearest(v.behind|own.Behind&^v.heard), v.seconded
 	}
 	for _, c := range in.Advices {
 		if c.Through > own.Final.Stamp {
@@ -49,23 +50,27 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 	}
 }
 
-// look reads the statuses again. It may read entries from disk.
+// look reads the reports again. It may read entries from disk.
 func (b *backlogs) look() {
 	own, links := b.summary(), b.links()
-	if own == nil || !b.leading() {
-		b.latest.Store(nil)
+	if own == nil {
 		return
 	}
-	v, behind := &backlogView{lineage: own.Lineage.ID()}, uint64(0)
+	v := &backlogView{lineage: own.Lineage.ID()}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From
-		peer, err := decodePeerStatus(heard.Peer.Data, len(b.net.Outposts))
-		if err != nil || from == b.home || heard.Peer.Recovering || peer.answer.Halted || peer.answer.Lineage != v.lineage {
+		if v.heard |= 1 << from; heard.Peer.Recovering {
 			continue
 		}
-		if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
-			if chain, err := chainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.chains[b.home] {
-				v.seconded = held
+		// A report that has outlasted a restart has no status. It may be the last before weeks of darkness.
+		if peer, err := decodePeerStatus(heard.Peer.Data, len(b.net.Outposts)); err == nil {
+			if peer.answer.Halted || peer.answer.Lineage != v.lineage {
+				continue
+			}
+			if held := peer.Held[b.home]; held > v.seconded && held <= own.View.Count(b.home) {
+				if chain, err := chainOf(own.View, b.home, held); b.check(err) == nil && chain == peer.chains[b.home] {
+					v.seconded = held
+				}
 			}
 		}
 		// Entries may be on their way for a round trip. If the outpost has gone silent, they are more likely lost.
@@ -73,11 +78,10 @@ func (b *backlogs) look() {
 		if heard.Age < back+reportSlack {
 			onTheirWay = min(links.Network.LightTime(b.home, from), network.MaxDelay) + back
 		}
-		if far, err := farBehind(own, from, peer.Held, onTheirWay); b.check(err) == nil && far {
-			behind |= 1 << from
+		if far, err := farBehind(own, from, heard.Held, onTheirWay); b.check(err) == nil && far {
+			v.behind |= 1 << from
 		}
 	}
-	v.behind = b.nearest(behind)
 	b.latest.Store(v)
 }
 

@@ -60,23 +60,31 @@ type Chunk struct {
 	*Header
 	// Index is its place in the advice.
 	Index int
+	// It speaks for the account numbers above After and up to UpTo. Those that it leaves out were never paid.
+	After, UpTo uint32
 	// Encoded is the whole chunk, as Read takes it.
 	Encoded []byte
 }
 
 // Cut encodes an advice. The credits must be of the receiver's accounts, in order.
 func Cut(h *Header, credits []Credit) (chunks []Chunk) {
+	after := uint32(0)
 	for part := range slices.Chunk(credits, ChunkAccounts) {
-		buf := h.Append(make([]byte, 0, 32+5*len(h.Counts)+5*len(part)))
-		chunks = append(chunks, Chunk{h, len(chunks), appendCredits(wire.Uint(buf, len(chunks)), part)})
+		c := Chunk{Header: h, Index: len(chunks), After: after, UpTo: part[len(part)-1].Account.Number()}
+		if len(credits) <= (c.Index+1)*ChunkAccounts {
+			c.UpTo = entry.MaxAccountNumber
+		}
+		buf := h.Append(make([]byte, 0, 40+5*len(h.Counts)+5*len(part)))
+		c.Encoded = appendCredits(wire.Uint(wire.Uint(wire.Uint(buf, c.Index), after), c.UpTo-after), after, part)
+		chunks, after = append(chunks, c), c.UpTo
 	}
 	return chunks
 }
 
 // appendCredits writes runs of consecutive accounts, so that dense numbers cost nothing. A total
 // that passes 64 bits has a run to itself, which starts with a zero length and its high word.
-func appendCredits(dst []byte, credits []Credit) []byte {
-	for last := uint32(0); len(credits) > 0; {
+func appendCredits(dst []byte, last uint32, credits []Credit) []byte {
+	for len(credits) > 0 {
 		first, n := credits[0], 1
 		dst = wire.Uint(dst, first.Account.Number()-last-1)
 		if first.Total.Hi != 0 {
@@ -99,14 +107,16 @@ func appendCredits(dst []byte, credits []Credit) []byte {
 func Read(data []byte, outposts int) (Chunk, []Credit, error) {
 	r := wire.Reader{Rest: data}
 	h := ReadHeader(&r, outposts)
-	c, credits := Chunk{h, int(r.Below(maxChunks)), data}, make([]Credit, 0, ChunkAccounts)
-	for last := uint64(0); len(r.Rest) > 0; {
+	c := Chunk{Header: h, Index: int(r.Below(maxChunks)), After: uint32(r.Below(entry.MaxAccountNumber)), Encoded: data}
+	c.UpTo = c.After + uint32(r.Below(uint64(entry.MaxAccountNumber-c.After)+1))
+	credits := make([]Credit, 0, ChunkAccounts)
+	for last := uint64(c.After); len(r.Rest) > 0; {
 		last += r.Below(entry.MaxAccountNumber)
 		n, high := r.Below(ChunkAccounts+1), uint64(0)
 		if n == 0 {
 			n, high = 1, r.Uint()
 		}
-		if last+n > entry.MaxAccountNumber || len(credits)+int(n) > ChunkAccounts {
+		if last+n > uint64(c.UpTo) || len(credits)+int(n) > ChunkAccounts {
 			r.Fail()
 			break
 		}

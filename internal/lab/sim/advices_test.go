@@ -106,27 +106,31 @@ func TestASilentOutpostStopsAdvices(t *testing.T) {
 	w.finish()
 }
 
-func TestAdvicesPassARelayThatIsBehindToo(t *testing.T) {
-	t.Parallel()
-	const relay, last entry.Outpost = 2, 3
-	net := smallNetwork(4, 1, func() time.Duration { return lightTime })
-	net.Links = net.Links[:6] // a line
-	w := newWorld(t, loop.NewSim(1), net)
+// behindRelay has the next to last outpost of a line miss a backlog, which ends with three wages for the last.
+func (w *world) behindRelay(relay entry.Outpost) (earner entry.Account) {
 	w.heal()
 	w.converge()
 	w.watch()
 	w.pass(5 * time.Minute)
 	// The relay's own entries get out, but it takes in nothing.
-	into := &w.links[network.LinkID{From: 1, To: relay}].Weather
+	into := &w.links[network.LinkID{From: relay - 1, To: relay}].Weather
 	into.Dark = true
 	w.stall(relay)
-	earner := entry.NewAccount(last, 1)
+	earner = entry.NewAccount(relay+1, 1)
 	b := w.bulk(0, 200)
 	b.Requests = append(b.Requests, w.payment(w.richAccount(0), earner, 3*wage))
 	w.wait(w.submit(b))
 	w.pass(5 * time.Minute)
 	into.Dark = false
-	w.spendAhead(earner)
+	return earner
+}
+
+func TestAdvicesPassARelayThatIsBehindToo(t *testing.T) {
+	t.Parallel()
+	net := smallNetwork(4, 1, func() time.Duration { return lightTime })
+	net.Links = net.Links[:6] // a line
+	w := newWorld(t, loop.NewSim(1), net)
+	w.spendAhead(w.behindRelay(2))
 	w.finish()
 }
 
@@ -266,4 +270,51 @@ func (s *lossStorm) restoreTheOverspent() {
 			}
 		}
 	}
+}
+
+// A leader that lasts a few seconds has no time to find things out again, so it must go on from where the last one was.
+func TestAdvicesOutlastLeaders(t *testing.T) {
+	t.Parallel()
+	const author, relay, last entry.Outpost = 1, 2, 3
+	for name, home := range map[string]entry.Outpost{"author": author, "relay": relay, "receiver": last} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := smallNetwork(4, 3, func() time.Duration { return time.Second })
+			net.Links, net.Speed = net.Links[:6], 10 // a line, with elections that are short beside a leader's time
+			w := newWorld(t, loop.NewSim(1), net)
+			earner := w.behindRelay(relay)
+			w.await(time.Minute, "an advice", func() bool { return w.balanceOf(earner).Ahead.Through != 0 })
+			for wages := entry.Amount(1); wages <= 3; wages++ {
+				w.wait(w.pay(w.richAccount(0), earner, wage))
+				paid := w.missionTime()
+				for w.balanceOf(earner).Ahead.Unspent != (3+wages)*wage {
+					w.require(w.missionTime().Sub(paid) < 50*time.Second, "wage %d has not cleared", wages)
+					leader, _, _ := w.roles(home)
+					leader.kill()
+					w.pass(2 * time.Second)
+					w.revive(home)
+					w.pass(4 * time.Second)
+				}
+			}
+			w.finish()
+		})
+	}
+}
+
+func TestAuthorsThatRestartInTheDarkGoOnAdvising(t *testing.T) {
+	w := calmWorld(t)
+	earner := w.behind()
+	w.blackout(far, true)
+	w.pass(2 * time.Minute)
+	for _, home := range []entry.Outpost{near, third} {
+		w.leader(home).everywhere((*machine).cutPower)()
+	}
+	w.revive(near)
+	w.revive(third)
+	w.wait(w.pay(w.richAccount(near), earner, wage))
+	for _, l := range w.net.Links { // nothing is heard from it, as for a light time after a conjunction
+		w.links[l.ID()].Weather.Dark = l.From == far
+	}
+	w.await(w.net.Wall(4*time.Minute), "the wages to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == 3*wage })
+	w.finish()
 }

@@ -23,12 +23,12 @@ type Accounts interface {
 	FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total]
 }
 
-// A round writes one advice. Rounds are well under a minute apart, so that the links, which send an
-// advice each minute, find a fresh one. A round costs a pass over the accounts, and a larger advice
-// takes longer to send, so more accounts make them rarer.
+// A round writes one advice. Rounds come several times as often as the links send one, so that those
+// find a fresh one. A round costs a pass over the accounts, and a larger advice takes longer to
+// send, so more accounts make them rarer (journal/advices.md).
 const (
-	leastRound      = 20 * time.Second
-	roundPerAccount = 250 * time.Microsecond
+	leastRound      = 10 * time.Second
+	roundPerAccount = 125 * time.Microsecond
 )
 
 // Draft is the small part of the advice that is being kept up for one outpost. Its fields are part of the stored format.
@@ -40,7 +40,7 @@ type Draft struct {
 	// Summed is by stream: the entries that the totals include. Floor is the highest stamp that they started with.
 	Summed []entry.Number
 	Floor  entry.Stamp
-	// Due is when the next round may start.
+	// Due is when the next round may start. It is 0 while the receiver is not behind.
 	Due entry.Time
 	// Hash is that of the last advice, which puts it in the digest.
 	Hash uint64
@@ -80,9 +80,6 @@ type Outlook struct {
 
 // Plan starts the rounds that are due, and drops the drafts that would be no loss.
 func (a *Author) Plan(o *Outlook) error {
-	if o.Behind == 0 && a.Drafts == nil {
-		return nil
-	}
 	var drafts []Draft
 	for to := range entry.Outpost(len(o.Usable)) {
 		d := Draft{Receiver: to}
@@ -90,8 +87,8 @@ func (a *Author) Plan(o *Outlook) error {
 			d = a.Drafts[i]
 		}
 		if o.Behind&(1<<to) == 0 || to == a.Home {
-			// A new leader takes a moment to hear who is behind, and a draft may stand for weeks of entries.
-			if a.advices[to], d.Goal = nil, nil; d.Summed == nil || d.Through <= o.Final.Stamp {
+			// It may fall behind again, and a draft can stand for weeks of entries.
+			if a.advices[to], d.Goal, d.Due = nil, nil, 0; d.Summed == nil || d.Through <= o.Final.Stamp {
 				a.totals[to] = nil
 				continue
 			}
@@ -157,6 +154,16 @@ func (d *Draft) lacks(counts []entry.Number) (entries int) {
 		}
 	}
 	return entries
+}
+
+// Behind is that of the last Outlook.
+func (a *Author) Behind() (outposts uint64) {
+	for _, d := range a.Drafts {
+		if d.Due != 0 {
+			outposts |= 1 << d.Receiver
+		}
+	}
+	return outposts
 }
 
 // Advices gives the newest advice for each outpost that is behind.

@@ -1,0 +1,44 @@
+package advice
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// More accounts are paid with each advice, which moves the chunks' edges. Chunks are lost, and come late.
+func TestCoverageIsThatOfTheLeastAdvisedAccount(t *testing.T) {
+	const accounts = 1500
+	rng := rand.New(rand.NewPCG(1, 0))
+	var cv Coverage
+	var flying []Chunk
+	var paid [accounts + 1]bool
+	var advised [accounts + 1]entry.Stamp
+	for through := entry.Stamp(1); through < 200; through++ {
+		var credits []Credit
+		for n := uint32(1); n <= accounts; n++ {
+			if paid[n] = paid[n] || rng.IntN(100) == 0; paid[n] {
+				credits = append(credits, Credit{entry.NewAccount(2, n), entry.Total{Lo: 1}})
+			}
+		}
+		flying = append(flying, Cut(&Header{Receiver: 2, Through: through, Counts: header.Counts}, credits)...)
+		flying = slices.DeleteFunc(flying, func(c Chunk) bool {
+			fate := rng.IntN(3)
+			if fate == 0 {
+				cv = cv.With(c)
+				for n := c.After + 1; n <= min(c.UpTo, accounts); n++ {
+					advised[n] = max(advised[n], c.Through)
+				}
+			}
+			return fate < 2
+		})
+		if got, want := cv.Through(), slices.Min(advised[1:]); got != want || len(cv) > 20 {
+			t.Fatalf("%v gives %d, want %d", cv, got, want)
+		}
+	}
+	if last := slices.Max(advised[:]); cv.Through() == 0 || !cv.Passes(last-1) || cv.Passes(last) {
+		t.Errorf("%v doesn't end at %d", cv, last)
+	}
+}
