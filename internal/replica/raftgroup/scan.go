@@ -67,8 +67,7 @@ func StateOf(fs vfs.FS, dir string, slot, replicas int) (state witness.DiskState
 	if err != nil {
 		return state, err
 	}
-	state = witness.DiskState{Lineage: id.lineage, ID: id.id, Seq: log.Seq(), Term: log.State().Term, Vote: log.State().Vote, LastIndex: log.Last().Index}
-	return state, log.Close()
+	return id.diskState(log), log.Close()
 }
 
 // Verify reads all of a copy for which Export or Salvage returned index. Unless the copy is whole,

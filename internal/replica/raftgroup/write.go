@@ -32,13 +32,13 @@ func (w *write) waiting() bool {
 	return w.sync || len(w.entries) > 0 || len(w.responses) > 0 || len(w.then) > 0
 }
 
-func (r *replica) diskState() witness.DiskState {
-	state := r.log.State()
-	return witness.DiskState{
-		Lineage: r.identity.lineage, ID: r.identity.id, Seq: r.log.Seq(),
-		Term: state.Term, Vote: state.Vote, LastIndex: r.log.Last().Index,
-	}
+// diskState is the state of the disk that has this identity and log.
+func (id identity) diskState(log *raftlog.Log) witness.DiskState {
+	state := log.State()
+	return witness.DiskState{Lineage: id.lineage, ID: id.id, Seq: log.Seq(), Term: state.Term, Vote: state.Vote, LastIndex: log.Last().Index}
 }
+
+func (r *replica) diskState() witness.DiskState { return r.identity.diskState(r.log) }
 
 func (r *replica) startWrite() {
 	w, was := r.queued, r.log.State()
