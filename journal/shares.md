@@ -143,6 +143,8 @@ The short commands also cost a lone gateway a fifth of its speed. The kept desig
 - Limiting a holder's memory was not enough for its burst: 1,000 single payments at a time gave others a p99 of 108 ms, and long memos 37. Eight submissions at a time, of 256 rows each, gave the figures above.
 - A call's own body counted against its turn to scan, so a large search could have been turned away for ever. Pacing now turns a call away only before its body is read.
 - Bodies of unknown length that grew side by side could all be turned away together. The first that doesn't fit now gives up its memory in the same step.
+- Scans were charged by the wall clock, so on a starved host a holder's 128 idle feeds used up its allowance by waiting for a core. They are now charged their thread's processor time.
+  Counting blocks instead would have needed a meter passed through every query, and a price for each codec. Waiting for the disk is now free, and a holder's one scan at a time bounds it.
 - Single payments could take each bit of room that a batch was waiting for. Holding the room for the batch would stall a payer that has split it meanwhile, so the batch may overdraw once it has waited.
 
 ## The express path

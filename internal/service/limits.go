@@ -45,7 +45,7 @@ const (
 	bodyByteCost     = 500e-9
 	batchRowCost     = 200e-6
 	pageRowCost      = 50e-6
-	// scanCostFactor turns the time that a scan took into its cost.
+	// scanCostFactor turns the processor time that a scan took into its cost.
 	scanCostFactor = 10
 
 	// Turning a call away is metered apart, so that it doesn't put off the time to retry.

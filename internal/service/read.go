@@ -88,11 +88,12 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 		if problem := who.takePage(1); problem != nil {
 			return none, problem
 		}
-		start := time.Now()
-		result, err := f(l)
-		who.readTime -= start.Sub(queued)
+		who.readTime -= time.Since(queued)
+		var result T
+		var err error
+		took := cpuTimeOf(func() { result, err = f(l) })
 		rows, bytes := measurePage(result)
-		who.chargeScan(time.Since(start), rows)
+		who.chargeScan(took, rows)
 		if problem := who.takePage(bytes); problem != nil {
 			return none, problem
 		}

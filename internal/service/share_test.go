@@ -211,9 +211,7 @@ func TestAHolderHasSoManyFeeds(t *testing.T) {
 	const share = 128
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
-	// Scans are charged by the wall clock, so on a starved host an ordinary holder runs out of time
-	// before it runs out of feeds. A raised share buys more time, and no more feeds.
-	secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Share: token.Share{Burst: 100_000, PerSecond: 1_000_000}})
+	secret := holderToken(n, 1)
 	for range share {
 		startFeed(t, n, secret, `{"account":"earth-1:1"}`)
 	}
