@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet"
 )
 
@@ -18,7 +17,7 @@ func accountsFile(path string, n *network.Network) iter.Seq2[network.Opening, er
 			yield(network.Opening{}, fmt.Errorf("accounts file %s: %w", path, err))
 			return
 		}
-		folder.Listed(openings)(yield)
+		network.Listed(openings)(yield)
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *initCommand) Run(env *Env) error {
 		return err
 	}
 	// A production network must never get the workload's generated accounts and balances.
-	accounts := folder.Listed(nil)
+	accounts := network.Listed(nil)
 	if c.Accounts != "" {
 		accounts = accountsFile(c.Accounts, n)
 	} else if n.Emulator != nil {

@@ -14,7 +14,6 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 // TestScripts runs each script of testdata/scripts against a network of its own:
@@ -37,7 +36,7 @@ func TestScripts(t *testing.T) {
 				return err
 			}
 			l, err := lab.Start(t.Context(), lab.Options{
-				Dir: filepath.Join(env.WorkDir, ".meridian"), Network: n, Binary: binary, Openings: folder.Listed(labtest.Openings(2, 5)),
+				Dir: filepath.Join(env.WorkDir, ".meridian"), Network: n, Binary: binary, Openings: network.Listed(labtest.Openings(2, 5)),
 			})
 			if err != nil {
 				return err

@@ -18,7 +18,6 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 const markup = `<img src=x onerror="alert(1)"><b>é`
@@ -28,7 +27,7 @@ const markup = `<img src=x onerror="alert(1)"><b>é`
 func start(t *testing.T, o lab.Options) (*lab.Lab, *page) {
 	openings := labtest.Openings(o.Outposts, 5)
 	openings[0].Name, openings[0].Balance = markup, 1<<54+1
-	o.Openings = folder.Listed(openings)
+	o.Openings = network.Listed(openings)
 	l, p := labtest.Start(t, o), newPage(t)
 	p.open(rig.Must(l.Leader(t.Context(), network.Earth1))(t).API, rig.Must(l.Admin.Token(network.Earth1))(t))
 	p.await("#map", "you are here")

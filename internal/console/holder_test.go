@@ -17,7 +17,6 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/rig"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 // At the speed of real time, Mars holds the payment back for longer than any test runs.
@@ -84,7 +83,7 @@ func TestAHolderSeesWhatHasClearedAhead(t *testing.T) {
 func TestAHoldersPageFitsAPhone(t *testing.T) {
 	openings := labtest.Openings(2, 5)
 	openings[0].Name, openings[0].Balance = markup, 1<<54+1
-	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1, Openings: folder.Listed(openings)}), "earth-1:1")
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1, Openings: network.Listed(openings)}), "earth-1:1")
 	h.do(chromedp.EmulateViewport(320, 568))
 	h.await("#balance", markup)
 	if h.eval(`document.querySelector(".available").getBoundingClientRect().bottom < innerHeight / 2`) != "true" {

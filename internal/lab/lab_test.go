@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
@@ -174,7 +175,7 @@ func TestAFailedStartNamesTheCauseAndLeavesNothingRunning(t *testing.T) {
 		}
 	}
 	refused(lab.Options{Dir: l.Dir(), Outposts: 3}, "never change")
-	refused(lab.Options{Dir: l.Dir(), Openings: folder.Listed(labtest.Openings(2, 1))}, "began with other accounts")
+	refused(lab.Options{Dir: l.Dir(), Openings: network.Listed(labtest.Openings(2, 1))}, "began with other accounts")
 
 	last := l.Replica(1, 2)
 	squatter := must(net.Listen("tcp", last.API))

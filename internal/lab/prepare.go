@@ -40,7 +40,7 @@ type Options struct {
 
 // DefaultOpenings are the 60,000 accounts of the reference workload, shared among n's outposts.
 func DefaultOpenings(n *network.Network) iter.Seq2[network.Opening, error] {
-	return folder.Listed(workload.NewPopulation(workload.Config{Outposts: len(n.Outposts)}).Openings())
+	return network.Listed(workload.NewPopulation(workload.Config{Outposts: len(n.Outposts)}).Openings())
 }
 
 // Plan is the network that Start would make in an empty folder, before it has addresses.

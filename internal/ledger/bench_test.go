@@ -39,7 +39,7 @@ func startCatchingUp(b *testing.B, people *workload.Population) *catchingUp {
 	c, rt := &catchingUp{b: b, ready: make(chan struct{}, 1)}, loop.NewReal()
 	var err error
 	c.Ledger, err = ledger.Open(ledger.Config{
-		FS: vfs.Default, Dir: b.TempDir(), Names: network.Reference().Names(), Home: benchHome, Genesis: genesis, Openings: people.Openings(),
+		FS: vfs.Default, Dir: b.TempDir(), Names: network.Reference().Names(), Home: benchHome, Genesis: genesis, Openings: network.Listed(people.Openings()),
 		Loops: ledger.NewLoops(rt), Runtime: rt, Log: slog.New(slog.DiscardHandler),
 		OnReady:    func() { c.ready <- struct{}{} },
 		OnError:    func(err error) { b.Error(err) },

@@ -52,7 +52,7 @@ func digests(t *testing.T, plantAfter int, plant func(*Ledger)) (all []uint64) {
 	process := sim.NewProcess()
 	l, err := Open(Config{
 		FS: vfs.NewMem(), Dir: "/", Names: []string{"earth", "mars"}, Genesis: now,
-		Openings: []network.Opening{{Account: payer, Name: "A", Balance: 100}, {Account: payee, Name: "B"}},
+		Openings: network.Listed([]network.Opening{{Account: payer, Name: "A", Balance: 100}, {Account: payee, Name: "B"}}),
 		Loops:    NewLoops(process), Runtime: process, Log: slog.New(slog.DiscardHandler), OnReady: func() {},
 	}, nil)
 	if err != nil {

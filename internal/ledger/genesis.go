@@ -1,14 +1,15 @@
 package ledger
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/order"
 )
+
+// openingsAtOnce bounds the memory that genesis takes beyond the accounts themselves.
+const openingsAtOnce = 1 << 16
 
 // applyGenesis makes the opening balances the first entries of every stream, and
 // final. Every replica of every outpost derives them from the same list, so
@@ -17,53 +18,77 @@ func (l *Ledger) applyGenesis() error {
 	end := entry.OpeningsEnd(l.genesis)
 	l.order.Heard = make([]order.Heard, l.outposts)
 	l.format.set(Format1)
-	streams, err := l.config.openingEntries()
-	if err != nil {
+	if err := l.config.eachOpeningRun(l.openAccounts); err != nil {
 		return err
 	}
-	for s, entries := range streams {
-		own := entry.Outpost(s) == l.home
-		for i := range entries {
-			e := &entries[i]
-			if l.accounts.Known(e.To) != nil || own && l.accounts.AuthorizeDeposit(e.Amount) != 0 {
-				return badOpening(e.To)
-			}
-			l.accounts.Pend(e)
-			if own {
-				l.own.book(e)
-			} else {
-				l.accounts.Open(e)
-			}
-		}
-		l.streams.store.Append(entry.Outpost(s), entries)
+	for s := range l.order.Heard {
 		l.order.Heard[s].Usable = end
 	}
 	l.order.Watermark, l.streams.view = end, l.streams.store.View()
-	final, err := l.streams.finalizer.Advance(l.streams.view, end, len(l.config.Openings), 0)
-	if err != nil {
-		return err
+	for more := true; more; {
+		final, err := l.streams.finalizer.Advance(l.streams.view, end, openingsAtOnce, 0)
+		if err != nil {
+			return err
+		}
+		l.settle(final)
+		l.accounts.Hash() // so that the list of changed accounts stays short
+		more = final.More
 	}
-	l.settle(final)
 	l.ingester.arrivals.Begin(l.accounts.FinalBalances)
 	l.publish(0)
 	return nil
 }
 
-// openingEntries gives the entries that each stream begins with.
-func (c *Config) openingEntries() ([][]entry.Entry, error) {
-	start, streams := c.Genesis.Reading(), make([][]entry.Entry, len(c.Names))
-	byAccount := func(a, b network.Opening) int { return cmp.Compare(a.Account, b.Account) }
-	for _, o := range slices.SortedFunc(slices.Values(c.Openings), byAccount) {
-		s := o.Account.Home()
-		if int(s) >= len(streams) || o.Account.None() || o.Balance < 0 {
-			return nil, badOpening(o.Account)
+func (l *Ledger) openAccounts(s entry.Outpost, entries []entry.Entry) (err error) {
+	for i := range entries {
+		e := &entries[i]
+		if s == l.home && l.accounts.AuthorizeDeposit(e.Amount) != 0 {
+			return badOpening(e.To)
 		}
-		streams[s] = append(streams[s], entry.Entry{
-			Stamp: entry.Stamp(start) + entry.Stamp(len(streams[s])), AcceptedAt: start,
-			Kind: entry.Open, To: o.Account, Amount: o.Balance, Memo: o.Name,
-		})
+		if l.accounts.Pend(e); s == l.home {
+			l.own.book(e)
+		} else {
+			l.accounts.Open(e)
+		}
 	}
-	return streams, nil
+	l.accounts.Hash()
+	l.streams.store.Append(s, entries)
+	for more := len(entries) == openingsAtOnce; more && err == nil; {
+		more, err = l.streams.store.Maintain()
+	}
+	return err
+}
+
+// eachOpeningRun gives the entries that each stream begins with, in order. They are valid only during the call.
+func (c *Config) eachOpeningRun(visit func(entry.Outpost, []entry.Entry) error) error {
+	if c.Openings == nil {
+		return nil
+	}
+	start := c.Genesis.Reading()
+	var run []entry.Entry
+	var counts [entry.MaxOutposts]entry.Stamp
+	var last entry.Account
+	for o, err := range c.Openings {
+		s := o.Account.Home()
+		if err != nil {
+			return errors.New(err.Error()) // damage to that list must not pass for damage to the ledger's own data
+		} else if int(s) >= len(c.Names) || o.Account.None() || o.Account <= last || o.Balance < 0 {
+			return badOpening(o.Account)
+		}
+		if len(run) == openingsAtOnce || len(run) > 0 && s != last.Home() {
+			if err := visit(last.Home(), run); err != nil {
+				return err
+			}
+			run = run[:0]
+		}
+		run = append(run, entry.Entry{Stamp: entry.Stamp(start) + counts[s], AcceptedAt: start, Kind: entry.Open, To: o.Account, Amount: o.Balance, Memo: o.Name})
+		last = o.Account
+		counts[s]++
+	}
+	if len(run) == 0 {
+		return nil
+	}
+	return visit(last.Home(), run)
 }
 
 func badOpening(a entry.Account) error {

@@ -66,7 +66,7 @@ func (o *outpost) open() {
 	}
 	o.process = o.sim.NewProcess()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: openings,
+		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: network.Listed(openings),
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			SnapshotWork: 3000,

@@ -38,9 +38,9 @@ type Config struct {
 	// Names lists the outposts, and Home is this one.
 	Names []string
 	Home  entry.Outpost
-	// Genesis and Openings make the first entries, if there is no snapshot.
+	// Genesis and Openings make the first entries, if there is no snapshot. Openings must be in order of account.
 	Genesis  entry.Time
-	Openings []network.Opening
+	Openings network.Openings
 
 	Loops   Loops
 	Runtime loop.Runtime

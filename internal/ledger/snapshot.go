@@ -50,8 +50,8 @@ type savedState struct {
 }
 
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
-// work and beginning the next, when nothing else is changing the state. Only
-// copying happens here; encoding and fsync run in the background.
+// work and beginning the next, when nothing else is changing the state. The
+// state is only frozen here; encoding and fsync run in the background.
 func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	// A snapshot rewrites every account, so the more accounts there are, the rarer snapshots are.
 	if l.work < l.config.Options.SnapshotWork+4*l.accounts.Len() || !l.saving.CompareAndSwap(false, true) {
@@ -60,10 +60,14 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	l.work = 0
 	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
 	saved.Contacts = l.contacts.Encoded()
-	format, accounts, table, archive := l.format.get(), l.accounts.Copy(), l.tokens.Clone(), l.streams.archive
+	format, table, archive := l.format.get(), l.tokens.Clone(), l.streams.archive
 	drafts := l.adviser.author.Copy()
 	l.mu.Lock()
-	streams, keys := l.streams.store.Checkpoint(), l.keys.Checkpoint()
+	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.store.Checkpoint(), l.keys.Checkpoint()
+	var credits money.CreditsCopy
+	if format >= Format3 {
+		credits = l.accounts.CopyCredits(l.mu.RLocker())
+	}
 	l.mu.Unlock()
 
 	release := func() error {
@@ -89,7 +93,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 			}
 		}
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
-		if snapshot.State, err = saved.encode(format, accounts, table, drafts); err != nil {
+		if snapshot.State, err = saved.encode(format, accounts, credits, table, drafts); err != nil {
 			return err
 		}
 		l.config.OnSnapshot(snapshot, func(err error) {
@@ -113,7 +117,7 @@ func (l *Ledger) verify(files []disk.File) error {
 	return nil
 }
 
-func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
+func (s *savedState) encode(format Format, accounts money.Copy, credits money.CreditsCopy, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
 	if format == Format1 {
 		s.State.Tokens = table
 	}
@@ -129,7 +133,7 @@ func (s *savedState) encode(format Format, accounts money.Copy, table *tokens.Ta
 		buf = table.Append(buf)
 	}
 	if format >= Format3 {
-		buf = accounts.AppendCredits(drafts.Append(buf))
+		buf = credits.Append(drafts.Append(buf))
 	}
 	return accounts.Append(buf)
 }

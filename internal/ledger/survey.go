@@ -40,20 +40,16 @@ type GenesisCheck struct {
 }
 
 // NewGenesisCheck uses c's FS, Names, Home, Genesis and Openings.
-func NewGenesisCheck(c Config) (*GenesisCheck, error) {
-	streams, err := c.openingEntries()
-	if err != nil {
-		return nil, err
-	}
+func NewGenesisCheck(c Config) (_ *GenesisCheck, err error) {
 	g := &GenesisCheck{config: c}
 	if g.genesis, err = streamstore.Open(vfs.NewMem(), "", g.storeOptions(), nil); err != nil {
 		return nil, err
 	}
 	g.genesis.SetReadable(NewestFormat.readable())
-	for s, entries := range streams {
-		g.genesis.Append(entry.Outpost(s), entries)
-	}
-	return g, nil
+	return g, c.eachOpeningRun(func(s entry.Outpost, entries []entry.Entry) error {
+		g.genesis.Append(s, entries)
+		return nil
+	})
 }
 
 // Proved reports whether the data so far can only be the outpost's own. A log must show both the

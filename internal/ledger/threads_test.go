@@ -50,7 +50,7 @@ func (o *threaded) start() {
 	o.runtime = loop.NewReal()
 	snapshot := o.saved.Load()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: openings,
+		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: network.Listed(openings),
 		Loops: ledger.NewLoops(o.runtime), Runtime: o.runtime, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			SnapshotWork: 50_000,

@@ -35,7 +35,7 @@ type Config struct {
 	Network  *network.Network
 	Home     entry.Outpost
 	Slot     int
-	Openings []network.Opening
+	Openings network.Openings
 	LinkKeys map[network.LinkID][32]byte
 
 	Transport raftgroup.Transport

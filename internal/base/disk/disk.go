@@ -3,12 +3,14 @@
 package disk
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -74,16 +76,23 @@ func ReadSealed(f io.ReaderAt, what string, buf []byte, offset int64) ([]byte, e
 	return Unseal(what, buf)
 }
 
-// WriteFile durably replaces a small file with a version, data and a checksum.
-func WriteFile(fs vfs.FS, path string, version byte, data []byte) error {
-	content := make([]byte, 0, 1+len(data)+SumSize)
-	content = Seal(append(append(content, version), data...), 0)
+// WriteFile durably replaces a file with a version, the parts of its data and a checksum.
+func WriteFile(fs vfs.FS, path string, version byte, parts ...[]byte) error {
 	temporary := path + ".tmp"
 	f, err := fs.Create(temporary, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(content); err == nil {
+	const buffer = 64 << 10
+	out, sum := bufio.NewWriterSize(f, buffer), uint32(0)
+	for _, part := range append([][]byte{{version}}, parts...) {
+		sum = crc32.Update(sum, castagnoli, part)
+		for piece := range slices.Chunk(part, buffer) { // a larger one would go straight to the file, which may change it
+			_, _ = out.Write(piece) // Flush reports any error
+		}
+	}
+	_, _ = out.Write(binary.LittleEndian.AppendUint32(nil, sum))
+	if err = out.Flush(); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {

@@ -7,6 +7,7 @@
 package network
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -111,6 +112,20 @@ type Opening struct {
 	Account entry.Account
 	Name    string
 	Balance entry.Amount
+}
+
+// Openings lists accounts, perhaps from a file, since millions would take much memory.
+type Openings = iter.Seq2[Opening, error]
+
+// Listed gives some openings in order of account.
+func Listed(list []Opening) Openings {
+	return func(yield func(Opening, error) bool) {
+		for _, o := range slices.SortedFunc(slices.Values(list), func(a, b Opening) int { return cmp.Compare(a.Account, b.Account) }) {
+			if !yield(o, nil) {
+				return
+			}
+		}
+	}
 }
 
 // Clone returns a copy that shares nothing with n.

@@ -7,6 +7,7 @@ package table
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -18,7 +19,7 @@ type Table[T any] struct {
 	pages    [entry.MaxOutposts][]int32 // account number / pageSize -> page in slots, from 1
 	slots    [][pageSize]int32          // index in values, from 1
 	accounts []entry.Account
-	values   []T
+	values   List[T]
 }
 
 // slot is the account's index in values, from 1, or 0.
@@ -30,19 +31,16 @@ func (t *Table[T]) slot(a entry.Account) int32 {
 	return t.slots[pages[page]-1][a%pageSize]
 }
 
-// Find gives the account's value, or nil. The pointer is good until an account is added.
+// Find gives the account's value, or nil. A Table that may be frozen must not be changed through it.
 func (t *Table[T]) Find(a entry.Account) *T {
 	if slot := t.slot(a); slot != 0 {
-		return &t.values[slot-1]
+		return t.values.At(int(slot - 1))
 	}
 	return nil
 }
 
-// At is Find, but adds the account with a zero value if need be.
-func (t *Table[T]) At(a entry.Account) *T {
-	i := t.Index(a) // first, as it may move the values
-	return &t.values[i]
-}
+// At gives the account's value to change, and adds it with a zero value if need be.
+func (t *Table[T]) At(a entry.Account) *T { return t.values.Edit(t.Index(a)) }
 
 // Index gives the account's place in the order of adding, and adds it if need be.
 func (t *Table[T]) Index(a entry.Account) int {
@@ -50,11 +48,14 @@ func (t *Table[T]) Index(a entry.Account) int {
 		return int(slot - 1)
 	}
 	t.add(a)
-	return len(t.values) - 1
+	return t.Len() - 1
 }
 
-// Slices gives the accounts and their values by index. They are good until an account is added.
-func (t *Table[T]) Slices() ([]entry.Account, []T) { return t.accounts, t.values }
+// Accounts lists the accounts by index.
+func (t *Table[T]) Accounts() []entry.Account { return t.accounts }
+
+// Values lists their values likewise. Only the Table may extend it.
+func (t *Table[T]) Values() *List[T] { return &t.values }
 
 func (t *Table[T]) add(a entry.Account) {
 	pages, page := &t.pages[a.Home()], int(a.Number()/pageSize)
@@ -65,26 +66,38 @@ func (t *Table[T]) add(a entry.Account) {
 		t.slots = append(t.slots, [pageSize]int32{})
 		(*pages)[page] = int32(len(t.slots))
 	}
-	var zero T
-	t.accounts, t.values = append(t.accounts, a), append(t.values, zero)
-	t.slots[(*pages)[page]-1][a%pageSize] = int32(len(t.values))
+	t.accounts = append(t.accounts, a)
+	t.values.Extend(t.Len())
+	t.slots[(*pages)[page]-1][a%pageSize] = int32(t.Len())
 }
 
 // Len is the number of accounts.
-func (t *Table[T]) Len() int { return len(t.values) }
+func (t *Table[T]) Len() int { return len(t.accounts) }
 
 // All goes through the accounts in the order in which they were added.
 func (t *Table[T]) All() iter.Seq2[entry.Account, *T] { return each(t.accounts, t.values) }
 
-// Copy is All over a copy, which later changes leave alone.
-func (t *Table[T]) Copy() iter.Seq2[entry.Account, *T] {
-	return each(t.accounts, slices.Clone(t.values))
+// Freeze is All as of now, on the terms of List.Freeze.
+func (t *Table[T]) Freeze(lock sync.Locker) iter.Seq2[entry.Account, *T] {
+	accounts, values := t.accounts, t.values.Freeze(lock)
+	return func(yield func(entry.Account, *T) bool) {
+		values(func(i int, value *T) bool { return yield(accounts[i], value) })
+	}
 }
 
-func each[T any](accounts []entry.Account, values []T) iter.Seq2[entry.Account, *T] {
+// Copy is All over a copy, for a Table that is changed without a lock.
+func (t *Table[T]) Copy() iter.Seq2[entry.Account, *T] {
+	values := List[T]{chunks: slices.Clone(t.values.chunks)}
+	for k, chunk := range values.chunks {
+		values.chunks[k] = new(*chunk)
+	}
+	return each(t.accounts, values)
+}
+
+func each[T any](accounts []entry.Account, values List[T]) iter.Seq2[entry.Account, *T] {
 	return func(yield func(entry.Account, *T) bool) {
-		for i := range values {
-			if !yield(accounts[i], &values[i]) {
+		for i, a := range accounts {
+			if !yield(a, values.At(i)) {
 				return
 			}
 		}

@@ -16,13 +16,12 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/check"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 func TestAudit(t *testing.T) {
 	// The openings fill more than one page.
 	const accounts = 40_000
-	l := labtest.Start(t, lab.Options{Outposts: 2, Openings: folder.Listed(labtest.Openings(2, accounts))})
+	l := labtest.Start(t, lab.Options{Outposts: 2, Openings: network.Listed(labtest.Openings(2, accounts))})
 	c, err := l.Client(0)
 	if err != nil {
 		t.Fatal(err)

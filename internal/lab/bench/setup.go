@@ -126,7 +126,7 @@ func (r *rig) startFresh(s scenario, payments int64) (err error) {
 		return err
 	}
 	opened := make([]entry.Number, len(r.sites))
-	openings := folder.Listed(r.population.Openings())
+	openings := network.Listed(r.population.Openings())
 	if s.openings != nil {
 		openings = s.openings(r.network)
 	}

@@ -46,7 +46,7 @@ func newRig(t testing.TB, n *network.Network) *rig {
 		t.Cleanup(func() { conn.Close() })
 		r.replicas[home] = append(r.replicas[home], conn)
 	}
-	r.admin = must(folder.Create(t.TempDir(), n, folder.Listed(nil)))
+	r.admin = must(folder.Create(t.TempDir(), n, network.Listed(nil)))
 	r.control = must(emulator.Dial(r.admin))
 	return r
 }

@@ -17,7 +17,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
 // `go tool -n` leaves the program in Go's build cache, so it is linked once for
@@ -86,7 +85,7 @@ func Start(t testing.TB, o lab.Options) *lab.Lab {
 		if err != nil {
 			t.Fatal(err)
 		}
-		o.Openings = folder.Listed(Openings(len(n.Outposts), 100))
+		o.Openings = network.Listed(Openings(len(n.Outposts), 100))
 	}
 	l, err := lab.Start(t.Context(), o)
 	if err != nil {

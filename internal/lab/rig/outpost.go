@@ -63,7 +63,7 @@ func Start(t testing.TB, o Options) *Network {
 			openings = append(openings, network.Opening{Account: entry.NewAccount(home, i), Name: fmt.Sprintf("Holder %d", i), Balance: Balance})
 		}
 	}
-	n.Admin = Must(folder.Create(t.TempDir(), plan, folder.Listed(openings)))(t)
+	n.Admin = Must(folder.Create(t.TempDir(), plan, network.Listed(openings)))(t)
 	for home, slot := range plan.Slots() {
 		r := Must(folder.Load(folder.ReplicaDir(n.Root(), plan, home, slot)))(t)
 		config := service.Config{Replica: r, Node: o.Node(t, r), Listener: n.Listener(home, slot)}

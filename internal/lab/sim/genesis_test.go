@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -20,14 +21,16 @@ func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 		w.require(op.Kind.ReadOrWrite() == errorfs.OpIsRead, "the check wrote to %s", op.Path)
 		return nil
 	}))
+	richer := slices.Clone(w.openings)
+	richer[len(richer)-1].Balance++
 	for name, change := range map[string]func(*ledger.Config){
 		"":                   func(*ledger.Config) {},
 		"an earlier genesis": func(c *ledger.Config) { c.Genesis = c.Genesis.Add(-time.Second) },
 		"a later genesis":    func(c *ledger.Config) { c.Genesis = c.Genesis.Add(time.Second) },
 		"another outpost":    func(c *ledger.Config) { c.Home = far },
-		"other balances":     func(c *ledger.Config) { c.Openings[len(c.Openings)-1].Balance++ },
+		"other balances":     func(c *ledger.Config) { c.Openings = network.Listed(richer) },
 	} {
-		c := ledger.Config{FS: readOnly, Names: w.net.Names(), Home: near, Genesis: entry.TimeOf(w.net.Genesis), Openings: slices.Clone(w.openings)}
+		c := ledger.Config{FS: readOnly, Names: w.net.Names(), Home: near, Genesis: entry.TimeOf(w.net.Genesis), Openings: network.Listed(w.openings)}
 		change(&c)
 		check, err := ledger.NewGenesisCheck(c)
 		w.must(err)

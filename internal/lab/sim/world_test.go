@@ -311,7 +311,7 @@ func (m *machine) start() {
 			}
 			return hook(op)
 		})),
-		Network: w.net, Home: m.home, Slot: m.slot, Openings: w.openings, LinkKeys: linkKeys,
+		Network: w.net, Home: m.home, Slot: m.slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys,
 		Transport: port{m, process}, Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.options,
 	})

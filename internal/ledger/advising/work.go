@@ -89,7 +89,7 @@ func (t *totals) adder(home entry.Outpost) func([]entry.Entry) {
 
 // inOrder lists the totals by account, since the table's own order differs between replicas.
 func (t *totals) inOrder() []advice.Credit {
-	ids, values := t.Slices()
+	ids, values := t.Accounts(), t.Values()
 	if len(t.order) < len(ids) {
 		for i := len(t.order); i < len(ids); i++ {
 			t.order = append(t.order, int32(i))
@@ -98,7 +98,7 @@ func (t *totals) inOrder() []advice.Credit {
 	}
 	credits := make([]advice.Credit, len(ids))
 	for n, i := range t.order {
-		credits[n] = advice.Credit{Account: ids[i], Total: values[i]}
+		credits[n] = advice.Credit{Account: ids[i], Total: *values.At(int(i))}
 	}
 	return credits
 }

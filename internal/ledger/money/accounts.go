@@ -13,8 +13,7 @@ package money
 
 import (
 	"iter"
-	"slices"
-	"strings"
+	"sync"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
@@ -56,7 +55,7 @@ type Accounts struct {
 	Totals
 	table   table.Table[Account]
 	home    entry.Outpost
-	names   []string // append-only
+	names   names
 	credits credits
 	cleared cleared
 	// sum adds up the hashes of all accounts, except those whose indexes are in changed.
@@ -74,7 +73,7 @@ func New(home entry.Outpost) *Accounts { return &Accounts{home: home} }
 // Len is the number of accounts.
 func (as *Accounts) Len() int { return as.table.Len() }
 
-// Known gives an account whose opening is held, or nil. The pointer is good until an account is added.
+// Known gives an account whose opening is held, or nil.
 func (as *Accounts) Known(id entry.Account) *Account {
 	if a := as.table.Find(id); a != nil && a.Opened != 0 {
 		return a
@@ -83,13 +82,12 @@ func (as *Accounts) Known(id entry.Account) *Account {
 }
 
 // Name gives the holder's name of a known account.
-func (as *Accounts) Name(a *Account) string { return as.names[a.name] }
+func (as *Accounts) Name(a *Account) string { return as.names.at(a.name) }
 
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
 	a := as.change(e.To)
-	a.Opened, a.name = e.Stamp, uint32(len(as.names))
-	as.names = append(as.names, strings.Clone(e.Memo))
+	a.Opened, a.name = e.Stamp, as.names.add(e.Memo)
 }
 
 // FinalBalances lists the final balances that aren't zero.
@@ -101,25 +99,33 @@ func (as *Accounts) FinalBalances(yield func(entry.Account, entry.Amount) bool) 
 	}
 }
 
-// Copy is the accounts at one moment. Later changes leave it alone, so it can be read without a lock.
+// Copy is the accounts at one moment, for one Append. Later changes leave it alone.
 type Copy struct {
-	all     iter.Seq2[entry.Account, *Account]
-	names   []string
-	credits credits
+	all   iter.Seq2[entry.Account, *Account]
+	names names
+}
+
+// Copy takes next to no time, however many accounts there are. The caller must exclude all others
+// meanwhile, and must use the result. That needs no lock: it takes the given one, which must exclude changes.
+func (as *Accounts) Copy(lock sync.Locker) Copy { return Copy{as.table.Freeze(lock), as.names} }
+
+// CreditsCopy is to the final and the advised credits what Copy is to the accounts.
+type CreditsCopy struct {
+	count   int
+	final   iter.Seq2[int, *entry.Total]
 	cleared iter.Seq2[entry.Account, *advised]
 }
 
-// Copy copies the accounts.
-func (as *Accounts) Copy() Copy {
-	return Copy{as.table.Copy(), as.names, credits{final: slices.Clone(as.credits.final)}, as.cleared.table.Copy()}
+// CopyCredits has the terms of Copy.
+func (as *Accounts) CopyCredits(lock sync.Locker) CreditsCopy {
+	return CreditsCopy{as.credits.final.Len(), as.credits.final.Freeze(lock), as.cleared.table.Freeze(lock)}
 }
 
-// OpenBalances lists the final balance of every known account.
-func (c Copy) OpenBalances(yield func(entry.Account, entry.Amount) bool) {
-	for id, a := range c.all {
-		if a.Opened != 0 && !yield(id, a.Final) {
-			return
-		}
+// OpenBalances lists the final balance that every known account has now, on the terms of Copy.
+func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entry.Amount] {
+	all := as.table.Freeze(lock)
+	return func(yield func(entry.Account, entry.Amount) bool) {
+		all(func(id entry.Account, a *Account) bool { return a.Opened == 0 || yield(id, a.Final) })
 	}
 }
 

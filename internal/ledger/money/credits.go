@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/table"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -13,23 +14,22 @@ import (
 
 // credits is every account's final credits.
 type credits struct {
-	final []entry.Total // it may be shorter than the table
-	sum   uint64        // of their hashes
+	final table.List[entry.Total] // it may be shorter than the table
+	sum   uint64                  // of their hashes
 }
 
 func (c *credits) at(i int) entry.Total {
-	if i >= len(c.final) {
+	if i >= c.final.Len() {
 		return entry.Total{}
 	}
-	return c.final[i]
+	return *c.final.At(i)
 }
 
 func (c *credits) set(i int, id entry.Account, total entry.Total) {
-	if i >= len(c.final) {
-		c.final = append(c.final, make([]entry.Total, i+1-len(c.final))...)
-	}
-	c.sum += hashTotal(id, total) - hashTotal(id, c.final[i])
-	c.final[i] = total
+	c.final.Extend(i + 1)
+	final := c.final.Edit(i)
+	c.sum += hashTotal(id, total) - hashTotal(id, *final)
+	*final = total
 }
 
 func hashTotal(id entry.Account, t entry.Total) uint64 {
@@ -57,9 +57,8 @@ func (as *Accounts) credit(id entry.Account, a *Account, more, less entry.Total)
 // FinalCredits lists the final credits of one outpost's accounts, where they aren't zero.
 func (as *Accounts) FinalCredits(home entry.Outpost) iter.Seq2[entry.Account, entry.Total] {
 	return func(yield func(entry.Account, entry.Total) bool) {
-		ids, _ := as.table.Slices()
-		for i, total := range as.credits.final {
-			if ids[i].Home() == home && total != (entry.Total{}) && !yield(ids[i], total) {
+		for i, id := range as.table.Accounts() {
+			if id.Home() == home && as.credits.at(i) != (entry.Total{}) && !yield(id, as.credits.at(i)) {
 				return
 			}
 		}

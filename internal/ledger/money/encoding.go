@@ -6,8 +6,8 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 )
 
-// EncodedSize estimates the bytes that Append adds.
-func (c Copy) EncodedSize() int { return 48 * len(c.names) }
+// EncodedSize estimates the bytes that Append adds, and those of the credits.
+func (c Copy) EncodedSize() int { return c.names.bytes + 24*c.names.count }
 
 // Append encodes the accounts for a snapshot, without their Totals. It fails if one is damaged.
 func (c Copy) Append(buf []byte) ([]byte, error) {
@@ -23,7 +23,7 @@ func (c Copy) Append(buf []byte) ([]byte, error) {
 		buf = wire.Bool(wire.Int(wire.Int(buf, a.Final), a.Available-a.Final), a.Frozen)
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.In.Hi), a.In.Lo), a.Out.Hi), a.Out.Lo)
 		if a.Opened != 0 {
-			buf = wire.Bytes(buf, c.names[a.name])
+			buf = wire.Bytes(buf, c.names.at(a.name))
 		}
 		previous.id, previous.opened = id, a.Opened
 	}
@@ -42,16 +42,15 @@ func (as *Accounts) Read(r *wire.Reader) {
 		a.Available, a.Frozen = a.Final+entry.Amount(r.Int()), r.Bool()
 		a.In, a.Out = entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}
 		if opened != 0 {
-			a.name = uint32(len(as.names))
-			as.names = append(as.names, string(r.Bytes()))
+			a.name = as.names.add(string(r.Bytes()))
 		}
 	}
 }
 
-// AppendCredits encodes the final credits in the order of Append, and then the advised ones.
-func (c Copy) AppendCredits(buf []byte) []byte {
-	part := wire.Uint(make([]byte, 0, 8*len(c.credits.final)), len(c.credits.final))
-	for _, total := range c.credits.final {
+// Append encodes the final credits in the order of the accounts, and then the advised ones.
+func (c CreditsCopy) Append(buf []byte) []byte {
+	part := wire.Uint(make([]byte, 0, 6*c.count), c.count)
+	for _, total := range c.final {
 		part = wire.Uint(wire.Uint(part, total.Hi), total.Lo)
 	}
 	var last *advice.Header
@@ -67,10 +66,10 @@ func (c Copy) AppendCredits(buf []byte) []byte {
 	return wire.Bytes(buf, part)
 }
 
-// ReadCredits reads the bytes that AppendCredits added. It must follow Read.
+// ReadCredits reads the bytes that a CreditsCopy appended. It must follow Read.
 func (as *Accounts) ReadCredits(data []byte, outposts int) error {
 	r := wire.Reader{Rest: data}
-	ids, _ := as.table.Slices()
+	ids := as.table.Accounts()
 	for i := range int(r.Below(uint64(len(ids)) + 1)) {
 		as.credits.set(i, ids[i], entry.Total{Hi: r.Uint(), Lo: r.Uint()})
 	}

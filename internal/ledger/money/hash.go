@@ -8,11 +8,10 @@ import (
 )
 
 // change gives an account that is about to change, and adds it if need be. It is
-// the only way to change one. The pointer is good until an account is added.
+// the only way to change one.
 func (as *Accounts) change(id entry.Account) *Account {
 	i := as.table.Index(id)
-	_, all := as.table.Slices()
-	a := &all[i]
+	a := as.table.Values().Edit(i)
 	if !a.changing {
 		as.sum -= a.hash(id)
 		a.changing, as.changed = true, append(as.changed, int32(i))
@@ -23,9 +22,9 @@ func (as *Accounts) change(id entry.Account) *Account {
 // Hash is the sum of the accounts' hashes. A sum costs only the accounts that
 // have changed, and ignores their order, which differs between replicas.
 func (as *Accounts) Hash() uint64 {
-	ids, all := as.table.Slices()
+	ids, all := as.table.Accounts(), as.table.Values()
 	for _, i := range as.changed {
-		a := &all[i]
+		a := all.At(int(i)) // a frozen copy is sound with or without this change
 		h := a.hash(ids[i])
 		a.changing, a.check = false, uint16(h)
 		as.sum += h

@@ -64,8 +64,7 @@ func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
 // ReserveNamed moves automatic numbering past every own account that an entry has
 // named. A peer may have paid an account whose opening is lost, and its number must not go to someone else.
 func (as *Accounts) ReserveNamed() {
-	ids, _ := as.table.Slices()
-	for _, id := range ids {
+	for _, id := range as.table.Accounts() {
 		if id.Home() == as.home {
 			as.HighestAccount = max(as.HighestAccount, id.Number())
 		}

@@ -102,7 +102,9 @@ func ReadToken(path string) (string, error) {
 }
 
 // Openings reads the accounts that the network began with.
-func (a *Admin) Openings() ([]network.Opening, error) { return readOpenings(a.Dir) }
+func (a *Admin) Openings() ([]network.Opening, error) {
+	return CollectOpenings(a.Network, readOpenings(a.Dir))
+}
 
 // SetNetwork changes the admin folder's addresses, links, leads or speed. The
 // other folders get the change when they are written again.

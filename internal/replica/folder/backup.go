@@ -169,13 +169,10 @@ func (r *Replica) checkContent(b *Backup) error {
 
 // CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the outpost that
 // it names in this network.
-func (a *Admin) CheckOwner(dir string, b *Backup) (err error) {
-	r := &Replica{Network: a.Network}
+func (a *Admin) CheckOwner(dir string, b *Backup) error {
+	r := &Replica{Network: a.Network, Openings: readOpenings(a.Dir)}
 	// A name that the network lacks leaves the first outpost, whose it then is not.
 	r.Home, _ = a.Network.Outpost(b.Outpost)
-	if r.Openings, err = a.Openings(); err != nil {
-		return err
-	}
 	return r.CheckOwner(dir, b)
 }
 

@@ -112,14 +112,3 @@ func (a *Admin) WriteAll() error {
 }
 
 func makeDir(dir string) error { return disk.MakeDir(vfs.Default, dir) }
-
-// Listed adapts a list of openings for Create.
-func Listed(openings []network.Opening) iter.Seq2[network.Opening, error] {
-	return func(yield func(network.Opening, error) bool) {
-		for _, o := range openings {
-			if !yield(o, nil) {
-				return
-			}
-		}
-	}
-}

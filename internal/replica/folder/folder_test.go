@@ -43,7 +43,7 @@ func production() *network.Network {
 }
 
 func create(t *testing.T) *Admin {
-	return must(Create(t.TempDir(), production(), Listed(testOpenings)))
+	return must(Create(t.TempDir(), production(), network.Listed(testOpenings)))
 }
 
 func (a *Admin) load(home entry.Outpost, slot int) *Replica {
@@ -61,7 +61,7 @@ func TestAReplicaHasItsOwnSecretsAndNoOthers(t *testing.T) {
 	if mars.Name() != "mars/2" || len(mars.LinkKeys) != 4 || mars.LinkKeys[there] != earth.LinkKeys[there] || mars.LinkKeys[there] == mars.LinkKeys[back] {
 		t.Errorf("%s has the link keys %x", mars.Name(), mars.LinkKeys)
 	}
-	if !slices.Equal(mars.Openings, []network.Opening{testOpenings[1], testOpenings[0]}) || mars.TokenKey != admin.TokenKey(network.Mars) {
+	if !slices.Equal(must(CollectOpenings(mars.Network, mars.Openings)), []network.Opening{testOpenings[1], testOpenings[0]}) || mars.TokenKey != admin.TokenKey(network.Mars) {
 		t.Errorf("wrong openings or token key: %+v", mars)
 	}
 	lunaKey := earth.LinkKeys[network.LinkID{From: network.Earth1, To: network.Luna}]
@@ -196,13 +196,13 @@ func TestCreateRefusesBadAccountsAndOverwritesNothing(t *testing.T) {
 		"must be UTF-8":          {Account: good.Account + 1, Name: "\xff"},
 	} {
 		root := t.TempDir()
-		_, err := Create(root, production(), Listed([]network.Opening{good, bad}))
+		_, err := Create(root, production(), network.Listed([]network.Opening{good, bad}))
 		if left := must(os.ReadDir(root)); err == nil || !strings.Contains(err.Error(), want) || len(left) > 0 {
 			t.Errorf("got %v, want %q; left %v", err, want, left)
 		}
 	}
 	admin := create(t)
-	if _, err := Create(admin.Root(), production(), Listed(nil)); err == nil || admin.load(0, 0).Network.ID != admin.Network.ID {
+	if _, err := Create(admin.Root(), production(), network.Listed(nil)); err == nil || admin.load(0, 0).Network.ID != admin.Network.ID {
 		t.Errorf("a second Create: %v", err)
 	}
 }
@@ -222,8 +222,11 @@ func TestLockNamesItsHolder(t *testing.T) {
 func FuzzDecodeOpenings(f *testing.F) {
 	f.Add([]byte{1, 2, 3, 'a', 'b', 'c', 4, 200})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if openings, _ := decodeOpenings(data); len(openings) > len(data) {
-			t.Errorf("%d accounts from %d bytes", len(openings), len(data))
+		count := 0
+		for _, err := range decodeOpenings(data) {
+			if count++; err == nil && count > len(data) {
+				t.Fatalf("%d accounts from %d bytes", count, len(data))
+			}
 		}
 	})
 }

@@ -56,19 +56,25 @@ func writeOpenings(dir string, openings []network.Opening) error {
 	return disk.WriteFile(vfs.Default, filepath.Join(dir, openingsFile), version, data)
 }
 
-func readOpenings(dir string) ([]network.Opening, error) {
-	data, err := disk.ReadFile(vfs.Default, filepath.Join(dir, openingsFile), version)
-	if err != nil {
-		return nil, fmt.Errorf("%w; the file %q is the same in every folder of a network, so copy it from another", err, openingsFile)
+// readOpenings reads the file afresh each time that it is gone through.
+func readOpenings(dir string) network.Openings {
+	return func(yield func(network.Opening, error) bool) {
+		data, err := disk.ReadFile(vfs.Default, filepath.Join(dir, openingsFile), version)
+		if err != nil {
+			yield(network.Opening{}, fmt.Errorf("%w; the file %q is the same in every folder of a network, so copy it from another", err, openingsFile))
+			return
+		}
+		decodeOpenings(data)(yield)
 	}
-	return decodeOpenings(data)
 }
 
-func decodeOpenings(data []byte) ([]network.Opening, error) {
-	var openings []network.Opening
-	r := wire.Reader{Rest: data}
-	for len(r.Rest) > 0 {
-		openings = append(openings, network.Opening{Account: entry.Account(r.Below(1 << 32)), Balance: entry.Amount(r.Int()), Name: string(r.Bytes())})
+func decodeOpenings(data []byte) network.Openings {
+	return func(yield func(network.Opening, error) bool) {
+		for r := (wire.Reader{Rest: data}); len(r.Rest) > 0; {
+			o := network.Opening{Account: entry.Account(r.Below(1 << 32)), Balance: entry.Amount(r.Int()), Name: string(r.Bytes())}
+			if !yield(o, r.Err()) || r.Err() != nil {
+				return
+			}
+		}
 	}
-	return openings, r.Close()
 }

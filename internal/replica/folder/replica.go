@@ -21,7 +21,7 @@ type Replica struct {
 	Network  *network.Network
 	Home     entry.Outpost
 	Slot     int
-	Openings []network.Opening           // of every outpost, sorted by account
+	Openings network.Openings            // of every outpost, sorted by account
 	LinkKeys map[network.LinkID][32]byte // of the links to and from Home
 	TokenKey [32]byte                    // signs Home's tokens
 	TLS      *TLS
@@ -57,8 +57,12 @@ func Load(dir string) (*Replica, error) {
 	if err := r.adopt(secrets); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, secretsFile), err)
 	}
-	if r.Openings, err = readOpenings(dir); err != nil {
-		return nil, err
+	r.Openings = readOpenings(dir)
+	for _, err := range r.Openings {
+		if err != nil {
+			return nil, err
+		}
+		break // the checksum covers the rest
 	}
 	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Network.Name(r.Home), len(r.Peers())); err != nil {
 		return nil, err

@@ -137,7 +137,7 @@ func (f folder) writeSnapshot(s *stored) error {
 	for _, file := range s.files {
 		data = wire.Uint(wire.Int(wire.Bytes(data, file.Name), file.Size), file.Sum)
 	}
-	return disk.WriteFile(f.fs, f.path(snapshotName), folderVersion, append(data, s.state...))
+	return disk.WriteFile(f.fs, f.path(snapshotName), folderVersion, data, s.state)
 }
 
 func (f folder) readSnapshot(path string) (*stored, error) {

@@ -20,7 +20,7 @@ func Credentials(tb testing.TB, replicas int) []tcp.Credentials {
 		n.Outposts[0].Replicas[slot] = network.Replica{API: at(0), Raft: at(1), Link: at(2)}
 	}
 	n.Emulator, n.Speed = nil, 1
-	admin, err := folder.Create(tb.TempDir(), n, folder.Listed(nil))
+	admin, err := folder.Create(tb.TempDir(), n, network.Listed(nil))
 	if err != nil {
 		tb.Fatal(err)
 	}
