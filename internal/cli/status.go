@@ -126,6 +126,9 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 		defer cancel()
 		report.addLocal(ctx, l)
 	}
+	for i := range report.Outposts {
+		report.Outposts[i].alarmForSick()
+	}
 	return report, nil
 }
 

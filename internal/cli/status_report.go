@@ -173,18 +173,15 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			best := slices.MaxFunc(said[o.Name], byAuthority)
 			out.takeStatus(best.Outposts[i])
 			out.takeReplicas(best, said[o.Name])
+			out.findCuts(best, said[o.Name], answers)
 			report.takeLinks(best)
 			report.takePlannedLinks(best, said[o.Name])
 		} else {
 			out.takeAnnouncement(all, i)
 		}
 		for slot, r := range out.Replicas {
-			switch a := answers[r.API]; {
-			case a == nil || a.err == nil:
-			case a.refused() || r.Role == roleUnreachable:
+			if a := answers[r.API]; a != nil && a.err != nil && (a.refused() || r.Role == roleUnreachable) {
 				out.Replicas[slot].Why = a.err.Error()
-			case out.Reached && !slices.ContainsFunc(said[o.Name], func(s *api.Status) bool { return s.GetReplica().GetApi() == r.API }):
-				out.Replicas[slot].Why = "its peers hear it, but it doesn't answer here: " + a.err.Error()
 			}
 		}
 		report.Outposts = append(report.Outposts, out)
@@ -302,7 +299,7 @@ func (r *statusReport) addLocal(ctx context.Context, l *lab.Lab) {
 		if usage, running := lab.UsageOf(replica.PID()); !running {
 			*out = replicaReport{Name: out.Name, Role: roleDown, API: out.API, Dir: out.Dir}
 		} else if out.PID = replica.PID(); usage.Paused {
-			out.Role, out.Why, out.RSSBytes = rolePaused, "", usage.RSS
+			out.Role, out.Why, out.Sick, out.RSSBytes = rolePaused, "", "", usage.RSS
 		}
 		o.findLeader()
 	}

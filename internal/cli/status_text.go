@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -109,9 +108,6 @@ func (r *statusReport) warnings() (warnings []string) {
 		for _, p := range o.Replicas {
 			if p.Why != "" {
 				warnings = append(warnings, p.Name+": "+p.Why)
-			}
-			if p.Sick != "" && !slices.ContainsFunc(o.Alarms, func(a alarmReport) bool { return strings.HasPrefix(a.Detail, p.Name+" ") }) {
-				warnings = append(warnings, p.Name+" is sick: "+p.Sick)
 			}
 			if p.WrongClock != 0 {
 				warnings = append(warnings, p.Name+": "+describeWrongClock(p.WrongClock))
