@@ -17,9 +17,9 @@ import (
 const (
 	rollCallFormat = 3
 	callBytes      = frame.Overhead + 2 + network.HeaderBytes
-	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost. All
-	// replicas' together take at most 1/callShare of a link, which fits in the pace's headroom.
-	callWall  = 250 * time.Millisecond
+	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost, nor make
+	// a short stall look like a cut. All replicas' together take at most 1/callShare of a link, which fits in the pace's headroom.
+	callWall  = time.Second
 	callShare = 1000
 	// A slot is missed once a peer has been heard minMissedCalls times since, or as many more as keep
 	// the chance that loss alone explains it below falseMiss.

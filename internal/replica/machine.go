@@ -25,7 +25,7 @@ type machine struct {
 	saveSnapshot func(raftgroup.Snapshot, func(error))
 	// onChange is called when the ledger has changed, and onUnpublished when the leader has entries for a step to publish.
 	onChange, onUnpublished func()
-	wakeStepper             func()
+	wakeStepper, onApplied  func()
 	// setSending starts or stops the leader's work in the links and the stepper.
 	setSending func(on bool)
 
@@ -130,6 +130,7 @@ func (m *machine) Apply(entries []raftgroup.Committed) error {
 			abandon(entries[i:])
 			return err
 		}
+		m.onApplied()
 		m.publish(l)
 		m.recordDigest(l, len(entries)-i <= reportLast)
 	}

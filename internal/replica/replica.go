@@ -23,7 +23,6 @@ type Replica struct {
 	// givingUp is on while calls that wait for this replica should be sent to another.
 	givingUp latch
 	monitor  *health.Monitor
-	signs    []linkSign
 
 	group      groupRef
 	links      *link.Links

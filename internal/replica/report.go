@@ -110,7 +110,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	}
 	for slot, v := range r.verdicts(&g) {
 		if v.Sick() {
-			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), describeSickness(&v, r.signs))
+			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), r.describeSickness(&v))
 		}
 	}
 	for _, replica := range replicas {

@@ -2,58 +2,39 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// linkSign is one way of being in touch with another outpost. Every replica of an outpost lists the same ones, in the same order.
-type linkSign struct {
-	// lacking describes a replica that has no such signs.
-	lacking string
-	// since is the mission time since this replica's last sign.
-	since func() time.Duration
+// linkWatch finds out how this replica is in touch with other outposts, which it is ranked by after being stuck (R19).
+type linkWatch struct {
+	place
+	links *link.Links
+	last  health.Links
+	at    time.Duration
 }
 
-// linkSigns lists what replicas are ranked by after being stuck (R19).
-func (r *Replica) linkSigns() (signs []linkSign) {
-	for _, l := range r.net.Links {
-		if l.To == r.home {
-			signs = append(signs, linkSign{"doesn't hear " + r.net.Name(l.From), func() time.Duration { return r.links.Unheard(l.From) }})
+// look counts what has been heard since the last call.
+func (w *linkWatch) look(now time.Duration) health.Links {
+	seen := health.Links{Looks: w.last.Looks + 1, Heard: make([]uint64, len(w.net.Outposts))}
+	copy(seen.Heard, w.last.Heard)
+	for _, l := range w.net.Links {
+		if l.To == w.home && w.links.Unheard(l.From) < w.net.Mission(now-w.at) {
+			seen.Heard[l.From]++
+		}
+		if l.From == w.home && w.links.Unanswered(l.To) > 0 {
+			seen.Unanswered = append(seen.Unanswered, l.To)
 		}
 	}
-	for _, l := range r.net.Links {
-		if l.From == r.home {
-			signs = append(signs, linkSign{"isn't heard by " + r.net.Name(l.To), func() time.Duration { return r.links.Unanswered(l.To) }})
-		}
-	}
-	return signs
-}
-
-// signCounter turns link signs into health.Figures.Links.
-type signCounter struct {
-	net    *network.Network
-	signs  []linkSign
-	counts []uint64
-	at     time.Duration
-}
-
-// count adds one for each kind of sign that has come since the last call, and gives new counters.
-func (c *signCounter) count(now time.Duration) []uint64 {
-	counts := make([]uint64, len(c.signs))
-	copy(counts, c.counts)
-	for i, s := range c.signs {
-		if s.since() < c.net.Mission(now-c.at) {
-			counts[i]++
-		}
-	}
-	c.counts, c.at = counts, now
-	return counts
+	w.last, w.at = seen, now
+	return seen
 }
 
 // waitsFor words the causes of waiting.
@@ -66,14 +47,20 @@ var waitsFor = [health.Causes]string{
 }
 
 // describeSickness says what is wrong with a replica, or nothing if it is well.
-func describeSickness(v *health.Verdict, signs []linkSign) string {
+func (p place) describeSickness(v *health.Verdict) string {
+	if !v.Sick() {
+		return ""
+	}
 	if v.Stuck() { // its other figures may only follow from that
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	var reasons []string
-	for _, i := range v.OutOfTouch {
-		if i < len(signs) {
-			reasons = append(reasons, "unlike other replicas, it "+signs[i].lacking)
+	for _, l := range p.net.Links {
+		if l.To == p.home && slices.Contains(v.Deaf, l.From) {
+			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.Name(l.From))
+		}
+		if l.From == p.home && slices.Contains(v.Figures.Links.Unanswered, l.To) {
+			reasons = append(reasons, "unlike other replicas, it isn't heard by "+p.net.Name(l.To))
 		}
 	}
 	if v.Slow {

@@ -83,7 +83,7 @@ func Start(c Config) (*Replica, error) {
 		AdoptContacts: func(p *contacts.Plan) { chores.Post(func() { r.adoptContacts(p) }) }, ReadsFormat: r.formatRead,
 		Log: c.Log, Options: c.Options.Link,
 	})
-	r.stepper.links, r.signs = r.links, r.linkSigns()
+	r.stepper.links = r.links
 
 	// The group may call the machine at once, so the apply loop is paused until the parts can reach the group.
 	apply := &pausedLoop{Loop: c.Runtime.NewLoop("apply")}
@@ -94,7 +94,7 @@ func Start(c Config) (*Replica, error) {
 			Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer,
-		saveSnapshot: group.saveSnapshot, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
+		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
 		setSending: func(on bool) {
 			r.links.SetLeading(on)
 			r.stepper.setLeading(on)
@@ -114,8 +114,8 @@ func Start(c Config) (*Replica, error) {
 	group.Store(g)
 	apply.resume()
 
-	signs := signCounter{net: c.Network, signs: r.signs, at: now()}
-	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(signs.count(now()), r.gossip.survey().CPU) })
+	watch := linkWatch{place: here, links: r.links, at: now()}
+	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(watch.look(now()), r.gossip.survey().CPU) })
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
 
@@ -40,10 +41,12 @@ func (w Waits) Total() (total time.Duration) {
 	return total
 }
 
-// CPU is how a process has lately fared on its machine.
+// CPU is how a process has lately fared on its machine. Its shares are in percent of all the cores that it may use.
 type CPU struct {
-	// Wanted is the time for which its threads ran or were ready to, in percent of all that its cores offer.
+	// Wanted is the time for which its threads ran or were ready to.
 	Wanted uint8
+	// Room is the time that its machine had for it: that for which they ran, or the cores were idle.
+	Room uint8
 	// Queued is how long a thread that was ready waited for a core, on average.
 	Queued time.Duration
 }
@@ -55,8 +58,18 @@ const (
 	starvedFor  = 500 * time.Microsecond
 )
 
-// busy reports whether the process makes itself wait, as any other would with its load.
-func (c CPU) busy() bool { return c.Wanted >= busyPercent }
+// short reports whether the process has less CPU than it needs, so that all that it does is late.
+func (c CPU) short() bool { return c.Wanted >= busyPercent || c.Queued >= starvedFor }
+
+// Links is how a replica is in touch with other outposts.
+type Links struct {
+	// Looks counts the times that it has looked at its links.
+	Looks uint64
+	// Heard counts, by outpost, the looks at which a datagram had come from there. Only changes of these counts matter.
+	Heard []uint64
+	// Unanswered lists the outposts that report missing its calls while they hear a peer's.
+	Unanswered []entry.Outpost
+}
 
 // Figures is what a replica says of its own health.
 type Figures struct {
@@ -64,36 +77,41 @@ type Figures struct {
 	Stuck string
 	// Stalled is how long that loop has been at its task. If none is stuck, it is the longest such time of any loop.
 	Stalled time.Duration
-	// Links has a counter for each way of being in touch with another outpost, in an order that all replicas
-	// share. It rises whenever there is a sign of being in touch. Only its changes matter.
-	Links []uint64
-	Waits Waits
-	CPU   CPU
+	Links   Links
+	Waits   Waits
+	CPU     CPU
 }
 
 // Append encodes f.
 func (f *Figures) Append(dst []byte) []byte {
 	dst = appendDuration(wire.Bytes(dst, f.Stuck), f.Stalled)
-	dst = wire.Uint(dst, len(f.Links))
-	for _, count := range f.Links {
+	dst = wire.Uint(wire.Uint(dst, f.Links.Looks), len(f.Links.Heard))
+	for _, count := range f.Links.Heard {
 		dst = wire.Uint(dst, count)
+	}
+	dst = wire.Uint(dst, len(f.Links.Unanswered))
+	for _, outpost := range f.Links.Unanswered {
+		dst = wire.Uint(dst, outpost)
 	}
 	for _, d := range f.Waits {
 		dst = appendDuration(dst, d)
 	}
-	return appendDuration(append(dst, f.CPU.Wanted), f.CPU.Queued)
+	return appendDuration(append(dst, f.CPU.Wanted, f.CPU.Room), f.CPU.Queued)
 }
 
 // ReadFigures decodes what Append wrote.
 func ReadFigures(r *wire.Reader) *Figures {
-	f := &Figures{Stuck: string(r.Bytes()), Stalled: readDuration(r)}
+	f := &Figures{Stuck: string(r.Bytes()), Stalled: readDuration(r), Links: Links{Looks: r.Uint()}}
 	for range r.Count() {
-		f.Links = append(f.Links, r.Uint())
+		f.Links.Heard = append(f.Links.Heard, r.Uint())
+	}
+	for range r.Count() {
+		f.Links.Unanswered = append(f.Links.Unanswered, entry.Outpost(r.Below(entry.MaxOutposts)))
 	}
 	for c := range f.Waits {
 		f.Waits[c] = readDuration(r)
 	}
-	f.CPU = CPU{r.Byte(), readDuration(r)}
+	f.CPU = CPU{r.Byte(), r.Byte(), readDuration(r)}
 	return f
 }
 

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
 )
 
-const ms = time.Millisecond
+const ms, us = time.Millisecond, time.Microsecond
 
 // look shows a judge of three replicas their figures for d, and gives the time at which the first was first found slow, or 0.
 func look(d time.Duration, figures func(at time.Duration, slot int) *Figures) time.Duration {
@@ -39,10 +41,12 @@ func TestWhoIsSlow(t *testing.T) {
 		"far slower":                         {beside(waiting(50*ms, CPU{}), waiting(8*ms, CPU{})), 2500 * ms},
 		"slower by less than the margin":     {beside(waiting(9*ms, CPU{}), waiting(0, CPU{})), 0},
 		"beside peers of an older release":   {beside(waiting(time.Second, CPU{}), nil), 0},
-		"overloaded":                         {beside(waiting(80*ms, CPU{100, ms / 4}), waiting(ms, CPU{30, ms / 20})), 0},
-		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 2 * ms}), waiting(ms, CPU{50, ms})), 0},
-		"at an ordinary load on two cores":   {beside(waiting(50*ms, CPU{68, ms / 10}), waiting(8*ms, CPU{30, ms / 20})), 2500 * ms},
-		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 2 * ms}), waiting(ms, CPU{30, ms / 20})), 2500 * ms},
+		"overloaded":                         {beside(waiting(80*ms, CPU{100, 85, ms / 4}), waiting(ms, CPU{30, 90, ms / 20})), 0},
+		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 30, 2 * ms}), waiting(ms, CPU{50, 10, ms})), 0},
+		"there, beside idle followers":       {beside(waiting(107*ms, CPU{100, 40, 1605 * us}), waiting(13*ms, CPU{25, 15, 269 * us})), 0},
+		"there, with few threads":            {beside(waiting(107*ms, CPU{70, 20, 2 * ms}), waiting(13*ms, CPU{25, 10, ms})), 0},
+		"at an ordinary load on two cores":   {beside(waiting(50*ms, CPU{68, 85, ms / 10}), waiting(8*ms, CPU{30, 90, ms / 20})), 2500 * ms},
+		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 25, 2 * ms}), waiting(ms, CPU{30, 90, ms / 20})), 2500 * ms},
 		"two stalls in a row": {func(at time.Duration, slot int) *Figures {
 			return waiting(during(at, time.Duration(slot)*time.Hour, 2*span), CPU{})
 		}, 0},
@@ -55,6 +59,57 @@ func TestWhoIsSlow(t *testing.T) {
 	} {
 		if got := look(time.Minute, c.figures); got != c.want {
 			t.Errorf("%s: found slow at %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestWhoIsDeaf(t *testing.T) {
+	// The first replica hears nothing. Its peers hear the link for ten seconds, and then it goes dark.
+	deafFor := func(looks func(round uint64) uint64) (d time.Duration) {
+		j := NewJudge(3)
+		for round := range uint64(time.Hour / Round) {
+			peer := &Figures{Links: Links{Looks: round, Heard: []uint64{min(round, 100)}}}
+			if j.Look([]*Figures{{Links: Links{Looks: looks(round), Heard: []uint64{0}}}, peer, peer})[0].Sick() {
+				d += Round
+			}
+		}
+		return d
+	}
+	if d := deafFor(func(round uint64) uint64 { return round }); d < 30*time.Second || d > 40*time.Second {
+		t.Errorf("it was deaf for %v", d)
+	}
+	if d := deafFor(func(uint64) uint64 { return 1 }); d != 0 {
+		t.Errorf("one that was too busy to look was deaf for %v", d)
+	}
+}
+
+// deadEnd never gets to the tasks that it is given.
+type deadEnd struct{}
+
+func (deadEnd) Post(func()) {}
+
+func TestWhenALoopIsStuck(t *testing.T) {
+	for name, c := range map[string]struct {
+		cpu     CPU
+		applies bool
+		want    time.Duration
+	}{
+		"on an idle machine":           {want: time.Second},
+		"at overload":                  {cpu: CPU{Wanted: 100}, want: 5 * time.Second},
+		"on a crowded machine":         {cpu: CPU{Wanted: 70, Queued: 2 * ms}, want: 5 * time.Second},
+		"working through a long queue": {applies: true, want: time.Minute},
+	} {
+		sim := loop.NewSim(1)
+		m := NewMonitor(sim.NewProcess())
+		m.Watch("apply", deadEnd{}, Applies)
+		m.Observe(Links{}, c.cpu)
+		for m.Blocking() == "" && sim.Now() < time.Minute {
+			if sim.Run(Round); c.applies {
+				m.Applied()
+			}
+		}
+		if (sim.Now() - c.want).Abs() > 3*Round {
+			t.Errorf("%s: stuck after %v, want %v", name, sim.Now(), c.want)
 		}
 	}
 }
@@ -83,7 +138,7 @@ func TestOnlyTheMachineThatLosesPacketsWaitsForThem(t *testing.T) {
 }
 
 func FuzzFigures(f *testing.F) {
-	f.Add((&Figures{"apply", time.Second, []uint64{3, 400}, Waits{ms, 2 * ms}, CPU{50, ms}}).Append(nil))
+	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.Reader{Rest: data}
 		figures := ReadFigures(&in)

@@ -2,8 +2,11 @@ package health
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
+
+	"meridian.example/meridian/internal/base/entry"
 )
 
 const (
@@ -11,23 +14,27 @@ const (
 	// more. Equal machines differ by a factor of two, and a hand-over costs about the margin.
 	slowFactor = 3
 	slowMargin = 10 * time.Millisecond
+	// A lack of CPU is its machine's fault if the others' have roomMargin percent of the cores more to give.
+	roomMargin = 40
 	// It is sick once its slow rounds outnumber the others by sickRounds, and well once they no longer outnumber
 	// them. A stall shows for a span, so it takes three stalls in a row.
 	sickRounds = 25
 	// The others count by the worst quarter of their last usualRounds too. So on machines that all stall now and
 	// then, none is sick for its turn, while one episode such as a restart is overlooked.
 	usualRounds = 100
-	// A replica is out of touch on a link once it has had no sign, in missedSigns different seconds in which a peer had one.
+	// A replica is deaf to an outpost once it has heard nothing from it, in missedSigns different seconds in which a peer did.
+	// That lapses once no peer has for darkRounds either.
 	missedSigns = 3
 	signRounds  = int(time.Second / Round)
+	darkRounds  = 30 * signRounds
 )
 
 // Verdict is what is known of one replica's health.
 type Verdict struct {
 	// Figures is nil for a replica that is silent, or that runs a release without them. It is read-only.
 	Figures *Figures
-	// OutOfTouch lists the indexes in Figures.Links at which peers are in touch and it is not.
-	OutOfTouch []int
+	// Deaf lists the outposts that peers hear and it doesn't.
+	Deaf []entry.Outpost
 	// Slow says that it has kept making others wait far longer than a majority does. Waited is a running mean of its slow rounds.
 	Slow   bool
 	Waited Waits
@@ -38,8 +45,26 @@ type Verdict struct {
 // Stuck reports whether one of its loops is.
 func (v *Verdict) Stuck() bool { return v.Figures != nil && v.Figures.Stuck != "" }
 
+// outOfTouch counts the links that work for its peers and not for it.
+func (v *Verdict) outOfTouch() int {
+	if v.Figures == nil {
+		return 0
+	}
+	return len(v.Deaf) + len(v.Figures.Links.Unanswered)
+}
+
 // Sick reports whether anything is known to be wrong with it.
-func (v *Verdict) Sick() bool { return v.Stuck() || len(v.OutOfTouch) > 0 || v.Slow }
+func (v *Verdict) Sick() bool { return v.Stuck() || v.outOfTouch() > 0 || v.Slow }
+
+// String gives the evidence, for the log.
+func (v *Verdict) String() string {
+	if v.Figures == nil {
+		return "no figures"
+	}
+	f := v.Figures
+	return fmt.Sprintf("stuck %q, stalled %v, deaf to %v, unanswered by %v, waits %v, in slow rounds %v, usually %v, CPU %+v",
+		f.Stuck, f.Stalled, v.Deaf, f.Links.Unanswered, f.Waits, v.Waited, v.usual, f.CPU)
+}
 
 // Cause is the root of a slow replica's waits. A process that doesn't run is late with everything else too, and
 // by a few times as much, since a write or a round trip needs it to run more than once.
@@ -56,7 +81,7 @@ func (v *Verdict) Cause() Cause {
 func Compare(a, b *Verdict) int {
 	return cmp.Or(
 		compareFlaws(a.Stuck(), b.Stuck()), compareFlaws(a.Figures == nil, b.Figures == nil),
-		cmp.Compare(len(a.OutOfTouch), len(b.OutOfTouch)), compareFlaws(a.Slow, b.Slow),
+		cmp.Compare(a.outOfTouch(), b.outOfTouch()), compareFlaws(a.Slow, b.Slow),
 	)
 }
 
@@ -102,6 +127,8 @@ type touch struct {
 	rose  bool
 	// missed counts the peers' signs since its own last one. The last of either was in the round at.
 	missed, at int
+	// looks is how often the replica had looked at its links by then.
+	looks uint64
 }
 
 // NewJudge makes the judge of an outpost of the given size.
@@ -135,28 +162,30 @@ func (r *record) take(f *Figures) {
 		slices.Sort(sorted)
 		r.usual = max(r.usual, sorted[len(sorted)-1-usualRounds/4])
 	}
-	if len(r.links) != len(f.Links) {
-		r.links = make([]touch, len(f.Links))
+	if len(r.links) != len(f.Links.Heard) {
+		r.links = make([]touch, len(f.Links.Heard))
 	}
-	for i, count := range f.Links {
+	for i, count := range f.Links.Heard {
 		t := &r.links[i]
 		t.count, t.rose = count, count != t.count
 	}
 }
 
 // compareLinks counts signs and not time. So a dark link moves nothing, whoever heard it last.
+// A replica that is too busy to look at its links misses nothing meanwhile.
 func (j *Judge) compareLinks(r *record) {
-	r.OutOfTouch = nil
+	r.Deaf = nil
 	for i := range r.links {
-		t := &r.links[i]
-		switch {
-		case t.rose:
-			t.missed, t.at = 0, j.round
-		case j.round-t.at >= signRounds && slices.ContainsFunc(j.replicas, func(o record) bool { return i < len(o.links) && o.links[i].rose }):
-			t.missed, t.at = t.missed+1, j.round
+		t, looks := &r.links[i], r.Figures.Links.Looks
+		peerHeard := slices.ContainsFunc(j.replicas, func(o record) bool { return i < len(o.links) && o.links[i].rose })
+		switch age := j.round - t.at; {
+		case t.rose || age > darkRounds:
+			t.missed, t.at, t.looks = 0, j.round, looks
+		case peerHeard && age >= signRounds && looks != t.looks:
+			t.missed, t.at, t.looks = t.missed+1, j.round, looks
 		}
 		if t.missed >= missedSigns {
-			r.OutOfTouch = append(r.OutOfTouch, i)
+			r.Deaf = append(r.Deaf, entry.Outpost(i))
 		}
 	}
 }
@@ -185,7 +214,7 @@ func (r *record) slowerThan(other *record) bool {
 		return false
 	}
 	own := r.Figures
-	// A busy replica is excused, unless its machine keeps it from the cores far longer than the other's does.
-	overloaded := own.CPU.busy() && own.CPU.Queued < slowFactor*other.Figures.CPU.Queued+starvedFor
+	// A replica that is short of CPU is excused, unless the other's machine has far more to give.
+	overloaded := own.CPU.short() && int(other.Figures.CPU.Room) < int(own.CPU.Room)+roomMargin
 	return !overloaded && own.Waits.Total() > slowFactor*other.usual+slowMargin
 }

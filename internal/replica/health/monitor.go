@@ -2,6 +2,7 @@ package health
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/loop"
@@ -35,12 +36,15 @@ type Monitor struct {
 	runtime loop.Runtime
 	loop    loop.Loop
 
+	// applied says that a command has been applied since the monitor last woke.
+	applied atomic.Bool
+
 	mu    sync.Mutex
 	loops []*watched
 	// ran is the sum of the monitor's own pauses. Unlike the time, it stands still while the whole process does.
 	ran   time.Duration
 	waits [Causes]window
-	links []uint64
+	links Links
 	cpu   CPU
 }
 
@@ -48,7 +52,7 @@ type watched struct {
 	name string
 	loop Poster
 	duty Duty
-	// waiting says that a probe is queued. It was posted when the monitor's ran was since.
+	// waiting says that a probe is queued. The loop was last seen to move when the monitor's ran was since.
 	waiting bool
 	since   time.Duration
 }
@@ -83,7 +87,7 @@ func (w watching) NewLoop(name string) loop.Loop {
 }
 
 // Observe takes the figures that the monitor can't measure itself. It keeps links.
-func (m *Monitor) Observe(links []uint64, cpu CPU) {
+func (m *Monitor) Observe(links Links, cpu CPU) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.links, m.cpu = links, cpu
@@ -109,6 +113,9 @@ func (m *Monitor) wake(pause, due time.Duration) (idle []*watched) {
 	m.ran += pause
 	m.waits[Unscheduled].addWait(now, now-due)
 	for _, w := range m.loops {
+		if w.duty == Applies && m.applied.Swap(false) {
+			w.since = m.ran
+		}
 		if !w.waiting && (w.duty != Background || m.ran-w.since >= span) {
 			w.waiting, w.since = true, m.ran
 			idle = append(idle, w)
@@ -129,6 +136,9 @@ func (m *Monitor) probe(w *watched) {
 		}
 	})
 }
+
+// Applied notes that a command has been applied. That loop's queue may be seconds long at overload, without its being stuck.
+func (m *Monitor) Applied() { m.applied.Store(true) }
 
 // Wrote takes the time at which a write of the log began that has just ended. The longer a write, the more payments wait for it.
 func (m *Monitor) Wrote(began time.Duration) {
@@ -175,9 +185,9 @@ func (m *Monitor) Blocking() string {
 	return ""
 }
 
-// stuck is patient with every loop of an overloaded process, where a long wait is a long queue. A real hang soon idles the process.
+// stuck is patient with every loop of a process that is short of CPU, where any task takes long. A real hang soon idles the process.
 func (m *Monitor) stuck(w *watched) bool {
-	if w.duty == Background || m.cpu.busy() {
+	if w.duty == Background || m.cpu.short() {
 		return m.stalled(w) >= backgroundStuckAfter
 	}
 	return m.stalled(w) >= paymentsStuckAfter

@@ -69,7 +69,7 @@ func (r *replica) yieldIfSick() {
 	if slot < 0 || !own.YieldsTo(&g.verdicts[slot]) || !own.Stuck() && g.space(slot) > g.space(g.config.Slot) {
 		return
 	}
-	g.log.Warn("this replica is sick; handing over leadership", "to_slot", slot, "stuck", own.Figures.Stuck, "links_out_of_touch", len(own.OutOfTouch), "wait", own.Figures.Waits.Total())
+	g.log.Warn("this replica is sick; handing over leadership", "to_slot", slot, "own", own.String(), "its", g.verdicts[slot].String())
 	r.transferLeadership(slot)
 	y.triedUntil = r.election.handOverUntil
 }
