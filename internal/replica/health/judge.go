@@ -24,7 +24,7 @@ const (
 	usualRounds = 100
 	// A replica is deaf to an outpost once it has heard nothing from it, in missedSigns different seconds in which a peer did.
 	// That lapses once no peer has for darkRounds either.
-	missedSigns = 3
+	missedSigns = 4
 	signRounds  = int(time.Second / Round)
 	darkRounds  = 30 * signRounds
 )
