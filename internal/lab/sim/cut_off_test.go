@@ -24,8 +24,8 @@ func TestALeaderThatAloneCannotReachAnOutpostHandsOver(t *testing.T) {
 			leader.unheard = true
 			began := w.sim.Now()
 			w.pay(w.richAccount(far), w.richAccount(near), 1)
-			// It may stall for a round trip and ten seconds, on top of its own way there.
-			w.await(13*time.Second, "finality", func() bool { return w.unsettled == 0 && w.leader(near).own().FinalPosition >= w.total() })
+			// It may stall for a round trip and ten seconds.
+			w.await(12*time.Second, "finality", func() bool { return w.unsettled == 0 && w.leader(near).own().FinalPosition >= w.total() })
 			t.Log("final after", w.sim.Now()-began)
 			w.finish()
 		})
