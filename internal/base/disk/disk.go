@@ -83,16 +83,7 @@ func WriteFile(fs vfs.FS, path string, version byte, parts ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	const buffer = 64 << 10
-	out, sum := bufio.NewWriterSize(f, buffer), uint32(0)
-	for _, part := range append([][]byte{{version}}, parts...) {
-		sum = crc32.Update(sum, castagnoli, part)
-		for piece := range slices.Chunk(part, buffer) { // a larger one would go straight to the file, which may change it
-			_, _ = out.Write(piece) // Flush reports any error
-		}
-	}
-	_, _ = out.Write(binary.LittleEndian.AppendUint32(nil, sum))
-	if err = out.Flush(); err == nil {
+	if err = writeSealed(f, append([][]byte{{version}}, parts...)); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -102,6 +93,21 @@ func WriteFile(fs vfs.FS, path string, version byte, parts ...[]byte) error {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// writeSealed writes a large file out as it goes. Left to one fsync, it would hold up the Raft log's.
+func writeSealed(f vfs.File, parts [][]byte) error {
+	const buffer, writeOutEvery = 64 << 10, 1 << 20
+	out := bufio.NewWriterSize(vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: writeOutEvery}), buffer)
+	var sum uint32
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, buffer) { // a larger one would go straight to the file, which may change it
+			sum = crc32.Update(sum, castagnoli, piece)
+			_, _ = out.Write(piece) // Flush reports any error
+		}
+	}
+	_, _ = out.Write(binary.LittleEndian.AppendUint32(nil, sum))
+	return out.Flush()
 }
 
 // ReadFile reads what WriteFile wrote. A missing file gives os.ErrNotExist.
