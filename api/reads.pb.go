@@ -442,9 +442,12 @@ type GetPaymentResponse struct {
 	FinalAtPayee bool `protobuf:"varint,20,opt,name=final_at_payee,json=finalAtPayee,proto3" json:"final_at_payee,omitempty"`
 	// When the payee should be able to spend it. That is before expected_final_at_payee if the payee's home is
 	// behind a backlog. It is unset once the payee is known to be able to, and while the time is not known.
+	// It can be up to a light time ago, since word from the payee's home takes that long.
 	ExpectedSpendableAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=expected_spendable_at,json=expectedSpendableAt,proto3" json:"expected_spendable_at,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether the payee's home, if that is another outpost, has announced that the payee can spend it ahead of its entry.
+	ClearedAtPayee bool `protobuf:"varint,22,opt,name=cleared_at_payee,json=clearedAtPayee,proto3" json:"cleared_at_payee,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetPaymentResponse) Reset() {
@@ -552,6 +555,13 @@ func (x *GetPaymentResponse) GetExpectedSpendableAt() *timestamppb.Timestamp {
 		return x.ExpectedSpendableAt
 	}
 	return nil
+}
+
+func (x *GetPaymentResponse) GetClearedAtPayee() bool {
+	if x != nil {
+		return x.ClearedAtPayee
+	}
+	return false
 }
 
 type LookUpKeysRequest struct {
@@ -1882,7 +1892,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05payer\x18\x02 \x01(\tR\x05payer\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
 	"\bwait_for\x18\x04 \x01(\tR\awaitFor\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x88\x04\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xb2\x04\n" +
 	"\x12GetPaymentResponse\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -1894,7 +1904,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05clock\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12%\n" +
 	"\x0efinal_position\x18\t \x01(\x04R\rfinalPosition\x12$\n" +
 	"\x0efinal_at_payee\x18\x14 \x01(\bR\ffinalAtPayee\x12N\n" +
-	"\x15expected_spendable_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x13expectedSpendableAt\"\xc1\x01\n" +
+	"\x15expected_spendable_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x13expectedSpendableAt\x12(\n" +
+	"\x10cleared_at_payee\x18\x16 \x01(\bR\x0eclearedAtPayee\"\xc1\x01\n" +
 	"\x11LookUpKeysRequest\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".meridian.v1.LookUpKeysRequest.KeyR\x04keys\x1at\n" +
 	"\x03Key\x12\x14\n" +

@@ -406,6 +406,18 @@ func (m *GetPaymentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClearedAtPayee {
+		i--
+		if m.ClearedAtPayee {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ExpectedSpendableAt != nil {
 		size, err := (*timestamppb.Timestamp)(m.ExpectedSpendableAt).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1879,6 +1891,9 @@ func (m *GetPaymentResponse) SizeVT() (n int) {
 	if m.ExpectedSpendableAt != nil {
 		l = (*timestamppb.Timestamp)(m.ExpectedSpendableAt).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClearedAtPayee {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3724,6 +3739,26 @@ func (m *GetPaymentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedAtPayee", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearedAtPayee = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

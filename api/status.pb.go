@@ -219,7 +219,8 @@ type Status struct {
 	// This outpost's.
 	Clock         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
 	FinalPosition uint64                 `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	FinalHash     string                 `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
+	// Empty while the replica is starting, and has yet to read its history. final_position then means nothing.
+	FinalHash string `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
 	// Every link of the network that the contact plan speaks for now.
 	PlannedLinks  []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,7 +627,8 @@ type OutpostStatus struct {
 	Roles         []string `protobuf:"bytes,6,rep,name=roles,proto3" json:"roles,omitempty"`
 	Version       string   `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
 	FinalPosition uint64   `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
-	FinalHash     string   `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
+	// Empty as in Status.
+	FinalHash string `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
 	// Entries that it holds and that are not final there.
 	Pending  uint64                 `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	Frontier *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=frontier,proto3" json:"frontier,omitempty"`
@@ -651,6 +653,10 @@ type OutpostStatus struct {
 	GapUntil *timestamppb.Timestamp `protobuf:"bytes,41,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
 	// Set while a promise of it is out: it stamps nothing before then.
 	PromisedUntil *timestamppb.Timestamp `protobuf:"bytes,42,opt,name=promised_until,json=promisedUntil,proto3" json:"promised_until,omitempty"`
+	// Set while advices let all its accounts spend the credits that are stamped up to then, ahead of their entries.
+	ClearedThrough *timestamppb.Timestamp `protobuf:"bytes,50,opt,name=cleared_through,json=clearedThrough,proto3" json:"cleared_through,omitempty"`
+	// Known only at the outpost itself.
+	Advices       []*OutpostStatus_Advice `protobuf:"bytes,51,rep,name=advices,proto3" json:"advices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +848,20 @@ func (x *OutpostStatus) GetGapUntil() *timestamppb.Timestamp {
 func (x *OutpostStatus) GetPromisedUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.PromisedUntil
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetClearedThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClearedThrough
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetAdvices() []*OutpostStatus_Advice {
+	if x != nil {
+		return x.Advices
 	}
 	return nil
 }
@@ -1311,6 +1331,68 @@ func (x *OutpostStatus_Alarm) GetDetail() string {
 	return ""
 }
 
+// Advice is the newest credit advice that the outpost has written for one that is far behind.
+type OutpostStatus_Advice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// It sums up the credits that are stamped up to then.
+	Through       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutpostStatus_Advice) Reset() {
+	*x = OutpostStatus_Advice{}
+	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutpostStatus_Advice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutpostStatus_Advice) ProtoMessage() {}
+
+func (x *OutpostStatus_Advice) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutpostStatus_Advice.ProtoReflect.Descriptor instead.
+func (*OutpostStatus_Advice) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 2}
+}
+
+func (x *OutpostStatus_Advice) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *OutpostStatus_Advice) GetThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *OutpostStatus_Advice) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_meridian_v1_status_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_status_proto_rawDesc = "" +
@@ -1375,7 +1457,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xec\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xd4\v\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1402,7 +1484,9 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x123\n" +
 	"\aoverdue\x18( \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x127\n" +
 	"\tgap_until\x18) \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x12A\n" +
-	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x1a\xb7\x01\n" +
+	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x12C\n" +
+	"\x0fcleared_through\x182 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12;\n" +
+	"\aadvices\x183 \x03(\v2!.meridian.v1.OutpostStatus.AdviceR\aadvices\x1a\xb7\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x128\n" +
@@ -1411,7 +1495,11 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\aoverdue\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x1a3\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detailB\f\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x1ad\n" +
+	"\x06Advice\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x124\n" +
+	"\athrough\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\athrough\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytesB\f\n" +
 	"\n" +
 	"_disk_days\"\xeb\x01\n" +
 	"\vRestoration\x125\n" +
@@ -1458,7 +1546,7 @@ func file_meridian_v1_status_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_status_proto_rawDescData
 }
 
-var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_meridian_v1_status_proto_goTypes = []any{
 	(*LocateRequest)(nil),         // 0: meridian.v1.LocateRequest
 	(*Location)(nil),              // 1: meridian.v1.Location
@@ -1473,9 +1561,10 @@ var file_meridian_v1_status_proto_goTypes = []any{
 	nil,                           // 10: meridian.v1.ReplicaStatus.WaitsEntry
 	(*OutpostStatus_Stream)(nil),  // 11: meridian.v1.OutpostStatus.Stream
 	(*OutpostStatus_Alarm)(nil),   // 12: meridian.v1.OutpostStatus.Alarm
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*Plan)(nil),                  // 15: meridian.v1.Plan
+	(*OutpostStatus_Advice)(nil),  // 13: meridian.v1.OutpostStatus.Advice
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*Plan)(nil),                  // 16: meridian.v1.Plan
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
@@ -1484,40 +1573,43 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	5,  // 3: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
 	6,  // 4: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
 	8,  // 5: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	13, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	14, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
 	4,  // 7: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	13, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	13, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	13, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	13, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	14, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	14, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	14, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	14, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
 	10, // 13: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	14, // 14: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	14, // 15: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	13, // 16: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	14, // 17: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	13, // 18: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	15, // 14: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	15, // 15: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	14, // 16: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 17: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	14, // 18: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
 	11, // 19: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	14, // 20: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	15, // 21: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	15, // 20: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	16, // 21: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
 	12, // 22: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	13, // 23: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	14, // 23: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
 	7,  // 24: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	14, // 25: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	13, // 26: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	13, // 27: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	13, // 28: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	14, // 29: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	14, // 30: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	14, // 31: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	14, // 32: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	13, // 33: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	14, // 34: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 25: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	14, // 26: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	14, // 27: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	14, // 28: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	13, // 29: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	14, // 30: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 31: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	15, // 32: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	15, // 33: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	15, // 34: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	14, // 35: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	15, // 36: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	14, // 37: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1533,7 +1625,7 @@ func file_meridian_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_status_proto_rawDesc), len(file_meridian_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

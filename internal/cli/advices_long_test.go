@@ -38,7 +38,11 @@ func TestMarsSpendsItsWagesBehindABacklogAfterAnUpgrade(t *testing.T) {
 	wages := u.pay("earth:1 mars:1 250.00 --memo wages")
 	u.run("fault restore mars", 0, "")
 	u.run("payment --wait spendable --timeout 2m "+wages, 0, "is spendable")
+	u.run("token issue --account earth:1 --out payer.token", 0, "")
+	u.run("payment --token-file payer.token --wait spendable --timeout 1m --json "+wages, 0, `"final_at_payee":false,"cleared_at_payee":true`)
 	u.run("fault blackout mars", 0, "")
+	u.run("status", 0, "mars can spend the credits stamped up to")
+	u.run("status", 0, "earth advises mars of its credits up to")
 
 	u.run("balance mars:1 --json", 0, `"available_minor":"25100","cleared_ahead_minor":"25000"`)
 	u.run("pay mars:1 ceres:1 251.01", 1, "insufficient_funds")

@@ -54,6 +54,7 @@ type paymentReport struct {
 	ExpectedFinalAtPayee time.Time `json:"expected_final_at_payee,omitzero"`
 	ExpectedSpendable    time.Time `json:"expected_spendable_at,omitzero"`
 	FinalAtPayee         bool      `json:"final_at_payee"`
+	ClearedAtPayee       bool      `json:"cleared_at_payee"`
 	Silent               []string  `json:"silent,omitempty"`
 
 	speed float64
@@ -74,7 +75,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 		AcceptedAt: optionalTime(e.GetAcceptedAt()), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
-		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt),
+		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee,
 	}
 }
 
@@ -116,8 +117,14 @@ func (r *paymentReport) write(w io.Writer) {
 	if r.Position > 0 {
 		fmt.Fprintf(rows, "Position\t%d\n", r.Position)
 	}
-	if !r.ExpectedSpendable.IsZero() && !r.ExpectedSpendable.Equal(r.ExpectedFinalAtPayee) {
-		r.writeExpected(rows, "Spendable", r.ExpectedSpendable)
+	switch expected := r.ExpectedSpendable; {
+	case r.ClearedAtPayee:
+		fmt.Fprintf(rows, "Spendable\tnow: %s has cleared it ahead of its entry\n", homeName(r.To))
+	case expected.IsZero() || expected.Equal(r.ExpectedFinalAtPayee):
+	case expected.Before(r.Clock):
+		fmt.Fprintf(rows, "Spendable\texpected since %s; word from %s is on its way\n", words.Time(expected), homeName(r.To))
+	default:
+		r.writeExpected(rows, "Spendable", expected)
 	}
 	for _, e := range r.awaited() {
 		r.writeExpected(rows, "Final at "+e.outpost, e.at)

@@ -110,6 +110,9 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 		return nil, err
 	}
 	r := newPaymentReport(w.at, w.net.Speed, found)
+	if r.ClearedAtPayee && r.State != api.StateFinal {
+		r.State = api.StateSpendable
+	}
 	if !w.both || r.To == "" || homeName(r.To) == w.at {
 		return r, nil
 	}
@@ -123,6 +126,8 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 	there, _ := w.payee.GetPayment(ctx, &api.GetPaymentRequest{Id: r.ID}) // with no answer, it is not known to have arrived
 	r.PayeeSees = there.GetState()
 	switch {
+	case there == nil && r.ClearedAtPayee:
+		r.State = api.StateSpendable
 	case there == nil:
 		r.State = api.StateAccepted
 		// An advice can clear a payment hours before its entry arrives.
@@ -181,6 +186,9 @@ func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) 
 	}
 	// The two intermediate states describe the payee's home. Being final here says nothing about them, so
 	// this uses that outpost's last announcement, which is a light time old.
+	if r.ClearedAtPayee {
+		return true
+	}
 	status, err := w.client.GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil || int(payee) >= len(status.Outposts) {
 		return false

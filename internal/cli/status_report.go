@@ -57,6 +57,15 @@ type outpostReport struct {
 	// GapUntil is when ReportedBy is next due to hear of it, during a planned gap.
 	GapUntil      time.Time `json:"gap_until,omitzero"`
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
+	// ClearedThrough is the stamp up to which advices let all its accounts spend. Advices are those that it writes.
+	ClearedThrough time.Time      `json:"cleared_through,omitzero"`
+	Advices        []adviceReport `json:"advices,omitempty"`
+}
+
+type adviceReport struct {
+	To      string    `json:"to"`
+	Through time.Time `json:"through"`
+	Bytes   uint64    `json:"bytes"`
 }
 
 // restorationReport is what a restore from backup cost, in entries of the outpost's own stream.
@@ -213,6 +222,10 @@ func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {
 	}
 	o.ReadsFormat = reported.ReadsFormat
 	o.GapUntil, o.PromisedUntil = timeIfSet(reported.GapUntil), timeIfSet(reported.PromisedUntil)
+	o.ClearedThrough = optionalTime(reported.ClearedThrough)
+	for _, a := range reported.Advices {
+		o.Advices = append(o.Advices, adviceReport{a.To, a.Through.AsTime(), a.Bytes})
+	}
 	for _, r := range reported.Restorations {
 		o.Restorations = append(o.Restorations, newRestorationReport(r))
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if warnings := append(r.warnings(), r.gapNotes()...); len(warnings) > 0 {
+	if warnings := slices.Concat(r.warnings(), r.gapNotes(), r.adviceNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
@@ -41,7 +42,11 @@ func (r *statusReport) writeOutposts(w io.Writer) {
 		if behind := o.Clock.Sub(o.Frontier); !o.Frontier.IsZero() && behind > 0 {
 			heldBack += ", " + roughSeconds(behind.Seconds())
 		}
-		fmt.Fprintf(rows, "%s\t%s\t%d\t%.12s\t%d\t%s\t%s\t%s\t%s\n", o.Name, leader, o.FinalPosition, o.FinalHash, o.Pending, heldBack, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), age)
+		history := fmt.Sprintf("%d\t%.12s\t%d\t%s", o.FinalPosition, o.FinalHash, o.Pending, heldBack)
+		if o.FinalHash == "" {
+			history = strings.Repeat(nothing+"\t", 3) + "starting"
+		}
+		fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", o.Name, leader, history, daysLeft(o.DiskDays), daysLeft(o.CertificateDays), age)
 	}
 }
 
@@ -130,6 +135,20 @@ func (r *statusReport) warnings() (warnings []string) {
 		warnings = append(warnings, "Emulated faults: "+strings.Join(e.faults, ", "))
 	}
 	return warnings
+}
+
+// adviceNotes says whose credits clear ahead of the history, and who advises whom.
+func (r *statusReport) adviceNotes() (notes []string) {
+	for _, o := range r.Outposts {
+		if o.ClearedThrough.After(o.Frontier) {
+			notes = append(notes, fmt.Sprintf("%s can spend the credits stamped up to %s, which is %s ahead of its history.",
+				o.Name, words.Time(o.ClearedThrough), roughSeconds(o.ClearedThrough.Sub(o.Frontier).Seconds())))
+		}
+		for _, a := range o.Advices {
+			notes = append(notes, fmt.Sprintf("%s advises %s of its credits up to %s, in %s.", o.Name, a.To, words.Time(a.Through), roughBytes(a.Bytes)))
+		}
+	}
+	return notes
 }
 
 func describeWrongClock(ahead float64) string {

@@ -69,17 +69,6 @@ func TestAHolderSeesMoneyArrive(t *testing.T) {
 	h.await("#incoming", "It is not known when you can spend it, since earth-1 is waiting for repairs.")
 }
 
-func TestAHolderSeesWhatHasClearedAhead(t *testing.T) {
-	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
-	h.await("#balance", "available to spend now")
-	h.lacks("cleared ahead")
-	h.intercept(`if (name === "GetBalance" || name === "GetStatement") {
-		return Response.json({...await (await send()).json(), cleared_ahead_minor: "1250", advised_minor: "2000"});
-	}`)
-	h.await("#balance", "12.50 of it has cleared ahead")
-	h.await("#statement", "20.00 from other outposts has cleared ahead")
-}
-
 func TestAHoldersPageFitsAPhone(t *testing.T) {
 	openings := labtest.Openings(2, 5)
 	openings[0].Name, openings[0].Balance = markup, 1<<54+1

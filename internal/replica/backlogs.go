@@ -23,7 +23,6 @@ const (
 // so too, so that a new leader knows at once. A wrong choice of who is behind costs only time or bytes.
 type backlogs struct {
 	place
-	leading func() bool
 	summary func() *ledger.Summary
 	links   func() link.Status
 	check   func(error) error

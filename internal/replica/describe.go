@@ -20,9 +20,7 @@ const leadSlack = time.Minute
 func (r *Replica) Status() *api.Status {
 	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
-	s := &api.Status{
-		HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock), FinalPosition: uint64(here.FinalPosition), FinalHash: here.FinalHash.String(),
-	}
+	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock)}
 	members := r.gossip.all()
 	members[r.slot] = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
@@ -35,6 +33,7 @@ func (r *Replica) Status() *api.Status {
 		o.Overdue, o.GapUntil = durationpb.New(silence.Missed), entry.Timestamp(silence.Until)
 		s.Outposts = append(s.Outposts, o)
 	}
+	s.FinalPosition, s.FinalHash = s.Outposts[r.home].FinalPosition, s.Outposts[r.home].FinalHash
 	for i, stream := range s.Outposts[r.home].Streams {
 		stream.Overdue = durationpb.New(gaps.Watermarks[i])
 	}
@@ -78,9 +77,18 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 	out := &api.OutpostStatus{
 		Name: r.net.Name(outpost), Heard: true, Clock: entry.Timestamp(o.Clock), Age: durationpb.New(o.Age),
 		Leader: uint32(o.Leader + 1), Roles: o.Roles, Version: o.Version, ReadsFormat: uint32(o.ReadsFormat),
-		FinalPosition: uint64(o.FinalPosition), FinalHash: o.FinalHash.String(), Pending: o.Pending(),
-		Frontier: entry.Timestamp(o.Frontier), HeldBackBy: r.net.Name(o.HeldBackBy),
-		Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
+		FinalPosition: uint64(o.FinalPosition), Pending: o.Pending(), ClearedThrough: entry.Timestamp(o.Cleared),
+		Frontier: entry.Timestamp(o.Frontier), Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
+	}
+	if o.Held != nil { // or else this replica has yet to open its ledger
+		out.FinalHash, out.HeldBackBy = o.FinalHash.String(), r.net.Name(o.HeldBackBy)
+	}
+	for _, chunks := range o.Advices {
+		a := &api.OutpostStatus_Advice{To: r.net.Name(chunks[0].Receiver), Through: entry.Timestamp(chunks[0].Through)}
+		for _, c := range chunks {
+			a.Bytes += uint64(len(c.Encoded))
+		}
+		out.Advices = append(out.Advices, a)
 	}
 	for i := range o.Plans {
 		out.Plans = append(out.Plans, DescribePlan(&o.Plans[i]))

@@ -34,6 +34,8 @@ type Estimate struct {
 	Final bool
 	// Spendable is when a payee there should be able to spend it: At, or sooner if a backlog holds that up. It is 0 likewise.
 	Spendable entry.Time
+	// Cleared means that the outpost has announced that an advice covers it. Spendable is then 0.
+	Cleared bool
 	// Silent lists outposts that are needed but overdue with no plan to explain it.
 	Silent []entry.Outpost
 }
@@ -104,12 +106,15 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 	if due == 0 && at == o.home { // it waits only for the next step
 		due = o.Now.Add(handling)
 	}
-	e := Estimate{Silent: silent}
+	e := Estimate{Silent: silent, Cleared: there.Cleared >= row.Stamp}
 	if stopped || len(silent) > 0 {
 		return e
 	}
 	if !late && (due > o.Now || drained > o.Now.Add(handling)) {
 		e.At = max(due, drained)
+	}
+	if e.Cleared {
+		return e
 	}
 	if e.Spendable = e.At; late || drained > due.Add(adviceWait) {
 		if cleared := o.cleared(row, at); cleared != 0 && (e.At == 0 || cleared < e.At) {

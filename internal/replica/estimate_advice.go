@@ -13,7 +13,7 @@ import (
 const adviceWait = time.Minute
 
 // cleared is when an advice should let the payee spend a payment from another outpost (R15). It
-// is 0 if that is not known, or has passed. A neighbour of the payee's home would write it.
+// is 0 if that is not known, or if the payee's home has since shown otherwise. A neighbour of the payee's home would write it.
 func (o *outlook) cleared(row ledger.Row, at entry.Outpost) (soonest entry.Time) {
 	for _, l := range o.net.Links {
 		if l.To != at || row.Outpost == at {
@@ -25,7 +25,7 @@ func (o *outlook) cleared(row ledger.Row, at entry.Outpost) (soonest entry.Time)
 			}
 		}
 	}
-	if soonest <= o.Now {
+	if soonest <= o.statuses[at].Clock {
 		return 0
 	}
 	return soonest

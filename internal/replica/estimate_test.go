@@ -96,6 +96,17 @@ func TestWhenAPayeeBehindABacklogCanSpend(t *testing.T) {
 	if e := estimateAt(net, statuses, 0, network.Mars); e.Spendable != want || e.At != 0 {
 		t.Errorf("behind a backlog: %+v, want %d", e, want)
 	}
+	// Ten minutes after it should have cleared, word of that is still on its way.
+	age := want.Sub(noon) + 10*time.Minute
+	if e := estimateAt(net, statuses, age, network.Mars); e.Spendable != noon.Add(-10*time.Minute) || e.Cleared {
+		t.Errorf("before Mars can have told: %+v", e)
+	}
+	statuses[network.Mars].Cleared = entry.Stamp(noon.Add(-2 * age))
+	for age, want := range map[time.Duration]bool{2 * age: true, 2*age - 1: false} {
+		if e := estimateAt(net, statuses, age, network.Mars); e.Cleared != want || e.Spendable != 0 {
+			t.Errorf("a payment that is %v old: %+v", age, e)
+		}
+	}
 	statuses[network.Ceres].Clock -= entry.Time(time.Hour)
 	if e := estimateAt(net, statuses, 0, network.Mars); e.Spendable != 0 {
 		t.Errorf("with an outpost silent: %+v", e)

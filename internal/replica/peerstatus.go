@@ -15,7 +15,8 @@ import (
 
 const (
 	// A status has the second version only if it ends in a closing.Answer, so that releases of format 1 can read all the others.
-	statusVersion, closingStatusVersion = 1, 2
+	// It has the third only if an advice is in force, which shows that every outpost reads format 3.
+	statusVersion, closingStatusVersion, advisedStatusVersion = 1, 2, 3
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -67,8 +68,12 @@ func (o *peerStatus) encode() []byte {
 		}
 	}
 	buf = append(buf, o.ReadsFormat)
+	if o.Cleared != 0 {
+		buf[0] = advisedStatusVersion
+		since(entry.Time(o.Cleared))
+	}
 	if o.answer.Involved() {
-		buf[0] = closingStatusVersion
+		buf[0] = max(buf[0], closingStatusVersion)
 		buf = o.answer.Append(buf)
 	}
 	return buf
@@ -86,7 +91,7 @@ func (p place) entrance(status []byte) link.Entrance {
 func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	r := wire.Reader{Rest: data}
 	version := r.Byte()
-	if err := disk.CheckVersion("an outpost's status", version, closingStatusVersion); err != nil && version != statusVersion {
+	if err := disk.CheckVersion("an outpost's status", version, advisedStatusVersion); err != nil && version != statusVersion && version != closingStatusVersion {
 		return peerStatus{}, err
 	}
 	o := peerStatus{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
@@ -114,7 +119,10 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
 	}
 	o.ReadsFormat = r.Byte()
-	if version == closingStatusVersion { // what follows in version 1 is about that format's restores
+	if version == advisedStatusVersion {
+		o.Cleared = entry.Stamp(since())
+	}
+	if version == closingStatusVersion || version == advisedStatusVersion && len(r.Rest) > 0 { // what follows in version 1 is about that format's restores
 		o.answer = closing.ReadAnswer(&r, outposts)
 	}
 	return o, r.Err()

@@ -47,9 +47,15 @@ func TestAStatusWithNoAnswerIsOfVersion1(t *testing.T) {
 }
 
 func TestPeerStatusRoundTrip(t *testing.T) {
-	got, err := decodePeerStatus(sampleStatus.encode(), 2)
-	if err != nil || !reflect.DeepEqual(got, sampleStatus) {
-		t.Fatalf("got %+v, %v", got, err)
+	advised := sampleStatus
+	advised.Cleared = entry.Stamp(noon) - 3
+	advisedOnly := advised
+	advisedOnly.answer = closing.Answer{}
+	for status, version := range map[*peerStatus]byte{&sampleStatus: 2, &advised: 3, &advisedOnly: 3} {
+		data := status.encode()
+		if got, err := decodePeerStatus(data, 2); err != nil || data[0] != version || !reflect.DeepEqual(&got, status) {
+			t.Errorf("version %d gave %+v, %v", data[0], got, err)
+		}
 	}
 }
 

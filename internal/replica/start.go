@@ -67,7 +67,7 @@ func Start(c Config) (*Replica, error) {
 		closer: r.closer, commit: r.controller.commit, check: r.Check,
 	})
 	backlogs := &backlogs{
-		place: here, leading: state.leading.Load, summary: r.announcer.summary, links: func() link.Status { return r.links.Status() }, check: r.Check,
+		place: here, summary: r.announcer.summary, links: func() link.Status { return r.links.Status() }, check: r.Check,
 	}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,

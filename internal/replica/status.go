@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/health"
@@ -53,6 +54,10 @@ type OutpostStatus struct {
 	FinalPosition entry.Position
 	FinalHash     entry.Hash
 	Frontier      entry.Stamp
+	// Cleared is a stamp up to which advices have made all its accounts' credits spendable, or 0 (R15).
+	Cleared entry.Stamp
+	// Advices is the newest that it has written for each outpost. It doesn't cross links.
+	Advices [][]advice.Chunk
 	// HeldBackBy is the outpost whose watermark is the frontier, or this one if it can't finalize at all.
 	HeldBackBy entry.Outpost
 	// Held and Watermarks give, for each stream, the entries held without a gap and the usable watermark.

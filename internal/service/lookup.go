@@ -194,7 +194,7 @@ func (s *service) describe(found ledger.Found) *api.GetPaymentResponse {
 	default: // with a lead or a plan, what is final here may have minutes or weeks to go there
 		there := s.node.Estimate(row, payee)
 		out.ExpectedFinalAtPayee, out.FinalAtPayee, silent = stamp(there.At), there.Final, append(silent, there.Silent...)
-		out.ExpectedSpendableAt = stamp(there.Spendable)
+		out.ExpectedSpendableAt, out.ClearedAtPayee = stamp(there.Spendable), there.Cleared
 	}
 	slices.Sort(silent)
 	out.Silent = each(slices.Compact(silent), func(o *entry.Outpost) string { return s.net.Name(*o) })

@@ -108,9 +108,6 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("raft_term", "The Raft term.", float64(self.Term))
 	g.set("raft_commit_index", "The last Raft entry known to be committed.", float64(self.Commit))
 	g.set("raft_applied_index", "The last Raft entry applied.", float64(self.Applied))
-	g.set("final_position", "Entries in the final history.", float64(here.FinalPosition))
-	g.set("pending_entries", "Entries held that are not yet final.", float64(here.Pending))
-	g.set("finality_lag_seconds", "Mission time from the frontier to now.", now.Sub(here.Frontier.AsTime()).Seconds())
 	g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Clock.AsTime().Sub(now).Seconds())
 	g.set("disk_free_bytes", "Free space on this replica's disk.", float64(self.DiskFreeBytes))
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
@@ -121,6 +118,9 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	for _, kind := range replica.AlarmKinds {
 		raised := slices.ContainsFunc(here.Alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(kind) })
 		g.flag("alarm", "Whether an alarm is raised at this outpost.", raised, "kind", string(kind))
+	}
+	if here.FinalHash != "" {
+		c.history(g, here, now)
 	}
 	c.health(g, status)
 	c.streams(g, status)
@@ -138,6 +138,19 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.set("link_file_rate_bits_per_second", "Its rate in the network file.", float64(l.FileRate), "to", l.To)
 		g.send(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent by this replica.", float64(l.SentBytes), "to", l.To)
 		g.send(prometheus.CounterValue, "link_send_errors_total", "Datagrams that this replica could not send.", float64(l.SendErrors), "to", l.To)
+	}
+}
+
+// history reports how far the history and the credits have come here, and the advices for outposts that are far behind.
+func (statusCollector) history(g gauges, here *api.OutpostStatus, now time.Time) {
+	g.set("final_position", "Entries in the final history.", float64(here.FinalPosition))
+	g.set("pending_entries", "Entries held that are not yet final.", float64(here.Pending))
+	g.set("finality_lag_seconds", "Mission time from the frontier to now.", now.Sub(here.Frontier.AsTime()).Seconds())
+	lag := min(now.Sub(here.Frontier.AsTime()), now.Sub(here.ClearedThrough.AsTime()))
+	g.set("credit_lag_seconds", "Mission time from the stamp up to which all credits can be spent, by finality or advices, to now.", lag.Seconds())
+	for _, a := range here.Advices {
+		g.set("advice_lag_seconds", "Mission time from the stamp of the newest advice written here to now.", now.Sub(a.Through.AsTime()).Seconds(), "to", a.To)
+		g.set("advice_bytes", "The size of that advice.", float64(a.Bytes), "to", a.To)
 	}
 }
 

@@ -28,8 +28,9 @@ export function change(entry, account) {
 // here counts as final at the payee's home only once that outpost has announced so.
 export function progress(entry, account, status) {
   if (entry.kind !== "payment" || entry.state === "spendable") return undefined;
-  if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
+  if (there.name !== status.location.outpost && instant(there.cleared_through) > instant(entry.stamp)) return undefined;
+  if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
   return there.name !== status.location.outpost && !(instant(there.frontier) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
 }
 
@@ -40,6 +41,7 @@ const REPAIRS = ["fork", "recovering", "awaiting_restore", "upgrade_needed"];
 export function whenSpendable({ entry, silent, clock }, time, who, status) {
   if (time) {
     const left = instant(time) - instant(clock);
+    if (left < 0) return `${who} should be able to spend it by now. Word from ${homeOf(entry.to)} is on its way.`;
     return `${who} should be able to spend it ${left < 60 ? "shortly" : `in about ${span(left)}, around ${date(time)} UTC`}.`;
   }
   const unknown = `It is not known when ${who.toLowerCase()} can spend it, since`;
@@ -53,7 +55,7 @@ export function whenSpendable({ entry, silent, clock }, time, who, status) {
 export function outlook(found, status) {
   const { entry, state } = found;
   if (entry.kind !== "payment") return "";
-  if (found.final_at_payee) return "The payee can spend it.";
+  if (found.final_at_payee || found.cleared_at_payee) return "The payee can spend it.";
   if (homeOf(entry.to) !== status.location.outpost) return whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at_payee, "The payee", status);
   return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }

@@ -33,7 +33,9 @@ function catchUpFigure({ outgoing, links }) {
 function figures(picture) {
   const { home, blame, lag } = picture;
   return [
-    figure("Final position", count(home.final_position), `hash ${home.final_hash.slice(0, 16)}`),
+    home.final_hash
+      ? figure("Final position", count(home.final_position), `hash ${home.final_hash.slice(0, 16)}`)
+      : figure("Final position", "–", "this replica is starting"),
     figure("Finality is behind by", lag === undefined ? "–" : span(lag), blame.text, blame.tone),
     figure("Pending entries", count(home.pending), "saved here, and not yet final"),
     catchUpFigure(picture),
@@ -49,6 +51,12 @@ function condition(o) {
   return tag(o.tone, o.silent ? (o.plan ? "conjunction" : "dark") : o.tone === "good" ? "well" : "weakened");
 }
 
+// clearedAhead is by how much advices have taken an outpost's credits beyond its history.
+function clearedAhead(o) {
+  const ahead = instant(o.cleared_through) - instant(o.frontier);
+  return ahead > 0 ? [span(ahead), " ", html("small", {}, `to ${moment(o.cleared_through)}`)] : "–";
+}
+
 const OUTPOST_COLUMNS = [
   { title: "Outpost", cell: (o) => html("b", {}, o.name) },
   { title: "State", cell: condition },
@@ -57,6 +65,7 @@ const OUTPOST_COLUMNS = [
   { title: "Final position", kind: "number", cell: ifHeard((o) => count(o.final_position)) },
   { title: "Pending", kind: "number", cell: ifHeard((o) => count(o.pending)) },
   { title: "Held back by", cell: ifHeard((o) => o.held_back_by) },
+  { title: "Credits ahead", cell: clearedAhead },
   { title: "Disk left", kind: "number", cell: ifHeard((o) => (o.disk_days === undefined ? "steady" : days(o.disk_days))) },
   { title: "Certificates", kind: "number", cell: (o) => (o.certificates_expire_at ? days((instant(o.certificates_expire_at) - Date.now() / 1000) / 86400) : "–") },
 ];
@@ -72,6 +81,8 @@ const LINK_COLUMNS = [
   { title: "Loss", kind: "number", cell: (l) => percent(l.sender.loss) },
   { title: "To catch up", kind: "number", cell: (l) => (l.catchUp >= 1 ? span(l.catchUp) : "–") },
 ];
+
+const describeAdvice = (a) => html("p", {}, html("small", {}, `Advising ${a.to} of its credits up to ${moment(a.through)} UTC, in ${bytes(a.bytes)}.`));
 
 const ifReached = (cell) => (r) => (r.role === "unreachable" ? "–" : cell(r));
 
@@ -101,6 +112,9 @@ export function showOverview(picture) {
   drawInto("finality-plot", (width) => finality.draw(width, () =>
     (lag === undefined ? home.name : `${span(lag)}: ${blame.text}`)));
   refresh(byId("outposts"), table(OUTPOST_COLUMNS, picture.outposts));
-  refresh(byId("links"), outgoing.length ? table(LINK_COLUMNS, outgoing) : html("small", {}, "No figures. Only a leader has them."));
+  refresh(byId("links"), [
+    outgoing.length ? table(LINK_COLUMNS, outgoing) : html("small", {}, "No figures. Only a leader has them."),
+    ...(home.advices ?? []).map(describeAdvice),
+  ]);
   refresh(byId("replicas"), table(REPLICA_COLUMNS, status.replicas));
 }
