@@ -78,6 +78,7 @@ type refusals struct{ forged, repeated, version, malformed, overflow atomic.Uint
 
 func (l *Links) refuse(err error) {
 	switch {
+	case errors.Is(err, frame.ErrStranger): // as is usual just after a start
 	case errors.Is(err, frame.ErrForged):
 		l.refused.forged.Add(1)
 	case errors.Is(err, frame.ErrRepeated):

@@ -213,6 +213,9 @@ func (p *pacer) send(o *pacedLink, st *stripe, now time.Duration) {
 			o.sealer.Renew()
 		}
 	}
+	if first, due := o.sealer.Introduction(); due && st.lane == frame.Group {
+		p.transmit(o, st.to, first)
+	}
 	shard := st.shard(st.next)
 	bytes := p.transmit(o, st.to, shard)
 	if shard.Index >= shard.Data+shard.Group.Shards { // one of the two is zero

@@ -4,6 +4,9 @@
 // that id, the link's key, the link and the network. Nonces count up within a
 // session, so none repeats under one key, and nothing has to survive a restart.
 //
+// Nearly all of a catch-up is shards of groups, so those go in a short form, which has only one byte of
+// the session. It opens once any other datagram of that session has been heard.
+//
 // Neither a Sealer nor an Opener is safe for concurrent use.
 package frame
 
@@ -28,10 +31,18 @@ import (
 
 const (
 	version     = 1
-	clearBytes  = 14                  // version:1 from:1 session:8 counter:4
-	headerBytes = 9                   // lane:1 stripe:2 index:2 data:2 parity:2
-	groupBytes  = 3 + group.NameBytes // lane:1 position:2 name, in place of the header
+	clearBytes  = 14 // version:1 from:1 session:8 counter:4
+	headerBytes = 9  // lane:1 stripe:2 index:2 data:2 parity:2
 	tagBytes    = 16
+
+	// The short form has these in their place.
+	shortVersion = 3
+	shortBytes   = 7                   // version:1 from:1 session:1 counter:4
+	groupBytes   = 2 + group.NameBytes // position:2 name
+	// A receiver that has just started loses at most about maxShortRun shards before it learns their
+	// session. Naming it that often costs 0.02% of a link.
+	maxShortRun = 256
+
 	// A failover leaves two sessions in flight, and six more allow for rapid changes of leader. Each
 	// replica has another for its calls.
 	maxSessions = 8 + network.MaxReplicas
@@ -44,7 +55,7 @@ const (
 	// Overhead is what a datagram adds to its shard.
 	Overhead = clearBytes + headerBytes + tagBytes
 	// GroupOverhead is the same in the Group lane.
-	GroupOverhead = clearBytes + groupBytes + tagBytes
+	GroupOverhead = shortBytes + groupBytes + tagBytes
 	// MaxShard is the size of the largest shard.
 	MaxShard = (network.MaxDatagram - Overhead) &^ 1
 )
@@ -53,6 +64,7 @@ const (
 var (
 	ErrForged   = errors.New("datagram fails authentication")
 	ErrRepeated = errors.New("datagram was heard before")
+	ErrStranger = errors.New("datagram is of a session that has not been heard yet")
 )
 
 // Lane is one of the flows that share a link.
@@ -64,7 +76,7 @@ const (
 	Backlog
 	// Beacon has the datagrams that measure the link, from format 2. They make no stripes.
 	Beacon
-	// Group has the shards of groups, from format 3.
+	// Group has the shards of groups, from format 3. They go in the short form, which names no lane.
 	Group
 	// Call has the datagrams by which any replica shows that it can reach the far end, from format 3.
 	// They have a session of their own, and say nothing of the link's loss.
@@ -105,7 +117,11 @@ func must[T any](v T, err error) T {
 }
 
 // nonce is the session and the counter.
-func nonce(datagram []byte) []byte { return datagram[2:clearBytes] }
+type nonce [12]byte
+
+func (n *nonce) of(session uint64, counter uint32) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(n[:0], session), counter)
+}
 
 // Sealer is the sending end of a link.
 type Sealer struct {
@@ -114,6 +130,8 @@ type Sealer struct {
 	aead    cipher.AEAD
 	session uint64
 	counter uint32
+	shorts  uint32 // datagrams since the last that named the session
+	nonce   nonce
 }
 
 // NewSealer draws its session ids from random, which must be unpredictable.
@@ -127,37 +145,47 @@ func (s *Sealer) Renew() {
 	}
 }
 
+// Introduction is a shard that only names its session, and says whether one should go before the next
+// shard of a group. They come close together while a session is new.
+func (s *Sealer) Introduction() (_ Shard, due bool) {
+	return Shard{Lane: Beacon, Data: 2, Bytes: []byte{0, 0}}, s.aead == nil || s.shorts >= min(s.counter/2, maxShortRun)
+}
+
 // Seal makes a new datagram.
 func (s *Sealer) Seal(shard Shard) []byte {
 	if s.aead == nil || s.counter == sessionLimit {
 		s.session, s.counter = s.random.Uint64(), 0
 		s.aead = s.key.session(s.session)
 	}
-	d := append(make([]byte, 0, GroupOverhead+len(shard.Bytes)), version, byte(s.key.Link.From))
-	d = binary.LittleEndian.AppendUint64(d, s.session)
-	d = binary.LittleEndian.AppendUint32(d, s.counter)
-	s.counter++
-	d = append(d, byte(shard.Lane))
+	d, open, nonce := make([]byte, 0, Overhead+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
 	if shard.Lane == Group {
+		open, s.shorts = shortBytes, s.shorts+1
+		d = binary.LittleEndian.AppendUint32(append(d, shortVersion, byte(s.key.Link.From), byte(s.session)), s.counter)
 		d = shard.Group.Append(binary.LittleEndian.AppendUint16(d, uint16(shard.Index)))
 	} else {
+		s.shorts = 0
+		d = append(append(append(d, version, byte(s.key.Link.From)), nonce...), byte(shard.Lane))
 		for _, v := range [...]int{int(shard.Stripe), shard.Index, shard.Data, shard.Parity} {
 			d = binary.LittleEndian.AppendUint16(d, uint16(v))
 		}
 	}
+	s.counter++
 	d = append(d, shard.Bytes...)
-	s.aead.Seal(d[clearBytes:clearBytes], nonce(d), d[clearBytes:], d[:clearBytes])
+	s.aead.Seal(d[open:open], nonce, d[open:], d[:open])
 	return d[:len(d)+tagBytes]
 }
 
 // Sender is the outpost that a datagram claims to come from.
 func Sender(datagram []byte) (entry.Outpost, error) {
+	overhead := Overhead
 	if len(datagram) > 0 {
-		if err := disk.CheckVersion("datagram", datagram[0], version); err != nil {
+		if datagram[0] == shortVersion {
+			overhead = GroupOverhead
+		} else if err := disk.CheckVersion("datagram", datagram[0], version); err != nil {
 			return 0, err
 		}
 	}
-	if len(datagram) <= Overhead || len(datagram) > network.MaxDatagram {
+	if len(datagram) <= overhead || len(datagram) > network.MaxDatagram {
 		return 0, wire.ErrMalformed
 	}
 	return entry.Outpost(datagram[1]), nil
@@ -170,6 +198,7 @@ type Opener struct {
 	sessions []*session // the most recently heard first
 	meter    meter
 	plain    []byte
+	nonce    nonce
 }
 
 type session struct {
@@ -188,48 +217,79 @@ func NewOpener(key Key, prior erasure.Loss, disorder time.Duration, outageRun in
 // Open authenticates and decrypts a datagram that Sender has accepted. The shard's bytes are valid
 // until the next call.
 func (o *Opener) Open(datagram []byte, now time.Duration) (Shard, error) {
-	id := binary.LittleEndian.Uint64(datagram[2:])
-	i := slices.IndexFunc(o.sessions, func(s *session) bool { return s.id == id })
-	var aead cipher.AEAD
-	if i >= 0 {
-		aead = o.sessions[i].aead
-	} else {
-		aead = o.key.session(id)
+	short, find := datagram[0] == shortVersion, o.sessionOf
+	if short {
+		find = o.sessionOfShort
 	}
-	plain, err := aead.Open(o.plain[:0], nonce(datagram), datagram[clearBytes:], datagram[:clearBytes])
+	s, counter, err := find(datagram, now)
 	if err != nil {
-		return Shard{}, ErrForged
+		return Shard{}, err
 	}
-	o.plain = plain
-	counter := uint64(binary.LittleEndian.Uint32(datagram[10:]))
-	if i < 0 {
-		i = min(len(o.sessions), maxSessions-1)
-		o.sessions = append(o.sessions[:i], &session{id: id, aead: aead, window: newWindow(counter, now)})
-	}
-	s := o.sessions[i]
 	m := &o.meter
-	if Lane(plain[0]) == Call {
+	if !short && Lane(o.plain[0]) == Call {
 		m = new(o.meter)
 	}
-	if !s.admit(counter, m) {
+	if !s.admit(uint64(counter), m) {
 		return Shard{}, ErrRepeated
 	}
 	s.settle(now, o.disorder, m)
-	copy(o.sessions[1:], o.sessions[:i])
-	o.sessions[0] = s
-	return readShard(id, plain)
+	copy(o.sessions[1:], o.sessions[:slices.Index(o.sessions, s)])
+	if o.sessions[0] = s; short {
+		return readGroupShard(s.id, o.plain)
+	}
+	return readShard(s.id, o.plain)
+}
+
+// decrypt fills o.plain, if a datagram with this many clear bytes is authentic.
+func (o *Opener) decrypt(aead cipher.AEAD, session uint64, datagram []byte, open int) (counter uint32, err error) {
+	counter = binary.LittleEndian.Uint32(datagram[open-4:])
+	plain, err := aead.Open(o.plain[:0], o.nonce.of(session, counter), datagram[open:], datagram[:open])
+	if err != nil {
+		return 0, ErrForged
+	}
+	o.plain = plain
+	return counter, nil
+}
+
+// sessionOf decrypts a datagram that names its session, and remembers that session if it is new.
+func (o *Opener) sessionOf(datagram []byte, now time.Duration) (s *session, counter uint32, err error) {
+	id := binary.LittleEndian.Uint64(datagram[2:])
+	if i := slices.IndexFunc(o.sessions, func(s *session) bool { return s.id == id }); i >= 0 {
+		counter, err = o.decrypt(o.sessions[i].aead, id, datagram, clearBytes)
+		return o.sessions[i], counter, err
+	}
+	aead := o.key.session(id)
+	if counter, err = o.decrypt(aead, id, datagram, clearBytes); err == nil {
+		s = &session{id: id, aead: aead, window: newWindow(uint64(counter), now)}
+		o.sessions = append(o.sessions[:min(len(o.sessions), maxSessions-1)], s)
+	}
+	return s, counter, err
+}
+
+// sessionOfShort tries each known session that has the datagram's byte.
+func (o *Opener) sessionOfShort(datagram []byte, _ time.Duration) (s *session, counter uint32, err error) {
+	err = ErrStranger
+	for _, s = range o.sessions {
+		if byte(s.id) == datagram[2] {
+			if counter, err = o.decrypt(s.aead, s.id, datagram, shortBytes); err == nil {
+				break
+			}
+		}
+	}
+	return s, counter, err
+}
+
+func readGroupShard(session uint64, plain []byte) (Shard, error) {
+	name, ok := group.ReadName([group.NameBytes]byte(plain[2:]))
+	s := Shard{Lane: Group, Session: session, Index: int(binary.LittleEndian.Uint16(plain)), Group: name, Bytes: plain[groupBytes:]}
+	if !ok || !name.Has(s.Index) || len(s.Bytes)%2 != 0 {
+		return Shard{}, wire.ErrMalformed
+	}
+	return s, nil
 }
 
 func readShard(session uint64, plain []byte) (Shard, error) {
 	field := func(i int) int { return int(binary.LittleEndian.Uint16(plain[1+2*i:])) }
-	if Lane(plain[0]) == Group && len(plain) > groupBytes {
-		name, ok := group.ReadName([group.NameBytes]byte(plain[3:]))
-		s := Shard{Lane: Group, Session: session, Index: field(0), Group: name, Bytes: plain[groupBytes:]}
-		if !ok || !name.Has(s.Index) || len(s.Bytes)%2 != 0 {
-			return Shard{}, wire.ErrMalformed
-		}
-		return s, nil
-	}
 	s := Shard{
 		Lane: Lane(plain[0]), Session: session, Stripe: uint16(field(0)),
 		Index: field(1), Data: field(2), Parity: field(3), Bytes: plain[headerBytes:],

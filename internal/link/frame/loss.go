@@ -10,6 +10,9 @@ const (
 	sampleSize  = 256     // datagrams between updates of the estimate
 	priorWeight = 2000    // how many datagrams the prior counts for
 	memory      = 100_000 // about how many the estimate looks back over
+	// A run of losses that is rareRun times the usual is a hiccup and is not counted, unless such runs take
+	// over 1/rareShare of the datagrams. Parity for one would be paid long after it (journal/catch-up.md).
+	rareRun, rareShare = 32, 64
 )
 
 // tally counts datagrams and losses. squares is the sum of the squared lengths of runs of losses.
@@ -23,7 +26,8 @@ type meter struct {
 	prior        erasure.Loss
 	past, sample tally
 	run          float64
-	outageRun    int // a run of more losses than this is an outage, not loss
+	nextRare     float64 // how many must be heard before another hiccup is left out
+	outageRun    int     // a run of more losses than this is an outage, not loss
 }
 
 func newMeter(prior erasure.Loss, outageRun int) meter {
@@ -37,8 +41,10 @@ func (m *meter) count(heard bool) {
 		m.run++
 		return
 	}
-	if int(m.run) > m.outageRun {
+	if m.nextRare--; int(m.run) > m.outageRun {
 		m.run = 0
+	} else if m.run > rareRun*m.past.dispersion() && m.nextRare < 0 {
+		m.run, m.nextRare = 0, rareShare*m.run
 	}
 	m.sample = tally{m.sample.total + m.run + 1, m.sample.lost + m.run, m.sample.squares + m.run*m.run}
 	m.run = 0
