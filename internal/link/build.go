@@ -49,10 +49,14 @@ func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]sel
 
 // selection is the entries of one stream that should be sent, and the end to start from.
 type selection struct {
-	stream      entry.Outpost
-	entries     spans.Set
-	newestFirst bool
+	stream  entry.Outpost
+	entries spans.Set
+	portion
 }
+
+// newestFirst reports whether a better link may be sending the same. Stripes have no grid to divide,
+// so the two then start from opposite ends.
+func (sel *selection) newestFirst() bool { return sel.from > 0 }
 
 func (sel selection) appendTo(selections []selection, entries spans.Set) []selection {
 	if sel.entries = entries; len(entries) == 0 {
@@ -63,7 +67,7 @@ func (sel selection) appendTo(selections []selection, entries spans.Set) []selec
 
 // next is the range to send next. It lies within one block.
 func (sel *selection) next() entry.Range {
-	if sel.newestFirst {
+	if sel.newestFirst() {
 		r := sel.entries[len(sel.entries)-1]
 		return entry.Range{First: max(r.First, entry.Number(block.Of(r.Last))*block.Size+1), Last: r.Last}
 	}
@@ -133,7 +137,8 @@ func (job *buildJob) pickStream(selections []selection) (best int) {
 	var first order
 	for i := range selections {
 		sel := &selections[i]
-		if o := (order{sel.newestFirst, stampOf(job.streams, sel.stream, sel.next().First)}); i == 0 || o.compare(first) < 0 {
+		o := order{newestFirst: sel.newestFirst(), stamp: stampOf(job.streams, sel.stream, sel.next().First)}
+		if i == 0 || o.compare(first) < 0 {
 			best, first = i, o
 		}
 	}

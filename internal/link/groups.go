@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -38,7 +37,8 @@ type groupLane struct {
 	policy      policy.Policy
 	forecast    policy.Forecast
 	lastReason  policy.Reason
-	cutAt       int // policy.Repeats at the last cut
+	cutAt       int  // policy.Repeats at the last cut
+	repeating   bool // it has started the backlog over in this silence
 	landedBy    *report
 }
 
@@ -48,24 +48,6 @@ type sentGroup struct {
 	layout *group.Layout // nil until the group has been read. Lacks is then an estimate
 	next   int           // the position after the last shard that was made
 	order  order
-}
-
-// order sorts the oldest groups first, or those that this link takes from the new end last.
-type order struct {
-	newestFirst bool
-	stamp       entry.Stamp
-}
-
-func (a order) compare(b order) int {
-	switch {
-	case a.newestFirst && b.newestFirst:
-		return cmp.Compare(b.stamp, a.stamp)
-	case a.newestFirst:
-		return 1
-	case b.newestFirst:
-		return -1
-	}
-	return cmp.Compare(a.stamp, b.stamp)
 }
 
 // begun reports whether the far end has any of the group, or is expected to.
@@ -87,7 +69,7 @@ func (s *sender) runShards() int {
 func (s *sender) weave() int {
 	byDelay := s.delay() / weavesPerDelay / max(s.airtime(s.estimatedShards(s.Options.GroupBlocks)), 1)
 	// A fast link must also have enough queued to outlast the reading of a group.
-	return min(max(int(byDelay)+1, int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
+	return min(max(min(int(byDelay)+1, s.narrowWeave()), int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
 }
 
 func (s *sender) sendable(g *sentGroup) bool {
@@ -102,7 +84,7 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	grouped = make([]spans.Set, len(s.in))
 	idle, doubts := map[group.Cell]*sentGroup{}, s.doubts()
 	if s.cutAt != s.policy.Repeats { // all is about to be sent again anyway
-		s.cutAt, doubts = s.policy.Repeats, []policy.Span{{Start: -pending, End: pending}}
+		s.cutAt, s.repeating, doubts = s.policy.Repeats, true, []policy.Span{{Start: -pending, End: pending}}
 	}
 	s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool {
 		if !s.sendable(g) {
@@ -119,9 +101,9 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 		s.groupLabels, s.oversize = s.labels, nil
 	}
 	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.Options.GroupBlocks, Oversize: s.oversize}
-	newestFirst := make([]bool, len(s.in))
+	portions := slices.Repeat([]portion{{to: 1}}, len(s.in))
 	for _, sel := range unsent {
-		if newestFirst[sel.stream] = sel.newestFirst; s.format < groupsFormat {
+		if portions[sel.stream] = sel.portion; s.format < groupsFormat {
 			continue
 		}
 		grouped[sel.stream] = spans.Of(grouped[sel.stream]...)
@@ -136,10 +118,7 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	for stream := range grouped {
 		grouped[stream] = spans.Of(grouped[stream]...)
 	}
-	for _, g := range s.groups {
-		g.order = order{newestFirst[g.cell.Stream], stampOf(s.streams, g.cell.Stream, g.cell.Entries().First)}
-	}
-	slices.SortStableFunc(s.groups, func(a, b *sentGroup) int { return a.order.compare(b.order) })
+	s.sortGroups(portions)
 	return grouped
 }
 

@@ -37,7 +37,7 @@ func (s *sender) plan(now time.Duration) {
 			continue
 		}
 		if entries := s.due(stream).Minus(s.farHolds(stream)); len(entries) > 0 {
-			sel := selection{stream: stream, entries: entries, newestFirst: s.takesNewEnd(stream)}
+			sel := selection{stream: stream, entries: entries, portion: s.portionOf(stream)}
 			lacking, flights[stream] = append(lacking, sel), s.inFlight(stream, -pending)
 			trusted := flights[stream].all()
 			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest live ones
@@ -142,29 +142,4 @@ func (s *sender) missedByLive(stream entry.Outpost) spans.Set {
 		held = held.UpTo(s.live.floodedUpTo)
 	}
 	return held.Minus(s.inFlight(stream, -pending)[liveCopy])
-}
-
-// takesNewEnd reports whether a better link may be working through the same backlog, in which case
-// this one starts from the newest entries. The two then send nothing twice until they meet.
-// Neither needs to know the other's rate or progress, which it would learn some 40 minutes late.
-func (s *sender) takesNewEnd(stream entry.Outpost) bool {
-	from, to := s.farHolds(stream).Prefix(), s.aged[stream].Prefix()
-	middle := from/2 + to/2
-	for i, other := range s.Network.Links {
-		b := s.routes.beliefs[i]
-		mayBeLit := b.lit || !s.belief.lit || b.asOf < s.belief.since+s.timing.slack
-		if i == s.index || !mayBeLit || b.gap {
-			continue
-		}
-		// A rival is another outpost that has the backlog and sends to the same far end.
-		rival := other.To == s.link.To && (other.From == stream || s.announcer.reports[other.From].holds(stream).Prefix() > middle)
-		// A sibling is another outpost that we send the backlog to, and that can pass it on to the
-		// far end.
-		sibling := other.From == s.Home && other.To != stream && s.long() && isLong(other) &&
-			s.announcer.reports[other.To].holds(stream).Prefix() < middle && s.routes.detour(other.To, s.link.To, s.Home)
-		if (rival || sibling) && s.routes.outranks(i, s.index) {
-			return true
-		}
-	}
-	return false
 }

@@ -22,7 +22,7 @@ const (
 	earth1, earth2, luna, mars, ceres = network.Earth1, network.Earth2, network.Luna, network.Mars, network.Ceres
 
 	peakRate      = 400
-	blockBytes    = 4.8 // an entry in a whole block
+	blockBytes    = 4.2 // an entry in a whole block
 	plainBytes    = 8.0 // and in a shorter piece
 	commitLatency = time.Second
 	// clockOrigin is what the outposts' clocks read at the start.

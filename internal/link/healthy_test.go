@@ -1,0 +1,114 @@
+package link
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// intakeAt60x is the entries a mission second that a replica of six cores adds to its unbroken streams
+// at 60x, when they have been waiting behind a gap (journal/catch-up.md).
+const intakeAt60x = 125_000
+
+// marsAccounts is how many accounts an advice for Mars covers.
+const marsAccounts = 9000
+
+// account is where the time of a healthy catch-up went. Unlike outcome, it allows for the time that
+// Mars needs to take entries in, in order.
+type account struct {
+	outcome
+	taken time.Duration
+	lanes [frame.Call + 1]time.Duration // of the link from earth-1, until the last needed datagram left
+	idle  time.Duration
+}
+
+func (a account) String() string {
+	return fmt.Sprintf("%v; taken in after %.1f min; the link's minutes: groups %.2f, stripes %.2f, live %.2f, beacons and calls %.2f, idle %.2f",
+		a.outcome, a.taken.Minutes(), a.lanes[frame.Group].Minutes(), a.lanes[frame.Backlog].Minutes(), a.lanes[frame.Live].Minutes(),
+		(a.lanes[frame.Beacon] + a.lanes[frame.Call]).Minutes(), a.idle.Minutes())
+}
+
+// audit gives a conjunction advices, and has settle work out its account.
+func (c conjunction) audit() (audited conjunction, settle func(outcome) account) {
+	type sample struct {
+		unbroken float64
+		sent     [frame.Call + 1]uint64
+	}
+	var samples []sample
+	var link network.Link
+	c.during = func(w *world) {
+		link, _ = w.net.Link(network.LinkID{From: earth1, To: mars})
+		var each func()
+		each = func() {
+			var s sample
+			for stream := range w.outposts {
+				s.unbroken += float64(w.outposts[mars].streams().Count(entry.Outpost(stream)))
+			}
+			for _, out := range w.outposts[earth1].leader.out {
+				for lane := range s.sent {
+					if out.link.To == mars {
+						s.sent[lane] = out.paced.sent[lane].Load()
+					}
+				}
+			}
+			samples = append(samples, s)
+			w.after(time.Second, each)
+		}
+		each()
+	}
+	c.inBlackout = func(w *world) { w.advise(earth1, mars, 1<<40, int(marsAccounts/c.shrink)) }
+	return c, func(o outcome) account {
+		a := account{outcome: o, taken: o.took}
+		last := samples[len(samples)-1]
+		for i, s := range samples[:len(samples)-1] {
+			behind := (last.unbroken - s.unbroken) / (intakeAt60x / c.shrink)
+			a.taken = max(a.taken, time.Duration((float64(i)+behind)*float64(time.Second)))
+		}
+		a.idle = o.took - link.Delay
+		for lane, sent := range samples[int(a.idle.Seconds())].sent {
+			a.lanes[lane] = transmission(int(sent-samples[0].sent[lane]), float64(link.Rate)/8)
+			a.idle -= a.lanes[lane]
+		}
+		return a
+	}
+}
+
+// The link returns while its sender is at the newest end of a lap.
+func TestWhatIsSentUnknowinglyDoesNotWaitForTheWholeBacklog(t *testing.T) {
+	t.Parallel()
+	c := small
+	c.lightTimes, c.farOnly = 6, true
+	c, settle := c.audit()
+	a := settle(c.run(t))
+	atMost(t, "taking all in", a.taken, scale(a.took, 1.02))
+}
+
+func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
+	t.Parallel()
+	c := small
+	c.lightTimes, c.farOnly, c.returning = 1.3, true, []entry.Outpost{earth1, ceres}
+	first := func(o *outpost, blocks entry.Number) bool {
+		s := o.leader.out[slices.IndexFunc(o.leader.out, func(s *sender) bool { return s.link.To == mars })]
+		i := slices.IndexFunc(s.groups, func(g *sentGroup) bool { return g.cell.Stream == earth1 && g.cell.Entries().First == blocks*block.Size+1 })
+		return s.groups[i].order.pass == 0
+	}
+	c.during = func(w *world) {
+		for i, want := range [][4]bool{{true, true, false, true}, {true, false, false, true}} {
+			lightTimes := 1.5 + 0.7*float64(i)
+			w.after(w.lightTimes(lightTimes), func() {
+				a, b, even := w.outposts[earth1], w.outposts[ceres], entry.Number(70*c.options.GroupBlocks)
+				odd := even + entry.Number(c.options.GroupBlocks)
+				if got := [4]bool{first(a, even), first(a, odd), first(b, even), first(b, odd)}; got != want {
+					t.Errorf("after %v light times, the two links put an even and an odd group first: %v, want %v", lightTimes, got, want)
+				}
+			})
+		}
+	}
+	c.run(t)
+}
