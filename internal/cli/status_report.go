@@ -16,6 +16,7 @@ import (
 const (
 	roleLeader      = "leader"
 	roleWaiting     = "waiting"
+	roleRejoining   = "rejoining"
 	roleDeposed     = "deposed" // it claims to be the leader, but there is one in a later term
 	roleUnreachable = "unreachable"
 	rolePaused      = "paused"

@@ -16,7 +16,7 @@ func (o *outpostReport) findCuts(best *api.Status, said []*api.Status, answers m
 		heard := byPeers.Role != roleUnreachable
 		answered := slices.ContainsFunc(said, func(s *api.Status) bool { return s.GetReplica().GetNumber() == byPeers.Number })
 		switch a := answers[r.API]; {
-		case r.Sick != "":
+		case r.Sick != "" || r.Role == roleWaiting || r.Role == roleRejoining: // it says why itself
 		case answered && !heard && best.HasMajority:
 			r.Sick = "it answers here, but the other replicas don't hear it"
 		case !answered && heard && a != nil && a.err != nil && !a.refused():

@@ -38,15 +38,26 @@ func TestWhoIsSlow(t *testing.T) {
 		figures func(at time.Duration, slot int) *Figures
 		want    time.Duration
 	}{
-		"far slower":                         {beside(waiting(50*ms, CPU{}), waiting(8*ms, CPU{})), 2500 * ms},
-		"slower by less than the margin":     {beside(waiting(9*ms, CPU{}), waiting(0, CPU{})), 0},
-		"beside peers of an older release":   {beside(waiting(time.Second, CPU{}), nil), 0},
-		"overloaded":                         {beside(waiting(80*ms, CPU{100, 85, ms / 4}), waiting(ms, CPU{30, 90, ms / 20})), 0},
-		"overloaded on cores that all share": {beside(waiting(80*ms, CPU{100, 30, 2 * ms}), waiting(ms, CPU{50, 10, ms})), 0},
-		"there, beside idle followers":       {beside(waiting(107*ms, CPU{100, 40, 1605 * us}), waiting(13*ms, CPU{25, 15, 269 * us})), 0},
-		"there, with few threads":            {beside(waiting(107*ms, CPU{70, 20, 2 * ms}), waiting(13*ms, CPU{25, 10, ms})), 0},
-		"at an ordinary load on two cores":   {beside(waiting(50*ms, CPU{68, 85, ms / 10}), waiting(8*ms, CPU{30, 90, ms / 20})), 2500 * ms},
-		"starved by other programs":          {beside(waiting(80*ms, CPU{100, 25, 2 * ms}), waiting(ms, CPU{30, 90, ms / 20})), 2500 * ms},
+		"far slower":                              {beside(waiting(50*ms, CPU{}), waiting(8*ms, CPU{})), 2500 * ms},
+		"slower by less than the margin":          {beside(waiting(9*ms, CPU{}), waiting(0, CPU{})), 0},
+		"beside peers of an older release":        {beside(waiting(time.Second, CPU{}), nil), 0},
+		"overloaded":                              {beside(waiting(80*ms, CPU{100, 85, ms / 4}), waiting(ms, CPU{30, 90, ms / 20})), 0},
+		"overloaded on cores that all share":      {beside(waiting(80*ms, CPU{100, 30, 2 * ms}), waiting(ms, CPU{50, 10, ms})), 0},
+		"there, beside idle followers":            {beside(waiting(107*ms, CPU{100, 40, 1605 * us}), waiting(13*ms, CPU{25, 15, 269 * us})), 0},
+		"there, with few threads":                 {beside(waiting(107*ms, CPU{70, 20, 2 * ms}), waiting(13*ms, CPU{25, 10, ms})), 0},
+		"at an ordinary load on two cores":        {beside(waiting(50*ms, CPU{68, 85, ms / 10}), waiting(8*ms, CPU{30, 90, ms / 20})), 2500 * ms},
+		"starved by other programs":               {beside(waiting(80*ms, CPU{100, 25, 2 * ms}), waiting(ms, CPU{30, 90, ms / 20})), 2500 * ms},
+		"far away, beside peers with noisy disks": {beside(&Figures{Waits: Waits{RoundTrip: 52 * ms}}, &Figures{Waits: Waits{LogWrites: 15 * ms, RoundTrip: 3 * ms}}), 2500 * ms},
+		"far away, beside peers with worse disks": {beside(&Figures{Waits: Waits{RoundTrip: 52 * ms}}, &Figures{Waits: Waits{LogWrites: 60 * ms, RoundTrip: 3 * ms}}), 0},
+		"a stall every three seconds": {func(at time.Duration, slot int) *Figures {
+			return waiting(during(at%(3*time.Second), time.Duration(slot)*time.Hour, span), CPU{})
+		}, 6500 * ms},
+		"a long stall every three seconds": {func(at time.Duration, slot int) *Figures {
+			return waiting(3*during(at%(3*time.Second), time.Duration(slot)*time.Hour, span), CPU{})
+		}, 3300 * ms},
+		"one long stall": {func(at time.Duration, slot int) *Figures {
+			return waiting(3*during(at, time.Duration(slot)*time.Hour, span+2*Round), CPU{})
+		}, 0},
 		"two stalls in a row": {func(at time.Duration, slot int) *Figures {
 			return waiting(during(at, time.Duration(slot)*time.Hour, 2*span), CPU{})
 		}, 0},

@@ -10,16 +10,17 @@ import (
 )
 
 const (
-	// A replica is slow in a round if its wait is slowFactor times that of a majority of the others, and slowMargin
-	// more. Equal machines differ by a factor of two, and a hand-over costs about the margin.
+	// A replica is slow in a round if its waits are slowFactor times those of a majority of the others, cause by cause, and
+	// slowMargin more. Equal machines differ by a factor of two, and a hand-over costs about the margin.
 	slowFactor = 3
 	slowMargin = 10 * time.Millisecond
 	// A lack of CPU is its machine's fault if the others' have roomMargin percent of the cores more to give.
 	roomMargin = 40
-	// It is sick once its slow rounds outnumber the others by sickRounds, and well once they no longer outnumber
-	// them. A stall shows for a span, so it takes three stalls in a row.
+	// It is sick once sickRounds of the last usualRounds were slow, and well once sickRounds in a row were not. A stall shows for
+	// a span, so it takes three stalls, or two if they last longStall, since such a round counts twice.
 	sickRounds = 25
-	// The others count by the worst quarter of their last usualRounds too. So on machines that all stall now and
+	longStall  = 250 * time.Millisecond
+	// It must also wait longer than the others did in their worst sickRounds. So on machines that all stall now and
 	// then, none is sick for its turn, while one episode such as a restart is overlooked.
 	usualRounds = 100
 	// A replica is deaf to an outpost once it has heard nothing from it, in missedSigns different seconds in which a peer did.
@@ -38,7 +39,7 @@ type Verdict struct {
 	// Slow says that it has kept making others wait far longer than a majority does. Waited is a running mean of its slow rounds.
 	Slow   bool
 	Waited Waits
-	// usual is the greater of its wait now and the wait that it exceeded in a quarter of usualRounds.
+	// usual is the greater of its wait now and the wait that it exceeded in sickRounds of usualRounds.
 	usual time.Duration
 }
 
@@ -117,8 +118,9 @@ type Judge struct {
 type record struct {
 	Verdict
 	waits []time.Duration // of up to usualRounds
-	score int
-	links []touch
+	// slowAt has the slow rounds among the last usualRounds.
+	slowAt []int
+	links  []touch
 }
 
 // touch is what a Judge remembers of one of a replica's link counters.
@@ -157,10 +159,10 @@ func (r *record) take(f *Figures) {
 		return
 	}
 	r.waits = append(r.waits[max(len(r.waits)-usualRounds+1, 0):], f.Waits.Total())
-	if r.usual = f.Waits.Total(); len(r.waits) > usualRounds/4 {
+	if r.usual = f.Waits.Total(); len(r.waits) > sickRounds {
 		sorted := slices.Clone(r.waits)
 		slices.Sort(sorted)
-		r.usual = max(r.usual, sorted[len(sorted)-1-usualRounds/4])
+		r.usual = max(r.usual, sorted[len(sorted)-1-sickRounds])
 	}
 	if len(r.links) != len(f.Links.Heard) {
 		r.links = make([]touch, len(f.Links.Heard))
@@ -198,15 +200,18 @@ func (j *Judge) compareWaits(r *record) {
 			quicker++
 		}
 	}
-	if quicker > len(j.replicas)/2 {
-		r.score = min(r.score+1, sickRounds)
-		for c, wait := range r.Figures.Waits {
-			r.Waited[c] += (wait - r.Waited[c]) / time.Duration(r.score)
+	r.slowAt = slices.DeleteFunc(r.slowAt, func(at int) bool { return at <= j.round-usualRounds })
+	if waits := r.Figures.Waits; quicker > len(j.replicas)/2 {
+		r.slowAt = append(r.slowAt, j.round)
+		for c, wait := range waits {
+			r.Waited[c] += (wait - r.Waited[c]) / time.Duration(min(len(r.slowAt), sickRounds))
 		}
-	} else {
-		r.score = max(r.score-1, 0)
+		if waits.Total() > longStall {
+			r.slowAt = append(r.slowAt, j.round)
+		}
 	}
-	r.Slow = r.score == sickRounds || r.Slow && r.score > 0
+	n := len(r.slowAt)
+	r.Slow = n >= sickRounds && r.slowAt[n-1] > j.round-sickRounds
 }
 
 func (r *record) slowerThan(other *record) bool {
@@ -216,5 +221,10 @@ func (r *record) slowerThan(other *record) bool {
 	own := r.Figures
 	// A replica that is short of CPU is excused, unless the other's machine has far more to give.
 	overloaded := own.CPU.short() && int(other.Figures.CPU.Room) < int(own.CPU.Room)+roomMargin
-	return !overloaded && own.Waits.Total() > slowFactor*other.usual+slowMargin
+	// The other's noise in one cause must not hide a fault in another.
+	var excess time.Duration
+	for c, wait := range own.Waits {
+		excess += max(wait-slowFactor*other.Figures.Waits[c], 0)
+	}
+	return !overloaded && excess > slowMargin && own.Waits.Total() > other.usual
 }
