@@ -122,6 +122,9 @@ func TestWhenALoopIsStuck(t *testing.T) {
 		if (sim.Now() - c.want).Abs() > 3*Round {
 			t.Errorf("%s: stuck after %v, want %v", name, sim.Now(), c.want)
 		}
+		if wait := m.Figures().Waits[Applying]; c.applies && (wait == 0 || wait > Round) {
+			t.Errorf("%s: applying takes %v, with a command in each round", name, wait)
+		}
 	}
 }
 

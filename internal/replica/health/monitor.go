@@ -2,7 +2,6 @@ package health
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/loop"
@@ -36,9 +35,6 @@ type Monitor struct {
 	runtime loop.Runtime
 	loop    loop.Loop
 
-	// applied says that a command has been applied since the monitor last woke.
-	applied atomic.Bool
-
 	mu    sync.Mutex
 	loops []*watched
 	// ran is the sum of the monitor's own pauses. Unlike the time, it stands still while the whole process does.
@@ -52,9 +48,9 @@ type watched struct {
 	name string
 	loop Poster
 	duty Duty
-	// waiting says that a probe is queued. The loop was last seen to move when the monitor's ran was since.
-	waiting bool
-	since   time.Duration
+	// waiting says that the loop has not moved since a probe was posted. The time was then postedAt, and the monitor's ran was since.
+	waiting         bool
+	postedAt, since time.Duration
 }
 
 // NewMonitor starts a monitor, on a loop of its own.
@@ -113,11 +109,8 @@ func (m *Monitor) wake(pause, due time.Duration) (idle []*watched) {
 	m.ran += pause
 	m.waits[Unscheduled].addWait(now, now-due)
 	for _, w := range m.loops {
-		if w.duty == Applies && m.applied.Swap(false) {
-			w.since = m.ran
-		}
 		if !w.waiting && (w.duty != Background || m.ran-w.since >= span) {
-			w.waiting, w.since = true, m.ran
+			w.waiting, w.postedAt, w.since = true, now, m.ran
 			idle = append(idle, w)
 		}
 	}
@@ -125,20 +118,32 @@ func (m *Monitor) wake(pause, due time.Duration) (idle []*watched) {
 }
 
 func (m *Monitor) probe(w *watched) {
-	posted := m.runtime.Now()
 	w.loop.Post(func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		w.waiting = false
-		if w.duty == Applies {
-			now := m.runtime.Now()
-			m.waits[Applying].addWait(now, now-posted)
-		}
+		m.moved(w)
 	})
 }
 
-// Applied notes that a command has been applied. That loop's queue may be seconds long at overload, without its being stuck.
-func (m *Monitor) Applied() { m.applied.Store(true) }
+// Applied notes that a command has been applied, which answers that loop's probe. The rest of the probe's
+// wait would be the length of a queue, and at overload only the leader has one.
+func (m *Monitor) Applied() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, w := range m.loops {
+		if w.duty == Applies {
+			m.moved(w)
+		}
+	}
+}
+
+func (m *Monitor) moved(w *watched) {
+	if w.waiting && w.duty == Applies {
+		now := m.runtime.Now()
+		m.waits[Applying].addWait(now, now-w.postedAt)
+	}
+	w.waiting = false
+}
 
 // Wrote takes the time at which a write of the log began that has just ended. The longer a write, the more payments wait for it.
 func (m *Monitor) Wrote(began time.Duration) {
