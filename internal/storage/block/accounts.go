@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
+	"meridian.example/meridian/internal/storage/block/lookup"
 )
 
 // The symbols of the payer and payee columns. The first two kinds need a model. An account
@@ -29,7 +31,7 @@ const (
 const popular = 64
 
 func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
-	e.literals.reset(2 * len(entries))
+	e.literals.Reset(2 * len(entries))
 	e.highest, e.limits = [entry.MaxOutposts]uint32{}, homeLimits{}
 	payers, payees := e.accounts[0][:len(entries)], e.accounts[1][:len(entries)]
 	for i := range entries {
@@ -39,8 +41,8 @@ func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
 		e.highest[to.Home()] = max(e.highest[to.Home()], to.Number())
 	}
 	payerRanks, payeeRanks := e.ranks[0][:len(entries)], e.ranks[1][:len(entries)]
-	m.payers.findAll(payerRanks, payers)
-	m.payees.findAll(payeeRanks, payees)
+	m.payers.FindAll(payerRanks, payers)
+	m.payees.FindAll(payeeRanks, payees)
 
 	column := e.columns[payerColumn][:len(entries)]
 	for i := range column {
@@ -65,7 +67,7 @@ func (e *encoder) putAccounts(entries []entry.Entry, m *Model) {
 // putAccountColumn completes a column in which regular payees already have their symbols and
 // all other rows have accountRanked. It writes all ranks before other extra bits, so that the
 // decoder can read them in one tight loop.
-func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, ranks []rank) {
+func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, ranks []lookup.Rank) {
 	unranked := e.unranked[:0]
 	var last, lastStep entry.Account
 	for i, a := range accounts {
@@ -79,7 +81,7 @@ func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, rank
 			unranked = append(unranked, uint16(i))
 		default:
 			// A regular payee's number is zero, which has no low bits and the bucket zero.
-			column[i] += e.extra.putNumber(uint64(place) * uint64(column[i]/accountRanked))
+			column[i] += e.extra.PutNumber(uint64(place) * uint64(column[i]/accountRanked))
 		}
 		last, lastStep = a, step
 	}
@@ -89,17 +91,17 @@ func (e *encoder) putAccountColumn(column []byte, accounts []entry.Account, rank
 }
 
 func (e *encoder) putUnranked(a entry.Account) (symbol byte) {
-	if place, known := e.literals.add(a); known {
-		return accountRepeat + e.extra.putNumber(uint64(place-1))
+	if place, known := e.literals.Add(a); known {
+		return accountRepeat + e.extra.PutNumber(uint64(place-1))
 	}
 	home := a.Home()
 	if e.limits[home] == 0 {
 		shift := uint(max(bits.Len32(e.highest[home])-limitMantissaBits, 0))
 		mantissa := uint64(e.highest[home]) >> shift
-		e.extra.put(uint64(shift)|mantissa<<limitShiftBits, limitShiftBits+limitMantissaBits)
+		e.extra.Put(uint64(shift)|mantissa<<limitShiftBits, limitShiftBits+limitMantissaBits)
 		e.limits[home] = (mantissa + 1) << shift
 	}
-	e.extra.putBelow(uint64(a.Number()), e.limits[home])
+	e.extra.PutBelow(uint64(a.Number()), e.limits[home])
 	return accountLiteral + byte(home)
 }
 
@@ -113,11 +115,11 @@ func (e *encoder) stale(entries []entry.Entry) bool {
 		sample = 512
 		rare   = accountRanked + 18 // ranks beyond 512
 	)
-	e.literals.reset(2 * sample)
+	e.literals.Reset(2 * sample)
 	repeats := 0
 	count := func(symbol byte, a entry.Account) {
 		if symbol >= rare && symbol < accountSame {
-			if _, known := e.literals.add(a); known {
+			if _, known := e.literals.Add(a); known {
 				repeats++
 			}
 		}
@@ -129,16 +131,16 @@ func (e *encoder) stale(entries []entry.Entry) bool {
 	return repeats > sample/8
 }
 
-var rankSpans = new(spanTable).with(accountRanked, accountSame-accountRanked, 1)
+var rankSpans = new(entropy.SpanTable).With(accountRanked, accountSame-accountRanked, 1)
 
-// takeAccounts decodes payers and payees. Like rankTable.findAll, it works in passes so that
+// takeAccounts decodes payers and payees. Like lookup.RankTable.findAll, it works in passes so that
 // cache misses overlap.
 func (d *decoder) takeAccounts(n int, m *Model) {
 	d.literals, d.limits = d.literals[:0], homeLimits{}
 	column, regularsAt := d.columns[payerColumn][:n], d.regularsAt[:n]
-	ranks := d.takeNumbers(&d.numbers, column, rankSpans)[:n]
-	if !lookUp(d.payers[:n], ranks, m.payers.accounts) || !lookUp(regularsAt, ranks, m.regularsAt) {
-		d.failed = true
+	ranks := d.TakeNumbers(&d.numbers, column, rankSpans)[:n]
+	if !lookUp(d.payers[:n], ranks, m.payers.Accounts) || !lookUp(regularsAt, ranks, m.regularsAt) {
+		d.Failed = true
 		return
 	}
 	for _, i := range d.takeAllUnranked(d.payers[:n], column) {
@@ -148,14 +150,14 @@ func (d *decoder) takeAccounts(n int, m *Model) {
 	}
 
 	column = d.columns[payeeColumn][:n]
-	ranks = d.takeNumbers(&d.numbers, column, rankSpans)[:n]
+	ranks = d.TakeNumbers(&d.numbers, column, rankSpans)[:n]
 	regulars := m.regulars
 	for i, s := range column {
 		isRegular := uint64((int64(s) - accountRanked) >> 63)
 		ranks[i] |= uint64(regulars[(regularsAt[i]+uint32(s))&uint32(isRegular)]) & isRegular
 	}
-	if !lookUp(d.payees[:n], ranks, m.payees.accounts) {
-		d.failed = true
+	if !lookUp(d.payees[:n], ranks, m.payees.Accounts) {
+		d.Failed = true
 		return
 	}
 	d.takeAllUnranked(d.payees[:n], column)
@@ -175,7 +177,7 @@ func lookUp[T ~uint32](values []T, ranks []uint64, byRank []T) (ok bool) {
 
 // takeAllUnranked fills in the accounts that a column doesn't give by rank, and lists their places.
 func (d *decoder) takeAllUnranked(accounts []entry.Account, column []byte) []uint16 {
-	places := placesFrom(&d.places, column, accountSame)
+	places := entropy.PlacesFrom(&d.places, column, accountSame)
 	for _, i := range places {
 		var last entry.Account
 		if i > 0 {
@@ -191,20 +193,20 @@ func (d *decoder) takeUnranked(symbol byte, last entry.Account) entry.Account {
 	case symbol < accountRepeat:
 		return last + entry.Account(symbol-accountSame)
 	case symbol < accountLiteral:
-		if place := d.takeNumber(symbol - accountRepeat); place < uint64(len(d.literals)) {
+		if place := d.TakeNumber(symbol - accountRepeat); place < uint64(len(d.literals)) {
 			return d.literals[place]
 		}
 	case symbol < accountEnd:
 		home := entry.Outpost(symbol - accountLiteral)
 		if d.limits[home] == 0 {
-			shift := d.take(limitShiftBits)
-			d.limits[home] = (d.take(limitMantissaBits) + 1) << shift
+			shift := d.Take(limitShiftBits)
+			d.limits[home] = (d.Take(limitMantissaBits) + 1) << shift
 		}
-		if number := d.takeBelow(d.limits[home]); number <= entry.MaxAccountNumber {
+		if number := d.TakeBelow(d.limits[home]); number <= entry.MaxAccountNumber {
 			d.literals = append(d.literals, entry.NewAccount(home, uint32(number)))
 			return d.literals[len(d.literals)-1]
 		}
 	}
-	d.failed = true
+	d.Failed = true
 	return 0
 }

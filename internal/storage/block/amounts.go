@@ -1,16 +1,19 @@
 package block
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
+)
 
 // People often pay round amounts. Each block names the unit that saves most,
 // and multiples of it are counted in that unit.
 const (
-	amountExact = 0                     // plus a bucket
-	amountRound = amountExact + buckets // plus a bucket, of the amount in units
-	amountSame  = alphabet - 1          // as the entry before; round amounts never reach this bucket
+	amountExact = 0                             // plus a bucket
+	amountRound = amountExact + entropy.Buckets // plus a bucket, of the amount in units
+	amountSame  = entropy.Alphabet - 1          // as the entry before; round amounts never reach this bucket
 )
 
-var amountSpans = new(spanTable).with(amountExact, buckets, 0).with(amountRound, amountSame-amountRound, 0)
+var amountSpans = new(entropy.SpanTable).With(amountExact, entropy.Buckets, 0).With(amountRound, amountSame-amountRound, 0)
 
 // units are the choices. The first means that nothing is round.
 var units = [16]uint64{1, 5, 10, 25, 50, 100, 500, 1e3, 5e3, 1e4, 5e4, 1e5, 1e6, 1e7, 1e8, 1e9}
@@ -35,10 +38,10 @@ func chooseUnit(entries []entry.Entry) int {
 			}
 		}
 	}
-	information := func(count int64) int64 { return count * (log2(uint64(n)) - log2(uint64(count)|1)) }
+	information := func(count int64) int64 { return count * (entropy.Log2(uint64(n)) - entropy.Log2(uint64(count)|1)) }
 	best, bestGain := 0, int64(0)
 	for u, round := range hits {
-		if gain := round*log2(units[u]) - information(round) - information(n-round); u > 0 && gain > bestGain {
+		if gain := round*entropy.Log2(units[u]) - information(round) - information(n-round); u > 0 && gain > bestGain {
 			best, bestGain = u, gain
 		}
 	}
@@ -47,7 +50,7 @@ func chooseUnit(entries []entry.Entry) int {
 
 func (e *encoder) putAmounts(entries []entry.Entry) {
 	choice := chooseUnit(entries)
-	e.extra.put(uint64(choice), unitBits)
+	e.extra.Put(uint64(choice), unitBits)
 	unit, column := units[choice], e.columns[amountColumn][:len(entries)]
 	var last, beforeLast, never uint64
 	if choice == 0 {
@@ -66,15 +69,15 @@ func (e *encoder) putAmounts(entries []entry.Entry) {
 		if count*unit^amount|never == 0 {
 			amount, class = count, amountRound
 		}
-		column[i] = class + e.extra.putNumber(amount)
+		column[i] = class + e.extra.PutNumber(amount)
 	}
 }
 
 func (d *decoder) takeAmounts(n int) {
-	scale := [2]uint64{1, units[d.take(unitBits)]}
+	scale := [2]uint64{1, units[d.Take(unitBits)]}
 	var amount uint64
 	column := d.columns[amountColumn][:n]
-	numbers := d.takeNumbers(&d.numbers, column, amountSpans)
+	numbers := d.TakeNumbers(&d.numbers, column, amountSpans)
 	for i, s := range column {
 		if s != amountSame {
 			amount = numbers[i] * scale[s/amountRound]

@@ -1,7 +1,7 @@
 // Package block turns runs of a stream's entries into bytes and back.
 //
 // Each field of a run is coded by itself, as a column. In version 2, a run whose payments repeat
-// earlier ones is coded by its habits instead: see habitCoder.
+// earlier ones is coded by its habits instead: see habit.Coder.
 //
 // A run is either plain or coded with a Model. A plain run is self-contained. Models are never
 // sent: both ends derive them from earlier blocks of the stream. Decode gives back exactly the
@@ -18,11 +18,13 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
+	"meridian.example/meridian/internal/storage/block/habit"
 )
 
 // Size is the number of entries in a whole block. Block k, from 0, holds the
 // entries k*Size+1 to (k+1)*Size of its stream.
-const Size = 4096
+const Size = entropy.MaxColumn
 
 // Of is the block that holds entry n.
 func Of(n entry.Number) uint64 { return uint64(n-1) / Size }
@@ -67,16 +69,16 @@ func (f Format) Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.format = f
-	if f == Format1 || !mayHaveHabits(entries, m) {
+	if f == Format1 || !habit.WorthTrying(entries, &m.Model) {
 		return e.encodeFields(dst, entries, m)
 	}
-	h := habitCoders.Get().(*habitCoder)
-	defer h.release()
-	if !h.encode(entries, m) {
+	h := &e.habits
+	defer h.Release()
+	if m.prepare(); !h.Encode(entries, &m.Model) {
 		return e.encodeFields(dst, entries, m)
 	}
 	// Only a block that is in between is worth coding both ways.
-	switch repeats := h.repeats(); {
+	switch repeats := h.Repeats(); {
 	case repeats > len(entries)/2 && len(entries) > Size/4:
 		return e.encode(dst, entries, m, h)
 	case repeats < len(entries)/32:
@@ -114,25 +116,62 @@ func Encode(dst []byte, entries []entry.Entry, m *Model) []byte {
 // safe for concurrent use.
 func Decode(dst []entry.Entry, data []byte, m *Model) ([]entry.Entry, error) {
 	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
-	n, memos, err := d.decode(data, m)
-	if err != nil {
+	defer d.release()
+	if err := d.decode(data, m); err != nil {
 		return dst, err
 	}
-	out := slices.Grow(dst, n)[:len(dst)+n]
-	d.write(out[len(dst):], memos)
+	out := slices.Grow(dst, d.count)[:len(dst)+d.count]
+	d.write(out[len(dst):])
 	return out, nil
 }
 
 // DecodePacked is Decode for a caller that wants a stream's entries packed. It also counts them.
 func DecodePacked(dst entry.Packed, stream entry.Outpost, data []byte, m *Model) (_ entry.Packed, n int, _ error) {
 	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
-	n, memos, err := d.decode(data, m)
-	if err != nil {
+	defer d.release()
+	if err := d.decode(data, m); err != nil {
 		return dst, 0, err
 	}
-	return d.pack(dst, stream, n, memos), n, nil
+	return d.pack(dst, stream), d.count, nil
+}
+
+// Mention is an entry that has some account as its payer or payee, and its index in the run.
+type Mention struct {
+	Index int
+	Entry entry.Entry
+}
+
+// Mentions gives the entries in data that mention an account, each with a memo of its own. It is
+// quicker than Decode, as it reads no amounts or memos after the last of them. So it notices less damage.
+func Mentions(data []byte, m *Model, a entry.Account) (found []Mention, _ error) {
+	d := decoders.Get().(*decoder)
+	defer d.release()
+	if err := d.begin(data, m); err != nil {
+		return nil, err
+	}
+	for i := range d.count {
+		if d.payers[i] == a || d.payees[i] == a {
+			found = append(found, Mention{Index: i})
+		}
+	}
+	if found == nil {
+		return nil, nil
+	}
+	if err := d.finish(found[len(found)-1].Index + 1); err != nil {
+		return nil, err
+	}
+	d.fill(found)
+	return found, nil
+}
+
+// MentionsAmong is Mentions for entries that are decoded already.
+func MentionsAmong(entries []entry.Entry, a entry.Account) (found []Mention) {
+	for i := range entries {
+		if e := &entries[i]; e.From == a || e.To == a {
+			found = append(found, Mention{i, *e})
+		}
+	}
+	return found
 }
 
 // FirstKindAbove finds the first entry in data whose kind is above last, and gives its index.
@@ -143,9 +182,10 @@ func FirstKindAbove(data []byte, last entry.Kind) (index int, kind entry.Kind, f
 		return 0, 0, false
 	}
 	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
-	kinds := d.columns[kindColumn][:d.open(data).count]
-	if d.column.decode(&d.bitReader, kinds); d.failed {
+	defer d.release()
+	d.open(data)
+	kinds := d.columns[kindColumn][:d.count]
+	if d.column.Decode(&d.Reader, kinds); d.Failed {
 		return 0, 0, false
 	}
 	for i, k := range kinds {

@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/storage/block/lookup"
 )
 
 type failer interface {
@@ -36,10 +37,12 @@ func byHabits(t failer, dst []byte, entries []entry.Entry, m *Model) []byte {
 	if m == nil {
 		m = noModel
 	}
-	e, h := encoders.Get().(*encoder), habitCoders.Get().(*habitCoder)
+	e := encoders.Get().(*encoder)
+	h := &e.habits
 	defer encoders.Put(e)
-	defer h.release()
-	if e.format = Format2; !h.encode(entries, m) {
+	defer h.Release()
+	m.prepare()
+	if e.format = Format2; !h.Encode(entries, &m.Model) {
 		t.Fatalf("the habits' ways don't work out to the entries")
 	}
 	return e.encode(dst, entries, m, h)
@@ -60,6 +63,11 @@ func survives(t failer, data []byte, entries []entry.Entry, m *Model) []byte {
 	for i, want := range entries {
 		if got[1+i] != want {
 			t.Fatalf("entry %d is %+v, want %+v", i, got[1+i], want)
+		}
+	}
+	for _, a := range []entry.Account{entries[0].From, entries[len(entries)/2].To, 12345} {
+		if got, err := Mentions(data[1:], m, a); err != nil || !slices.Equal(got, MentionsAmong(entries, a)) {
+			t.Fatalf("account %d has the mentions %+v: %v", a, got, err)
 		}
 	}
 	return data[1:]
@@ -105,27 +113,6 @@ func TestAnyEntriesSurvive(t *testing.T) {
 		loaded := must(UnmarshalModel(must(trained.MarshalBinary())))
 		if !bytes.Equal(roundTrip(t, entries, trained), roundTrip(t, entries, loaded)) {
 			t.Fatalf("a stored model codes differently")
-		}
-	})
-}
-
-func TestAnyColumnSurvives(t *testing.T) {
-	var e columnEncoder
-	var d columnDecoder
-	rapid.Check(t, func(t *rapid.T) {
-		var column []byte
-		for symbol := range rapid.IntRange(1, alphabet).Draw(t, "symbols") {
-			count := rapid.SampledFrom([]int{1, 1, 0, 1, 2, 3, 7, 16, 900}).Draw(t, "count")
-			column = append(column, bytes.Repeat([]byte{byte(symbol)}, count)...)
-		}
-		column = append(column[:min(len(column), Size-1)], rapid.Byte().Draw(t, "last"))
-		var w bitWriter
-		var r bitReader
-		e.encode(&w, column)
-		r.reset(w.appendTo(nil))
-		got := make([]byte, len(column))
-		if d.decode(&r, got); !r.done() || !bytes.Equal(got, column) {
-			t.Fatalf("got %v, want %v", got, column)
 		}
 	})
 }
@@ -265,11 +252,11 @@ func TestMoreAccountsThanRanks(t *testing.T) {
 	p := workload.NewPopulation(workload.Config{Seed: 2, Accounts: 100_000, Outposts: 1})
 	s := p.Source(workload.HugeUniform, 0, genesis, workload.PeakRate)
 	m := must(UnmarshalModel(train(s, 40).stored()))
-	if len(m.payers.accounts) != 1+maxRank || len(m.payees.accounts) != 1+maxRank {
-		t.Fatalf("%d payers and %d payees ranked", len(m.payers.accounts)-1, len(m.payees.accounts)-1)
+	if len(m.payers.Accounts) != 1+lookup.MaxRank || len(m.payees.Accounts) != 1+lookup.MaxRank {
+		t.Fatalf("%d payers and %d payees ranked", len(m.payers.Accounts)-1, len(m.payees.Accounts)-1)
 	}
 	entries := s.Append(nil, Size)
-	entries[0].From, entries[0].To = m.payers.accounts[maxRank], m.payees.accounts[maxRank]
+	entries[0].From, entries[0].To = m.payers.Accounts[lookup.MaxRank], m.payees.Accounts[lookup.MaxRank]
 	roundTrip(t, entries, m)
 }
 
@@ -302,4 +289,11 @@ func TestPieces(t *testing.T) {
 			t.Errorf("%+v passed", bad)
 		}
 	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

@@ -28,6 +28,11 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := Decode(nil, data, m)
 		i, kind, found := FirstKindAbove(data, entry.Payment)
+		for _, a := range []entry.Account{habitual[2*Size].From, habitual[2*Size+3].To} {
+			if got, err2 := Mentions(data, m, a); err == nil && (err2 != nil || !slices.Equal(got, MentionsAmong(entries, a))) {
+				t.Fatalf("account %d has the mentions %+v: %v", a, got, err2)
+			}
+		}
 		if err != nil {
 			if len(entries) > 0 {
 				t.Fatalf("%d entries came with %v", len(entries), err)
@@ -47,23 +52,25 @@ func FuzzHabitWays(f *testing.F) {
 	entries := goldenHabits(2*Size + 300)
 	m := trainOn(entries[:2*Size])
 	entries = entries[2*Size:]
-	f.Add([]byte{inPairWay, 0, pairSamePayee, inAmountWay + 11, 0, amountPrice}, true)
-	f.Add([]byte{inMemoWay + 15, 0, memoIsEdited + memoOfRow, inEdit, 3, 255}, false)
+	f.Add([]byte{0, 0, 2, 32, 0, 2}, true)      // the first pair has the payee before it, and its amount is a price
+	f.Add([]byte{61, 0, 11, 64, 3, 255}, false) // the first memo is an edit, and an edit has no meaning
 	f.Fuzz(func(t *testing.T, changes []byte, withModel bool) {
 		m := m
 		if !withModel {
 			m = noModel
 		}
-		e, h := encoders.Get().(*encoder), habitCoders.Get().(*habitCoder)
+		e := encoders.Get().(*encoder)
+		h := &e.habits
 		defer encoders.Put(e)
-		defer h.release()
-		h.encode(entries, m)
+		defer h.Release()
+		m.prepare()
+		h.Encode(entries, &m.Model)
 		for ; len(changes) >= 3; changes = changes[3:] {
-			col := &h.columns[int(changes[0])%habitContexts]
-			if at := int(changes[1]); at < len(col.symbols) {
-				col.symbols[at] = changes[2]
+			col := &h.Columns[int(changes[0])%len(h.Columns)]
+			if at := int(changes[1]); at < len(col.Symbols) {
+				col.Symbols[at] = changes[2]
 			} else {
-				col.symbols = append(col.symbols, changes[2])
+				col.Symbols = append(col.Symbols, changes[2])
 			}
 		}
 		e.format = Format2

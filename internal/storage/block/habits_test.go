@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/storage/block/habit"
 )
 
 // goldenHabits is to version 2 what goldenEntries is to version 1. It interleaves a payroll, a
@@ -123,24 +124,21 @@ func TestGoldenBlocksOfVersion2(t *testing.T) {
 
 func TestTheGoldenBlocksUseEveryWay(t *testing.T) {
 	entries := goldenHabits(2 * Size)
-	m, h, plain := trainOn(entries[:Size]), new(habitCoder), new(habitCoder)
-	h.encode(entries[Size:], m)
-	plain.encode(entries[:2000], noModel)
-	for name, c := range map[string]struct{ from, to, ways int }{
-		"pair":   {inPairWay, inBatchDistance, pairWays},
-		"party":  {inPartyWay, inPartner, partyLiteral + 1},
-		"amount": {inAmountWay, inRecentAmount, amountSpelled + 1},
-		"memo":   {inMemoWay, inMemoDistance, memoIsRetyped + 1},
-	} {
-		for way := range c.ways {
-			if !slices.ContainsFunc(slices.Concat(h.columns[c.from:c.to], plain.columns[c.from:c.to]), func(col contextColumn) bool { return col.counts[way] > 0 }) {
-				t.Errorf("no %s has the way %d", name, way)
+	m, h, plain := trainOn(entries[:Size]), new(habit.Coder), new(habit.Coder)
+	m.prepare()
+	noModel.prepare()
+	h.Encode(entries[Size:], &m.Model)
+	plain.Encode(entries[:2000], &noModel.Model)
+	for field, counts := range h.Ways() {
+		for way, count := range counts {
+			if count+plain.Ways()[field][way] == 0 {
+				t.Errorf("no %s has the way %d", field, way)
 			}
 		}
 	}
 	var d decoder
-	header := d.open(Format2.Encode(nil, entries[Size:], m))
-	if d.takeColumns(&header); !header.worded {
+	d.open(Format2.Encode(nil, entries[Size:], m))
+	if d.takeColumns(); !d.worded {
 		t.Error("no memo is given as words")
 	}
 }
@@ -160,8 +158,8 @@ func TestHabitsSaveBytesAndTheirAbsenceCostsNone(t *testing.T) {
 		}
 	}
 	for _, v := range []workload.Variant{workload.Reference, workload.HugeUniform} {
-		if got, data, m := ratio(source(v, 0)); got < 1 || data[0]&flagHabits != 0 || !m.habits.empty() {
-			t.Errorf("%s: %.3f times smaller than in version 1, with the flags %04b and %d pairs", v, got, data[0]&15, m.habits.pairs.len())
+		if got, data, m := ratio(source(v, 0)); got < 1 || data[0]&flagHabits != 0 || !m.Habits.Empty() {
+			t.Errorf("%s: %.3f times smaller than in version 1, with the flags %04b and %d pairs", v, got, data[0]&15, m.Habits.PairCount())
 		}
 	}
 }
@@ -178,15 +176,15 @@ func TestABlockRefusesOtherHabits(t *testing.T) {
 
 func TestAModelIsBoundedWhateverTheTraffic(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	entries := make([]entry.Entry, 3*maxSeenPairs)
+	entries := make([]entry.Entry, 3<<17)
 	for i := range entries {
 		pair := uint32(i / 2)
-		memo := fmt.Sprintf("%0*x", maxHabitMemo, pair*2654435761)
+		memo := fmt.Sprintf("%0*x", 80, pair*2654435761)
 		entries[i] = entry.Entry{From: entry.Account(1 + pair%60_000), To: entry.Account(1 + pair/3), Amount: entry.Amount(rng.Uint32()), Memo: memo}
 	}
 	m := trainOn(entries)
-	if stored := m.stored(); m.habits.pairs.len() != maxPairs || len(stored) > 4<<20 {
-		t.Errorf("%d pairs are stored in %d bytes", m.habits.pairs.len(), len(stored))
+	if stored := m.stored(); m.Habits.PairCount() != 1<<16 || len(stored) > 4<<20 {
+		t.Errorf("%d pairs are stored in %d bytes", m.Habits.PairCount(), len(stored))
 	}
 	roundTrip(t, entries[:Size], must(UnmarshalModel(m.stored())))
 }

@@ -10,14 +10,15 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab/workload"
+	"meridian.example/meridian/internal/storage/block/entropy"
 )
 
 // Replicas on different processors must agree on every block, and also on every damaged one (R13).
 func TestAssemblyAndGoAgree(t *testing.T) {
-	if !quick {
+	if !entropy.Quick {
 		t.Skip("this processor runs only the loops in Go")
 	}
-	defer func() { quick = true }()
+	defer func() { entropy.Quick = true }()
 	m := train(source(workload.Reference, 0), 1)
 	var blocks [][]byte
 	for _, v := range workload.Variants {
@@ -45,7 +46,7 @@ func TestAssemblyAndGoAgree(t *testing.T) {
 		var got [2]outcome
 		for i := range got {
 			var err error
-			quick = i == 0
+			entropy.Quick = i == 0
 			packed[i], _, err = DecodePacked(nil, 0, data, m)
 			got[i].failed = err != nil
 			got[i].index, _, got[i].found = FirstKindAbove(data, entry.Payment)

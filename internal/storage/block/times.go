@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
 )
 
 // A time of acceptance is stored as the gap from the previous entry's. Version 2 lists only the
@@ -17,7 +18,7 @@ const (
 
 const millisecond = uint64(time.Millisecond)
 
-var gapSpans = new(spanTable).with(0, buckets, 0)
+var gapSpans = new(entropy.SpanTable).With(0, entropy.Buckets, 0)
 
 // timeUnits are what a block can count its times in. Each is a multiple of the one before.
 // Version 1 has the first two.
@@ -36,8 +37,8 @@ func (e *encoder) putTimes(entries []entry.Entry) (gaps int) {
 	}
 	unit := timeUnits[choice]
 	accepted := uint64(entries[0].AcceptedAt) / unit
-	e.extra.put(uint64(choice), e.format.timeUnitBits())
-	e.extra.putWide(accepted)
+	e.extra.Put(uint64(choice), e.format.timeUnitBits())
+	e.extra.PutWide(accepted)
 
 	last := 0
 	for i := range entries {
@@ -45,11 +46,11 @@ func (e *encoder) putTimes(entries []entry.Entry) (gaps int) {
 			if entries[i].AcceptedAt == entries[last].AcceptedAt {
 				continue
 			}
-			e.columns[runColumn][gaps], last = e.extra.putNumber(uint64(i-last-1)), i
+			e.columns[runColumn][gaps], last = e.extra.PutNumber(uint64(i-last-1)), i
 		}
 		// Wraps like the decoder's sum, so a clock that falls is still exact.
 		now := uint64(entries[i].AcceptedAt) / unit
-		e.columns[gapColumn][gaps], accepted = e.extra.putNumber(now-accepted), now
+		e.columns[gapColumn][gaps], accepted = e.extra.PutNumber(now-accepted), now
 		gaps++
 	}
 	e.putStamps(entries)
@@ -68,7 +69,7 @@ func (e *encoder) putStamps(entries []entry.Entry) {
 		case previous + 1:
 			stamps[i], lead = stampCounted, 0
 		default:
-			stamps[i] = stampNewLead + e.extra.putNumber(zigzag(int64(en.Stamp-led)))
+			stamps[i] = stampNewLead + e.extra.PutNumber(entropy.Zigzag(int64(en.Stamp-led)))
 			lead += en.Stamp - led
 		}
 		previous = en.Stamp
@@ -82,28 +83,30 @@ type timeFields struct {
 }
 
 // takeGaps leaves each entry's gap in d.times.accepted.
-func (d *decoder) takeGaps(h *header) {
+func (d *decoder) takeGaps() {
+	h := &d.header
 	if h.format == Format1 {
-		d.takeNumbers(&d.times.accepted, d.columns[gapColumn][:h.count], gapSpans)
+		d.TakeNumbers(&d.times.accepted, d.columns[gapColumn][:h.count], gapSpans)
 		return
 	}
 	gaps := d.times.accepted[:h.count]
 	clear(gaps)
 	var at uint64
 	for i, run := range d.columns[runColumn][:h.gaps] {
-		if at += 1 + d.takeNumber(run); at >= uint64(len(gaps)) {
-			d.failed = true
+		if at += 1 + d.TakeNumber(run); at >= uint64(len(gaps)) {
+			d.Failed = true
 			return
 		}
-		gaps[at] = d.takeNumber(d.columns[gapColumn][i])
+		gaps[at] = d.TakeNumber(d.columns[gapColumn][i])
 	}
 }
 
-func (d *decoder) takeTimes(h *header) {
-	unit := timeUnits[d.take(h.format.timeUnitBits())]
-	accepted := entry.Time(d.takeWide() * unit)
+func (d *decoder) takeTimes() {
+	h := &d.header
+	unit := timeUnits[d.Take(h.format.timeUnitBits())]
+	accepted := entry.Time(d.TakeWide() * unit)
 
-	d.takeGaps(h)
+	d.takeGaps()
 	var lead entry.Stamp
 	stamp := entry.Stamp(accepted) - 1
 	for i, s := range d.columns[stampColumn][:h.count] {
@@ -114,7 +117,7 @@ func (d *decoder) takeTimes(h *header) {
 		case stampCounted:
 			stamp, lead = stamp+1, 0
 		default:
-			lead += entry.Stamp(unzigzag(d.takeNumber(s - stampNewLead)))
+			lead += entry.Stamp(entropy.Unzigzag(d.TakeNumber(s - stampNewLead)))
 			stamp = entry.Stamp(accepted) + lead
 		}
 		d.times.accepted[i], d.times.stamps[i] = uint64(accepted), stamp

@@ -1,4 +1,4 @@
-package block
+package entropy
 
 import (
 	"encoding/binary"
@@ -10,19 +10,24 @@ import (
 // block's bit stream and has no framing, which keeps short runs tight.
 
 const (
-	alphabet    = 256
+	// MaxColumn is the most symbols in a column.
+	MaxColumn = 4096
+	// Alphabet is how many different symbols there are.
+	Alphabet    = 256
 	maxTableLog = 10
 	maxWays     = 2
-	maxLevel    = 64 // the square root of Size
+	maxLevel    = 64 // the square root of MaxColumn
 )
 
-type columnEncoder struct {
+// ColumnEncoder is scratch space.
+type ColumnEncoder struct {
 	histogram
 	states [1 << maxTableLog]uint16 // grouped by symbol
-	output [Size]struct{ value, bits uint16 }
+	output [MaxColumn]struct{ value, bits uint16 }
 }
 
-func (c *columnEncoder) encode(w *bitWriter, column []byte) {
+// Encode writes from 1 to MaxColumn symbols, but not their count.
+func (c *ColumnEncoder) Encode(w *Writer, column []byte) {
 	c.measure(column)
 	c.write(w)
 	if len(c.symbols) == 1 {
@@ -33,8 +38,8 @@ func (c *columnEncoder) encode(w *bitWriter, column []byte) {
 
 	// From a state in [size, 2*size), a symbol sheds bits until the state is in
 	// [share, 2*share): (state+shed)>>16 of them. What is left picks the next state.
-	var rules [alphabet]struct{ shed, offset uint32 }
-	var fill [alphabet]uint32
+	var rules [Alphabet]struct{ shed, offset uint32 }
+	var fill [Alphabet]uint32
 	start := uint32(0)
 	for _, s := range c.symbols {
 		share := uint32(c.shares[s])
@@ -60,18 +65,18 @@ func (c *columnEncoder) encode(w *bitWriter, column []byte) {
 		output[i].value, output[i].bits = uint16(state-kept<<n), uint16(n)
 		state = uint32(c.states[kept+rule.offset])
 	}
-	w.put(uint64(state-size), log)
+	w.Put(uint64(state-size), log)
 	if ways == maxWays {
-		w.put(uint64(other-size), log)
+		w.Put(uint64(other-size), log)
 	}
 	// No state follows the last symbol of each way.
 	for output = output[:len(output)-ways]; len(output) >= 4; output = output[4:] {
 		a, b, c, d := output[0], output[1], output[2], output[3]
 		low, high := uint64(a.value)|uint64(b.value)<<(a.bits&15), uint64(c.value)|uint64(d.value)<<(c.bits&15)
-		w.put(low|high<<((a.bits+b.bits)&31), uint(a.bits+b.bits+c.bits+d.bits))
+		w.Put(low|high<<((a.bits+b.bits)&31), uint(a.bits+b.bits+c.bits+d.bits))
 	}
 	for _, o := range output {
-		w.put(uint64(o.value), uint(o.bits))
+		w.Put(uint64(o.value), uint(o.bits))
 	}
 }
 
@@ -113,14 +118,16 @@ var transitions = func() (all [maxTableLog + 1][2 << maxTableLog]transition) {
 	return all
 }()
 
-type columnDecoder struct {
+// ColumnDecoder is scratch space.
+type ColumnDecoder struct {
 	histogram
 	table [1 << maxTableLog]transition
 }
 
-func (c *columnDecoder) decode(r *bitReader, column []byte) {
+// Decode fills column with what Encode wrote.
+func (c *ColumnDecoder) Decode(r *Reader, column []byte) {
 	if !c.read(r) {
-		r.failed = true
+		r.Failed = true
 		return
 	}
 	if len(c.symbols) == 1 {
@@ -141,7 +148,7 @@ func (c *columnDecoder) decode(r *bitReader, column []byte) {
 	ways := waysFor(len(column))
 	var turns [maxWays]transition
 	for way := range ways {
-		turns[way] = c.table[r.take(log)]
+		turns[way] = c.table[r.Take(log)]
 	}
 	i := 0
 	if ways == maxWays {
@@ -151,7 +158,7 @@ func (c *columnDecoder) decode(r *bitReader, column []byte) {
 	for ; i < len(column); i++ {
 		t := &turns[i&(ways-1)%maxWays]
 		if column[i] = t.symbol(); i < len(column)-ways {
-			*t = c.table[t.next(r.take(t.bits()))]
+			*t = c.table[t.next(r.Take(t.bits()))]
 		}
 	}
 }
@@ -160,7 +167,7 @@ func (c *columnDecoder) decode(r *bitReader, column []byte) {
 const round = 4
 
 // decodeRounds is the loop above, unrolled for two ways and whole rounds.
-func (c *columnDecoder) decodeRounds(r *bitReader, column []byte, turns *[maxWays]transition) {
+func (c *ColumnDecoder) decodeRounds(r *Reader, column []byte, turns *[maxWays]transition) {
 	table, even, odd := &c.table, turns[0], turns[1]
 	for i := 0; i < len(column); i += round {
 		word, out := r.peekShort(), (*[round]byte)(column[i:i+round])
@@ -175,9 +182,9 @@ func (c *columnDecoder) decodeRounds(r *bitReader, column []byte, turns *[maxWay
 	turns[0], turns[1] = even, odd
 }
 
-// placesFrom lists where a column has symbols from least on. least is from 1 to 128. Such symbols
+// PlacesFrom lists where a column has symbols from least on. least is from 1 to 128. Such symbols
 // are few as a rule, so it looks at 64 at a time.
-func placesFrom(space *[Size]uint16, column []byte, least byte) []uint16 {
+func PlacesFrom(space *[MaxColumn]uint16, column []byte, least byte) []uint16 {
 	const each, tops = 0x0101_0101_0101_0101, 0x8080_8080_8080_8080
 	places, i, bias := space[:0], 0, uint64(128-least)*each
 	for ; i+64 <= len(column); i += 64 {

@@ -1,4 +1,4 @@
-package block
+package habit
 
 import (
 	"encoding/binary"
@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block/lookup"
 )
 
 // These bound a model's habits to about 4 MB, whatever the traffic.
@@ -19,16 +20,16 @@ const (
 	maxHabitMemo   = 80 // bytes
 )
 
-// habits is the part of a model that says what payments tend to repeat.
-type habits struct {
-	pairs   keyed[pairHabit] // in order of their payers' ranks, and then most used first
-	pairsOf []list           // by the payer's rank
-	payees  keyed[payeeHabit]
+// Habits is the part of a model that says what payments tend to repeat.
+type Habits struct {
+	pairs   lookup.Keyed[pairHabit] // in order of their payers' ranks, and then most used first
+	pairsOf []list                  // by the payer's rank
+	payees  lookup.Keyed[payeeHabit]
 	prices  []uint32 // those of a payee are together, most paid first
 	amounts []uint32 // that are common among all payees, most paid first
 	text    []byte   // memos, each behind a byte of length; the first is empty
 
-	amountPlaces keyed[struct{}] // only encoding needs it
+	amountPlaces lookup.Keyed[struct{}] // only encoding needs it
 }
 
 // list is a part of a slice.
@@ -46,7 +47,7 @@ type usualMemo uint32
 
 func (m usualMemo) class() memoClass { return memoClass(m % memoClasses) }
 
-func (h *habits) memo(m usualMemo) []byte {
+func (h *Habits) memo(m usualMemo) []byte {
 	at := m / memoClasses
 	return h.text[at+1:][:h.text[at]]
 }
@@ -73,15 +74,16 @@ func splitKey(key uint64) (from, to entry.Account) {
 	return entry.Account(key >> 32), entry.Account(key)
 }
 
-var noHabits = (&habits{text: []byte{0}}).with(make([]item[pairHabit], 1), make([]item[payeeHabit], 1), &rankTable{})
+// None is the habits of traffic that has none.
+var None = (&Habits{text: []byte{0}}).with(make([]lookup.Item[pairHabit], 1), make([]lookup.Item[payeeHabit], 1), &lookup.RankTable{})
 
 // with completes h, given its lists. Unless there are no pairs, payers must have been indexed.
-func (h *habits) with(pairs []item[pairHabit], payees []item[payeeHabit], payers *rankTable) habits {
-	h.pairs, h.payees, h.pairsOf = listOf(pairs), listOf(payees), make([]list, len(payers.accounts))
+func (h *Habits) with(pairs []lookup.Item[pairHabit], payees []lookup.Item[payeeHabit], payers *lookup.RankTable) Habits {
+	h.pairs, h.payees, h.pairsOf = lookup.Keyed[pairHabit]{Items: pairs}, lookup.ListOf(payees), make([]list, len(payers.Accounts))
 	var l *list
 	for place := 1; place < len(pairs); place++ {
-		if payer := pairs[place].key >> 32; l == nil || payer != pairs[place-1].key>>32 {
-			l = &h.pairsOf[*payers.slot(entry.Account(payer))]
+		if payer := pairs[place].Key >> 32; l == nil || payer != pairs[place-1].Key>>32 {
+			l = &h.pairsOf[*payers.Slot(entry.Account(payer))]
 			*l = list{start: uint32(place)}
 		}
 		l.length++
@@ -92,17 +94,37 @@ func (h *habits) with(pairs []item[pairHabit], payees []item[payeeHabit], payers
 	return *h
 }
 
-func (h *habits) empty() bool { return h.pairs.len() == 0 }
-
-func (h *habits) prepare() {
-	places := make([]item[struct{}], 1+len(h.amounts))
-	for i, amount := range h.amounts {
-		places[i+1].key = uint64(amount)
-	}
-	h.amountPlaces = listOf(places)
+// Size is about the most memory that h takes, once it is prepared.
+func (h *Habits) Size() int {
+	return 36*len(h.pairs.Items) + 44*len(h.payees.Items) + 4*len(h.prices) + 28*len(h.amounts) + cap(h.text)
 }
 
-func (h *habits) pricesOf(p *payeeHabit) []uint32 {
+// PairCount is how many pairs of accounts h knows.
+func (h *Habits) PairCount() int { return h.pairs.Len() }
+
+// Empty reports whether the traffic showed no habits.
+func (h *Habits) Empty() bool { return h.PairCount() == 0 }
+
+// Prepare builds what only encoding needs. It leaves the items alone, since decoders may be reading them.
+func (h *Habits) Prepare() {
+	h.pairs.Index(h.pairs.Len())
+	places := make([]lookup.Item[struct{}], 1+len(h.amounts))
+	for i, amount := range h.amounts {
+		places[i+1].Key = uint64(amount)
+	}
+	h.amountPlaces = lookup.ListOf(places)
+}
+
+// touchPairsOf loads the likeliest pairs of some payers. See keyed.touch.
+func (h *Habits) touchPairsOf(payers []lookup.Rank) (touched uint64) {
+	for i := 0; i < len(payers) && !h.Empty(); i++ {
+		l := h.pairsOf[payers[i]]
+		touched += h.pairs.Items[l.start].Key + h.pairs.Items[l.start+l.length/2].Key
+	}
+	return touched
+}
+
+func (h *Habits) pricesOf(p *payeeHabit) []uint32 {
 	return h.prices[p.prices.start:][:p.prices.length]
 }
 
@@ -113,17 +135,17 @@ const (
 	payeeWords = 5
 )
 
-func (h *habits) append(dst []byte) []byte {
+func (h *Habits) Append(dst []byte) []byte {
 	dst = wire.Bytes(dst, h.text[1:])
 	dst = appendWords(wire.Uint(dst, len(h.amounts)), h.amounts...)
 	dst = appendWords(wire.Uint(dst, len(h.prices)), h.prices...)
-	dst = wire.Uint(dst, h.pairs.len())
-	for _, p := range h.pairs.items[1:] {
-		dst = appendWords(dst, uint32(p.key>>32), uint32(p.key), p.value.amount, p.value.unit, uint32(p.value.memo), p.value.packed)
+	dst = wire.Uint(dst, h.pairs.Len())
+	for _, p := range h.pairs.Items[1:] {
+		dst = appendWords(dst, uint32(p.Key>>32), uint32(p.Key), p.Value.amount, p.Value.unit, uint32(p.Value.memo), p.Value.packed)
 	}
-	dst = wire.Uint(dst, h.payees.len())
-	for _, p := range h.payees.items[1:] {
-		dst = appendWords(dst, uint32(p.key), p.value.amount, p.value.unit, uint32(p.value.memo), p.value.prices.length)
+	dst = wire.Uint(dst, h.payees.Len())
+	for _, p := range h.payees.Items[1:] {
+		dst = appendWords(dst, uint32(p.Key), p.Value.amount, p.Value.unit, uint32(p.Value.memo), p.Value.prices.length)
 	}
 	return dst
 }
@@ -157,34 +179,35 @@ func readAmounts(r *wire.Reader, most int) []uint32 {
 	return amounts
 }
 
-func (h *habits) hasMemo(m usualMemo) bool {
+func (h *Habits) hasMemo(m usualMemo) bool {
 	at := int(m / memoClasses)
 	return at < len(h.text) && at+int(h.text[at]) < len(h.text)
 }
 
-func readHabits(r *wire.Reader, payers *rankTable) habits {
-	h := &habits{text: slices.Concat([]byte{0}, r.Bytes())}
+// Read reads what Append wrote. If there are habits, it indexes the payers.
+func Read(r *wire.Reader, payers *lookup.RankTable) Habits {
+	h := &Habits{text: slices.Concat([]byte{0}, r.Bytes())}
 	h.amounts, h.prices = readAmounts(r, maxAmounts), readAmounts(r, maxPrices)
 	words, count := readWords(r, maxPairs, pairWords)
-	pairs, valid := make([]item[pairHabit], 1+count), true
+	pairs, valid := make([]lookup.Item[pairHabit], 1+count), true
 	for i := range count {
 		w, p := words[4*pairWords*i:][:4*pairWords], &pairs[i+1]
-		p.key, p.value = uint64(w.at(0))<<32|uint64(w.at(1)), pairHabit{w.usualAt(2), w.at(5)}
-		valid = valid && h.hasMemo(p.value.memo) && int(p.value.next()) <= count
+		p.Key, p.Value = uint64(w.at(0))<<32|uint64(w.at(1)), pairHabit{w.usualAt(2), w.at(5)}
+		valid = valid && h.hasMemo(p.Value.memo) && int(p.Value.next()) <= count
 	}
 	words, count = readWords(r, maxHabitPayees, payeeWords)
-	payees, priced := make([]item[payeeHabit], 1+count), 0
+	payees, priced := make([]lookup.Item[payeeHabit], 1+count), 0
 	for i := range count {
 		w, p := words[4*payeeWords*i:][:4*payeeWords], &payees[i+1]
-		p.key, p.value = uint64(w.at(0)), payeeHabit{w.usualAt(1), list{uint32(priced), w.at(4)}}
-		valid, priced = valid && h.hasMemo(p.value.memo), priced+int(w.at(4))
+		p.Key, p.Value = uint64(w.at(0)), payeeHabit{w.usualAt(1), list{uint32(priced), w.at(4)}}
+		valid, priced = valid && h.hasMemo(p.Value.memo), priced+int(w.at(4))
 	}
 	if !valid || priced != len(h.prices) {
 		r.Fail()
 	}
 	if r.Err() != nil || len(pairs) == 1 {
-		return noHabits
+		return None
 	}
-	payers.index()
+	payers.Index()
 	return h.with(pairs, payees, payers)
 }

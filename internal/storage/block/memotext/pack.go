@@ -1,17 +1,17 @@
-package block
+package memotext
 
 import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
-	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/storage/block/entropy"
 )
 
 const (
 	minPacked  = 96 // on shorter text, a zstd frame's overhead exceeds what it saves
 	textWindow = 256 << 10
-	maxText    = maxMemoTotal + 4*Size // with the templates' lengths
+	maxText    = MaxTotal + 4*entropy.MaxColumn // with the templates' lengths
 )
 
 // The coders are pooled rather than shared, so that no caller waits for
@@ -34,40 +34,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// putText codes the fresh templates in e.text.
-func (e *encoder) putText(c *memoCoding, m *Model) {
-	text := e.text
-	c.text = c.text[:0]
-	if c.worded = e.format >= Format2 && e.words.encode(text, m); c.worded {
-		c.text, text = e.words.appendTo(c.text), e.words.text
-	}
-	c.text, c.packed = pack(c.text, text)
-}
-
-// takeText gives the fresh templates.
-func (d *decoder) takeText(h *header, m *Model) []byte {
-	r := wire.Reader{Rest: h.text}
-	var words []byte
-	if h.worded {
-		words = r.Bytes()
-	}
-	text := r.Rest
-	if h.packed {
-		var err error
-		if d.text, err = unpack(d.text, text); err != nil {
-			d.failed = true
-		}
-		text = d.text
-	}
-	if h.worded && !d.failed {
-		d.failed = !d.words.decode(words, text, m)
-		text = d.words.text
-	}
-	return text
-}
-
-// pack appends text, compressed if that is shorter.
-func pack(dst, text []byte) (_ []byte, packed bool) {
+// Pack appends text, compressed if that is shorter.
+func Pack(dst, text []byte) (_ []byte, packed bool) {
 	start := len(dst)
 	if len(text) >= minPacked {
 		packer := packers.Get().(*zstd.Encoder)
@@ -79,8 +47,8 @@ func pack(dst, text []byte) (_ []byte, packed bool) {
 	return append(dst[:start], text...), false
 }
 
-// unpack overwrites buf with what pack compressed.
-func unpack(buf, packed []byte) ([]byte, error) {
+// Unpack overwrites buf with what pack compressed.
+func Unpack(buf, packed []byte) ([]byte, error) {
 	unpacker := unpackers.Get().(*zstd.Decoder)
 	defer unpackers.Put(unpacker)
 	return unpacker.DecodeAll(packed, buf[:0])

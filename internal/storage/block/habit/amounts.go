@@ -1,8 +1,10 @@
-package block
+package habit
 
 import (
 	"math"
 	"slices"
+
+	"meridian.example/meridian/internal/storage/block/entropy"
 )
 
 // The ways to code an amount.
@@ -56,19 +58,19 @@ type amountClues struct {
 	payee        *blockParty
 }
 
-var amountWayClasses = [...]context{amountOfPair: 0, 1, 1, 1, 1, 2, 2, 2}
+var amountWayClasses = [...]entropy.Context{amountOfPair: 0, 1, 1, 1, 1, 2, 2, 2}
 
 // amountContext finds the clues, and gives the context of the way.
-func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
-	r, h := &c.rows[i], &c.model.habits
+func (c *Coder) amountContext(i rowID, clues *amountClues) entropy.Context {
+	r, h := &c.rows[i], &c.model.Habits
 	clues.payee = c.partyOf(r, payeeSide)
 	habit := c.habitOf(r)
-	pair, payee := h.pairs.at(habit), h.payees.at(clues.payee.habit)
+	pair, payee := h.pairs.At(habit), h.payees.At(clues.payee.habit)
 	clues.prices, clues.ofPair, clues.source = h.pricesOf(payee), uint64(pair.amount), 0
 	if clues.unit = uint64(pair.unit); pair.unit == 0 {
 		clues.unit = uint64(payee.unit)
 	}
-	var in context
+	var in entropy.Context
 	switch earlier := &c.rows[r.earlier]; {
 	case r.earlier != 0:
 		clues.ofPair, in = earlier.amount, amountWayClasses[earlier.amountWay]
@@ -91,9 +93,11 @@ func (c *habitCoder) amountContext(i rowID, clues *amountClues) context {
 	return inAmountWay + in
 }
 
-func (clues *amountClues) priceContext() context { return inPrice + min(len(clues.prices)/16, 1) }
+func (clues *amountClues) priceContext() entropy.Context {
+	return inPrice + min(len(clues.prices)/16, 1)
+}
 
-func (clues *amountClues) roundnessContext() context {
+func (clues *amountClues) roundnessContext() entropy.Context {
 	switch {
 	case clues.like%5 != 0 || clues.source == 2:
 		return inRoundness
@@ -105,76 +109,74 @@ func (clues *amountClues) roundnessContext() context {
 
 // likelyBucket is about the bucket of the place that an amount would have, if it were like the clue.
 func (clues *amountClues) likelyBucket(degree int) byte {
-	return byte((max(log2(clues.like|1)-roundSteps[degree], 0) + 64) / 128)
+	return byte((max(entropy.Log2(clues.like|1)-roundSteps[degree], 0) + 64) / 128)
 }
 
 // roundSteps are the logarithms of the mean distance between amounts of each roundness.
 var roundSteps = func() (steps [len(roundUnits)]int64) {
 	for degree := range steps {
-		steps[degree] = log2(fromRoundness(degree, 1<<20)) - 20<<8
+		steps[degree] = entropy.Log2(fromRoundness(degree, 1<<20)) - 20<<8
 	}
 	return steps
 }()
 
-func (c *habitCoder) codeAmounts() {
+func (c *Coder) codeAmount(i rowID) {
 	var clues amountClues
-	for i := rowID(1); int(i) < len(c.rows); i++ {
-		r := &c.rows[i]
-		best := choice{in: c.amountContext(i, &clues), price: tooDear}
-		if !c.decoding {
-			c.chooseAmount(i, &clues, &best)
-		}
-		switch r.amountWay = c.symbol(best.in, best.way); r.amountWay {
-		case amountOfPair:
-			r.amount = clues.ofPair
-		case amountRecent:
-			at := clues.payee.lastAmount
-			for range c.index(c.number(inRecentAmount, best.number), maxWalk) {
-				at = c.rows[at].nextAmount
-			}
-			r.amount = c.rows[at].amount
-		case amountPrice:
-			r.amount = c.listedAmount(clues.priceContext(), clues.prices, best.number)
-		case amountCommon:
-			r.amount = c.listedAmount(inCommonAmount, c.model.habits.amounts, best.number)
-		case amountOfRow:
-			r.amount = c.rows[c.rowBack(inAmountDistance, i, best.number)].amount
-		case amountMultiple:
-			r.amount = clues.like + clues.unit*uint64(unzigzag(c.number(inMultiple, best.number)))
-		case amountDifference:
-			r.amount = clues.like + uint64(unzigzag(c.number(inDifference, best.number)))
-		case amountSpelled:
-			r.amount = c.spellAmount(&clues, best.number)
-		default:
-			c.failed, r.amountWay = true, 0
-		}
-		c.noteAmount(i, &clues)
+	r := &c.rows[i]
+	best := entropy.Choice{In: c.amountContext(i, &clues), Price: entropy.TooDear}
+	if !c.Decoding {
+		c.chooseAmount(i, &clues, &best)
 	}
+	switch r.amountWay = c.Symbol(best.In, best.Way); r.amountWay {
+	case amountOfPair:
+		r.amount = clues.ofPair
+	case amountRecent:
+		at := clues.payee.lastAmount
+		for range c.Index(c.Number(inRecentAmount, best.Number), maxWalk) {
+			at = c.rows[at].nextAmount
+		}
+		r.amount = c.rows[at].amount
+	case amountPrice:
+		r.amount = c.listedAmount(clues.priceContext(), clues.prices, best.Number)
+	case amountCommon:
+		r.amount = c.listedAmount(inCommonAmount, c.model.Habits.amounts, best.Number)
+	case amountOfRow:
+		r.amount = c.rows[c.rowBack(inAmountDistance, i, best.Number)].amount
+	case amountMultiple:
+		r.amount = clues.like + clues.unit*uint64(entropy.Unzigzag(c.Number(inMultiple, best.Number)))
+	case amountDifference:
+		r.amount = clues.like + uint64(entropy.Unzigzag(c.Number(inDifference, best.Number)))
+	case amountSpelled:
+		r.amount = c.spellAmount(&clues, best.Number)
+	default:
+		c.Failed, r.amountWay = true, 0
+	}
+	c.noteAmount(i, &clues)
 }
 
-func (c *habitCoder) listedAmount(in context, amounts []uint32, place uint64) uint64 {
-	if place = c.number(in, place); place >= uint64(len(amounts)) {
-		c.failed = true
+func (c *Coder) listedAmount(in entropy.Context, amounts []uint32, place uint64) uint64 {
+	if place = c.Number(in, place); place >= uint64(len(amounts)) {
+		c.Failed = true
 		return 0
 	}
 	return uint64(amounts[place])
 }
 
-func (c *habitCoder) spellAmount(clues *amountClues, amount uint64) uint64 {
+func (c *Coder) spellAmount(clues *amountClues, amount uint64) uint64 {
 	var degree int
 	var place uint64
-	if !c.decoding {
+	if !c.Decoding {
 		degree, place = roundness(amount)
 	}
-	degree = c.index(uint64(c.symbol(clues.roundnessContext(), byte(degree))), len(roundUnits))
-	bucket, _ := bucketOf(place)
-	offset := buckets - clues.likelyBucket(degree)
-	return fromRoundness(degree, c.lowBits(c.symbol(inMagnitude+clues.source, bucket+offset)-offset, place))
+	degree = c.Index(uint64(c.Symbol(clues.roundnessContext(), byte(degree))), len(roundUnits))
+	bucket, _ := entropy.BucketOf(place)
+	offset := entropy.Buckets - clues.likelyBucket(degree)
+	return fromRoundness(degree, c.LowBits(c.Symbol(inMagnitude+clues.source, bucket+offset)-offset, place))
 }
 
 // noteAmount puts row i at the front of its payee's amounts. It drops the same amount from the
 // next few places, since a longer walk would cost more time than it saves bits.
-func (c *habitCoder) noteAmount(i rowID, clues *amountClues) {
+func (c *Coder) noteAmount(i rowID, clues *amountClues) {
 	r := &c.rows[i]
 	r.nextAmount, clues.payee.lastAmount = clues.payee.lastAmount, i
 	walk := 2
@@ -191,43 +193,43 @@ func (c *habitCoder) noteAmount(i rowID, clues *amountClues) {
 	}
 }
 
-func (c *habitCoder) chooseAmount(i rowID, clues *amountClues, best *choice) {
-	amount, h := uint64(c.entries[i-1].Amount), &c.model.habits
+func (c *Coder) chooseAmount(i rowID, clues *amountClues, best *entropy.Choice) {
+	amount, h := uint64(c.entries[i-1].Amount), &c.model.Habits
 	slot := &c.search.amounts[recent(amount)]
 	last := *slot
 	if *slot = i; amount == clues.ofPair && amount != 0 {
-		best.way = amountOfPair
+		best.Way = amountOfPair
 		return
 	}
 	if last != 0 && c.rows[last].amount == amount {
 		for at, walked := clues.payee.lastAmount, uint64(0); at != 0 && walked < maxWalk; at, walked = c.rows[at].nextAmount, walked+1 {
 			if c.rows[at].amount == amount {
-				c.offerNumber(best, amountRecent, inRecentAmount, walked)
+				c.OfferNumber(best, amountRecent, inRecentAmount, walked)
 				break
 			}
 		}
-		c.offerNumber(best, amountOfRow, inAmountDistance, distance(i, last))
+		c.OfferNumber(best, amountOfRow, inAmountDistance, distance(i, last))
 	}
-	if best.price < 4*bit {
+	if best.Price < 4*entropy.Bit {
 		return
 	}
 	if amount <= math.MaxUint32 {
 		if place := slices.Index(clues.prices, uint32(amount)); place >= 0 {
-			c.offerNumber(best, amountPrice, clues.priceContext(), uint64(place))
+			c.OfferNumber(best, amountPrice, clues.priceContext(), uint64(place))
 		}
-		if place := h.amountPlaces.find(amount); place != 0 {
-			c.offerNumber(best, amountCommon, inCommonAmount, uint64(place-1))
+		if place := h.amountPlaces.Find(amount); place != 0 {
+			c.OfferNumber(best, amountCommon, inCommonAmount, uint64(place-1))
 		}
 	}
 	difference := int64(amount - clues.like)
 	if unit := int64(clues.unit); unit != 0 && difference%unit == 0 {
-		c.offerNumber(best, amountMultiple, inMultiple, zigzag(difference/unit))
+		c.OfferNumber(best, amountMultiple, inMultiple, entropy.Zigzag(difference/unit))
 	}
-	if zigzag(difference) < clues.like/8 {
-		c.offerNumber(best, amountDifference, inDifference, zigzag(difference))
+	if entropy.Zigzag(difference) < clues.like/8 {
+		c.OfferNumber(best, amountDifference, inDifference, entropy.Zigzag(difference))
 	}
 	degree, place := roundness(amount)
-	bucket, low := bucketOf(place)
-	c.offer(best, amountSpelled, amount, c.priceOfSymbol(clues.roundnessContext(), byte(degree))+
-		c.priceOfSymbol(inMagnitude+clues.source, bucket+buckets-clues.likelyBucket(degree))+price(low)*bit)
+	bucket, low := entropy.BucketOf(place)
+	c.Offer(best, amountSpelled, amount, c.PriceOfSymbol(clues.roundnessContext(), byte(degree))+
+		c.PriceOfSymbol(inMagnitude+clues.source, bucket+entropy.Buckets-clues.likelyBucket(degree))+entropy.Price(low)*entropy.Bit)
 }

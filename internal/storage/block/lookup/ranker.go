@@ -1,4 +1,4 @@
-package block
+package lookup
 
 import (
 	"math"
@@ -6,11 +6,11 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// ranker is a trainer's rankTable. It also keeps the ranks of low account numbers in plain arrays,
+// Ranker is a trainer's RankTable. It also keeps the ranks of low account numbers in plain arrays,
 // where a look-up takes one load and no branch that depends on the account.
-type ranker struct {
-	rankTable
-	low [entry.MaxOutposts][]rank // by home and number
+type Ranker struct {
+	RankTable
+	low [entry.MaxOutposts][]Rank // by home and number
 	// These are scratch space for the accounts that low lacks.
 	others []entry.Account
 	places []int
@@ -18,9 +18,9 @@ type ranker struct {
 
 const lowNumbers = 1 << 16
 
-// rankAll is addAll.
-func (r *ranker) rankAll(accounts []entry.Account) []rank {
-	ranks := make([]rank, len(accounts))
+// RankAll is addAll.
+func (r *Ranker) RankAll(accounts []entry.Account) []Rank {
+	ranks := make([]Rank, len(accounts))
 	for i, a := range accounts {
 		if low := r.low[a.Home()]; int(a.Number()) < len(low) {
 			ranks[i] = low[a.Number()]
@@ -36,24 +36,24 @@ func (r *ranker) rankAll(accounts []entry.Account) []rank {
 		ranks[r.places[i]] = found
 		if a := r.others[i]; a.Number() < lowNumbers {
 			low := &r.low[a.Home()]
-			*low = append(*low, make([]rank, max(int(a.Number())+1-len(*low), 0))...)
+			*low = append(*low, make([]Rank, max(int(a.Number())+1-len(*low), 0))...)
 			(*low)[a.Number()] = found
 		}
 	}
 	return ranks
 }
 
-// byUse orders the ranks, most used first and then by account.
-func (r *ranker) byUse(use []uint32) []rank {
-	keys := make([]uint64, len(r.accounts)-1)
+// ByUse orders the ranks, most used first and then by account.
+func (r *Ranker) ByUse(use []uint32) []Rank {
+	keys := make([]uint64, len(r.Accounts)-1)
 	for i := range keys {
-		keys[i] = uint64(math.MaxUint32-use[i+1])<<32 | uint64(r.accounts[i+1])
+		keys[i] = uint64(math.MaxUint32-use[i+1])<<32 | uint64(r.Accounts[i+1])
 	}
 	accounts := make([]entry.Account, len(keys))
 	for i, key := range radixSorted(keys) {
 		accounts[i] = entry.Account(key)
 	}
-	return r.rankAll(accounts)
+	return r.RankAll(accounts)
 }
 
 // radixSorted sorts keys a byte at a time, several times as fast as slices.Sort. It overwrites them.

@@ -1,4 +1,4 @@
-package block
+package habit
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/entropy"
+	"meridian.example/meridian/internal/storage/block/memotext"
 )
 
 // memoClass says how a memo relates to earlier ones.
@@ -50,28 +52,27 @@ var memoWayClasses = [memoWays]memoClass{
 
 // spelledMemos are the decoded memos that habits don't give, in order.
 type spelledMemos struct {
-	text  []byte
-	ends  []memoEnd
+	memotext.List
 	start int32
 }
 
-func (c *habitCoder) memoOf(i rowID) []byte {
+func (c *Coder) memoOf(i rowID) []byte {
 	return c.memos[c.rows[max(i, 1)-1].memoEnd:c.rows[i].memoEnd]
 }
 
 // earlierMemo gives a source's memo, from the block or else from the model.
-func (c *habitCoder) earlierMemo(i rowID, source int) []byte {
-	r, h := &c.rows[i], &c.model.habits
+func (c *Coder) earlierMemo(i rowID, source int) []byte {
+	r, h := &c.rows[i], &c.model.Habits
 	switch source {
 	case memoOfPair:
 		if r.earlier == 0 {
-			return h.memo(h.pairs.at(c.habitOf(r)).memo)
+			return h.memo(h.pairs.At(c.habitOf(r)).memo)
 		}
 		return c.memoOf(r.earlier)
 	case memoOfPayee:
 		payee := c.partyOf(r, payeeSide)
 		if payee.lastMemo == 0 {
-			return h.memo(h.payees.at(payee.habit).memo)
+			return h.memo(h.payees.At(payee.habit).memo)
 		}
 		return c.memoOf(payee.lastMemo)
 	case memoOfPayer:
@@ -81,61 +82,59 @@ func (c *habitCoder) earlierMemo(i rowID, source int) []byte {
 }
 
 // memoContext goes by the nearest payment that is likely to be of the same sort.
-func (c *habitCoder) memoContext(i rowID) context {
-	r, before, h := &c.rows[i], &c.rows[i-1], &c.model.habits
+func (c *Coder) memoContext(i rowID) entropy.Context {
+	r, before, h := &c.rows[i], &c.rows[i-1], &c.model.Habits
 	payee := c.partyOf(r, payeeSide)
 	switch {
 	case r.parties[payeeSide] == before.parties[payeeSide]:
-		return inMemoWay + context(memoWayClasses[before.memoWay])
+		return inMemoWay + entropy.Context(memoWayClasses[before.memoWay])
 	case r.earlier != 0:
-		return inMemoWay + 4 + context(memoWayClasses[c.rows[r.earlier].memoWay])
+		return inMemoWay + 4 + entropy.Context(memoWayClasses[c.rows[r.earlier].memoWay])
 	case c.habitOf(r) != 0:
-		return inMemoWay + 4 + context(h.pairs.at(c.habitOf(r)).memo.class())
+		return inMemoWay + 4 + entropy.Context(h.pairs.At(c.habitOf(r)).memo.class())
 	case r.parties[payerSide] == before.parties[payerSide]:
-		return inMemoWay + 8 + context(memoWayClasses[before.memoWay])
+		return inMemoWay + 8 + entropy.Context(memoWayClasses[before.memoWay])
 	case payee.memoClass != 0:
-		return inMemoWay + 12 + context(payee.memoClass-1)
+		return inMemoWay + 12 + entropy.Context(payee.memoClass-1)
 	case payee.habit != 0:
-		return inMemoWay + 12 + context(h.payees.at(payee.habit).memo.class())
+		return inMemoWay + 12 + entropy.Context(h.payees.At(payee.habit).memo.class())
 	}
-	return inMemoWay + 12 + context(memoOther)
+	return inMemoWay + 12 + entropy.Context(memoOther)
 }
 
-func (c *habitCoder) codeMemos(spelled *spelledMemos) {
-	for i := rowID(1); int(i) < len(c.rows); i++ {
-		r := &c.rows[i]
-		best := choice{in: c.memoContext(i), price: tooDear}
-		var memo string
-		if !c.decoding {
-			memo = c.entries[i-1].Memo
-			c.chooseMemo(i, memo, &best)
-		}
-		switch r.memoWay = byte(c.index(uint64(c.symbol(best.in, best.way)), memoWays)); {
-		case r.memoWay == memoIsAbsent:
-		case r.memoWay != memoIsSpelled:
-			c.codeByEarlier(i, memo, best.number)
-		case !c.decoding:
-			c.spelled, c.memos = append(c.spelled, entry.Entry{Memo: memo}), append(c.memos, memo...)
-		case len(spelled.ends) > 0:
-			end := spelled.ends[0].end
-			c.memos = append(c.memos, spelled.text[spelled.start:end]...)
-			spelled.start, spelled.ends = end, spelled.ends[1:]
-		default:
-			c.failed = true
-		}
-		if len(c.memos) > maxMemoTotal {
-			c.failed = true
-			return
-		}
-		r.memoEnd = int32(len(c.memos))
-		payee := c.partyOf(r, payeeSide)
-		if payee.memoClass = 1 + memoWayClasses[r.memoWay]; r.memoWay != memoIsAbsent {
-			payee.lastMemo, c.partyOf(r, payerSide).lastMemo = i, i
-		}
+func (c *Coder) codeMemo(i rowID, spelled *spelledMemos) {
+	r := &c.rows[i]
+	best := entropy.Choice{In: c.memoContext(i), Price: entropy.TooDear}
+	var memo string
+	if !c.Decoding {
+		memo = c.entries[i-1].Memo
+		c.chooseMemo(i, memo, &best)
+	}
+	switch r.memoWay = byte(c.Index(uint64(c.Symbol(best.In, best.Way)), memoWays)); {
+	case r.memoWay == memoIsAbsent:
+	case r.memoWay != memoIsSpelled:
+		c.codeByEarlier(i, memo, best.Number)
+	case !c.Decoding:
+		c.Spelled, c.memos = append(c.Spelled, entry.Entry{Memo: memo}), append(c.memos, memo...)
+	case len(spelled.Ends) > 0:
+		end := spelled.Ends[0].End
+		c.memos = append(c.memos, spelled.Text[spelled.start:end]...)
+		spelled.start, spelled.Ends = end, spelled.Ends[1:]
+	default:
+		c.Failed = true
+	}
+	if len(c.memos) > memotext.MaxTotal {
+		c.Failed = true
+		return
+	}
+	r.memoEnd = int32(len(c.memos))
+	payee := c.partyOf(r, payeeSide)
+	if payee.memoClass = 1 + memoWayClasses[r.memoWay]; r.memoWay != memoIsAbsent {
+		payee.lastMemo, c.partyOf(r, payerSide).lastMemo = i, i
 	}
 }
 
-func (c *habitCoder) codeByEarlier(i rowID, memo string, distance uint64) {
+func (c *Coder) codeByEarlier(i rowID, memo string, distance uint64) {
 	way := int(c.rows[i].memoWay)
 	var old []byte
 	if source := (way - memoIsSame) % memoSources; source == memoOfRow {
@@ -153,59 +152,59 @@ func (c *habitCoder) codeByEarlier(i rowID, memo string, distance uint64) {
 	}
 }
 
-func (c *habitCoder) chooseMemo(i rowID, memo string, best *choice) {
+func (c *Coder) chooseMemo(i rowID, memo string, best *entropy.Choice) {
 	if memo == "" {
-		best.way = memoIsAbsent
+		best.Way = memoIsAbsent
 		return
 	}
-	s := &c.search
+	s := c.search
 	slot := &s.memos[recent(xxh3.HashString(memo))]
 	same := *slot
 	*slot = i
 	var old [memoSources][]byte
 	for source := range memoOfRow {
 		if old[source] = c.earlierMemo(i, source); string(old[source]) == memo {
-			c.offer(best, byte(memoIsSame+source), 0, 0)
+			c.Offer(best, byte(memoIsSame+source), 0, 0)
 		}
 	}
-	if best.price < 4*bit {
+	if best.Price < 4*entropy.Bit {
 		return
 	}
 	if string(c.memoOf(same)) == memo {
-		c.offerNumber(best, memoIsSame+memoOfRow, inMemoDistance, distance(i, same))
+		c.OfferNumber(best, memoIsSame+memoOfRow, inMemoDistance, distance(i, same))
 	}
 	if len(memo) > maxEdited {
-		c.offer(best, memoIsSpelled, 0, price(len(memo))*bit)
+		c.Offer(best, memoIsSpelled, 0, entropy.Price(len(memo))*entropy.Bit)
 		return
 	}
 
 	s.template = append(s.template[:0], memo...)
-	var digits price
-	numbersIn(s.template, func(run []byte) {
-		zero(run)
-		digits += price(digitBits(len(run))) * bit
+	var digits entropy.Price
+	memotext.NumbersIn(s.template, func(run []byte) {
+		memotext.Zero(run)
+		digits += entropy.Price(memotext.DigitBits(len(run))) * entropy.Bit
 	})
 	slot = &s.templates[recent(xxh3.Hash(s.template))]
 	like := *slot
 	*slot, old[memoOfRow] = i, c.memoOf(like)
-	spelling := price(8+3*len(memo)) * bit
-	if place, known := c.model.templatePlaces[string(s.template)]; known {
-		spelling = log2(uint64(place+1)) + 2*bit
+	spelling := entropy.Price(8+3*len(memo)) * entropy.Bit
+	if place, known := c.model.TemplatePlaces[string(s.template)]; known {
+		spelling = entropy.Log2(uint64(place+1)) + 2*entropy.Bit
 	} else if like != 0 {
-		spelling = 8 * bit
+		spelling = 8 * entropy.Bit
 	}
-	c.offer(best, memoIsSpelled, 0, spelling+digits)
-	var edits [memoSources]price
+	c.Offer(best, memoIsSpelled, 0, spelling+digits)
+	var edits [memoSources]entropy.Price
 	for source := 0; source < memoSources && digits > 0; source++ {
 		if len(old[source]) == 0 {
 			continue
 		}
-		var rest price
+		var rest entropy.Price
 		if source == memoOfRow {
-			rest = c.priceOfNumber(inMemoDistance+1, distance(i, like))
+			rest = c.PriceOfNumber(inMemoDistance+1, distance(i, like))
 		}
 		edit, retype := byte(memoIsEdited+source), byte(memoIsRetyped+source)
-		if rest+min(c.priceOfSymbol(best.in, edit), c.priceOfSymbol(best.in, retype))+2*bit > best.price {
+		if rest+min(c.PriceOfSymbol(best.In, edit), c.PriceOfSymbol(best.In, retype))+2*entropy.Bit > best.Price {
 			continue
 		}
 		if tried := slices.IndexFunc(old[:source], func(o []byte) bool { return bytes.Equal(o, old[source]) }); tried >= 0 && edits[tried] != 0 {
@@ -213,10 +212,10 @@ func (c *habitCoder) chooseMemo(i rowID, memo string, best *choice) {
 		} else {
 			edits[source] = c.priceOfEdit(old[source], memo)
 		}
-		if edits[source] < tooDear {
-			c.offer(best, edit, distance(i, like), rest+edits[source])
+		if edits[source] < entropy.TooDear {
+			c.Offer(best, edit, distance(i, like), rest+edits[source])
 		} else {
-			c.offer(best, retype, distance(i, like), rest+c.priceOfRetyping(old[source], memo))
+			c.Offer(best, retype, distance(i, like), rest+c.priceOfRetyping(old[source], memo))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package block
+package entropy
 
 import (
 	"bytes"
@@ -9,8 +9,8 @@ import (
 // its count: that is about as precise as sampling noise, and cheap to send.
 type histogram struct {
 	symbols []byte // those that occur, rising
-	levels  [alphabet]uint16
-	shares  [alphabet]uint16 // of the table's states
+	levels  [Alphabet]uint16
+	shares  [Alphabet]uint16 // of the table's states
 	spread  [1 << maxTableLog]byte
 }
 
@@ -21,11 +21,11 @@ func (h *histogram) measure(column []byte) {
 		return
 	}
 	// Two tallies, so that a run of one symbol doesn't wait on one counter.
-	var counts [2][alphabet]uint16
+	var counts [2][Alphabet]uint16
 	for i, s := range column {
 		counts[i&1][s]++
 	}
-	for s := range alphabet {
+	for s := range Alphabet {
 		if count := counts[0][s] + counts[1][s]; count > 0 {
 			level := uint16(1)
 			for level*(level+1) < count {
@@ -37,34 +37,34 @@ func (h *histogram) measure(column []byte) {
 }
 
 // write sends the symbols as runs of neighbours, then the changes in level.
-func (h *histogram) write(w *bitWriter) {
+func (h *histogram) write(w *Writer) {
 	next := 0
 	for rest := h.symbols; len(rest) > 0; {
 		run := 1
 		for run < len(rest) && rest[run] == rest[run-1]+1 {
 			run++
 		}
-		w.putSmall(uint64(int(rest[0]) - next))
-		w.putSmall(uint64(run - 1))
+		w.PutSmall(uint64(int(rest[0]) - next))
+		w.PutSmall(uint64(run - 1))
 		next, rest = int(rest[0])+run+1, rest[run:]
-		w.putBool(len(rest) > 0)
+		w.PutBool(len(rest) > 0)
 	}
 	if len(h.symbols) == 1 {
 		return
 	}
 	last := int64(1)
 	for _, s := range h.symbols {
-		w.putSmall(zigzag(int64(h.levels[s]) - last))
+		w.PutSmall(Zigzag(int64(h.levels[s]) - last))
 		last = int64(h.levels[s])
 	}
 }
 
-func (h *histogram) read(r *bitReader) (ok bool) {
+func (h *histogram) read(r *Reader) (ok bool) {
 	h.symbols = h.symbols[:0]
-	for next, more := uint64(0), true; more; more = r.takeBool() {
-		first := next + r.takeSmall(alphabet)
-		last := first + r.takeSmall(alphabet)
-		if last >= alphabet {
+	for next, more := uint64(0), true; more; more = r.TakeBool() {
+		first := next + r.TakeSmall(Alphabet)
+		last := first + r.TakeSmall(Alphabet)
+		if last >= Alphabet {
 			return false
 		}
 		for s := first; s <= last; s++ {
@@ -77,7 +77,7 @@ func (h *histogram) read(r *bitReader) (ok bool) {
 	}
 	level := int64(1)
 	for _, s := range h.symbols {
-		if level += unzigzag(r.takeSmall(2 * maxLevel)); level < 1 || level > maxLevel {
+		if level += Unzigzag(r.TakeSmall(2 * maxLevel)); level < 1 || level > maxLevel {
 			return false
 		}
 		h.levels[s] = uint16(level)

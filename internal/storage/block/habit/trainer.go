@@ -1,4 +1,4 @@
-package block
+package habit
 
 import (
 	"cmp"
@@ -7,14 +7,13 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block/lookup"
+	"meridian.example/meridian/internal/storage/block/memotext"
 )
 
 // Like the rest of training, everything in this file is part of the format.
 
-// habitBlocks is how many of the last training blocks teach habits.
-const habitBlocks = 128
-
-// To bound its memory, a habitTrainer counts only the first it meets of each thing.
+// To bound its memory, a Trainer counts only the first it meets of each thing.
 const (
 	maxSeenPairs   = 1 << 17
 	maxSeenParties = 1 << 16
@@ -23,21 +22,20 @@ const (
 
 // Every checkEvery payments, training stops if enough pairs have come again to tell that there are
 // no habits. That spares such traffic their cost.
-const checkEvery = 8 * Size
+const checkEvery = 8 * maxRows
 
-// habitTrainer derives a model's habits.
-type habitTrainer struct {
-	pairs   keyed[seenPair]
-	payers  keyed[sighting] // the last of each
-	payees  keyed[seenPayee]
-	prices  keyed[uint32] // counts, by payee and amount
+// Trainer derives a model's habits.
+type Trainer struct {
+	pairs   lookup.Keyed[seenPair]
+	payers  lookup.Keyed[sighting] // the last of each
+	payees  lookup.Keyed[seenPayee]
+	prices  lookup.Keyed[uint32] // counts, by payee and amount
 	last    sighting
 	lastKey uint64
 	count   uint32 // payments
 	known   uint32 // those whose pair was met before
 	repeats uint32 // those of them that repeated its amount, its memo or what it followed
 	inRuns  uint32 // payments with the payer or the payee of the one before
-	skip    int    // entries
 	touched uint64
 }
 
@@ -79,31 +77,30 @@ type follower struct {
 	close       bool // it came soon after
 }
 
-func newHabitTrainer(blocks uint64) *habitTrainer {
-	t := &habitTrainer{skip: int(blocks-min(blocks, habitBlocks)) * Size}
-	t.pairs.reset(Size)
-	t.payers.reset(Size)
-	t.payees.reset(Size)
-	t.prices.reset(Size)
+// NewTrainer starts with small tables, which grow with the traffic.
+func NewTrainer() *Trainer {
+	t := new(Trainer)
+	t.pairs.Reset(maxRows)
+	t.payers.Reset(maxRows)
+	t.payees.Reset(maxRows)
+	t.prices.Reset(maxRows)
 	return t
 }
 
-// addAll learns from the next entries, and reports whether to go on.
-func (t *habitTrainer) addAll(entries []entry.Entry) bool {
-	skipped := min(t.skip, len(entries))
-	t.skip -= skipped
-	for some := range slices.Chunk(entries[skipped:], 256) {
+// AddAll learns from the next entries, and reports whether to go on.
+func (t *Trainer) AddAll(entries []entry.Entry) bool {
+	for some := range slices.Chunk(entries, 256) {
 		var touched uint64
 		for i := range some {
 			e := &some[i]
-			touched += t.pairs.touch(pairKey(e.From, e.To)) + t.payers.touch(uint64(e.From)) + t.payees.touch(uint64(e.To)) + t.prices.touch(priceKey(e))
+			touched += t.pairs.Touch(pairKey(e.From, e.To)) + t.payers.Touch(uint64(e.From)) + t.payees.Touch(uint64(e.To)) + t.prices.Touch(priceKey(e))
 		}
 		t.touched = touched
 		for i := range some {
 			if some[i].Kind != entry.Payment {
 				continue
 			}
-			if t.add(&some[i]); t.count%checkEvery == 0 && t.known >= Size && !t.hasHabits() {
+			if t.add(&some[i]); t.count%checkEvery == 0 && t.known >= maxRows && !t.hasHabits() {
 				return false
 			}
 		}
@@ -113,21 +110,21 @@ func (t *habitTrainer) addAll(entries []entry.Entry) bool {
 
 func priceKey(e *entry.Entry) uint64 { return uint64(e.To)<<32 | uint64(uint32(e.Amount)) }
 
-func (t *habitTrainer) add(e *entry.Entry) {
+func (t *Trainer) add(e *entry.Entry) {
 	t.count++
 	if from, to := splitKey(t.lastKey); from == e.From || to == e.To {
 		t.inRuns++
 	}
 	t.lastKey = pairKey(e.From, e.To)
-	place, fresh := t.pairs.add(t.lastKey, maxSeenPairs)
-	payer, _ := t.payers.add(uint64(e.From), maxSeenParties)
-	payee, _ := t.payees.add(uint64(e.To), maxSeenParties)
+	place, fresh := t.pairs.Add(t.lastKey, maxSeenPairs)
+	payer, _ := t.payers.Add(uint64(e.From), maxSeenParties)
+	payee, _ := t.payees.Add(uint64(e.To), maxSeenParties)
 	now := sighting{place, t.count}
 	if payer != 0 {
-		t.follow(t.payers.at(payer), amongPayers, now)
+		t.follow(t.payers.At(payer), amongPayers, now)
 	}
 	if payee != 0 {
-		t.follow(&t.payees.at(payee).last, amongPayees, now)
+		t.follow(&t.payees.At(payee).last, amongPayees, now)
 	}
 	followed := t.follow(&t.last, amongAll, now)
 
@@ -138,7 +135,7 @@ func (t *habitTrainer) add(e *entry.Entry) {
 	memo := keptMemo{text: e.Memo}
 	sameAmount := false
 	if place != 0 {
-		p := t.pairs.at(place)
+		p := t.pairs.At(place)
 		sameAmount = p.amount == amount && amount != 0
 		if p.add(amount, &memo); !fresh {
 			t.known++
@@ -148,27 +145,27 @@ func (t *habitTrainer) add(e *entry.Entry) {
 		}
 	}
 	if payee != 0 {
-		t.payees.at(payee).add(amount, &memo)
+		t.payees.At(payee).add(amount, &memo)
 		if !sameAmount && amount != 0 {
-			if price, _ := t.prices.add(priceKey(e), maxSeenPrices); price != 0 {
-				*t.prices.at(price)++
+			if price, _ := t.prices.Add(priceKey(e), maxSeenPrices); price != 0 {
+				*t.prices.At(price)++
 			}
 		}
 	}
 }
 
 // hasHabits has limits that are well above what the reference workload reaches by chance.
-func (t *habitTrainer) hasHabits() bool {
+func (t *Trainer) hasHabits() bool {
 	return 8*t.inRuns > t.count || 32*t.repeats > t.known && 64*t.known > t.count
 }
 
 // follow notes that now came after last, and reports whether that was expected.
-func (t *habitTrainer) follow(last *sighting, kind int, now sighting) (expected bool) {
+func (t *Trainer) follow(last *sighting, kind int, now sighting) (expected bool) {
 	before := *last
 	if *last = now; before.pair == 0 || before.pair == now.pair {
 		return false
 	}
-	switch f := &t.pairs.at(before.pair).followers[kind]; {
+	switch f := &t.pairs.At(before.pair).followers[kind]; {
 	case f.pair == now.pair && now.pair != 0:
 		f.votes, f.hits = min(f.votes+1, 3), min(f.hits, math.MaxUint8-1)+1
 		return true
@@ -224,7 +221,7 @@ func (u *seenUsual) add(amount uint32, memo *keptMemo) {
 	case text == u.memo:
 		u.class = memoSame
 	default:
-		if u.class = memoOther; u.count == 0 || sameButNumbers(u.memo, text) {
+		if u.class = memoOther; u.count == 0 || memotext.SameButNumbers(u.memo, text) {
 			u.class = memoEdited
 		}
 		if !memo.copied {
@@ -237,7 +234,7 @@ func (u *seenUsual) add(amount uint32, memo *keptMemo) {
 
 // habitBuilder fills habits.text, with each memo once.
 type habitBuilder struct {
-	habits
+	Habits
 	memos map[string]usualMemo
 }
 
@@ -256,10 +253,10 @@ func (b *habitBuilder) usual(u *seenUsual, withMemo bool) usual {
 }
 
 // mostFirst lists the places of the items that score above 0, highest first and then as they were met.
-func mostFirst[T any](k *keyed[T], most int, score func(*T) uint32) []uint32 {
+func mostFirst[T any](k *lookup.Keyed[T], most int, score func(*T) uint32) []uint32 {
 	var sorted []uint64
-	for place := 1; place < len(k.items); place++ {
-		if s := score(&k.items[place].value); s > 0 {
+	for place := 1; place < len(k.Items); place++ {
+		if s := score(&k.Items[place].Value); s > 0 {
 			sorted = append(sorted, uint64(^s)<<32|uint64(place))
 		}
 	}
@@ -271,62 +268,63 @@ func mostFirst[T any](k *keyed[T], most int, score func(*T) uint32) []uint32 {
 	return places
 }
 
-func (t *habitTrainer) finish(payers *rankTable) habits {
+// Finish gives the habits. If there are any, it indexes the payers.
+func (t *Trainer) Finish(payers *lookup.RankTable) Habits {
 	if !t.hasHabits() {
-		return noHabits
+		return None
 	}
-	payers.index()
-	b := &habitBuilder{habits: habits{text: []byte{0}}, memos: map[string]usualMemo{}}
+	payers.Index()
+	b := &habitBuilder{Habits: Habits{text: []byte{0}}, memos: map[string]usualMemo{}}
 	payees := t.finishPayees(b)
 	return b.with(t.finishPairs(b, payers), payees, payers)
 }
 
-func (t *habitTrainer) finishPairs(b *habitBuilder, payers *rankTable) []item[pairHabit] {
+func (t *Trainer) finishPairs(b *habitBuilder, payers *lookup.RankTable) []lookup.Item[pairHabit] {
 	kept := mostFirst(&t.pairs, maxPairs, func(p *seenPair) uint32 { return p.count })
 	usuals, order := make([]usual, len(kept)), make([]uint64, len(kept))
 	for i, place := range kept { // most used first, in case the text runs out
-		p := &t.pairs.items[place]
-		usuals[i] = b.usual(&p.value.seenUsual, p.value.class != memoOther)
-		order[i] = uint64(*payers.slot(entry.Account(p.key >> 32)))<<32 | uint64(i)
+		p := &t.pairs.Items[place]
+		usuals[i] = b.usual(&p.Value.seenUsual, p.Value.class != memoOther)
+		order[i] = uint64(*payers.Slot(entry.Account(p.Key >> 32)))<<32 | uint64(i)
 	}
 	slices.Sort(order)
-	moved := make([]uint32, len(t.pairs.items))
+	moved := make([]uint32, len(t.pairs.Items))
 	for i, o := range order {
 		moved[kept[uint32(o)]] = uint32(i + 1)
 	}
-	pairs := make([]item[pairHabit], 1+len(kept))
+	pairs := make([]lookup.Item[pairHabit], 1+len(kept))
 	for i, place := range kept {
-		p := &t.pairs.items[place]
-		pairs[moved[place]] = item[pairHabit]{p.key, pairHabit{usuals[i], moved[p.value.next()]*steadyLevels + uint32(p.value.steady)}}
+		p := &t.pairs.Items[place]
+		pairs[moved[place]] = lookup.Item[pairHabit]{Key: p.Key, Value: pairHabit{usuals[i], moved[p.Value.next()]*steadyLevels + uint32(p.Value.steady)}}
 	}
 	return pairs
 }
 
 // finishPayees also finds the prices, and the amounts that are common among all payees.
-func (t *habitTrainer) finishPayees(b *habitBuilder) []item[payeeHabit] {
+func (t *Trainer) finishPayees(b *habitBuilder) []lookup.Item[payeeHabit] {
 	again := func(count *uint32) uint32 { return *count - 1 }
-	lists := make([][]uint32, len(t.payees.items))
+	lists := make([][]uint32, len(t.payees.Items))
 	for _, place := range mostFirst(&t.prices, maxPrices, again) {
-		key := t.prices.items[place].key
-		if l := &lists[t.payees.find(key>>32)]; len(*l) < maxPriceList {
+		key := t.prices.Items[place].Key
+		if l := &lists[t.payees.Find(key>>32)]; len(*l) < maxPriceList {
 			*l = append(*l, uint32(key))
 		}
 	}
-	var amounts keyed[uint32] // how many payees were paid each
-	amounts.reset(Size)
-	for _, price := range t.prices.items[1:] {
-		place, _ := amounts.add(price.key&math.MaxUint32, maxSeenPrices)
-		*amounts.at(place)++
+	var amounts lookup.Keyed[uint32] // how many payees were paid each
+	amounts.Reset(maxRows)
+	for _, price := range t.prices.Items[1:] {
+		place, _ := amounts.Add(price.Key&math.MaxUint32, maxSeenPrices)
+		*amounts.At(place)++
 	}
 	for _, place := range mostFirst(&amounts, maxAmounts, again) {
-		b.amounts = append(b.amounts, uint32(amounts.items[place].key))
+		b.amounts = append(b.amounts, uint32(amounts.Items[place].Key))
 	}
 
-	payees := make([]item[payeeHabit], 1)
+	payees := make([]lookup.Item[payeeHabit], 1)
 	for _, place := range mostFirst(&t.payees, maxHabitPayees, func(p *seenPayee) uint32 { return p.count - 1 }) {
 		prices := list{uint32(len(b.prices)), uint32(len(lists[place]))}
 		b.prices = append(b.prices, lists[place]...)
-		payees = append(payees, item[payeeHabit]{t.payees.items[place].key, payeeHabit{b.usual(&t.payees.at(place).seenUsual, true), prices}})
+		payees = append(payees, lookup.Item[payeeHabit]{Key: t.payees.Items[place].Key, Value: payeeHabit{b.usual(&t.payees.At(place).seenUsual, true), prices}})
 	}
 	return payees
 }

@@ -8,14 +8,14 @@
 // than its eight bytes of padding.
 #define BEGIN \
 	MOVQ r+0(FP), AX              \
-	MOVQ bitReader_padded(AX), SI \
-	MOVQ bitReader_size(AX), R8   \
-	MOVQ bitReader_at(AX), R9     \
+	MOVQ Reader_padded(AX), SI \
+	MOVQ Reader_size(AX), R8   \
+	MOVQ Reader_at(AX), R9     \
 	MOVQ column_base+8(FP), DI    \
 	MOVQ column_len+16(FP), R10   \
 	XORL CX, CX
 
-// PEEK is bitReader.peekShort into word, or else goes to done.
+// PEEK is Reader.peekShort into word, or else goes to done.
 #define PEEK(word, spare) \
 	MOVQ  R9, word                  \
 	SHRQ  $3, word                  \
@@ -54,7 +54,7 @@
 	SHRXQ DX, R15, R12          \
 	ADDQ  DX, R9
 
-// func roundsBMI2(r *bitReader, column []byte, table *[1 << maxTableLog]transition, turns *[maxWays]transition) int
+// func roundsBMI2(r *Reader, column []byte, table *[1 << maxTableLog]transition, turns *[maxWays]transition) int
 TEXT ·roundsBMI2(SB), NOSPLIT, $0-56
 	BEGIN
 	MOVQ table+32(FP), R11
@@ -80,11 +80,11 @@ done:
 	MOVL AX, (DX)
 	MOVL BX, 4(DX)
 	MOVQ r+0(FP), AX
-	MOVQ R9, bitReader_at(AX)
+	MOVQ R9, Reader_at(AX)
 	MOVQ CX, ret+48(FP)
 	RET
 
-// func numbersBMI2(r *bitReader, column []byte, spans *spanTable, numbers *[Size]uint64) int
+// func numbersBMI2(r *Reader, column []byte, spans *SpanTable, numbers *[Size]uint64) int
 TEXT ·numbersBMI2(SB), NOSPLIT, $0-56
 	BEGIN
 	MOVQ spans+32(FP), R11
@@ -118,6 +118,6 @@ next:
 
 done:
 	MOVQ r+0(FP), AX
-	MOVQ R9, bitReader_at(AX)
+	MOVQ R9, Reader_at(AX)
 	MOVQ CX, ret+48(FP)
 	RET
