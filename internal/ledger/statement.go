@@ -33,9 +33,9 @@ func (m moment) postings(id entry.Account, ranges []entry.Range, timeOf func(*Ro
 			return err
 		}
 		var err error
-		for s, within := range ranges {
-			if within.First <= within.Last && err == nil {
-				next, stop := iter.Pull2(m.view.Postings(entry.Outpost(s), id, within, newestFirst))
+		for s, postings := range m.view.PostingsOfAll(id, ranges, newestFirst) {
+			if ranges[s].First <= ranges[s].Last && err == nil {
+				next, stop := iter.Pull2(postings)
 				defer stop()
 				sources = append(sources, &source{next, Row{Outpost: entry.Outpost(s)}})
 				err = pull(sources[len(sources)-1])

@@ -163,7 +163,7 @@ func (o *streamOffer) take(batch []*candidate) (err error) {
 			}
 			c.entries, c.run.Entries, batch = nil, nil, batch[1:]
 		}
-		if o.count > o.start && o.unsealedBytes() > decodedAtOnce {
+		if o.count > o.start && o.unsealedBytes() > o.room {
 			if err := o.flush(); err != nil {
 				return err
 			}

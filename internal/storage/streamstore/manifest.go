@@ -181,8 +181,7 @@ func (v *state) loadSealed(r *wire.Reader, rewinds []uint64) (err error) {
 		s.runs = append(s.runs, before)
 	}
 	if s.blocks > 0 {
-		v.models.from = block.EpochOf(s.blocks - 1).ID
-		for range v.models.from {
+		for range block.EpochOf(s.blocks - 1).ID {
 			s.models = append(s.models, readSpan(r, 0))
 		}
 	}

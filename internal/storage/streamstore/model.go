@@ -1,64 +1,78 @@
 package streamstore
 
 import (
-	"maps"
-	"math"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/storage/block"
 )
 
+// A model with habits takes up to about 8 MB, and one without under 2 (journal/byte-bounds.md).
+const (
+	// storedModelBytes bounds the cache of models that are on disk. It holds two with habits for
+	// each of five streams, since finality may be an epoch behind sealing.
+	storedModelBytes = 56 << 20
+	// newModelBytes is how much may wait to be stored before Maintain stops training ahead.
+	newModelBytes = 24 << 20
+)
+
 // model holds an epoch's codec model. The first goroutine that needs it loads or trains it.
 type model struct {
-	mu    sync.Mutex
-	ready *block.Model
-
-	trainer *block.Trainer // while Maintain is part of the way through
-	fed     uint64         // blocks given to the trainer so far
+	ready   atomic.Pointer[block.Model]
+	loading sync.Mutex
 }
 
-// newModels holds the models of the epoch being sealed and of later ones. They
-// are in constant use or not yet on disk, so they are never evicted.
+func (m *model) size() int { return m.ready.Load().Size() }
+
+// newModels holds the models that are not on disk yet, and so can't be evicted.
 type newModels struct {
 	mu      sync.Mutex
-	from    uint32
 	byEpoch map[uint32]*model
 }
 
-// modelSlot finds or makes the place of an epoch's model.
-func (st *stream) modelSlot(epoch uint32) *model {
+// modelSlot finds or makes the place of an epoch's model, and says whether that model is on disk.
+func (st *stream) modelSlot(epoch uint32) (_ *model, stored bool) {
 	n := &st.models
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if epoch < n.from {
+	if m := n.byEpoch[epoch]; m != nil {
+		return m, false
+	}
+	if int(epoch) <= len(st.now.Load().sealed.models) {
 		key := st.key(uint64(epoch))
-		m, ok := st.store.oldModels.get(key)
+		m, ok := st.store.storedModels.get(key)
 		if !ok {
 			m = new(model)
-			st.store.oldModels.put(key, m)
+			st.store.storedModels.put(key, m)
 		}
-		return m
+		return m, true
 	}
 	if n.byEpoch == nil {
 		n.byEpoch = map[uint32]*model{}
 	}
-	if n.byEpoch[epoch] == nil {
-		n.byEpoch[epoch] = new(model)
-	}
-	return n.byEpoch[epoch]
+	n.byEpoch[epoch] = new(model)
+	return n.byEpoch[epoch], false
 }
 
-// retireModels stops keeping the models before an epoch, which are all on disk. The latest of
-// them moves to the cache of old models.
-func (st *stream) retireModels(epoch uint32) {
+// modelStored moves an epoch's model to the cache, once the stream's state shows it on disk.
+func (st *stream) modelStored(epoch uint32) {
 	n := &st.models
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if m := n.byEpoch[epoch-1]; m != nil {
-		st.store.oldModels.put(st.key(uint64(epoch-1)), m)
+	if m := n.byEpoch[epoch]; m != nil {
+		st.store.storedModels.put(st.key(uint64(epoch)), m)
+		delete(n.byEpoch, epoch)
 	}
-	n.from = epoch
-	maps.DeleteFunc(n.byEpoch, func(e uint32, _ *model) bool { return e < epoch })
+}
+
+// survey gives the memory of the models, and whether an epoch's is among them.
+func (n *newModels) survey(epoch uint32) (bytes int, begun bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, m := range n.byEpoch {
+		bytes += m.size()
+	}
+	return bytes, n.byEpoch[epoch] != nil
 }
 
 // modelFor is the model that decodes p, or nil.
@@ -69,36 +83,38 @@ func (v *state) modelFor(p block.Piece) (*block.Model, error) {
 	return v.model(block.EpochOf(block.Of(p.First)))
 }
 
-// model gives an epoch's model. The blocks that train it must be held. Training reads only
-// earlier epochs, so models' locks are always taken from later to earlier and can't deadlock.
-func (v *state) model(e block.Epoch) (_ *block.Model, err error) {
+// model gives an epoch's model. The blocks that train it must be held.
+func (v *state) model(e block.Epoch) (*block.Model, error) {
 	if e.ID == 0 {
 		return nil, nil
 	}
-	m := v.modelSlot(e.ID)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.ready != nil {
-		return m.ready, nil
+	m, stored := v.modelSlot(e.ID)
+	var err error
+	switch {
+	case m.ready.Load() != nil:
+	case stored:
+		err = v.now.Load().loadModel(m, e)
+	default:
+		err = v.trainNow(m, e)
 	}
-	if latest := v.now.Load(); int(e.ID) <= len(latest.sealed.models) {
-		m.ready, err = latest.loadModel(e)
-	} else if _, err = v.model(block.EpochOf(e.TrainTo - 1)); err == nil { // training needs it, and it may need the same lock
-		v.store.training.Lock()
-		defer v.store.training.Unlock()
-		err = m.train(v, e, e.TrainTo, math.MaxInt)
-	}
-	return m.ready, err
+	return m.ready.Load(), err
 }
 
-func (v *state) loadModel(e block.Epoch) (*block.Model, error) {
+func (v *state) loadModel(m *model, e block.Epoch) error {
+	m.loading.Lock()
+	defer m.loading.Unlock()
+	if m.ready.Load() != nil {
+		return nil
+	}
 	data, err := v.fileOf(e.First).Read(v.sealed.models[e.ID-1], new([]byte))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	m, err := block.UnmarshalModel(data)
+	loaded, err := block.UnmarshalModel(data)
 	if err != nil {
-		return nil, damaged(err, "model %d of stream %d", e.ID, v.id)
+		return damaged(err, "model %d of stream %d", e.ID, v.id)
 	}
-	return m, nil
+	m.ready.Store(loaded)
+	v.store.storedModels.put(v.key(uint64(e.ID)), m) // again, now that it has a size
+	return nil
 }

@@ -109,6 +109,9 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
 			work = append(work, o)
 		}
 	}
+	for _, o := range work {
+		o.room = 1 + int(decodedAtOnce*float64(o.limit-o.start)/(available+1))
+	}
 	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
 	// proportion keeps them that way, so the history's merge reads each block while it is
 	// still in the cache.
@@ -154,6 +157,7 @@ type streamOffer struct {
 	state
 	OfferResult
 	start, limit entry.Number
+	room         int               // its share of decodedAtOnce
 	incoming     []block.Piece     // not yet dealt with, in order
 	owns         [parkedKinds]bool // whether each parked list is a private copy
 	payees       int               // the payees in early pieces, plus 1; 0 until earlyFull counts them

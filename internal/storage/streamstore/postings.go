@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
-	"meridian.example/meridian/internal/storage/streamstore/index"
 )
 
 // Posting is an entry that names an account as its payer or payee.
@@ -19,169 +18,182 @@ type Posting struct {
 // the account as payer or payee. If the account is at Home, that includes the
 // early entries that pay it. An error is the last item.
 func (v *View) Postings(s entry.Outpost, account entry.Account, within entry.Range, newestFirst bool) iter.Seq2[Posting, error] {
-	return func(yield func(Posting, error) bool) {
-		if account.None() {
-			return
-		}
-		q := &search{state: v.streams[s], account: account, within: within, newestFirst: newestFirst, yield: yield, width: 1}
-		q.within.First = max(within.First, 1)
-		q.space = getScratch()
-		defer q.space.release()
-		stages := []func() bool{q.searchHeld, q.searchEarly}
-		for i := range q.inOrder(len(stages)) {
-			if !stages[i]() {
-				return
-			}
-		}
-	}
+	return (&search{view: v, account: account, newestFirst: newestFirst}).add(s, within)
 }
 
-// search is one call of Postings. Its methods report whether to carry on.
+// PostingsOfAll is Postings for a range of each stream, for a caller that merges them by time. Each
+// can be used once, and only one may run at a time.
+func (v *View) PostingsOfAll(account entry.Account, ranges []entry.Range, newestFirst bool) (all []iter.Seq2[Posting, error]) {
+	q := &search{view: v, account: account, newestFirst: newestFirst}
+	for s, within := range ranges {
+		all = append(all, q.add(entry.Outpost(s), within))
+	}
+	return all
+}
+
+// searchWidth is the most blocks that a search decodes at once. It is two turns for 6 cores. Half of
+// it is wasted on average, once the caller has enough (journal/codec-statements.md).
+const searchWidth = 12
+
+// search finds an account's entries in some streams. A quiet account has one in each block, so
+// whenever a stream needs a block decoded, the search also decodes those of any stream that come next in time.
 type search struct {
-	*state
+	view        *View
 	account     entry.Account
-	within      entry.Range
 	newestFirst bool
-	yield       func(Posting, error) bool
-	space       *scratch
-
-	low, high uint64   // the blocks to search, both included
-	queue     []uint64 // blocks that are to be decoded together
-	width     int      // the queue's limit, which starts low since the caller may want few rows
+	streams     []*streamSearch
+	width       int // starts low, since the caller may want few entries
 }
 
-// inOrder counts from 0 to n-1, or back.
-func (q *search) inOrder(n int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := range n {
-			if q.newestFirst {
-				i = n - 1 - i
-			}
-			if !yield(i) {
-				return
-			}
+// streamSearch is one stream's part of a search.
+type streamSearch struct {
+	*search
+	*state
+	within entry.Range
+	blocks blockFinder
+	found  []Posting // decoded and not yet given, in order
+	err    error     // what follows those
+}
+
+func (q *search) add(s entry.Outpost, within entry.Range) iter.Seq2[Posting, error] {
+	if within.First = max(within.First, 1); q.account.None() || within.First > within.Last {
+		return func(func(Posting, error) bool) {}
+	}
+	st := &streamSearch{search: q, state: q.view.streams[s], within: within}
+	st.blocks = st.findBlocks(q.account, within, q.newestFirst)
+	q.streams = append(q.streams, st)
+	return func(yield func(Posting, error) bool) {
+		if q.newestFirst {
+			_ = st.giveEarly(yield) && st.giveHeld(yield)
+		} else {
+			_ = st.giveHeld(yield) && st.giveEarly(yield)
 		}
 	}
 }
 
-// ok passes an error on to the caller.
-func (q *search) ok(err error) bool {
-	if err != nil {
-		q.yield(Posting{}, err)
-	}
-	return err == nil
-}
-
-func (q *search) searchHeld() bool {
-	last := min(q.within.Last, q.count)
-	if q.within.First > last {
-		return true
-	}
-	q.low, q.high = block.Of(q.within.First), block.Of(last)
-	l := q.store.layout
-	segments := int(q.high/l.segmentBlocks()) + 1
-	return q.descend(0, segments, l.segmentBlocks(), nil, q.searchSegment) && q.flush()
-}
-
-// descend visits n consecutive spans of size blocks each, starting at block first. It skips
-// spans outside the search's range, and those that the table, if there is one, doesn't list
-// for the account.
-func (q *search) descend(first uint64, n int, size uint64, table *index.Table, visit func(first uint64) bool) bool {
-	var mask uint64
-	if table != nil {
-		var err error
-		if mask, err = table.Lookup(q.account, &q.space.bytes); !q.ok(err) {
+// giveHeld reports whether to carry on, and so does giveEarly.
+func (st *streamSearch) giveHeld(yield func(Posting, error) bool) bool {
+	for {
+		for ; len(st.found) > 0; st.found = st.found[1:] {
+			if !yield(st.found[0], nil) {
+				return false
+			}
+		}
+		if _, ok := st.nextBlock(); ok {
+			st.decodeMore(st)
+		} else if st.err == nil {
+			return true
+		} else {
+			yield(Posting{}, st.err)
 			return false
 		}
 	}
-	for i := range q.inOrder(n) {
-		k := first + uint64(i)*size
-		if k <= q.high && k+size > q.low && (table == nil || mask>>i&1 != 0) && !visit(k) {
-			return false
+}
+
+// nextBlock is the first block that may have the account, among those not yet decoded.
+func (st *streamSearch) nextBlock() (k uint64, ok bool) {
+	if st.err == nil {
+		k, ok, st.err = st.blocks.peek()
+	}
+	return k, ok
+}
+
+// soonest is the stream whose next block comes first in time, or nil. A stream that has a block's
+// worth of entries in hand waits, which bounds memory.
+func (q *search) soonest() (best *streamSearch) {
+	var bestStamp entry.Stamp
+	for _, st := range q.streams {
+		k, ok := st.nextBlock()
+		if !ok || len(st.found) >= block.Size {
+			continue
+		}
+		stamp := q.view.StampNear(st.id, firstOf(k)+block.Size/2)
+		if best == nil || (stamp > bestStamp) == q.newestFirst {
+			best, bestStamp = st, stamp
 		}
 	}
-	return true
+	return best
 }
 
-func (q *search) searchSegment(first uint64) bool {
-	l := q.store.layout
-	var table *index.Table
-	if first+l.segmentBlocks() <= q.sealed.blocks {
-		table = &index.Table{File: q.fileOf(first), Span: q.sealed.segments[first/l.segmentBlocks()].table}
+// decodeMore decodes the next block of a stream, and others side by side with it.
+func (q *search) decodeMore(first *streamSearch) {
+	type job struct {
+		*streamSearch
+		k        uint64
+		mentions []block.Mention
+		failure  error
 	}
-	return q.descend(first, int(l.segmentRuns), l.runBlocks, table, q.searchRun)
-}
-
-func (q *search) searchRun(first uint64) bool {
-	size := q.store.layout.runBlocks
-	var table *index.Table
-	if first+size <= q.sealed.blocks {
-		table = &index.Table{File: q.fileOf(first), Span: q.sealed.runs[first/size].table}
+	q.width = min(max(2*q.width, 1), searchWidth)
+	jobs := []job{{streamSearch: first, k: first.blocks.take()}}
+	// The merge needs a block of every stream before it can begin.
+	for _, st := range q.streams {
+		if _, ok := st.nextBlock(); ok && st.blocks.taken == 0 {
+			jobs = append(jobs, job{streamSearch: st, k: st.blocks.take()})
+		}
 	}
-	return q.descend(first, int(size), 1, table, q.searchBlock)
-}
-
-func (q *search) searchBlock(k uint64) bool {
-	open := q.sealed.blocks - uint64(len(q.sealed.open))
-	if k >= open && k < q.sealed.blocks && !q.sealed.accounts[k-open].Has(q.account) {
-		return true
+	for len(jobs) < q.width {
+		st := q.soonest()
+		if st == nil {
+			break
+		}
+		jobs = append(jobs, job{streamSearch: st, k: st.blocks.take()})
 	}
-	if b := q.unsealed(k); b != nil && b.coded != nil && !b.accounts.Has(q.account) {
-		return true
-	}
-	q.queue = append(q.queue, k)
-	return len(q.queue) < q.width || q.flush()
-}
-
-func (q *search) flush() bool {
-	more := true
-	err := q.scan(q.queue, func(k uint64, entries []entry.Entry) bool {
-		more = q.report(firstOf(k), entries, true)
-		return more
+	q.width = max(q.width, len(jobs))
+	first.store.parallel(len(jobs), func(i int) {
+		j := &jobs[i]
+		j.mentions, j.failure = j.state.mentions(j.k, q.account)
 	})
-	q.queue, q.width = q.queue[:0], min(2*q.width, scanWidth)
-	return q.ok(err) && more
-}
-
-func (q *search) report(first entry.Number, entries []entry.Entry, payerToo bool) bool {
-	var found []Posting
-	for i := range entries {
-		if e := &entries[i]; e.To == q.account || payerToo && e.From == q.account {
-			if n := first + entry.Number(i); n >= q.within.First && n <= q.within.Last {
-				found = append(found, Posting{n, *e})
-			}
-		}
-	}
-	if q.newestFirst {
-		slices.Reverse(found)
-	}
-	for _, m := range found {
-		if !q.yield(m, nil) {
-			return false
-		}
-	}
-	return true
-}
-
-func (q *search) searchEarly() bool {
-	list := q.parked[early]
-	from, to := overlapping(list, q.within)
-	for i := range q.inOrder(to - from) {
-		p := &list[from+i]
-		if !p.payees.Has(q.account) {
+	for i, j := range jobs {
+		if slices.ContainsFunc(jobs[:i], func(earlier job) bool { return earlier.streamSearch == j.streamSearch && earlier.failure != nil }) {
 			continue
 		}
+		if j.found = j.appendPostings(j.found, firstOf(j.k), j.mentions); j.failure != nil {
+			j.err = j.failure
+		}
+	}
+}
+
+// appendPostings appends the mentions in a run that are within the range, in the search's order.
+func (st *streamSearch) appendPostings(dst []Posting, first entry.Number, mentions []block.Mention) []Posting {
+	if st.newestFirst {
+		slices.Reverse(mentions)
+	}
+	for _, m := range mentions {
+		if n := first + entry.Number(m.Index); n >= st.within.First && n <= st.within.Last {
+			dst = append(dst, Posting{n, m.Entry})
+		}
+	}
+	return dst
+}
+
+func (st *streamSearch) giveEarly(yield func(Posting, error) bool) bool {
+	space := getScratch()
+	defer space.release()
+	list := st.parked[early]
+	from, to := overlapping(list, st.within)
+	for n := range to - from {
+		i := from + n
+		if st.newestFirst {
+			i = to - 1 - n
+		}
+		p := &list[i]
 		// Where pieces overlap, only the earlier one reports the shared entries.
-		own := entry.Range{First: max(p.First, q.count+1), Last: p.Last}
-		if from+i > 0 {
-			own.First = max(own.First, list[from+i-1].Last+1)
+		own := entry.Range{First: max(p.First, st.count+1), Last: p.Last}
+		if i > 0 {
+			own.First = max(own.First, list[i-1].Last+1)
 		}
-		if own.First > own.Last {
+		if !p.payees.Has(st.account) || own.First > own.Last {
 			continue
 		}
-		entries, _, err := q.earlyEntries(*p, q.space)
-		if !q.ok(err) || !q.report(own.First, part(entries, p.First, own), false) {
+		entries, _, err := st.earlyEntries(*p, space)
+		if err != nil {
+			yield(Posting{}, err)
 			return false
+		}
+		for _, found := range st.appendPostings(nil, own.First, block.MentionsAmong(part(entries, p.First, own), st.account)) {
+			if found.Entry.To == st.account && !yield(found, nil) {
+				return false
+			}
 		}
 	}
 	return true

@@ -72,6 +72,26 @@ func (v *state) readPacked(k uint64, space *entry.Packed) (entry.Packed, error) 
 	return *space, err
 }
 
+// mentions gives the entries of block k, or of the tail, that mention an account.
+func (v *state) mentions(k uint64, a entry.Account) ([]block.Mention, error) {
+	s := getScratch()
+	defer s.release()
+	switch d := v.inMemory(k); {
+	case d.entries != nil:
+		return block.MentionsAmong(d.entries, a), nil
+	case d.packed != nil:
+		s.entries = d.packed.Unpack(s.entries[:0])
+		return block.MentionsAmong(s.entries, a), nil
+	}
+	p, err := v.coded(k, &s.bytes)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStored(v, func(_ []block.Mention, p block.Piece, m *block.Model) ([]block.Mention, error) {
+		return block.Mentions(p.Data, m, a)
+	}, nil, p)
+}
+
 func (v *state) inMemory(k uint64) decoded {
 	if k == v.wholeBlocks() {
 		return decoded{entries: slices.Clip(v.tail)}

@@ -32,7 +32,9 @@ func (s *Store) Rewind(id entry.Outpost, count entry.Number) error {
 	if err != nil {
 		return err
 	}
-	s.trainingJob = nil
+	s.training.Lock()
+	s.training.ahead = nil
+	s.training.Unlock()
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
 	s.streams[id] = next
@@ -63,7 +65,6 @@ func (v *state) prefix(count entry.Number) (_ *stream, err error) {
 		if next.sealed, err = v.sealedPrefix(blocks, st.rewinds); err != nil {
 			return nil, err
 		}
-		st.models.from = block.EpochOf(blocks - 1).ID
 	}
 	if count > 0 {
 		entries, err := v.entries(block.Of(count))

@@ -80,8 +80,8 @@ func (st *stream) seal() error {
 		}
 		next.models = append(next.models, batch.Add(data))
 	}
-	for _, b := range v.full[:n] {
-		if err := next.addBlock(batch, v, b, m); err != nil {
+	for some := range slices.Chunk(v.full[:n], sealWidth(m)) {
+		if err := next.addBlocks(batch, v, some, m); err != nil {
 			return err
 		}
 	}
@@ -100,29 +100,48 @@ func (st *stream) seal() error {
 	now.adopt(&next)
 	st.now.Store(&now)
 	st.updating.Unlock()
-	st.retireModels(epoch.ID)
+	st.modelStored(epoch.ID)
 	return nil
 }
 
-func (s *sealed) addBlock(batch *record.Batch, v *state, b *fullBlock, m *block.Model) error {
-	space := getScratch()
-	defer space.release()
-	p, err := v.coded(s.blocks, nil)
-	if err != nil {
-		return err
+// sealWidth is how many blocks are encoded side by side. With habits, one thread encodes only
+// 700,000 entries a second. Without, it keeps up, and waking others would only cost time.
+func sealWidth(m *block.Model) int {
+	if m.HasHabits() {
+		return 4
 	}
-	accounts := b.accounts
-	if b.coded == nil {
-		space.more = v.formats.of(s.blocks).Encode(space.more[:0], b.entries, m)
-		p.Data, accounts = space.more, index.SetOf(b.entries)
-	}
+	return 1
+}
+
+// addBlocks encodes the next few blocks, unless they came encoded, and adds them to the batch.
+func (s *sealed) addBlocks(batch *record.Batch, v *state, blocks []*fullBlock, m *block.Model) error {
 	if s.blocks == 0 {
-		s.first = b.entries[0].Stamp // the first epoch has no model
+		s.first = blocks[0].entries[0].Stamp // the first epoch has no model
 	}
-	space.bytes = p.Append(space.bytes[:0])
-	s.open = append(s.open, slot{batch.Add(space.bytes), b.last})
-	s.accounts = append(s.accounts, accounts)
-	s.blocks, s.chain = s.blocks+1, p.Chain
+	pieces, accounts, spaces := make([]block.Piece, len(blocks)), make([]index.Set, len(blocks)), make([]*scratch, len(blocks))
+	var plain []int
+	for i, b := range blocks {
+		var err error
+		if pieces[i], err = v.coded(s.blocks+uint64(i), nil); err != nil {
+			return err
+		}
+		accounts[i], spaces[i] = b.accounts, getScratch()
+		defer spaces[i].release()
+		if b.coded == nil {
+			plain = append(plain, i)
+		}
+	}
+	v.store.parallel(len(plain), func(j int) {
+		i := plain[j]
+		spaces[i].more = v.formats.of(s.blocks+uint64(i)).Encode(spaces[i].more[:0], blocks[i].entries, m)
+		pieces[i].Data, accounts[i] = spaces[i].more, index.SetOf(blocks[i].entries)
+	})
+	for i, p := range pieces {
+		spaces[i].bytes = p.Append(spaces[i].bytes[:0])
+		s.open = append(s.open, slot{batch.Add(spaces[i].bytes), blocks[i].last})
+		s.accounts = append(s.accounts, accounts[i])
+		s.blocks, s.chain = s.blocks+1, p.Chain
+	}
 	if batch.Unwritten() < writeAtOnce {
 		return nil
 	}

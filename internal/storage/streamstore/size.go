@@ -12,9 +12,9 @@ const (
 	entryBytes = int(unsafe.Sizeof(entry.Entry{}))
 	// blockBytes is the memory of a decoded block with ordinary memos.
 	blockBytes = 256 << 10
-	// decodedAtOnce bounds the bytes that an Offer has decoded for one stream but not yet
-	// accepted, and also those that it has accepted but not yet sealed.
-	decodedAtOnce = 64 * blockBytes
+	// decodedAtOnce bounds the bytes that an Offer has decoded but not yet accepted, and also
+	// those that it has accepted but not yet sealed. The streams that it works on share it.
+	decodedAtOnce = 96 * blockBytes
 )
 
 // sizeOf is the memory that entries take, memos included.

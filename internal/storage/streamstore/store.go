@@ -80,10 +80,9 @@ type Store struct {
 	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
 	retired []*record.File
 
-	decoded     *cache[decoded]
-	oldModels   *cache[*model]
-	training    sync.Mutex   // lets only one on-demand trainer exist, since each is large
-	trainingJob *trainingJob // only Maintain uses it
+	decoded      *cache[decoded]
+	storedModels *cache[*model]
+	training     training
 }
 
 // stream is the mutable part of one stream. Rewind replaces it with a new one.
@@ -150,10 +149,10 @@ func newStore(files *directory, o Options) *Store {
 			runBlocks:   uint64(cmp.Or(o.RunBlocks, index.MaxSources)),
 			segmentRuns: uint64(cmp.Or(o.SegmentRuns, index.MaxSources)),
 		},
-		caps:      productionCaps,
-		files:     files,
-		decoded:   newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, decoded.size),
-		oldModels: newCache(o.Streams+2, func(*model) int { return 1 }),
+		caps:         productionCaps,
+		files:        files,
+		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, decoded.size),
+		storedModels: newCache(storedModelBytes, (*model).size),
 	}
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {

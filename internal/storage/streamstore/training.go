@@ -1,96 +1,141 @@
 package streamstore
 
 import (
+	"math"
+	"sync"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
 )
 
-// train feeds the trainer its next blocks, up to the given number of blocks or about the given
-// number of bytes. After the last block it finishes the model.
+// training is a store's one trainer. There is never a second, since one with habits takes up to 45 MB.
 //
-// Decoding those blocks never has to train another model: a block is coded with a model only
-// once that model exists, and a model leaves memory only once it is on disk.
-func (m *model) train(v *state, e block.Epoch, blocks uint64, bytes int) error {
-	if m.trainer == nil {
-		m.trainer = v.formats.of(e.TrainTo - 1).NewTrainer(e)
-	}
-	last, err := v.model(block.EpochOf(e.TrainTo - 1))
-	if err != nil {
-		return err
-	}
-	// If one thread decodes and learns, each block is still in its cache. But blocks with habits take
-	// so long to decode that one thread would fall behind a catch-up.
-	width := uint64(1)
-	if last.HasHabits() {
-		width = scanWidth
-	}
-	for end := min(e.TrainFrom+m.fed+blocks, e.TrainTo); e.TrainFrom+m.fed < end && bytes > 0; {
-		from := e.TrainFrom + m.fed
-		err := v.scan(blockRange(from, min(from+width, end)), func(_ uint64, entries []entry.Entry) bool {
-			m.trainer.Add(entries)
-			m.fed, bytes = m.fed+1, bytes-sizeOf(entries)
+// Decoding its blocks never has to train another model, and so never takes this lock: a block is
+// coded with a model only once that model exists, and a model leaves memory only once it is on disk.
+type training struct {
+	sync.Mutex
+	ahead *trainingJob // what Maintain is part of the way through, if anything
+}
+
+// trainingJob is a model that is being trained.
+type trainingJob struct {
+	stream  *stream
+	epoch   block.Epoch
+	model   *model
+	trainer *block.Trainer
+	next    uint64 // the block to feed it
+}
+
+func (v *state) newTrainingJob(m *model, e block.Epoch) *trainingJob {
+	return &trainingJob{v.stream, e, m, v.formats.of(e.TrainTo - 1).NewTrainer(e), e.TrainFrom}
+}
+
+// feed gives the trainer its next blocks, up to the given number of blocks or about the given
+// number of decoded bytes. After the last block it finishes the model.
+func (j *trainingJob) feed(v *state, blocks uint64, bytes int) error {
+	for end := min(j.next+blocks, j.epoch.TrainTo); j.next < end && bytes > 0; {
+		if fed, err := j.feedAccounts(v); err != nil {
+			return err
+		} else if fed {
+			continue
+		}
+		err := v.scan(blockRange(j.next, min(j.next+scanWidth, end)), func(_ uint64, entries []entry.Entry) bool {
+			j.trainer.Add(entries)
+			j.next, bytes = j.next+1, bytes-sizeOf(entries)
 			return true
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if e.TrainFrom+m.fed == e.TrainTo {
-		m.ready, m.trainer = m.trainer.Model(), nil
+	if j.next == j.epoch.TrainTo {
+		j.model.ready.Store(j.trainer.Model())
 	}
 	return nil
+}
+
+// feedAccounts gives the trainer the next block's accounts, if those are all that it needs and the block is encoded.
+func (j *trainingJob) feedAccounts(v *state) (fed bool, _ error) {
+	if !j.trainer.NeedsOnlyAccounts() {
+		return false, nil
+	}
+	s := getScratch()
+	defer s.release()
+	p, err := v.coded(j.next, &s.bytes)
+	if err != nil || p.Data == nil {
+		return false, err
+	}
+	j.next++
+	_, err = decodeStored(v, func(t *block.Trainer, p block.Piece, m *block.Model) (*block.Trainer, error) {
+		return t, t.AddAccounts(p.Data, m)
+	}, j.trainer, p)
+	return true, err
+}
+
+// feedAhead carries on with the model that Maintain began.
+func (t *training) feedAhead(blocks uint64, bytes int) error {
+	j := t.ahead
+	err := j.feed(j.stream.now.Load(), blocks, bytes)
+	if err != nil || j.model.ready.Load() != nil {
+		t.ahead = nil
+	}
+	return err
+}
+
+// trainNow trains a model that is needed at once. It first finishes the one that Maintain began.
+func (v *state) trainNow(m *model, e block.Epoch) error {
+	t := &v.store.training
+	t.Lock()
+	defer t.Unlock()
+	if t.ahead != nil && m.ready.Load() == nil {
+		if err := t.feedAhead(t.ahead.epoch.TrainTo, math.MaxInt); err != nil {
+			return err
+		}
+	}
+	if m.ready.Load() != nil {
+		return nil
+	}
+	return v.newTrainingJob(m, e).feed(v, e.TrainTo, math.MaxInt)
 }
 
 // trainBatch is how many blocks one Maintain feeds a trainer. Training a whole model at once
 // held up the sealing of Home's stream (journal/storage.md).
 const trainBatch = 32
 
-// trainingJob is a model that Maintain is training before it is needed.
-type trainingJob struct {
-	stream *stream
-	epoch  block.Epoch
-	model  *model
-}
-
 // trainAhead does a little training, and reports whether there was any to do.
-// It finishes one model before it starts another, since a trainer is large.
 func (s *Store) trainAhead() (worked bool, err error) {
-	if s.trainingJob == nil {
-		if s.trainingJob = s.mostUrgent(); s.trainingJob == nil {
+	t := &s.training
+	if !t.TryLock() { // another goroutine needs a model now, and sealing must not wait for that
+		return false, nil
+	}
+	defer t.Unlock()
+	if t.ahead == nil {
+		if t.ahead = s.mostUrgent(); t.ahead == nil {
 			return false, nil
 		}
 	}
-	l := s.trainingJob
-	// Another goroutine that holds the lock needs the model now, and will finish it.
-	if !l.model.mu.TryLock() {
-		s.trainingJob = nil
-		return true, nil
-	}
-	defer l.model.mu.Unlock()
-	if l.model.ready == nil {
-		err = l.model.train(l.stream.now.Load(), l.epoch, trainBatch, trainBatch*blockBytes)
-	}
-	if l.model.ready != nil {
-		s.trainingJob = nil
-	}
-	return true, err
+	return true, t.feedAhead(trainBatch, trainBatch*blockBytes)
 }
 
-// mostUrgent picks the model that will be needed first, among those that can
-// be trained and that nobody has begun.
-func (s *Store) mostUrgent() (best *trainingJob) {
-	var slack uint64
+// mostUrgent begins the model that will be needed first, among those that can be trained and that
+// nobody has begun. It begins none while too many wait for their epochs.
+func (s *Store) mostUrgent() *trainingJob {
+	var best *state
+	var epoch block.Epoch
+	waiting := 0
 	for _, st := range s.streams {
-		held := st.now.Load().wholeBlocks()
-		e := block.EpochOf(block.EpochOf(held).End)
-		if st.now.Load().count >= s.trainAt(st.id, e) && !st.models.begun(e.ID) && (best == nil || e.First-held < slack) {
-			best, slack = &trainingJob{stream: st, epoch: e}, e.First-held
+		v := st.now.Load()
+		e := block.EpochOf(block.EpochOf(v.wholeBlocks()).End)
+		bytes, begun := st.models.survey(e.ID)
+		if waiting += bytes; v.count >= s.trainAt(st.id, e) && !begun && (best == nil || e.First-v.wholeBlocks() < epoch.First-best.wholeBlocks()) {
+			best, epoch = v, e
 		}
 	}
-	if best != nil {
-		best.model = best.stream.modelSlot(best.epoch.ID)
+	if best == nil || waiting > newModelBytes {
+		return nil
 	}
-	return best
+	m, _ := best.modelSlot(epoch.ID)
+	return best.newTrainingJob(m, epoch)
 }
 
 // trainAt is the length of a stream at which training for an epoch begins. Young streams all
@@ -104,10 +149,4 @@ func (s *Store) trainAt(stream entry.Outpost, e block.Epoch) entry.Number {
 		at += (e.First - e.TrainTo) * block.Size / 2 * (uint64(stream+s.home) % streams) / streams
 	}
 	return entry.Number(at)
-}
-
-func (n *newModels) begun(epoch uint32) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return epoch < n.from || n.byEpoch[epoch] != nil
 }

@@ -20,7 +20,7 @@ func (o *streamOffer) checkHeld(p block.Piece) error {
 }
 
 // examineSome examines candidates from the start of the batch in parallel, until about
-// decodedAtOnce bytes are decoded. It gives those that it examined.
+// o.room bytes are decoded. It gives those that it examined.
 func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candidate {
 	if len(batch) == 1 {
 		batch[0].examine(m, o.store.readable)
@@ -28,7 +28,7 @@ func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candida
 	}
 	var next, size atomic.Int64
 	o.store.parallel(min(len(batch), scanWidth), func(int) {
-		for size.Load() < int64(decodedAtOnce) {
+		for size.Load() < int64(o.room) {
 			i := int(next.Add(1)) - 1
 			if i >= len(batch) {
 				return
