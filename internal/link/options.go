@@ -18,7 +18,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.GroupBlocks = cmp.Or(o.GroupBlocks, 256)
-	o.InboxBytes = cmp.Or(o.InboxBytes, 64<<20)
+	o.InboxBytes = cmp.Or(o.InboxBytes, 32<<20)
 	return o
 }
 

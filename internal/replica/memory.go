@@ -31,7 +31,7 @@ func GovernMemory(ctx context.Context) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for tick := time.Tick(time.Second); ; {
 		metrics.Read(sample)
-		debug.SetMemoryLimit(max(memoryGoal, int64(sample[0].Value.Uint64())*5/4))
+		debug.SetMemoryLimit(memoryLimit(int64(sample[0].Value.Uint64())))
 		select {
 		case <-ctx.Done():
 			return
@@ -39,3 +39,7 @@ func GovernMemory(ctx context.Context) {
 		}
 	}
 }
+
+// memoryLimit leaves a large heap nearly a quarter to grow by. A flood that takes the live heap close to the goal
+// gets less, and costs collections in place of memory (journal/byte-bounds.md).
+func memoryLimit(live int64) int64 { return max(memoryGoal, live+(live-memoryGoal/2)/4) }
