@@ -8,6 +8,7 @@
 //	disk     checksums, the errors for damage and unknown versions, and atomic small files
 //	wire     varints and byte strings, with a reader that is safe on any input
 //	table    a fast map from accounts to values
+//	warm     a hint that has the processor fetch memory ahead of its use
 //	words    amounts, times and text as people write them
 //
 // These packages import no other folder of internal, and hold no replicated state.

@@ -1,14 +1,15 @@
 package keys
 
+import "meridian.example/meridian/internal/base/warm"
+
 // One look-up in heatSample counts towards sections' heat.
 const heatSample = 16
 
 // A searcher is one goroutine's working space for look-ups.
 //
 // A look-up spends most of its time waiting for memory, since each slot of a memtable and each
-// line of a filter is a cache miss. So it first gathers the addresses that it will read. It
-// then touches them all in a tight loop, where the processor overlaps the waits, and only then
-// checks them.
+// line of a filter is a cache miss. So it first gathers the addresses that it will read, and
+// has the processor fetch them side by side. Only then does it check them.
 type searcher struct {
 	// Directories and pages have separate readers that keep their last page, because keys that
 	// are replayed in order need the same ones many times.
@@ -17,7 +18,6 @@ type searcher struct {
 	probe      probe
 	candidates []candidate
 	lineReads  int64
-	touched    uint64 // keeps the compiler from dropping the loads
 }
 
 func newSearcher() *searcher {
@@ -71,7 +71,6 @@ func (s *Store) endSearch(w *searcher) {
 func (s *Store) search(w *searcher, k *Key, hash uint64) (Record, bool, error) {
 	defer w.dropCandidates()
 	s.gather(w, k, hash)
-	w.touchLines()
 	return s.check(w, w.candidates, k, hash)
 }
 
@@ -85,7 +84,12 @@ func (s *Store) gather(w *searcher, k *Key, hash uint64) {
 		if hash%heatSample == 0 {
 			c.probes.Add(1)
 		}
-		candidates = append(candidates, candidate{c, c.filter.line(lineOf(hash, c.lines))})
+		line := c.filter.line(lineOf(hash, c.lines))
+		if n := len(line); n > 0 {
+			warm.At(&line[0])
+			warm.At(&line[n-1]) // it may lie across two cache lines
+		}
+		candidates = append(candidates, candidate{c, line})
 	}
 	w.candidates = candidates
 }
@@ -94,16 +98,6 @@ func (s *Store) gather(w *searcher, k *Key, hash uint64) {
 func (w *searcher) dropCandidates() {
 	clear(w.candidates)
 	w.candidates = w.candidates[:0]
-}
-
-func (w *searcher) touchLines() {
-	var sum uint64
-	for _, c := range w.candidates {
-		if n := len(c.line); n > 0 {
-			sum += c.line[0] + c.line[n-1] // it may lie across two cache lines
-		}
-	}
-	w.touched = sum
 }
 
 // check looks for k in the frozen memtables and in the sections gathered for it.

@@ -88,7 +88,7 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 	}
 	for part := range slices.Chunk(order, s.builder.sectionKeys) {
 		for ranks := range slices.Chunk(part, window) {
-			s.touched = m.touchRows(ranks)
+			m.warmRows(ranks)
 			for _, rank := range ranks {
 				m.item(rowOf(rank), s.builder.next())
 			}

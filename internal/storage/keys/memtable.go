@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/warm"
 )
 
 const (
@@ -123,25 +124,20 @@ func (m *memtable) compare(i, j uint32) int {
 	return a.key.compare(&b.key)
 }
 
-// touchSlots brings the slots of some hashes into the processor's cache. The
-// caller must store the result, or the compiler would drop the loads.
-func (m *memtable) touchSlots(hashes []uint64) (sum uint64) {
-	if len(m.slots) == 0 {
-		return 0
+// warmSlot starts to fetch the slot at which the search for a hash begins.
+func (m *memtable) warmSlot(hash uint64) {
+	if len(m.slots) > 0 {
+		warm.At(&m.slots[hash&uint64(len(m.slots)-1)])
 	}
-	for _, hash := range hashes {
-		sum += uint64(m.slots[hash&uint64(len(m.slots)-1)])
-	}
-	return sum
 }
 
-// touchRows is touchSlots for the rows of some ranks.
-func (m *memtable) touchRows(ranks []uint64) (sum uint64) {
+// warmRows starts to fetch the rows of some ranks.
+func (m *memtable) warmRows(ranks []uint64) {
 	for _, rank := range ranks {
 		r := &m.rows[rowOf(rank)]
-		sum += r.head[0] + uint64(r.code)
+		warm.At(r)
+		warm.At(&r.code) // it may lie across two cache lines
 	}
-	return sum
 }
 
 // resize returns a slice of length n with any content, in s if it fits.

@@ -11,6 +11,8 @@ const (
 	// window is how many keys' cache misses are overlapped. It is small enough that what they
 	// touch stays in the processor's cache until it is used (journal/keys.md).
 	window = 32
+	// slotsAhead is how many keys before its Get a slot of the active memtable is warmed.
+	slotsAhead = 8
 	// The caller may skip up to maxSkip keys of a batch, and Get still finds its place in it.
 	maxSkip = 64
 )
@@ -23,7 +25,6 @@ type batch struct {
 	verdicts []verdict
 	records  []Record // set only where the verdict is present
 	next     int      // the key that Get should be asked for next
-	warm     int      // the first key whose slot in the active memtable is untouched
 }
 
 // A verdict is how a search for one key ended.
@@ -83,13 +84,12 @@ func (s *Store) prefetchPart(w *searcher, from, to int) {
 		var bounds [window + 1]int
 		for i := range keys {
 			hashes[i] = s.hasher.hash(&keys[i])
+			for _, m := range s.frozen {
+				m.warmSlot(hashes[i])
+			}
 			s.gather(w, &keys[i], hashes[i])
 			bounds[i+1] = len(w.candidates)
 		}
-		for _, m := range s.frozen {
-			w.touched = m.touchSlots(hashes)
-		}
-		w.touchLines()
 		for i := range keys {
 			switch r, found, err := s.check(w, w.candidates[bounds[i]:bounds[i+1]], &keys[i], hashes[i]); {
 			case err != nil:
@@ -113,10 +113,8 @@ func (s *Store) prefetched(k *Key) (hash uint64, v verdict, r *Record) {
 			continue
 		}
 		i := b.next + skipped
-		if b.next = i + 1; i >= b.warm {
-			b.warm = min(i+window, len(b.keys))
-			s.searcher.touched = s.active.touchSlots(b.hashes[i:b.warm])
-		}
+		b.next = i + 1
+		s.active.warmSlot(b.hashes[min(i+slotsAhead, len(b.hashes)-1)])
 		return b.hashes[i], b.verdicts[i], &b.records[i]
 	}
 	return s.hasher.hash(k), unsearched, nil

@@ -105,7 +105,6 @@ type Store struct {
 	sorter       sorter
 	builder      builder
 	workReader   reader
-	touched      uint64 // see searcher
 }
 
 // Open opens the store in dir as of a checkpoint's manifest, and discards all
