@@ -129,9 +129,9 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 		return err
 	}
 	for i := range b.rows {
-		if i%warmRows == 0 && len(b.rows) > 1 {
-			ba.warm(b.rows[i:min(i+warmRows, len(b.rows))])
-		}
+		soon, later := money.Upcoming(b.rows, i)
+		ba.accounts.Warm(soon.From, later.From)
+		ba.accounts.Warm(soon.To, later.To)
 		o := &b.rows[i]
 		if t.answers[i], err = ba.keys.recall(&b.keys[i], o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
 			t.answers[i], err = ba.keys.checkDuplicate(&o.Request)
@@ -150,19 +150,6 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 		ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], t.answers[i])
 	}
 	return nil
-}
-
-// warmRows is how many rows' accounts are warmed at a time: enough for their cache
-// misses to overlap, and few enough that all are still in the cache when they are used.
-const warmRows = 64
-
-// warm brings the rows' accounts into the processor's cache.
-func (ba *batchApplier) warm(rows []loggedRequest) {
-	var ids [2 * warmRows]entry.Account
-	for i := range rows {
-		ids[2*i], ids[2*i+1] = rows[i].From, rows[i].To
-	}
-	ba.accounts.Warm(ids[:2*len(rows)])
 }
 
 // authorize gives the reason, if any, why r may not be the stream's next entry.

@@ -63,8 +63,6 @@ type Accounts struct {
 	changed []int32
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
 	namedUpTo uint32
-	// warmed keeps the compiler from dropping the loads in Warm.
-	warmed entry.Stamp
 }
 
 // New gives the accounts of the outpost home before its first entry.
@@ -127,16 +125,4 @@ func (as *Accounts) OpenBalances(lock sync.Locker) iter.Seq2[entry.Account, entr
 	return func(yield func(entry.Account, entry.Amount) bool) {
 		all(func(id entry.Account, a *Account) bool { return a.Opened == 0 || yield(id, a.Final) })
 	}
-}
-
-// Warm brings accounts into the processor's cache. In a loop this tight the misses
-// overlap, where authorizing would take them one by one.
-func (as *Accounts) Warm(ids []entry.Account) {
-	var sum entry.Stamp
-	for _, id := range ids {
-		if a := as.table.Find(id); a != nil {
-			sum += a.Opened
-		}
-	}
-	as.warmed = sum
 }

@@ -18,7 +18,7 @@ func (as *Accounts) Pend(e *entry.Entry) {
 // PendAll is Pend for entries that were summed beforehand.
 func (as *Accounts) PendAll(flows []history.Flow) {
 	for i := range flows {
-		a := as.change(flows[i].Account)
+		a := as.changeFor(flows, i)
 		a.In, a.Out = a.In.Plus(flows[i].In), a.Out.Plus(flows[i].Out)
 	}
 }
@@ -56,12 +56,18 @@ func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) {
 // spendable, unless an advice has made it so.
 func (as *Accounts) Settle(flows []history.Flow) {
 	for i := range flows {
-		f := &flows[i]
-		a := as.change(f.Account)
+		f, a := &flows[i], as.changeFor(flows, i)
 		a.Final += f.Net()
 		a.In, a.Out = a.In.Minus(f.In), a.Out.Minus(f.Out)
 		if f.RemoteIn != (entry.Total{}) {
 			as.credit(f.Account, a, f.RemoteIn, entry.Total{})
 		}
 	}
+}
+
+// changeFor is change for the account of one of many flows.
+func (as *Accounts) changeFor(flows []history.Flow, i int) *Account {
+	soon, later := Upcoming(flows, i)
+	as.Warm(soon.Account, later.Account)
+	return as.change(flows[i].Account)
 }
