@@ -105,9 +105,9 @@ func (ba *batchApplier) decide(b *loggedBatch, answers []Answer) Answer {
 	}
 	for i := range b.rows {
 		if o := &b.rows[i]; answers[i].Outcome == 0 {
-			answers[i] = ba.accept(&o.Request)
+			answers[i] = Answer{Outcome: Accepted, Number: ba.accept(&o.Request)}
 			if b.rowKeys {
-				ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], answers[i])
+				ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], &answers[i])
 			}
 		}
 	}

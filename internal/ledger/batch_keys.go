@@ -106,11 +106,11 @@ func (ba *batchApplier) formerUse() (Answer, error) {
 // recordKey records a batch's verdict. Each payer of an accepted batch gets its own first row.
 func (ba *batchApplier) recordKey(b *loggedBatch, verdict Answer, answers []Answer) {
 	k := &ba.scratch.keys
-	ba.keys.record(&b.key, b.fields, b.rows, verdict)
+	ba.keys.record(&b.key, b.fields, b.rows, &verdict)
 	for i, row := range k.rows {
 		if verdict.Outcome == Accepted {
 			verdict.Number = answers[row].Number
 		}
-		ba.keys.record(&k.unused[i], b.fields, b.rows, verdict)
+		ba.keys.record(&k.unused[i], b.fields, b.rows, &verdict)
 	}
 }

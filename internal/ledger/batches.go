@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/ledger/tokens"
+	"meridian.example/meridian/internal/storage/keys"
 )
 
 // batchApplier answers batches: it replays a key's first answer (R7), or else has
@@ -132,23 +133,34 @@ func (ba *batchApplier) answerBatch(b *loggedBatch) (err error) {
 		soon, later := money.Upcoming(b.rows, i)
 		ba.accounts.Warm(soon.From, later.From)
 		ba.accounts.Warm(soon.To, later.To)
-		o := &b.rows[i]
-		if t.answers[i], err = ba.keys.recall(&b.keys[i], o.fields, b.rows[i:i+1]); guarding && err == nil && t.answers[i].Outcome == 0 {
-			t.answers[i], err = ba.keys.checkDuplicate(&o.Request)
-		}
-		if err != nil {
+		if err := ba.answerRow(&t.answers[i], &b.keys[i], b.rows[i:i+1], guarding); err != nil {
 			return err
 		}
-		if t.answers[i].Outcome != 0 {
-			continue
-		}
-		if reason := ba.authorize(o); reason != 0 {
-			t.answers[i] = Answer{Outcome: Refused, Reason: reason}
-		} else {
-			t.answers[i] = ba.accept(&o.Request)
-		}
-		ba.keys.record(&b.keys[i], o.fields, b.rows[i:i+1], t.answers[i])
 	}
+	return nil
+}
+
+// answerRow fills in a zero Answer to the one request in row. A new request's is written field by field,
+// since Go copies an Answer through the stack, which stalls until all earlier stores are done.
+func (ba *batchApplier) answerRow(a *Answer, key *keys.Key, row []loggedRequest, guarding bool) error {
+	o := &row[0]
+	record, found, err := ba.keys.find(key)
+	switch {
+	case err != nil:
+	case found:
+		*a, err = ba.keys.replay(record, o.fields, row)
+	case guarding:
+		*a, err = ba.keys.checkDuplicate(&o.Request)
+	}
+	if err != nil || a.Outcome != 0 {
+		return err
+	}
+	if a.Reason = ba.authorize(o); a.Reason != 0 {
+		a.Outcome = Refused
+	} else {
+		a.Outcome, a.Number = Accepted, ba.accept(&o.Request)
+	}
+	ba.keys.record(key, o.fields, row, a)
 	return nil
 }
 
@@ -166,12 +178,12 @@ func (ba *batchApplier) authorize(r *loggedRequest) Reason {
 	return Reason(ba.accounts.Authorize(r.Kind, r.From, r.To, r.Amount, &terms))
 }
 
-// accept answers an authorized request.
-func (ba *batchApplier) accept(r *Request) Answer {
+// accept makes the entry of an authorized request, and gives its number.
+func (ba *batchApplier) accept(r *Request) entry.Number {
 	e, number := ba.own.append(r)
 	if e.Kind != entry.Payment {
 		ba.log.Info("operator entry", "kind", e.Kind.String(), "number", number, "token", fmt.Sprintf("%016x", ba.scratch.batch.token),
 			"account", max(e.From, e.To).Number(), "amount_minor", e.Amount)
 	}
-	return Answer{Outcome: Accepted, Number: number}
+	return number
 }

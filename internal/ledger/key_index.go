@@ -57,10 +57,18 @@ func (k *keyState) rewind(kept, count entry.Number) {
 // recall gives the answer that settled the key of some rows, or the zero Answer if it is new.
 // It moves the key past answers whose entries were dropped, ready for record.
 func (ix *keyIndex) recall(key *keys.Key, fields uint64, rows []loggedRequest) (Answer, error) {
-	record, found, err := ix.Drops.find(key, ix.Get)
-	switch {
-	case err != nil || !found:
+	record, found, err := ix.find(key)
+	if err != nil || !found {
 		return Answer{}, err
+	}
+	return ix.replay(record, fields, rows)
+}
+
+func (ix *keyIndex) find(key *keys.Key) (keys.Record, bool, error) { return ix.Drops.find(key, ix.Get) }
+
+// replay answers rows whose key has a record.
+func (ix *keyIndex) replay(record keys.Record, fields uint64, rows []loggedRequest) (Answer, error) {
+	switch {
 	case record.Fields != fields:
 		return ix.reused(rows[0].scope(), record)
 	case record.Code != 0:
@@ -86,7 +94,7 @@ func (ix *keyIndex) reused(scope entry.Account, record keys.Record) (Answer, err
 	return answer, err
 }
 
-func (ix *keyIndex) record(key *keys.Key, fields uint64, rows []loggedRequest, a Answer) {
+func (ix *keyIndex) record(key *keys.Key, fields uint64, rows []loggedRequest, a *Answer) {
 	record := keys.Record{Fields: fields, Code: uint8(a.Reason)}
 	if a.Outcome == Accepted {
 		record.Number = ix.Drops.serial(a.Number)

@@ -23,11 +23,9 @@ type ownStream struct {
 
 // append stamps an authorized request and makes it the next entry, whose number it gives too.
 func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
-	own.unflushed = append(own.unflushed, entry.Entry{
-		Stamp: own.stamps.NextStamp(), AcceptedAt: own.stamps.Reading,
-		Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo,
-	})
-	e := &own.unflushed[len(own.unflushed)-1]
+	e := &extend(&own.unflushed, 1)[0] // filled in place, which spares a stalling copy
+	e.Stamp, e.AcceptedAt = own.stamps.NextStamp(), own.stamps.Reading
+	e.Kind, e.From, e.To, e.Amount, e.Memo = r.Kind, r.From, r.To, r.Amount, r.Memo
 	if e.Kind == entry.Open && e.To.None() {
 		e.To = own.accounts.NextAccount(own.recovery.numbering())
 	}
