@@ -58,9 +58,9 @@ type Accounts struct {
 	names   names
 	credits credits
 	cleared cleared
-	// sum adds up the hashes of all accounts, except those whose indexes are in changed.
+	// sum adds up the hashes of all accounts, except those in changed.
 	sum     uint64
-	changed []int32
+	changed []change
 	// namedUpTo saves searching for a free number: an entry has named every number up to it.
 	namedUpTo uint32
 }

@@ -7,6 +7,12 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
+// change names a changed account both ways, since finding its id again would miss the cache.
+type change struct {
+	id    entry.Account
+	index int32
+}
+
 // change gives an account that is about to change, and adds it if need be. It is
 // the only way to change one.
 func (as *Accounts) change(id entry.Account) *Account {
@@ -14,7 +20,7 @@ func (as *Accounts) change(id entry.Account) *Account {
 	a := as.table.Values().Edit(i)
 	if !a.changing {
 		as.sum -= a.hash(id)
-		a.changing, as.changed = true, append(as.changed, int32(i))
+		a.changing, as.changed = true, append(as.changed, change{id, int32(i)})
 	}
 	return a
 }
@@ -22,10 +28,10 @@ func (as *Accounts) change(id entry.Account) *Account {
 // Hash is the sum of the accounts' hashes. A sum costs only the accounts that
 // have changed, and ignores their order, which differs between replicas.
 func (as *Accounts) Hash() uint64 {
-	ids, all := as.table.Accounts(), as.table.Values()
-	for _, i := range as.changed {
-		a := all.At(int(i)) // a frozen copy is sound with or without this change
-		h := a.hash(ids[i])
+	all := as.table.Values()
+	for _, c := range as.changed {
+		a := all.At(int(c.index)) // a frozen copy is sound with or without this change
+		h := a.hash(c.id)
 		a.changing, a.check = false, uint16(h)
 		as.sum += h
 	}
