@@ -29,17 +29,22 @@ func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
 	if e.Kind == entry.Open && e.To.None() {
 		e.To = own.accounts.NextAccount(own.recovery.numbering())
 	}
-	own.accounts.Pend(e)
-	own.book(e)
+	own.accounts.PendAndBook(e)
+	own.follow(e)
 	number := own.streams.ownCount() + entry.Number(len(own.unflushed))
 	own.recovery.noteMade(number)
 	return e, number
 }
 
-// book gives an entry its effect at home, whether it is new or has come back from a peer.
+// book gives its effect at home to an entry that is pending already, such as one that has come back from a peer.
 func (own *ownStream) book(e *entry.Entry) {
-	own.stamps.Cover(e.Stamp)
 	own.accounts.Book(e)
+	own.follow(e)
+}
+
+// follow is what an entry does besides changing accounts.
+func (own *ownStream) follow(e *entry.Entry) {
+	own.stamps.Cover(e.Stamp)
 	if e.Kind == entry.Open {
 		own.recovery.noteReopened(e)
 	}

@@ -6,14 +6,7 @@ import (
 )
 
 // Pend counts an entry of any stream as pending. It makes nothing spendable.
-func (as *Accounts) Pend(e *entry.Entry) {
-	if !e.From.None() {
-		as.change(e.From).Out.Add(e.Amount)
-	}
-	if !e.To.None() {
-		as.change(e.To).In.Add(e.Amount)
-	}
-}
+func (as *Accounts) Pend(e *entry.Entry) { as.move(e.From, e.To, 0, e.Amount) }
 
 // PendAll is Pend for entries that were summed beforehand.
 func (as *Accounts) PendAll(flows []history.Flow) {
@@ -24,11 +17,16 @@ func (as *Accounts) PendAll(flows []history.Flow) {
 }
 
 // Book gives an entry of the outpost's own stream its effect at home.
-func (as *Accounts) Book(e *entry.Entry) {
+func (as *Accounts) Book(e *entry.Entry) { as.book(e, 0) }
+
+// PendAndBook does both for a new entry, and finds each of its accounts only once.
+func (as *Accounts) PendAndBook(e *entry.Entry) { as.book(e, e.Amount) }
+
+func (as *Accounts) book(e *entry.Entry, pending entry.Amount) {
 	if as.cleared.oldest != 0 {
 		as.noteReliance(e.From, e.Amount)
 	}
-	as.Spend(e.From, e.To, e.Amount)
+	as.move(e.From, e.To, e.Amount, pending)
 	switch e.Kind {
 	case entry.Open:
 		as.Open(e)
@@ -43,12 +41,19 @@ func (as *Accounts) Book(e *entry.Entry) {
 
 // Spend moves available money, and a negative amount moves it back. A payee at
 // this outpost can spend the credit at once, since whatever spends it is later in the same stream.
-func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) {
+func (as *Accounts) Spend(from, to entry.Account, amount entry.Amount) { as.move(from, to, amount, 0) }
+
+func (as *Accounts) move(from, to entry.Account, amount, pending entry.Amount) {
 	if !from.None() {
-		as.change(from).Available -= amount
+		a := as.change(from)
+		a.Available -= amount
+		a.Out.Add(pending)
 	}
-	if !to.None() && to.Home() == as.home {
-		as.change(to).Available += amount
+	if !to.None() {
+		a := as.change(to)
+		if a.In.Add(pending); to.Home() == as.home {
+			a.Available += amount
+		}
 	}
 }
 
