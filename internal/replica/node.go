@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -33,15 +32,13 @@ type Node struct {
 	resources []io.Closer
 
 	failure chan error
-	// ended is closed once the replica answers no more.
-	ended chan struct{}
-	end   func()
+	// givingUp is the Replica's, which can halt before Start has returned it. It is fixed once the replica answers no more.
+	givingUp *latch
 }
 
 // Open starts the replica that f describes.
 func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err error) {
-	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), ended: make(chan struct{})}
-	n.end = sync.OnceFunc(func() { close(n.ended) })
+	n := &Node{runtime: loop.NewReal(), failure: make(chan error, 1), givingUp: newLatch()}
 	defer func() {
 		if err != nil {
 			n.runtime.Stop()
@@ -71,19 +68,15 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 		return nil, err
 	}
 	n.host.socket, n.resources = socket, append(n.resources, socket)
-	n.Replica, err = Start(Config{
+	n.Replica, err = start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys,
 		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush,
 		Log: log, OnFatal: n.halt,
-	})
+	}, n.givingUp)
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		<-n.ended
-		n.givingUp.fix()
-	}()
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
@@ -118,7 +111,7 @@ func (n *Node) halt(err error) {
 	case n.failure <- err:
 	default:
 	}
-	n.end()
+	n.givingUp.fix()
 }
 
 // Done gives the error that halted the replica. The process should then exit.
@@ -151,7 +144,7 @@ func (n *Node) Close() error {
 	n.links.Stop()
 	n.runtime.Stop()
 	n.Group().Stop()
-	n.end()
+	n.givingUp.fix()
 	var err error
 	if l := n.ledger.Swap(nil); l != nil {
 		err = l.Close()
@@ -175,7 +168,6 @@ func await[T any](ctx context.Context, n *Node, unsettled error, call func(done 
 		err   error
 	}
 	var zero T
-	// Waiting on a second channel that all calls share halves the rate of single payments (journal/sick-machines.md).
 	givenUp := n.givingUp.raised()
 	select {
 	case <-givenUp:

@@ -21,7 +21,7 @@ type Replica struct {
 	onFatal func(error)
 	changed broadcast
 	// givingUp is on while calls that wait for this replica should be sent to another.
-	givingUp latch
+	givingUp *latch
 	monitor  *health.Monitor
 
 	group      groupRef

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/link"
@@ -99,35 +97,3 @@ func (r *Replica) releaseCallers() {
 		r.changed.wake() // the ledger will not change
 	}
 }
-
-// latch is a flag that goroutines can wait on.
-type latch struct {
-	mu        sync.Mutex
-	on, fixed bool
-	channel   atomic.Pointer[chan struct{}]
-}
-
-// fix turns the flag on for good.
-func (l *latch) fix() {
-	l.mu.Lock()
-	l.fixed = true
-	l.mu.Unlock()
-	l.set(true)
-}
-
-// set must be called before raised.
-func (l *latch) set(on bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	on = on || l.fixed
-	switch was := l.channel.Load(); {
-	case on && !l.on:
-		close(*was)
-	case !on && l.on || was == nil:
-		l.channel.Store(new(make(chan struct{})))
-	}
-	l.on = on
-}
-
-// raised gives a channel that is closed if the flag is on, or when it next comes on.
-func (l *latch) raised() <-chan struct{} { return *l.channel.Load() }

@@ -17,13 +17,14 @@ import (
 const scrubEvery = time.Second
 
 // Start starts a replica on its data folder. It gives each part all that the part may use.
-func Start(c Config) (*Replica, error) {
+func Start(c Config) (*Replica, error) { return start(c, newLatch()) }
+
+func start(c Config, givingUp *latch) (*Replica, error) {
 	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, 1<<30)
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
-	r := &Replica{place: here, onFatal: c.OnFatal, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
-	r.givingUp.set(false)
+	r := &Replica{place: here, onFatal: c.OnFatal, givingUp: givingUp, stepper: new(stepper), monitor: health.NewMonitor(c.Runtime)}
 	state, group, now := &r.state, &r.group, c.Runtime.Now
 
 	// Proposals have a loop to themselves, so that nothing slow delays them.
