@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"meridian.example/meridian/api"
 )
@@ -35,8 +36,10 @@ func encodeRequest(buf *[]byte, to Endpoint, call *Call) ([]byte, *Problem) {
 	b := append(append(append((*buf)[:0], "POST "...), to.Prefix...), call.Procedure...)
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), to.Address...)
 	b = append(append(b, "\r\nContent-Type: "+ContentType+"\r\nAuthorization: Bearer "...), call.Token...)
-	// The timeout lets a held call be answered in time.
-	b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
+	// The timeout lets a held call be answered in time. Other calls end with their connection, which spares the server a timer.
+	if _, held := call.Request.(interface{ GetWait() *durationpb.Duration }); held {
+		b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
+	}
 	if call.Forwarded {
 		b = append(b, "\r\n"+HeaderForwarded+": 1"...)
 	}
