@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -55,7 +56,8 @@ func (w *jsonWriter) answer(a *api.Answer) {
 }
 
 func (w *jsonWriter) answers(b *api.PayBatchResponse) {
-	w.buf = append(w.buf, `{"answers":[`...)
+	const usualAnswerBytes = 160
+	w.buf = append(slices.Grow(w.buf, usualAnswerBytes*len(b.Answers)), `{"answers":[`...)
 	for i, a := range b.Answers {
 		if i > 0 {
 			w.buf = append(w.buf, ',')
