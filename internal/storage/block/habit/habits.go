@@ -135,6 +135,7 @@ const (
 	payeeWords = 5
 )
 
+// Append appends the stored form.
 func (h *Habits) Append(dst []byte) []byte {
 	dst = wire.Bytes(dst, h.text[1:])
 	dst = appendWords(wire.Uint(dst, len(h.amounts)), h.amounts...)
