@@ -23,9 +23,9 @@ const (
 // so too, so that a new leader knows at once. A wrong choice of who is behind costs only time or bytes.
 type backlogs struct {
 	place
-	summary func() *ledger.Summary
-	links   func() link.Status
-	check   func(error) error
+	state *state
+	links func() link.Status
+	check func(error) error
 
 	latest atomic.Pointer[backlogView]
 }
@@ -51,10 +51,11 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 
 // look reads the reports again. It may read entries from disk.
 func (b *backlogs) look() {
-	own, links := b.summary(), b.links()
-	if own == nil {
+	l := b.state.ledger.Load()
+	if l == nil {
 		return
 	}
+	own, links := l.Summary(), b.links()
 	v := &backlogView{lineage: own.Lineage.ID()}
 	for _, heard := range links.Outposts {
 		from := heard.Peer.From

@@ -68,7 +68,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		closer: r.closer, commit: r.controller.commit, check: r.Check,
 	})
 	backlogs := &backlogs{
-		place: here, summary: r.announcer.summary, links: func() link.Status { return r.links.Status() }, check: r.Check,
+		place: here, state: state, links: func() link.Status { return r.links.Status() }, check: r.Check,
 	}
 	*r.stepper = stepper{
 		place: here, state: state, loop: proposing, wake: wakeStepper, now: now, limit: c.Options.StepLimit,
