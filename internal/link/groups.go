@@ -204,8 +204,7 @@ func (s *sender) feedGroups(now time.Duration) {
 func (s *sender) source() group.Source {
 	streams := s.streams
 	record := func(dst []byte, stream entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
-		p, err := streams.Piece(stream, first, last, false)
-		return appendPiece(dst, p), p.Last(), err
+		return streams.AppendPiece(append(dst, tagPiece), stream, first, last)
 	}
 	return group.Source{Record: record, Trailer: s.labels, ShardSize: s.groupShardSize(), Buffer: &s.groupBuffer}
 }

@@ -53,6 +53,8 @@ type Streams interface {
 	// Piece gives a piece that contains entry first, and that ends as soon after entry last as it
 	// can. It may end before last. It also serves entries that are behind a gap.
 	Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error)
+	// AppendPiece appends the encoding of such a piece, and gives its last entry.
+	AppendPiece(dst []byte, s entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error)
 }
 
 // StreamWatermark is one stream's watermark, in the form in which it crosses links.

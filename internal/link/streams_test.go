@@ -43,6 +43,11 @@ func (f fakeStreams) Chain(s entry.Outpost, n entry.Number) ([16]byte, error) {
 	return fakeChain(s, n), nil
 }
 
+func (f fakeStreams) AppendPiece(dst []byte, s entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
+	p, err := f.Piece(s, first, last, false)
+	return p.Append(dst), p.Last(), err
+}
+
 func (f fakeStreams) Piece(s entry.Outpost, first, last entry.Number, _ bool) (block.Piece, error) {
 	p := fakePiece(s, first, min(last, entry.Number(block.Of(first)+1)*block.Size))
 	if !f[s].Covers(p.Range()) {

@@ -141,6 +141,7 @@ func (s *Store) Flush(limit int64) (err error) {
 
 func (s *Store) write(g *Group) error {
 	if len(g.unwritten) == 0 {
+		g.unwritten = nil // only a group that is arriving keeps its buffer
 		return nil
 	}
 	if g.written == 0 {
@@ -153,7 +154,7 @@ func (s *Store) write(g *Group) error {
 		return err
 	}
 	_, err = f.WriteAt(g.unwritten, g.written)
-	g.written, g.unwritten = g.written+int64(len(g.unwritten)), nil
+	g.written, g.unwritten = g.written+int64(len(g.unwritten)), g.unwritten[:0]
 	return errors.Join(err, f.Close())
 }
 

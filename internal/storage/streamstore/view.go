@@ -153,42 +153,55 @@ func (v *View) Chain(s entry.Outpost, n entry.Number) ([16]byte, error) {
 // relayed. That piece is neither clipped nor verified, and is sure to be plain only if plain
 // is set and the entry is early.
 func (v *View) Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error) {
-	st := v.streams[s]
-	if first > st.count {
+	return v.streams[s].piece(first, last, plain, new([]byte))
+}
+
+// AppendPiece appends the encoding of a Piece that need not be plain, and gives its last entry.
+// It allocates nothing for a sealed block, which a link may read many times.
+func (v *View) AppendPiece(dst []byte, s entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
+	space := getScratch()
+	defer space.release()
+	p, err := v.streams[s].piece(first, last, false, &space.bytes)
+	return p.Append(dst), p.Last(), err
+}
+
+// piece is View.Piece, with the data in *buf if it comes from disk.
+func (v *state) piece(first, last entry.Number, plain bool, buf *[]byte) (block.Piece, error) {
+	if first > v.count {
 		kinds := []int{unseen, early}
 		if plain {
 			slices.Reverse(kinds)
 		}
 		for _, kind := range kinds {
-			if i, j := overlapping(st.parked[kind], entry.Range{First: first, Last: first}); i < j {
-				return st.parkedPiece(st.parked[kind][i], new([]byte))
+			if i, j := overlapping(v.parked[kind], entry.Range{First: first, Last: first}); i < j {
+				return v.parkedPiece(v.parked[kind][i], buf)
 			}
 		}
 	}
-	if err := st.mustHold(first); err != nil {
+	if err := v.mustHold(first); err != nil {
 		return block.Piece{}, err
 	} else if last < first {
 		return block.Piece{}, fmt.Errorf("%w: the range %d to %d is empty", ErrNotHeld, first, last)
 	}
 	k := block.Of(first)
-	r := entry.Range{First: first, Last: min(last, lastOf(k), st.count)}
+	r := entry.Range{First: first, Last: min(last, lastOf(k), v.count)}
 	count := int(r.Last - r.First + 1)
 	if count == block.Size && !plain {
-		p, err := st.coded(k, new([]byte))
-		if st.unsealed(k) != nil {
+		p, err := v.coded(k, buf)
+		if v.unsealed(k) != nil {
 			p.Data = slices.Clone(p.Data)
 		}
 		if err != nil || p.Data != nil {
 			return p, err
 		}
 	}
-	entries, err := st.entries(k)
+	entries, err := v.entries(k)
 	if err != nil {
 		return block.Piece{}, err
 	}
-	c, err := st.chainAt(r.Last)
-	data := st.formats.of(k).Encode(nil, part(entries, firstOf(k), r), nil)
-	return block.Piece{Stream: s, First: first, Count: count, Chain: c, Data: data}, err
+	c, err := v.chainAt(r.Last)
+	data := v.formats.of(k).Encode(nil, part(entries, firstOf(k), r), nil)
+	return block.Piece{Stream: v.id, First: first, Count: count, Chain: c, Data: data}, err
 }
 
 // Bytes is the size of the view's segments, and of the pieces parked in it.
