@@ -23,7 +23,9 @@ Each further cause would have needed a rule of its own. So now every replica mea
 
 The probe's age is counted in the monitor's own pauses, so a machine that froze as a whole finds nothing stuck.
 Loops whose tasks may take minutes aren't watched: if anything waits for one, that is stuck in its turn.
-The price of probes showed at overload, where the leader's apply queue was 370 ms long against a limit of 800. A busy process now gets 5 s.
+The price of probes is that they measure a queue. At overload the leader's apply queue was 370 ms long against a limit of 800, so a busy process got 5 s.
+With 15 replicas on 2 cores it was over 5 s. And on 32 cores, where an overloaded leader is not short of CPU, its 70 to 110 ms against the followers' 7 moved the lead
+twice in ten seconds. A queue is not something that all replicas have alike. So each applied command now answers that loop's probe.
 
 Handing over was not enough, for two reasons. The stuck apply loop never told the links that the lead had gone, so the Raft loop now does.
 And the Go client took a stuck replica that named the new leader for one that was forwarding, and would have waited 5 s. The replica now gives its callers up.
@@ -50,7 +52,7 @@ machines waited 8.5 ms and four times that, with the margin, came within 13 ms o
 
 Overload was the hard case. All that replicas do alike is still slower at a leader whose threads are queueing: 138 and 456 ms, against 8 at its followers. From
 within the process that looks just like a machine with too little CPU. The kernel can tell them apart, by how long threads wait for a core.
-So a busy replica is excused unless that is far longer than at the others. We first guessed at "busy" as wanting 60% of the cores, and compared the share of
+So a busy replica was excused unless that was far longer than at the others. We first guessed at "busy" as wanting 60% of the cores, and compared the share of
 that time which was withheld. Both were wrong. An ordinary leader was excused, and kept the lead for 8 s with 50 ms of delay. And an idle follower's threads
 run so briefly that half their time is waiting. Measured on machines of two cores:
 
@@ -61,23 +63,59 @@ run so briefly that half their time is waiting. Measured on machines of two core
 | Any replica at overload | 57 to 117%, and the leader 87% or more | 55 to 260 µs |
 | Beside eight busy loops | Over 150% | 900 to 2,700 µs |
 
+That rule failed where replicas share a machine: 15 on 2 cores handed over 15 times in 4 minutes of a conjunction, and on 4 cores 5 times in 6.
+The log line now gives both sides' figures, and they showed three causes besides the apply queue.
+
+- How long threads queue depends on the process's own load, since the kernel favours one that sleeps. On the same cores a leader's queued for 1.6 ms and its
+  follower's for 0.3. What matters is whether the peer's machine has more to give, so replicas now compare their own time plus their cores' idle time.
+- A starting process that wanted only 70% of the cores was found stuck, though its threads queued for 1.9 ms. Queueing now counts as being short of CPU too.
+- A replica that was late to look at its links as a blackout began seemed to have missed the last signs, and stayed sick until the link came back.
+  A miss now needs a fresh look, and lapses when the link has been dark for 30 s.
+
+## Being found sooner
+
+We recorded every round's figures on separate machines, and replayed them through several rules. The healthy record was 215,000 rounds of overload, catch-up and blackout.
+
+| Slow in a round if | Leader's card at 5 Mbit/s, found after | Found in the healthy record |
+|---|---|---|
+| Its total is over three times the peers' usual total | 11.5 s | 0 |
+| Over three times their total now, and above their usual one | 10.1 to 10.9 s | 0 |
+| The same cause by cause. Chosen | 4.2 to 5.0 s | 0 |
+| That, with overload excusing only six times the wait for a core | The same | 4 |
+
+Totals let a peer's noise hide a fault. Virtual machines whose host was busy had 17 ms of waits for seconds, which put the limit at 61 ms for the next seven. That would also explain
+the leader that was kept for 15 s with 50 ms of delay, though we have no figures from that run. So would its being excused: a slow machine's leader can want over 80% of two cores at 6,000 payments a second.
+
+We had thought a disk capped at 2 MiB/s was found late. In fact the cap did nothing for its first 6 to 8 s, and the lead moved 2.5 s after the first stall. But where stalls came seconds
+apart, the quiet rounds cancelled the slow ones, and it never moved. Slow rounds now count for ten seconds, and twice if the wait is over 250 ms. In four records that changed 10.2, 10.3, 15.0 s and never
+to 9.5, 10.3, 7.9 and 7.9. The first stalls still reach clients, and one of 100 ms is over 1% of the run. Only applying entries before the leader's own sync would hide them.
+
+## Links
+
 Links are ranked by counting signs, and not by the time since the last one. With times, a follower that restarts in a blackout seems to have heard
 the link just now, and so does one that alone got the last datagram. `TestTheLeadStaysWhenNoMachineIsSick` has both.
 
 Ranking by what a replica hears was not enough for a leader that is cut off from one outpost. With no receiver, the far end keeps writing to the
 leader alone, so no replica hears it. With one, all do. Only the far end knows whom it hears. Its word was first counted like any other sign, and on
 separate machines the leader still stayed. A dark link's reports are ten seconds apart, so four took 34 s, and with no receiver they went to the cut-off leader alone. Now a
-report stands until the next, and a sender that misses the far leader's calls writes to every replica. In the simulator finality is back in 12 s.
+report stands until the next, and a sender that misses the far leader's calls writes to every replica. In the simulator finality was back in 12.1 s. Three of those seconds went on
+counting misses of a report that already stood for four missed calls. The report now counts at once, which gives 7.3 to 10.5 s over 28 timings. So that a short stall
+can't pass for a cut in an emulated network, calls are a wall second apart there too.
+
+## Backing off
 
 If leading is itself what makes a replica slow, no hand-over helps. The back-off made four in the first minute and none in the second
 (`TestHandOversThatDoNotHelpGrowRare`). It counts from a replica's last hand-over, and not as more evidence to collect, so a second real fault is met as quickly as the first.
 
-## What is still missed
+## What no replica can see
 
-- A disk capped at 2 MiB/s stalls only when a burst uses up its allowance, for 700 ms every few seconds. That was found after 3 to 13 s. Counting long stalls
-  double would find it sooner, and move the lead more on a noisy host. Not tried.
-- With 50 ms of delay, one of two leaders was kept for 15 s. The other networks' machines were noisy at the time, so its peers may have looked slow too. We don't know.
-- Fifteen replicas on two cores made four hand-overs in 15 minutes, two of them for an apply loop that waited 0.8 s. Each process wants too little there to count as busy.
+A follower that clients can't reach looks idle, since the Go client calls only the leader. Having every client probe every replica and report would add load, and let any token raise an
+alarm. `meridian status` asks them all anyway, so it raises this alarm itself, and the one for a replica that answers it but that its peers don't hear.
+
+A follower's card of 5 Mbit/s is enough for 6,000 payments a second: its round trips rose from 4 ms to 5 or 6. Only traffic sent to test the card would find it, and that would
+make a narrow card worse. Not built. If such a follower comes to lead, it is found then.
+
+`status --json` is not the API's message. It merges many replicas' answers, and its documented fields have other names and units, so both stay.
 
 ## One heartbeat
 
