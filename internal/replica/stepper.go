@@ -37,7 +37,7 @@ type stepper struct {
 	loop loop.Loop
 	wake func()
 	now  func() time.Duration
-	// limit is the ledger.Step.Limit to propose.
+	// limit is the highest ledger.Step.Limit to propose.
 	limit int
 
 	links    inbox
@@ -156,6 +156,13 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 	}
 }
 
+// stepLimit shortens steps once there are more accounts than a step has entries. Payments wait while a step's sums
+// go into the accounts, and by then most of its entries touch one of their own, far from any cache (journal/growth.md).
+func stepLimit(most, accounts int) int {
+	const shortest = 16
+	return max(min(most, most*most/max(accounts, 1)), most/shortest)
+}
+
 // gather builds a step from what the links have brought.
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
@@ -165,7 +172,7 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	}
 	s.hasWork.Store(false)
 	in := s.links.Take(room)
-	step := &ledger.Step{Limit: s.limit, FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
+	step := &ledger.Step{Limit: stepLimit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
