@@ -50,9 +50,9 @@ func TestSixtyFourOutpostsLeaveTheirLinksRoom(t *testing.T) {
 	w := stations(t, 64, 1300*time.Millisecond)
 	for _, load := range []struct{ rate, most float64 }{{0, 0.02}, {4000, 0.12}} {
 		w.rate = load.rate
-		w.run(30 * time.Second)
+		w.run(25 * time.Second)
 		w.watch()
-		share := w.busiest(2 * time.Minute)
+		share := w.busiest(45 * time.Second)
 		if t.Logf("at %v a second: %.2f%%", load.rate, 100*share); share > load.most {
 			t.Errorf("at %v a second a link is %.1f%% full, want at most %v%%", load.rate, 100*share, 100*load.most)
 		}

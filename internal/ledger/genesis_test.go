@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
+)
+
+// Genesis takes the openings in runs, and writes blocks as it goes. A second start finds those.
+func TestALargeGenesisHasTheHistoryThatItsOpeningsDefine(t *testing.T) {
+	counts := []uint32{1<<16 + 5, 0, 1 << 16}
+	var list []network.Opening
+	var encoded []byte
+	for n := range counts[0] {
+		for home := range entry.Outpost(len(counts)) {
+			if o := (network.Opening{Account: account(home, n+1), Name: "Holder", Balance: entry.Amount(n)}); n < counts[home] {
+				e := entry.Entry{Stamp: entry.Stamp(genesis) + entry.Stamp(n), AcceptedAt: genesis, Kind: entry.Open, To: o.Account, Amount: o.Balance, Memo: o.Name}
+				list, encoded = append(list, o), e.AppendCanonical(encoded, home)
+			}
+		}
+	}
+	fs := vfs.NewMem()
+	for range 2 {
+		process := loop.NewSim(1).NewProcess()
+		l, err := ledger.Open(ledger.Config{
+			FS: fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Genesis: genesis, Openings: network.Listed(list),
+			Loops: ledger.NewLoops(process), Runtime: process, Log: slog.New(slog.DiscardHandler),
+		}, nil)
+		must(t, err)
+		want(t, "the accounts", l.Summary().Accounts, len(list))
+		want(t, "the hash", l.Summary().Final.Hash(), entry.Hash(sha256.Sum256(encoded)))
+		must(t, l.Close())
+	}
+}
