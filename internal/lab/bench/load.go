@@ -121,10 +121,12 @@ func (r *rig) startLoad(t traffic) *load {
 		scheduled += s.left
 		s.home, s.rate = home, t.rate*r.population.Share(home)/float64(t.batch)
 		s.arrivals = r.population.Generator(home, r.sites[home].requests.Add(1))
-		l.startWorkers(s, min(singleClients, mostClients/outposts), openBatchClients)
+		l.startWorkers(s, r.singleClientsEach(), openBatchClients)
 	}
 	return l
 }
+
+func (r *rig) singleClientsEach() int { return min(singleClients, mostClients/len(r.sites)) }
 
 func (l *load) startWorkers(s *schedule, forSingles, forBatches int) {
 	n := l.clients

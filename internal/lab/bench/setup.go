@@ -8,7 +8,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -184,20 +183,7 @@ func (r *rig) join(payments int64) error {
 		}
 	}
 	r.say("depositing funds for %d accounts", r.options.Accounts)
-	var deposits errgroup.Group
-	deposits.SetLimit(singleClients)
-	var failed atomic.Bool
-	for _, opening := range r.population.Openings() {
-		if failed.Load() {
-			break
-		}
-		deposits.Go(func() error {
-			err := r.deposit(opening)
-			failed.CompareAndSwap(false, err != nil)
-			return err
-		})
-	}
-	if err := deposits.Wait(); err != nil {
+	if err := r.depositAll(); err != nil {
 		return err
 	}
 	for home, last := range r.highestAcknowledged() {
@@ -206,6 +192,21 @@ func (r *rig) join(payments int64) error {
 		r.sites[home].requests.Store(uint64(last) << 8)
 	}
 	return nil
+}
+
+// depositAll makes no more calls at once to an outpost than a load does, since their connections stay open.
+func (r *rig) depositAll() error {
+	openings := r.population.Openings()
+	return r.eachOutpost(func(home entry.Outpost) error {
+		deposits, failed := errgroup.WithContext(r.ctx)
+		deposits.SetLimit(r.singleClientsEach())
+		for _, opening := range openings {
+			if opening.Account.Home() == home && failed.Err() == nil {
+				deposits.Go(func() error { return r.deposit(opening) })
+			}
+		}
+		return cmp.Or(deposits.Wait(), r.err())
+	})
 }
 
 func (r *rig) deposit(funds network.Opening) error {
