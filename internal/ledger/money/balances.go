@@ -72,7 +72,11 @@ func (as *Accounts) Settle(flows []history.Flow) {
 
 // changeFor is change for the account of one of many flows.
 func (as *Accounts) changeFor(flows []history.Flow, i int) *Account {
-	soon, later := Upcoming(flows, i)
-	as.Warm(soon.Account, later.Account)
+	// Flows come in order, and cover much of a small table. Warming that, and so hashing twice, takes half as long again (journal/growth.md).
+	const small = 1 << 17
+	if as.Len() > small {
+		soon, later := Upcoming(flows, i)
+		as.Warm(soon.Account, later.Account)
+	}
 	return as.change(flows[i].Account)
 }
