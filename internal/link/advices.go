@@ -129,7 +129,7 @@ func (s *sender) leadsTowards(o entry.Outpost) bool {
 
 // appendAdviceChunks adds the chunks that are due. Advices for several outposts share one rotation.
 func (s *sender) appendAdviceChunks(payload []byte, now time.Duration) []byte {
-	if s.format < advicesFormat || now < s.adviceRotation.due {
+	if s.format.Load() < advicesFormat || now < s.adviceRotation.due {
 		return payload
 	}
 	var chunks []advice.Chunk

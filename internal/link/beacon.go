@@ -9,9 +9,6 @@ import (
 	"meridian.example/meridian/internal/link/frame"
 )
 
-// measuringFormat is the first format with beacons and measurements.
-const measuringFormat = 2
-
 // beacon is a small datagram from which the far end measures a link's delay. It needs no other
 // datagram to be read, so some get through a link that loses every stripe.
 type beacon struct {
@@ -82,7 +79,7 @@ func (r *report) readMeasurements(in *wire.Reader) {
 // sendBeacon hands the pacer a beacon, once a round.
 func (s *sender) sendBeacon(now time.Duration) {
 	b := beacon{clock: s.Clock(), pace: s.pace}
-	if s.format < measuringFormat || now < s.nextBeacon || b.clock == 0 {
+	if now < s.nextBeacon || b.clock == 0 {
 		return
 	}
 	s.nextBeacon = now + s.timing.round - s.timing.tick/2

@@ -41,20 +41,9 @@ func readChunk(r *wire.Reader) chunk {
 	return c
 }
 
-// farReadsContacts reports whether the far end reads the records of this file. They are never relayed as
-// they are, so other outposts don't matter, and a plan spreads while one of those is dark.
-func (s *sender) farReadsContacts() bool {
-	const contactsFormat = 2
-	far, c := s.far(), &s.contactsCopy
-	if far != c.far && s.ReadsFormat != nil {
-		c.far, c.farReads = far, far != nil && s.ReadsFormat(far.status) >= contactsFormat
-	}
-	return c.farReads
-}
-
 // appendContactsVersion adds the record that follows a report whose outpost has a plan.
-func (s *sender) appendContactsVersion(dst []byte, r *report) []byte {
-	if r.contacts == (contacts.Version{}) || !s.farReadsContacts() {
+func (r *report) appendContactsVersion(dst []byte) []byte {
+	if r.contacts == (contacts.Version{}) {
 		return dst
 	}
 	return r.contacts.Append(append(dst, tagContactsVersion))
@@ -64,15 +53,12 @@ func (s *sender) appendContactsVersion(dst []byte, r *report) []byte {
 type contactsCopy struct {
 	version contacts.Version
 	rotation
-	// farReads is what the report far says, which is kept because decoding a status is slow.
-	far      *report
-	farReads bool
 }
 
 // appendContactsChunks adds the chunks that are due to a live payload, if the far end lacks our plan.
 func (s *sender) appendContactsChunks(payload []byte, now time.Duration) []byte {
 	plan, c := s.committedContacts, &s.contactsCopy
-	if plan == nil || !s.farReadsContacts() || !plan.Version().After(s.far().contacts) {
+	if plan == nil || s.far() == nil || !plan.Version().After(s.far().contacts) {
 		return payload
 	}
 	if c.version != plan.Version() {

@@ -85,20 +85,6 @@ func TestTheLargestPlanCrossesALossyLinkAndIsThenLeftAlone(t *testing.T) {
 	}
 }
 
-func TestAFarEndOfFormat1GetsNothingOfAPlan(t *testing.T) {
-	w := newWorld(t, pair(time.Minute, 2_000_000), 1, 1, Options{})
-	w.outposts[earth1].leader.ReadsFormat = func([]byte) byte { return 1 }
-	w.run(3 * time.Minute)
-	plan := w.loadPasses(earth1, 10)
-	w.run(5 * time.Minute)
-	far := w.outposts[earth2]
-	if heard := far.leader.Status().Outposts[0].Contacts; far.holdings.Contacts != nil || heard != (contacts.Version{}) {
-		t.Errorf("the far end has the plan %+v, and has heard of %+v", far.holdings.Contacts.Version(), heard)
-	}
-	w.outposts[earth1].leader.ReadsFormat = func([]byte) byte { return 2 }
-	w.until(2*time.Minute, w.havePlan(plan, earth2))
-}
-
 func (o *outpost) adoptContacts(p *contacts.Plan) {
 	o.after(commitLatency, func() {
 		if p.Version().After(o.holdings.Contacts.Version()) {

@@ -22,7 +22,7 @@ const (
 // round trip of data that no report shows yet. It is only a hint: a wrong or missing cursor costs
 // time and nothing else.
 type cursor struct {
-	version byte         // 2 adds what has been learned of each link, and 3 its groups
+	version byte         // 3 adds each link's groups
 	live    entry.Number // own entries up to here have left by the live lane
 	links   []linkCursor
 }
@@ -51,7 +51,7 @@ func (l *Links) publishCursor() {
 	if !l.live.started {
 		return
 	}
-	c := &cursor{version: min(max(l.format, 1), groupsFormat), live: l.aged[l.Home].Prefix()}
+	c := &cursor{version: byte(min(l.format.Load(), groupsFormat)), live: l.aged[l.Home].Prefix()}
 	for _, s := range l.out {
 		c.links = append(c.links, s.cursor())
 	}
@@ -98,10 +98,7 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 		for _, f := range link.flights {
 			dst = appendSets(appendAge(appendAge(dst, now-f.End), f.End-f.Start), f.entries)
 		}
-		if c.version >= measuringFormat {
-			dst = link.memory.append(dst, now)
-		}
-		if c.version >= groupsFormat {
+		if dst = link.memory.append(dst, now); c.version >= groupsFormat {
 			dst = appendGroups(dst, link.groups, now)
 		}
 	}
@@ -109,10 +106,10 @@ func (c *cursor) append(dst []byte, now time.Duration) []byte {
 }
 
 func readCursor(data []byte, outposts int, written time.Duration) (*cursor, error) {
-	if len(data) == 0 {
-		return &cursor{version: 1}, nil
+	if len(data) == 0 || data[0] < oldestFormat { // it is only a hint
+		return &cursor{version: oldestFormat}, nil
 	}
-	if err := disk.CheckVersion("link cursor", data[0], groupsFormat); err != nil && data[0] != 1 && data[0] != measuringFormat {
+	if err := disk.CheckVersion("link cursor", data[0], groupsFormat); err != nil && data[0] != oldestFormat {
 		return nil, err
 	}
 	r := &wire.Reader{Rest: data[1:]}
@@ -128,10 +125,7 @@ func readCursor(data []byte, outposts int, written time.Duration) (*cursor, erro
 			f.Start, f.entries = f.End-readAge(r), readSets(r, outposts)
 			link.flights = append(link.flights, f)
 		}
-		if c.version >= measuringFormat {
-			link.memory = readLinkMemory(r, written)
-		}
-		if c.version >= groupsFormat {
+		if link.memory = readLinkMemory(r, written); c.version >= groupsFormat {
 			link.groups = readGroups(r, outposts, written)
 		}
 		c.links = append(c.links, link)
@@ -170,9 +164,7 @@ func (l *Links) resume(h *Holdings, now time.Duration) {
 			if link.far != nil && link.far.from != l.Home && l.announcer.hearReport(link.far, now) {
 				l.inbox.addStatus(link.far.asPeerStatus())
 			}
-			if c.version >= measuringFormat {
-				s.recall(link.memory, now)
-			}
+			s.recall(link.memory, now)
 			s.recallGroups(link.groups, h)
 			for i := range link.flights {
 				s.flights = append(s.flights, &link.flights[i])

@@ -74,7 +74,7 @@ func (s *sender) weave() int {
 
 func (s *sender) sendable(g *sentGroup) bool {
 	stream := g.cell.Stream
-	return s.format >= groupsFormat && bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
+	return s.format.Load() >= groupsFormat && bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
 		s.held[stream].Covers(g.cell.Entries()) && !s.farHolds(stream).Covers(g.cell.Entries())
 }
 
@@ -103,7 +103,7 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.Options.GroupBlocks, Oversize: s.oversize}
 	portions := slices.Repeat([]portion{{to: 1}}, len(s.in))
 	for _, sel := range unsent {
-		if portions[sel.stream] = sel.portion; s.format < groupsFormat {
+		if portions[sel.stream] = sel.portion; s.format.Load() < groupsFormat {
 			continue
 		}
 		grouped[sel.stream] = spans.Of(grouped[sel.stream]...)

@@ -95,7 +95,9 @@ func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
 	c.lightTimes, c.farOnly, c.returning = 1.3, true, []entry.Outpost{earth1, ceres}
 	first := func(o *outpost, blocks entry.Number) bool {
 		s := o.leader.out[slices.IndexFunc(o.leader.out, func(s *sender) bool { return s.link.To == mars })]
-		i := slices.IndexFunc(s.groups, func(g *sentGroup) bool { return g.cell.Stream == earth1 && g.cell.Entries().First == blocks*block.Size+1 })
+		i := slices.IndexFunc(s.groups, func(g *sentGroup) bool {
+			return g.cell.Stream == earth1 && g.cell.Entries().First == blocks*block.Size+1
+		})
 		return s.groups[i].order.pass == 0
 	}
 	c.during = func(w *world) {

@@ -20,6 +20,9 @@ import (
 // format.
 const Format = 3
 
+// oldestFormat is what is sent until every outpost is known to read more.
+const oldestFormat = 2
+
 // Config is what Start needs.
 type Config struct {
 	Runtime loop.Runtime
@@ -50,7 +53,7 @@ type Config struct {
 	// AdoptContacts, if set, should commit a newer contact plan that the leader has heard. It is
 	// called again until Holdings show that plan.
 	AdoptContacts func(*contacts.Plan)
-	// ReadsFormat, if set, finds in an outpost's Holdings.Status the newest Format that it reads.
+	// ReadsFormat finds in an outpost's Holdings.Status the newest Format that it reads.
 	ReadsFormat func(status []byte) byte
 	// Damaged, if set, is given errors from reading held entries.
 	Damaged func(error)
@@ -77,7 +80,7 @@ type Links struct {
 	warnings                     warnings
 	status                       atomic.Pointer[Status]
 	hint                         atomic.Pointer[cursor]
-	sharedFormat                 atomic.Uint32 // a copy of format
+	format                       atomic.Uint32 // the newest that every outpost reads, as of the last round
 
 	out         []*sender
 	announcer   *announcer
@@ -94,7 +97,6 @@ type Links struct {
 	openings    []spans.Set // by stream: what every outpost has from genesis
 	aged, aging []spans.Set // what was held two rounds and one round ago
 	names       Names       // as of the last call of followNames
-	format      byte        // the newest that every outpost reads, as of the last round
 	leading     bool
 	nextReport  time.Duration
 	nextRound   time.Duration
@@ -137,7 +139,9 @@ func Start(c Config) *Links {
 		}
 	}
 	l.status.Store(&Status{Network: c.Network})
-	if len(c.Network.Links) > 0 {
+	if len(c.Network.Links) == 0 { // there is nothing to do, and nobody to wait for
+		l.format.Store(Format)
+	} else {
 		l.control.Post(l.tick)
 	}
 	return l
@@ -172,10 +176,7 @@ func (l *Links) SetLeading(leading bool) {
 func (l *Links) Take(maxBytes int) Inbound {
 	l.inbox.followNames(l.Ledger.Holdings())
 	in, more := l.inbox.take(maxBytes, l.now())
-	in.CommonFormat = byte(l.sharedFormat.Load())
-	if len(l.in) == 1 { // an outpost that is alone hears no reports
-		in.CommonFormat = Format
-	}
+	in.CommonFormat = byte(l.format.Load())
 	in.Advices = l.advices.take()
 	if len(in.Pieces) > 0 {
 		l.keeper.nudge()

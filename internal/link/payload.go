@@ -22,13 +22,11 @@ const (
 	tagReport
 	tagStage
 	tagIncarnation
-	tagRow // only the second release sends it
+	tagRow          // only the second release sends it
+	tagMeasurements // follows a report
 )
 
-// tagMeasurements follows a report, from format 2.
-const tagMeasurements byte = 7
-
-// These records carry the contact plan, from format 2.
+// These records carry the contact plan.
 const (
 	tagContactsVersion byte = 12
 	tagContactsChunk   byte = 13

@@ -40,7 +40,7 @@ type inboundState struct {
 	measurement
 }
 
-// append encodes all but the measurement, which format 1 lacks.
+// append encodes all but the measurement, which travels in a record of its own.
 func (h *inboundState) append(dst []byte) []byte {
 	dst = appendAge(wire.Bool(wire.Uint(dst, h.from), h.lit), h.lasted)
 	return wire.Uint(wire.Uint(dst, int(h.loss.Rate*million)), int(h.loss.Burst*100))

@@ -54,7 +54,7 @@ func (s *sender) callPeriod() time.Duration {
 // call sends this replica's call if one is due, and notes whether a new report has heard them.
 func (s *sender) call(now time.Duration) {
 	period := s.callPeriod()
-	if s.format >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
+	if s.format.Load() >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
 		if now > s.nextCall+period || s.callingSince == 0 {
 			s.callingSince = now
 		}

@@ -87,7 +87,7 @@ type routes struct {
 type distances [][]time.Duration
 
 func (l *Links) newRoutes(now time.Duration) *routes {
-	r := &routes{links: l.Network.Links, shared: l.format >= sharingFormat}
+	r := &routes{links: l.Network.Links, shared: l.format.Load() >= sharingFormat}
 	for _, link := range r.links {
 		r.beliefs = append(r.beliefs, l.believe(link.ID(), now))
 		r.delays = append(r.delays, l.conditions(link, now).delay)

@@ -80,8 +80,7 @@ func (l *Links) tick() {
 	if round {
 		l.nextRound = now + l.timing.round
 		l.aged, l.aging = l.aging, l.held
-		l.format = max(l.commonFormat(), h.CommonFormat)
-		l.sharedFormat.Store(uint32(l.format))
+		l.format.Store(uint32(max(l.commonFormat(), h.CommonFormat)))
 		l.inbox.repeatWatermarks()
 		l.wake()
 		l.judgePlan(now)
