@@ -147,10 +147,13 @@ func (s *sender) landGroups(now time.Duration) {
 	}
 	lacks := far.kept.byHash()
 	for _, g := range s.groups {
-		if g.layout != nil && !far.held[g.cell.Stream].Covers(g.cell.Entries()) {
-			g.Report(lacks(g.layout.Name), landed)
-		} else if g.layout != nil {
+		underWay := slices.ContainsFunc(g.Flights, func(f *policy.Flight) bool { return f.End >= landed })
+		switch {
+		case g.layout == nil:
+		case far.held[g.cell.Stream].Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
 			g.Report(0, landed)
+		case s.long() || !underWay: // a short link's report has some of the shards in flight, which would count twice
+			g.Report(lacks(g.layout.Name), landed)
 		}
 	}
 }

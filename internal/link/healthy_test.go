@@ -114,3 +114,17 @@ func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
 	}
 	c.run(t)
 }
+
+// On a short link a report counts shards of a run that is still being sent.
+func TestAShortLinksBacklogNeedsNoSecondRound(t *testing.T) {
+	t.Parallel()
+	const sending = 35 * time.Second
+	w := production(t, 2, time.Second, true, func(l *network.Link) { l.Rate = 2e6 })
+	w.rate = 0
+	w.run(time.Minute)
+	for range 3 {
+		w.grow(earth1, sending.Seconds()*2e6/8/blockBytes/1.09)
+		atMost(t, "the catch-up", w.until(time.Hour, w.caughtUp()), sending+7*time.Second)
+		w.run(time.Minute)
+	}
+}
