@@ -206,7 +206,7 @@ func TestCappedCatchUp(t *testing.T) {
 			c.awaitStatus("ALARM at mars: receiver")
 		}},
 		{name: "no receiver and leader killed", midway: (*capped).killMarsLeader},
-		{name: "first release and a replica down", release: labtest.FirstRelease, before: (*capped).killMarsLeader},
+		{name: "second release and a replica down", release: labtest.SecondRelease, before: (*capped).killMarsLeader},
 		{name: "second release and leader killed", release: labtest.SecondRelease, midway: (*capped).killMarsLeader},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -229,7 +229,7 @@ func TestCappedCatchUp(t *testing.T) {
 				test.midway(c)
 			}
 			c.awaitFinal(c.openings + payments)
-			const floorBytes = 5 // a payment, as in the benchmarks' floor
+			const floorBytes = 4.2 / (1 - limiterLoss) * (network.MaxDatagram + network.HeaderBytes) / network.MaxDatagram // a payment
 			took, floor := time.Since(healed).Seconds(), limiterDelay.Seconds()+float64(payments)*floorBytes/c.toMars.rate
 			share, ahead := c.toMars.counted()
 			t.Logf("%.1f s for a floor of %.1f s: %.2f times; offered %.3f of the rate, and at most %v ahead of it", took, floor, took/floor, share, ahead)
