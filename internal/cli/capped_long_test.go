@@ -23,6 +23,7 @@ import (
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 // With these flags the tests below are benchmarks. They log their times, and assert none.
@@ -192,6 +193,15 @@ func (c *capped) awaitFinal(position uint64) {
 	}
 }
 
+// floor is the seconds that a backlog of Earth's takes, if it is coded with a fully trained model and
+// only IP's headers and the loss are added.
+func (c *capped) floor(payments uint64) float64 {
+	const perSecond = 1e6 // they are stamped as fast as they are made
+	coded := block.BytesPerEntry(c.people.Source(workload.Reference, earth, entry.TimeOf(c.lab.Network.Genesis), perSecond))
+	wire := coded / (1 - limiterLoss) * (network.MaxDatagram + network.HeaderBytes) / network.MaxDatagram
+	return limiterDelay.Seconds() + float64(payments)*wire/c.toMars.rate
+}
+
 func TestCappedCatchUp(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -229,9 +239,9 @@ func TestCappedCatchUp(t *testing.T) {
 				test.midway(c)
 			}
 			c.awaitFinal(c.openings + payments)
-			const floorBytes = 4.2 / (1 - limiterLoss) * (network.MaxDatagram + network.HeaderBytes) / network.MaxDatagram // a payment
-			took, floor := time.Since(healed).Seconds(), limiterDelay.Seconds()+float64(payments)*floorBytes/c.toMars.rate
+			took := time.Since(healed).Seconds()
 			share, ahead := c.toMars.counted()
+			floor := c.floor(payments)
 			t.Logf("%.1f s for a floor of %.1f s: %.2f times; offered %.3f of the rate, and at most %v ahead of it", took, floor, took/floor, share, ahead)
 			// The pacer makes up for late timers by 40 ms, and a datagram is sent whole.
 			if share == 0 || ahead > 250*time.Millisecond {
