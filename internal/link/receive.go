@@ -1,8 +1,6 @@
 package link
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,12 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
-)
-
-// These bound the memory that one link's incoming stripes can take.
-const (
-	maxAssemblies    = 64
-	maxAssemblyBytes = 36 << 20 // three of the second release's largest, in progress or waiting for a loop
+	"meridian.example/meridian/internal/link/stripes"
 )
 
 // receiver is this replica's end of one inbound link. It collects shards into stripes.
@@ -30,33 +23,16 @@ type receiver struct {
 	keeper    *keeper
 	callers   int // the far end's replicas
 
-	mu         sync.Mutex
-	opener     *frame.Opener
-	litSince   time.Duration
-	lastHeard  time.Duration // starts at the present, so that a new process takes the link as lit
-	assemblies []*assembly   // roughly by last use
+	mu        sync.Mutex
+	opener    *frame.Opener
+	litSince  time.Duration
+	lastHeard time.Duration // starts at the present, so that a new process takes the link as lit
+	assembler stripes.Assembler
 	delayGauge
 	roll roll
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
-}
-
-// assembly collects the shards of one stripe. Once the stripe is complete the assembly stays,
-// without its data, so that late shards are ignored and don't start a new one.
-type assembly struct {
-	first   frame.Shard // without its bytes
-	size    int
-	began   time.Duration
-	touched time.Duration
-	missing int // how many more shards it takes
-	shards
-}
-
-type shards struct {
-	data   []byte
-	have   []bool
-	parity [][]byte
 }
 
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
@@ -65,6 +41,7 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 		link: link, clock: l.Clock, keeper: l.keeper, callers: len(l.Network.Outposts[link.From].Replicas), silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
+	r.assembler.Patience = r.silence
 	r.lightTime.Store(int64(link.Delay))
 	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
 		r.longerBy = link.Delay - opposite.Delay
@@ -91,7 +68,8 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 	defer r.mu.Unlock()
 	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
 	if now-r.lastHeard > r.silence {
-		r.assemblies, h.lit, h.lasted, h.loss = nil, false, now-r.lastHeard, priorLoss(r.link).Clamp()
+		r.assembler.Clear()
+		h.lit, h.lasted, h.loss = false, now-r.lastHeard, priorLoss(r.link).Clamp()
 	}
 	h.missed = r.roll.missed(r.callers, h.loss.Rate)
 	return h
@@ -134,7 +112,7 @@ func (l *Links) Deliver(datagram []byte) (fresh bool) {
 }
 
 // receive returns the stripe that a datagram completes, if any.
-func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error) {
+func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembly, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	shard, err := r.opener.Open(datagram, now)
@@ -156,92 +134,32 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*assembly, error
 		r.keeper.add(shard, now)
 		return nil, nil
 	}
-
-	a := r.assemblyOf(shard, now)
-	a.touched = now
-	if a.missing == 0 || !a.add(shard) || a.missing > 0 {
-		return nil, nil
-	}
-	complete := *a
-	a.shards = shards{}
-	return &complete, nil
-}
-
-func (r *receiver) assemblyOf(shard frame.Shard, now time.Duration) *assembly {
-	for _, a := range slices.Backward(r.assemblies) {
-		f := &a.first
-		if f.Stripe == shard.Stripe && f.Session == shard.Session && f.Data == shard.Data && f.Parity == shard.Parity && a.size == len(shard.Bytes) {
-			return a
-		}
-	}
-	a := &assembly{first: shard, size: len(shard.Bytes), began: now, missing: shard.Data}
-	a.first.Bytes = nil
-	r.makeRoom(shard.Data*a.size, now)
-	a.shards = shards{make([]byte, shard.Data*a.size), make([]bool, shard.Data), make([][]byte, shard.Parity)}
-	r.assemblies = append(r.assemblies, a)
-	return a
-}
-
-// makeRoom drops the stripes that have gone longest without a shard.
-func (r *receiver) makeRoom(bytes int, now time.Duration) {
-	slices.SortStableFunc(r.assemblies, func(a, b *assembly) int { return cmp.Compare(a.touched, b.touched) })
-	for _, a := range r.assemblies {
-		bytes += len(a.data)
-	}
-	drop := 0
-	for _, a := range r.assemblies {
-		if bytes <= maxAssemblyBytes && len(r.assemblies)-drop < maxAssemblies && now-a.touched <= r.silence {
-			break
-		}
-		bytes -= len(a.data)
-		drop++
-	}
-	r.assemblies = slices.Delete(r.assemblies, 0, drop)
-}
-
-func (a *assembly) add(s frame.Shard) (fresh bool) {
-	if i := s.Index - s.Data; i >= 0 {
-		if a.parity[i] != nil {
-			return false
-		}
-		a.parity[i] = slices.Clone(s.Bytes)
-	} else {
-		if a.have[s.Index] {
-			return false
-		}
-		a.have[s.Index] = true
-		copy(a.data[s.Index*a.size:], s.Bytes)
-	}
-	a.missing--
-	return true
+	return r.assembler.Add(shard, now), nil
 }
 
 // unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload. Backlog
 // stripes are large, so they go to the repair loop, where they can't delay live ones.
-func (l *Links) unpack(r *receiver, a *assembly) {
-	bytes := int64(len(a.data))
-	if r.waiting.Add(bytes) > maxAssemblyBytes {
+func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
+	bytes := int64(a.Bytes())
+	if r.waiting.Add(bytes) > stripes.MaxBytes {
 		r.waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
 		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))
 		return
 	}
 	worker := l.control
-	if a.first.Lane == frame.Backlog {
+	if a.Lane() == frame.Backlog {
 		worker = l.repairing
 	}
 	worker.Post(func() {
-		if slices.Contains(a.have, false) {
-			erasure.Repair(a.data, a.have, a.parity)
-		}
-		p, err := readPayload(a.data, len(l.in), r.sentAt(a.began))
+		p, err := readPayload(a.Payload(), len(l.in), r.sentAt(a.Began))
 		l.control.Post(func() {
 			r.waiting.Add(-bytes)
 			if err != nil {
 				l.refuse(err)
 				return
 			}
-			l.accept(p, a.first.Lane)
+			l.accept(p, a.Lane())
 		})
 	})
 }
