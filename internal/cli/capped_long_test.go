@@ -216,7 +216,7 @@ func TestCappedCatchUp(t *testing.T) {
 			c.awaitStatus("ALARM at mars: receiver")
 		}},
 		{name: "no receiver and leader killed", midway: (*capped).killMarsLeader},
-		{name: "second release and a replica down", release: labtest.SecondRelease, before: (*capped).killMarsLeader},
+		{name: "first release and a replica down", release: labtest.FirstRelease, before: (*capped).killMarsLeader},
 		{name: "second release and leader killed", release: labtest.SecondRelease, midway: (*capped).killMarsLeader},
 	} {
 		t.Run(test.name, func(t *testing.T) {
