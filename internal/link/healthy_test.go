@@ -92,22 +92,23 @@ func TestWhatIsSentUnknowinglyDoesNotWaitForTheWholeBacklog(t *testing.T) {
 func TestTwoLinksTakeAlternateGroupsOnceTheyKnowOfEachOther(t *testing.T) {
 	t.Parallel()
 	c := small
-	c.lightTimes, c.farOnly, c.returning = 1.3, true, []entry.Outpost{earth1, ceres}
-	first := func(o *outpost, blocks entry.Number) bool {
+	c.farOnly, c.returning = true, []entry.Outpost{earth1, ceres}
+	// first says whether a link to Mars puts any even and any odd group first, among earth-1's newer ones.
+	first := func(o *outpost) (parities [2]bool) {
 		s := o.leader.out[slices.IndexFunc(o.leader.out, func(s *sender) bool { return s.link.To == mars })]
-		i := slices.IndexFunc(s.groups, func(g *sentGroup) bool {
-			return g.cell.Stream == earth1 && g.cell.Entries().First == blocks*block.Size+1
-		})
-		return s.groups[i].order.pass == 0
+		for _, g := range s.groups {
+			if n := int(block.Of(g.cell.Entries().First)) / c.options.GroupBlocks; g.cell.Stream == earth1 && n >= 40 && n < 70 && g.order.pass == 0 {
+				parities[n%2] = true
+			}
+		}
+		return parities
 	}
 	c.during = func(w *world) {
-		for i, want := range [][4]bool{{true, true, false, true}, {true, false, false, true}} {
+		for i, want := range [][2][2]bool{{{true, true}, {false, true}}, {{true, false}, {false, true}}} {
 			lightTimes := 1.5 + 0.7*float64(i)
 			w.after(w.lightTimes(lightTimes), func() {
-				a, b, even := w.outposts[earth1], w.outposts[ceres], entry.Number(70*c.options.GroupBlocks)
-				odd := even + entry.Number(c.options.GroupBlocks)
-				if got := [4]bool{first(a, even), first(a, odd), first(b, even), first(b, odd)}; got != want {
-					t.Errorf("after %v light times, the two links put an even and an odd group first: %v, want %v", lightTimes, got, want)
+				if got := [2][2]bool{first(w.outposts[earth1]), first(w.outposts[ceres])}; got != want {
+					t.Errorf("after %v light times, the two links put even and odd groups first: %v, want %v", lightTimes, got, want)
 				}
 			})
 		}

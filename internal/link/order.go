@@ -107,7 +107,7 @@ func (s *sender) sortGroups(portions []portion) {
 }
 
 // narrowWeave is the most groups to weave as a backlog ends. Woven groups reach the far end together, and
-// it takes in one weave while the next, of half the size, arrives.
+// it takes in one weave while the next, a little smaller, arrives.
 func (s *sender) narrowWeave() int {
 	const least = 4 // each narrower weave delays the extra shards of the others (journal/catch-up.md)
 	if s.state == silent || s.lastOutage() > 0 {
@@ -119,5 +119,5 @@ func (s *sender) narrowWeave() int {
 			unsent++
 		}
 	}
-	return max(unsent/2, least)
+	return max(unsent/3, least)
 }
