@@ -38,6 +38,9 @@ type buildJob struct {
 func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
 	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
 	job.loss.Rate = max(job.loss.Rate, s.wary)
+	if kind == spareCopy && s.busy() { // parity to outlast a burst can cost twenty times the copy
+		job.loss.Burst = 0
+	}
 	airtime := stripeTicks * s.timing.tick
 	if s.wary > 0 {
 		airtime *= waryStretch

@@ -175,7 +175,7 @@ type flown [spareCopy + 1]spans.Set
 
 func (f *flown) all() spans.Set { return spans.Of(slices.Concat(f[:]...)...) }
 
-// inFlight is a stream's entries in the flights that ended after a time.
+// inFlight is a stream's entries in the flights that ended after a time, or in the live lane's queue.
 func (s *sender) inFlight(stream entry.Outpost, since time.Duration) *flown {
 	var all flown
 	for _, f := range s.flights {
@@ -190,6 +190,11 @@ func (s *sender) inFlight(stream entry.Outpost, since time.Duration) *flown {
 			} else {
 				*ranges = append(*ranges, r)
 			}
+		}
+	}
+	for _, p := range s.queue { // on a busy link these wait for longer than the backlog lane does
+		if p.Stream == stream {
+			all[liveCopy] = append(all[liveCopy], p.Range())
 		}
 	}
 	for kind, ranges := range all {
