@@ -98,6 +98,7 @@ type Links struct {
 	aged, aging []spans.Set // what was held two rounds and one round ago
 	names       Names       // as of the last call of followNames
 	leading     bool
+	started     time.Duration
 	nextReport  time.Duration
 	nextRound   time.Duration
 	committed   seenCursor
@@ -120,7 +121,7 @@ func Start(c Config) *Links {
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
 		learned: map[network.LinkID]*learned{}, misplanned: map[network.LinkID]time.Duration{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
-	l.keeper = l.newKeeper()
+	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = &pacer{links: l, loop: c.Runtime.NewLoop("link-pace")}
 	for _, link := range c.Network.Links {
 		if link.From != c.Home && link.To != c.Home {

@@ -76,16 +76,19 @@ func (l *Links) tick() {
 	for _, s := range l.out {
 		changed = s.observe(now) || changed
 	}
-	round := now >= l.nextRound
+	// A new process may lead within seconds, so it doesn't wait a round to show what it has heard.
+	round, young := now >= l.nextRound, now < l.started+l.timing.round
+	if round || young {
+		l.format.Store(uint32(max(l.commonFormat(), h.CommonFormat)))
+	}
 	if round {
 		l.nextRound = now + l.timing.round
 		l.aged, l.aging = l.aging, l.held
-		l.format.Store(uint32(max(l.commonFormat(), h.CommonFormat)))
 		l.inbox.repeatWatermarks()
 		l.wake()
 		l.judgePlan(now)
 	}
-	if round || changed {
+	if round || changed || young {
 		l.routes = l.newRoutes(now)
 		l.publishStatus(now)
 	}

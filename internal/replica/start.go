@@ -119,7 +119,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(watch.look(now()), r.gossip.survey().CPU) })
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
-	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
+	backlogs.watch(chores)
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
 		r.time.remember()
