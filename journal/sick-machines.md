@@ -102,6 +102,9 @@ report stands until the next, and a sender that misses the far leader's calls wr
 counting misses of a report that already stood for four missed calls. The report now counts at once, which gives 7.3 to 10.5 s over 28 timings. So that a short stall
 can't pass for a cut in an emulated network, calls are a wall second apart there too.
 
+That laid bare an error of one. A report in a catch-up missed a healthy leader for 0.8 s, and moved the lead. Four calls of a peer need only three of one's own to be lost, as the fourth
+may be just behind. At 2% loss that has a chance of 8 in a million for each call, which predicts about the one case that we saw. It now takes five there, and still four at 0.1%.
+
 ## Backing off
 
 If leading is itself what makes a replica slow, no hand-over helps. The back-off made four in the first minute and none in the second

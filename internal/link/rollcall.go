@@ -30,8 +30,9 @@ const (
 // slots has a bit for each replica of an outpost.
 type slots uint8
 
+// missedCallsAt allows for one call that is not lost but only follows the peer's.
 func missedCallsAt(loss float64) int {
-	return max(int(math.Log(falseMiss)/math.Log(min(loss, 0.99))), minMissedCalls)
+	return max(1+int(math.Ceil(math.Log(falseMiss)/math.Log(min(loss, 0.99)))), minMissedCalls)
 }
 
 // caller is one replica's state for calling on a link.

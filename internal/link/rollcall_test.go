@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -55,6 +56,21 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	for range 20 * 60 {
 		if w.run(time.Second); len(w.unanswered(0)) > 0 {
 			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(0))
+		}
+	}
+}
+
+func TestLossAloneHardlyEverMakesASlotMissed(t *testing.T) {
+	for _, loss := range []float64{0.001, 0.02, 0.15, 0.4} {
+		var r roll
+		lost := -1 // the peer calls first in each period
+		for ; r.missed(2, loss) == 0; lost++ {
+			if err := r.hear(1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if chance := math.Pow(loss, float64(lost)); chance > 1e-6 {
+			t.Errorf("at a loss of %v, %d lost calls are enough, which has a chance of %.2g", loss, lost, chance)
 		}
 	}
 }
