@@ -21,7 +21,7 @@ const (
 	// Version 2 reads all memos of this many of the last blocks instead, and so needn't decode the others'.
 	textBlocks = 16
 	// habitBlocks is how many of the last training blocks teach habits.
-	habitBlocks = 128
+	habitBlocks = 64
 	// A payer's regular payees are those that it pays often enough to list. Listing one must
 	// save at least this much on each payment, in 256ths of a bit.
 	regularMargin = 256

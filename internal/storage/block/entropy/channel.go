@@ -40,6 +40,7 @@ const maxSymbols = 4 << 20
 func (c *Channel) start(contexts int, decoding bool) {
 	if c.Columns == nil {
 		c.Columns = make([]contextColumn, contexts)
+		c.encoder.coarse, c.decoder.coarse = true, true
 	}
 	c.Decoding, c.Failed = decoding, false
 	c.extra.Reset()
@@ -122,9 +123,20 @@ func (c *Channel) Symbol(in Context, s byte) byte {
 
 // Number codes v's bucket as a symbol, and its low bits as they are.
 func (c *Channel) Number(in Context, v uint64) uint64 {
-	bucket, _ := BucketOf(v)
-	return c.LowBits(c.Symbol(in, bucket), v)
+	if !c.Decoding {
+		c.Symbol(in, c.extra.PutNumber(v))
+		return v
+	}
+	bucket := c.Symbol(in, 0)
+	if s := &bucketSpans[bucket]; s.bits <= shortBits {
+		v = s.first + c.peekShort()&s.mask
+		c.at += s.bits
+		return v
+	}
+	return c.TakeNumber(bucket)
 }
+
+var bucketSpans = new(SpanTable).With(0, Alphabet, 0)
 
 // LowBits codes the rest of a number whose bucket is known.
 func (c *Channel) LowBits(bucket byte, v uint64) uint64 {
@@ -132,7 +144,7 @@ func (c *Channel) LowBits(bucket byte, v uint64) uint64 {
 		c.extra.PutNumber(v)
 		return v
 	}
-	if s := spanOf(bucket); s.bits <= shortBits {
+	if s := &bucketSpans[bucket]; s.bits <= shortBits {
 		return s.first + c.Take(s.bits)
 	}
 	return c.TakeNumber(bucket)

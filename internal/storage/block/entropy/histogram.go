@@ -9,9 +9,11 @@ import (
 // its count: that is about as precise as sampling noise, and cheap to send.
 type histogram struct {
 	symbols []byte // those that occur, rising
-	levels  [Alphabet]uint16
-	shares  [Alphabet]uint16 // of the table's states
-	spread  [1 << maxTableLog]byte
+	// coarse makes tables a quarter of the size. A channel has so many columns that building theirs took as long as decoding.
+	coarse bool
+	levels [Alphabet]uint16
+	shares [Alphabet]uint16 // of the table's states
+	spread [1 << maxTableLog]byte
 }
 
 func (h *histogram) measure(column []byte) {
@@ -88,6 +90,9 @@ func (h *histogram) read(r *Reader) (ok bool) {
 // assignStates shares a table's states among the symbols, for a column of n entries, and
 // returns the binary logarithm of the table's size.
 func (h *histogram) assignStates(n int) uint {
+	if h.coarse {
+		n /= 4
+	}
 	log := uint(min(max(bits.Len(uint(n)), bits.Len(uint(len(h.symbols)))+1, 5), maxTableLog))
 	weight := func(s byte) int { return int(h.levels[s]) * int(h.levels[s]) }
 	total := 0

@@ -1,6 +1,7 @@
 package habit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 // The ways to code an amount.
 const (
 	amountOfPair     = iota // as the pair's last payment
-	amountRecent            // a place among the payee's different amounts in the block, latest first
+	amountRecent            // as in one of the payee's last rows
 	amountPrice             // a place among the payee's prices in the model
 	amountCommon            // a place among the model's common amounts
 	amountOfRow             // as an earlier row
@@ -53,51 +54,47 @@ func fromRoundness(degree int, place uint64) uint64 {
 type amountClues struct {
 	ofPair, like uint64 // like is the pair's amount, or else the payee's
 	source       int    // of like
-	unit         uint64
-	prices       []uint32
-	payee        *blockParty
 }
 
 var amountWayClasses = [...]entropy.Context{amountOfPair: 0, 1, 1, 1, 1, 2, 2, 2}
 
 // amountContext finds the clues, and gives the context of the way.
-func (c *Coder) amountContext(i rowID, clues *amountClues) entropy.Context {
+func (c *Coder) amountContext(i rowID) (amountClues, entropy.Context) {
 	r, h := &c.rows[i], &c.model.Habits
-	clues.payee = c.partyOf(r, payeeSide)
-	habit := c.habitOf(r)
-	pair, payee := h.pairs.At(habit), h.payees.At(clues.payee.habit)
-	clues.prices, clues.ofPair, clues.source = h.pricesOf(payee), uint64(pair.amount), 0
-	if clues.unit = uint64(pair.unit); pair.unit == 0 {
-		clues.unit = uint64(payee.unit)
-	}
-	var in entropy.Context
-	switch earlier := &c.rows[r.earlier]; {
+	switch {
 	case r.earlier != 0:
-		clues.ofPair, in = earlier.amount, amountWayClasses[earlier.amountWay]
+		earlier := &c.rows[r.earlier]
+		in := inAmountWay + amountWayClasses[earlier.amountWay]
 		if r.earlier == i-1 {
 			in += 3
 		}
-	case habit != 0:
-		in = 6 + min(pair.steady(), 2)
-	case clues.payee.lastAmount != 0:
-		clues.like, clues.source = c.rows[clues.payee.lastAmount].amount, 1
-		return inAmountWay + 9 + amountWayClasses[c.rows[clues.payee.lastAmount].amountWay]/2
-	case clues.payee.habit != 0:
-		clues.like, clues.source = uint64(payee.amount), 1
-		return inAmountWay + 11
-	default:
-		clues.like, clues.source = 1<<14, 2
-		return inAmountWay + 11
+		return amountClues{ofPair: earlier.amount, like: earlier.amount}, in
+	case r.habit != 0:
+		pair := h.pairs.At(r.habit)
+		return amountClues{ofPair: uint64(pair.amount), like: uint64(pair.amount)}, inAmountWay + 6 + min(pair.steady(), 2)
+	case r.last[payeeSide] != 0:
+		last := &c.rows[r.last[payeeSide]]
+		return amountClues{like: last.amount, source: 1}, inAmountWay + 9 + amountWayClasses[last.amountWay]/2
+	case r.payee != 0:
+		return amountClues{like: uint64(h.payees.At(uint32(r.payee)).amount), source: 1}, inAmountWay + 11
 	}
-	clues.like = clues.ofPair
-	return inAmountWay + in
+	return amountClues{like: 1 << 14, source: 2}, inAmountWay + 11
 }
 
-func (clues *amountClues) priceContext() entropy.Context {
-	return inPrice + min(len(clues.prices)/16, 1)
+// unitOf is what the amounts of a row's pair, or else of its payee, are multiples of, or 0.
+func (c *Coder) unitOf(r *row) uint64 {
+	h := &c.model.Habits
+	return uint64(cmp.Or(h.pairs.At(r.habit).unit, h.payees.At(uint32(r.payee)).unit))
 }
 
-func (clues *amountClues) roundnessContext() entropy.Context {
+// pricesOf gives the prices of a row's payee, and the context of a place among them.
+func (c *Coder) pricesOf(r *row) (entropy.Context, []uint32) {
+	h := &c.model.Habits
+	prices := h.pricesOf(h.payees.At(uint32(r.payee)))
+	return inPrice + min(len(prices)/16, 1), prices
+}
+
+func (clues amountClues) roundnessContext() entropy.Context {
 	switch {
 	case clues.like%5 != 0 || clues.source == 2:
 		return inRoundness
@@ -108,7 +105,7 @@ func (clues *amountClues) roundnessContext() entropy.Context {
 }
 
 // likelyBucket is about the bucket of the place that an amount would have, if it were like the clue.
-func (clues *amountClues) likelyBucket(degree int) byte {
+func (clues amountClues) likelyBucket(degree int) byte {
 	return byte((max(entropy.Log2(clues.like|1)-roundSteps[degree], 0) + 64) / 128)
 }
 
@@ -121,37 +118,32 @@ var roundSteps = func() (steps [len(roundUnits)]int64) {
 }()
 
 func (c *Coder) codeAmount(i rowID) {
-	var clues amountClues
-	r := &c.rows[i]
-	best := entropy.Choice{In: c.amountContext(i, &clues), Price: entropy.TooDear}
+	r, best := &c.rows[i], &c.best
+	clues, in := c.amountContext(i)
 	if !c.Decoding {
-		c.chooseAmount(i, &clues, &best)
+		c.chooseAmount(i, clues, in)
 	}
-	switch r.amountWay = c.Symbol(best.In, best.Way); r.amountWay {
+	switch r.amountWay = c.Symbol(in, best.Way); r.amountWay {
 	case amountOfPair:
 		r.amount = clues.ofPair
 	case amountRecent:
-		at := clues.payee.lastAmount
-		for range c.Index(c.Number(inRecentAmount, best.Number), maxWalk) {
-			at = c.rows[at].nextAmount
-		}
-		r.amount = c.rows[at].amount
+		r.amount = c.walk(inRecentAmount, payeeSide, r.last[payeeSide], best.Number).amount
 	case amountPrice:
-		r.amount = c.listedAmount(clues.priceContext(), clues.prices, best.Number)
+		in, prices := c.pricesOf(r)
+		r.amount = c.listedAmount(in, prices, best.Number)
 	case amountCommon:
 		r.amount = c.listedAmount(inCommonAmount, c.model.Habits.amounts, best.Number)
 	case amountOfRow:
 		r.amount = c.rows[c.rowBack(inAmountDistance, i, best.Number)].amount
 	case amountMultiple:
-		r.amount = clues.like + clues.unit*uint64(entropy.Unzigzag(c.Number(inMultiple, best.Number)))
+		r.amount = clues.like + c.unitOf(r)*uint64(entropy.Unzigzag(c.Number(inMultiple, best.Number)))
 	case amountDifference:
 		r.amount = clues.like + uint64(entropy.Unzigzag(c.Number(inDifference, best.Number)))
 	case amountSpelled:
-		r.amount = c.spellAmount(&clues, best.Number)
+		r.amount = c.spellAmount(clues, best.Number)
 	default:
 		c.Failed, r.amountWay = true, 0
 	}
-	c.noteAmount(i, &clues)
 }
 
 func (c *Coder) listedAmount(in entropy.Context, amounts []uint32, place uint64) uint64 {
@@ -162,7 +154,7 @@ func (c *Coder) listedAmount(in entropy.Context, amounts []uint32, place uint64)
 	return uint64(amounts[place])
 }
 
-func (c *Coder) spellAmount(clues *amountClues, amount uint64) uint64 {
+func (c *Coder) spellAmount(clues amountClues, amount uint64) uint64 {
 	var degree int
 	var place uint64
 	if !c.Decoding {
@@ -174,27 +166,9 @@ func (c *Coder) spellAmount(clues *amountClues, amount uint64) uint64 {
 	return fromRoundness(degree, c.LowBits(c.Symbol(inMagnitude+clues.source, bucket+offset)-offset, place))
 }
 
-// noteAmount puts row i at the front of its payee's amounts. It drops the same amount from the
-// next few places, since a longer walk would cost more time than it saves bits.
-func (c *Coder) noteAmount(i rowID, clues *amountClues) {
-	r := &c.rows[i]
-	r.nextAmount, clues.payee.lastAmount = clues.payee.lastAmount, i
-	walk := 2
-	if r.amountWay == amountRecent || r.amountWay == amountOfPair {
-		walk = maxWalk
-	}
-	for link := &r.nextAmount; *link != 0 && walk > 0; walk-- {
-		other := &c.rows[*link]
-		if other.amount == r.amount {
-			*link = other.nextAmount
-			return
-		}
-		link = &other.nextAmount
-	}
-}
-
-func (c *Coder) chooseAmount(i rowID, clues *amountClues, best *entropy.Choice) {
-	amount, h := uint64(c.entries[i-1].Amount), &c.model.Habits
+func (c *Coder) chooseAmount(i rowID, clues amountClues, in entropy.Context) {
+	r, best, amount, h := &c.rows[i], &c.best, uint64(c.entries[i-1].Amount), &c.model.Habits
+	*best = entropy.Choice{In: in, Price: entropy.TooDear}
 	slot := &c.search.amounts[recent(amount)]
 	last := *slot
 	if *slot = i; amount == clues.ofPair && amount != 0 {
@@ -202,7 +176,7 @@ func (c *Coder) chooseAmount(i rowID, clues *amountClues, best *entropy.Choice) 
 		return
 	}
 	if last != 0 && c.rows[last].amount == amount {
-		for at, walked := clues.payee.lastAmount, uint64(0); at != 0 && walked < maxWalk; at, walked = c.rows[at].nextAmount, walked+1 {
+		for at, walked := r.last[payeeSide], uint64(0); at != 0 && walked < maxWalk; at, walked = c.rows[at].last[payeeSide], walked+1 {
 			if c.rows[at].amount == amount {
 				c.OfferNumber(best, amountRecent, inRecentAmount, walked)
 				break
@@ -214,15 +188,16 @@ func (c *Coder) chooseAmount(i rowID, clues *amountClues, best *entropy.Choice) 
 		return
 	}
 	if amount <= math.MaxUint32 {
-		if place := slices.Index(clues.prices, uint32(amount)); place >= 0 {
-			c.OfferNumber(best, amountPrice, clues.priceContext(), uint64(place))
+		in, prices := c.pricesOf(r)
+		if place := slices.Index(prices, uint32(amount)); place >= 0 {
+			c.OfferNumber(best, amountPrice, in, uint64(place))
 		}
 		if place := h.amountPlaces.Find(amount); place != 0 {
 			c.OfferNumber(best, amountCommon, inCommonAmount, uint64(place-1))
 		}
 	}
 	difference := int64(amount - clues.like)
-	if unit := int64(clues.unit); unit != 0 && difference%unit == 0 {
+	if unit := int64(c.unitOf(r)); unit != 0 && difference%unit == 0 {
 		c.OfferNumber(best, amountMultiple, inMultiple, entropy.Zigzag(difference/unit))
 	}
 	if entropy.Zigzag(difference) < clues.like/8 {

@@ -5,8 +5,6 @@
 package habit
 
 import (
-	"math"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/storage/block/entropy"
@@ -26,13 +24,15 @@ type Coder struct {
 	model   *Model
 	entries []entry.Entry // when encoding
 
-	// Rows count from 1. Row 0 is blank and stands for none, like item 0 of a keyed.
-	rows    []row
-	pairs   lookup.Keyed[blockPair]
-	parties [2]lookup.Keyed[blockParty] // payers and payees
+	rows  []row // from 1. Row 0 is blank and stands for none
+	links *links
 
-	search  *habitSearch // when encoding
-	memos   []byte       // of all rows
+	// These are the encoder's. When decoding, the choices are passed to the channel, which ignores them.
+	search  *search
+	best    entropy.Choice
+	parties [2]entropy.Choice
+
+	memos   []byte // of all rows
 	Spelled []entry.Entry
 	joined  []byte // the channels
 	edits   editMemory
@@ -52,45 +52,6 @@ const (
 	payerSide = 0
 	payeeSide = 1
 )
-
-// maxRows is the size of a whole block.
-const maxRows = entropy.MaxColumn
-
-// rowID names a row of the block.
-type rowID = uint16
-
-// row is what is known of an entry so far.
-type row struct {
-	amount     uint64
-	memoEnd    int32
-	pair       uint16
-	parties    [2]uint16
-	earlier    rowID // the last row of the same pair
-	nextAmount rowID // in its payee's list of different amounts
-
-	pairWay, amountWay, memoWay byte
-}
-
-// blockPair is a pair that occurs in the block. Each of its accounts has a list of its pairs,
-// with the latest first.
-type blockPair struct {
-	habit        uint32 // its place in the model if it was first named by that, or else 0
-	parties      [2]uint16
-	newer, older [2]uint16
-	last         rowID
-}
-
-// notLookedUp stands for a payer's rank until that is needed.
-const notLookedUp = math.MaxUint32
-
-// blockParty is a payer or a payee that occurs in the block.
-type blockParty struct {
-	habit uint32 // a payer's rank, or a payee's place in the model's habits
-	pairs uint16 // its latest
-	// Its last row so far for each field. lastMemo skips rows that have none.
-	last, lastAmount, lastMemo rowID
-	memoClass                  memoClass
-}
 
 // The contexts of the Coder's channel. Where there are several, the comment says how one is picked.
 const (
@@ -130,16 +91,13 @@ func (c *Coder) Release() {
 
 func (c *Coder) begin(n int, m *Model) {
 	if c.rows == nil {
-		c.rows = make([]row, 1+maxRows)
+		c.rows, c.links = make([]row, 1+maxRows), new(links)
 	}
 	c.model, c.rows = m, c.rows[:1+n]
-	c.pairs.Reset(n)
-	c.parties[payerSide].Reset(n)
-	c.parties[payeeSide].Reset(n)
 	c.memos, c.Spelled, c.edits = c.memos[:0], c.Spelled[:0], editMemory{}
 }
 
-// Encode leaves the memos that it has no way to code in c.spelled. It checks that each field works
+// Encode leaves the memos that it has no way to code in c.Spelled. It checks that each field works
 // out to the entry's, and reports whether all did.
 func (c *Coder) Encode(entries []entry.Entry, m *Model) bool {
 	c.StartEncoding(habitContexts)
@@ -147,65 +105,45 @@ func (c *Coder) Encode(entries []entry.Entry, m *Model) bool {
 	c.ranks[payeeSide].StartEncoding(1)
 	c.begin(len(entries), m)
 	if c.entries = entries; c.search == nil {
-		c.search = new(habitSearch)
+		c.search = new(search)
 	}
 	c.search.begin(entries, m)
 	c.codePairs()
-	c.lookUp()
 	if c.codeValues(nil); c.Failed {
 		return false
 	}
 	for i := range entries {
 		e, r := &entries[i], &c.rows[i+1]
-		if c.keyOf(r) != pairKey(e.From, e.To) || r.amount != uint64(e.Amount) || string(c.memoOf(rowID(i+1))) != e.Memo {
+		if r.key() != pairKey(e.From, e.To) || r.amount != uint64(e.Amount) || string(c.memoOf(rowID(i+1))) != e.Memo {
 			return false
 		}
 	}
 	return true
 }
 
-func (c *Coder) keyOf(r *row) uint64 { return c.pairs.Items[r.pair].Key }
+// lookAhead is enough rows for their cache misses to overlap, and few enough for the first-level cache.
+const lookAhead = 64
 
-// habitOf is the place in the model of a row's pair, or 0.
-func (c *Coder) habitOf(r *row) uint32 { return c.pairs.At(uint32(r.pair)).habit }
-
-// lookUp finds the rows' payees in the model, and brings what it knows of them and of the pairs into the cache.
-func (c *Coder) lookUp() {
+// lookUp finds some rows' payees in the model, and brings what it knows of them and of the pairs into the cache.
+func (c *Coder) lookUp(rows []row) {
 	h := &c.model.Habits
-	var lastPair, lastPayee uint16 // they are numbered as they occur
-	for i := range c.rows {
-		lastPair, lastPayee = max(lastPair, c.rows[i].pair), max(lastPayee, c.rows[i].parties[payeeSide])
+	if h.Empty() {
+		return
 	}
-	pairs, payees := c.pairs.Items[1:1+lastPair], c.parties[payeeSide].Items[1:1+lastPayee]
 	var touched uint64
-	for i := range payees {
-		touched += h.payees.Touch(payees[i].Key)
+	for i := range rows {
+		touched += h.payees.Touch(uint64(rows[i].accounts[payeeSide])) + uint64(h.pairs.At(rows[i].habit).memo)
 	}
-	for i := range payees {
-		payees[i].Value.habit = h.payees.Find(payees[i].Key)
-	}
-	for i := range pairs {
-		touched += uint64(h.text[h.pairs.At(pairs[i].Value.habit).memo/memoClasses])
-	}
-	for i := range payees {
-		p := h.payees.At(payees[i].Value.habit)
-		if touched += uint64(h.text[p.memo/memoClasses]); len(h.prices) > 0 {
-			touched += uint64(h.prices[min(int(p.prices.start), len(h.prices)-1)])
+	for i := range rows {
+		r := &rows[i]
+		r.payee = uint16(h.payees.Find(uint64(r.accounts[payeeSide])))
+		touched += uint64(h.text[h.pairs.At(r.habit).memo/memoClasses])
+		if start := h.payees.At(uint32(r.payee)).prices.start; int(start) < len(h.prices) {
+			touched += uint64(h.prices[start])
 		}
 	}
 	c.touched = touched
 }
-
-func (c *Coder) partyOf(r *row, side int) *blockParty {
-	return c.parties[side].At(uint32(r.parties[side]))
-}
-
-// rowBack codes how far before row i an earlier row is.
-func (c *Coder) rowBack(in entropy.Context, i rowID, distance uint64) rowID {
-	return i - 1 - rowID(c.Index(c.Number(in, distance), int(i)))
-}
-
-func distance(i, earlier rowID) uint64 { return uint64(i - earlier - 1) }
 
 // AppendTo appends all that was encoded.
 func (c *Coder) AppendTo(dst []byte) []byte {
@@ -214,22 +152,21 @@ func (c *Coder) AppendTo(dst []byte) []byte {
 	return wire.Bytes(dst, c.joined)
 }
 
-// DecodeAccounts starts on what appendTo wrote, and reports whether it is valid so far.
+// DecodeAccounts starts on what AppendTo wrote, and reports whether it is valid so far.
 func (c *Coder) DecodeAccounts(data []byte, m *Model, payers, payees []entry.Account) bool {
 	r := wire.Reader{Rest: data}
 	c.begin(len(payers), m)
 	for side := range c.ranks {
-		if !c.ranks[side].decode(r.Bytes(), m.Ranked[side].Accounts) {
+		if !c.ranks[side].decode(r.Bytes(), len(m.Ranked[side].Accounts)) {
 			return false
 		}
 	}
 	if c.StartDecoding(habitContexts, r.Bytes()); r.Close() != nil {
 		return false
 	}
-	c.touched = m.Habits.touchPairsOf(c.ranks[payerSide].left)
 	c.codePairs()
 	for i := range payers {
-		payers[i], payees[i] = splitKey(c.keyOf(&c.rows[i+1]))
+		payers[i], payees[i] = c.rows[i+1].accounts[payerSide], c.rows[i+1].accounts[payeeSide]
 	}
 	return !c.Failed && c.ranks[payerSide].usedUp() && c.ranks[payeeSide].usedUp()
 }
@@ -238,7 +175,6 @@ func (c *Coder) DecodeAccounts(data []byte, m *Model, payers, payees []entry.Acc
 func (c *Coder) DecodeRest(amounts []uint64, memos *memotext.List) bool {
 	all, spelled := 1+len(amounts) == len(c.rows), spelledMemos{List: *memos}
 	c.rows = c.rows[:1+len(amounts)]
-	c.lookUp()
 	if c.codeValues(&spelled); c.Failed {
 		return false
 	}
@@ -255,6 +191,9 @@ func (c *Coder) DecodeRest(amounts []uint64, memos *memotext.List) bool {
 // codeValues codes each row's amount and then its memo, so that a decoder can stop at any row.
 func (c *Coder) codeValues(spelled *spelledMemos) {
 	for i := rowID(1); int(i) < len(c.rows) && !c.Failed; i++ {
+		if i%lookAhead == 1 {
+			c.lookUp(c.rows[i:min(int(i)+lookAhead, len(c.rows))])
+		}
 		c.codeAmount(i)
 		c.codeMemo(i, spelled)
 	}
@@ -308,38 +247,4 @@ func WorthTrying(entries []entry.Entry, m *Model) bool {
 		}
 	}
 	return text <= samples*maxEdited && (!m.Habits.Empty() || 8*signs >= samples)
-}
-
-// habitSearch is what only the encoder needs, to find the ways in which a field could be coded.
-type habitSearch struct {
-	accounts [2][maxRows]entry.Account
-	ranks    [2][maxRows]lookup.Rank
-	habits   [maxRows]uint32 // the model's pair for each entry
-	batches  [4]rowID        // the latest rows of the last few batches
-	// The last row whose amount, memo or template has each hash.
-	amounts, memos, templates [1 << recentBits]rowID
-	template                  []byte
-}
-
-const recentBits = 14
-
-func recent(hash uint64) uint64 { return hash * 0x9E3779B97F4A7C15 >> (64 - recentBits) }
-
-// begin looks all entries up in the model at once, so that the cache misses overlap.
-func (s *habitSearch) begin(entries []entry.Entry, m *Model) {
-	for i := range entries {
-		e := &entries[i]
-		s.accounts[payerSide][i], s.accounts[payeeSide][i] = e.From, e.To
-		s.habits[i] = uint32(m.Habits.pairs.Touch(pairKey(e.From, e.To)))
-	}
-	for i := range entries {
-		s.habits[i] = m.Habits.pairs.Find(pairKey(entries[i].From, entries[i].To))
-	}
-	for side := range s.ranks {
-		m.Ranked[side].FindAll(s.ranks[side][:len(entries)], s.accounts[side][:len(entries)])
-	}
-	clear(s.batches[:])
-	clear(s.amounts[:])
-	clear(s.memos[:])
-	clear(s.templates[:])
 }

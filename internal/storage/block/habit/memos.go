@@ -66,17 +66,16 @@ func (c *Coder) earlierMemo(i rowID, source int) []byte {
 	switch source {
 	case memoOfPair:
 		if r.earlier == 0 {
-			return h.memo(h.pairs.At(c.habitOf(r)).memo)
+			return h.memo(h.pairs.At(r.habit).memo)
 		}
 		return c.memoOf(r.earlier)
 	case memoOfPayee:
-		payee := c.partyOf(r, payeeSide)
-		if payee.lastMemo == 0 {
-			return h.memo(h.payees.At(payee.habit).memo)
+		if last := c.rows[r.last[payeeSide]].memos[payeeSide]; last != 0 {
+			return c.memoOf(last)
 		}
-		return c.memoOf(payee.lastMemo)
+		return h.memo(h.payees.At(uint32(r.payee)).memo)
 	case memoOfPayer:
-		return c.memoOf(c.partyOf(r, payerSide).lastMemo)
+		return c.memoOf(c.rows[r.last[payerSide]].memos[payerSide])
 	}
 	return c.memoOf(i - 1)
 }
@@ -84,33 +83,31 @@ func (c *Coder) earlierMemo(i rowID, source int) []byte {
 // memoContext goes by the nearest payment that is likely to be of the same sort.
 func (c *Coder) memoContext(i rowID) entropy.Context {
 	r, before, h := &c.rows[i], &c.rows[i-1], &c.model.Habits
-	payee := c.partyOf(r, payeeSide)
 	switch {
-	case r.parties[payeeSide] == before.parties[payeeSide]:
+	case r.accounts[payeeSide] == before.accounts[payeeSide]:
 		return inMemoWay + entropy.Context(memoWayClasses[before.memoWay])
 	case r.earlier != 0:
 		return inMemoWay + 4 + entropy.Context(memoWayClasses[c.rows[r.earlier].memoWay])
-	case c.habitOf(r) != 0:
-		return inMemoWay + 4 + entropy.Context(h.pairs.At(c.habitOf(r)).memo.class())
-	case r.parties[payerSide] == before.parties[payerSide]:
+	case r.habit != 0:
+		return inMemoWay + 4 + entropy.Context(h.pairs.At(r.habit).memo.class())
+	case r.accounts[payerSide] == before.accounts[payerSide]:
 		return inMemoWay + 8 + entropy.Context(memoWayClasses[before.memoWay])
-	case payee.memoClass != 0:
-		return inMemoWay + 12 + entropy.Context(payee.memoClass-1)
-	case payee.habit != 0:
-		return inMemoWay + 12 + entropy.Context(h.payees.At(payee.habit).memo.class())
+	case r.last[payeeSide] != 0:
+		return inMemoWay + 12 + entropy.Context(memoWayClasses[c.rows[r.last[payeeSide]].memoWay])
+	case r.payee != 0:
+		return inMemoWay + 12 + entropy.Context(h.payees.At(uint32(r.payee)).memo.class())
 	}
 	return inMemoWay + 12 + entropy.Context(memoOther)
 }
 
 func (c *Coder) codeMemo(i rowID, spelled *spelledMemos) {
-	r := &c.rows[i]
-	best := entropy.Choice{In: c.memoContext(i), Price: entropy.TooDear}
+	r, best, in := &c.rows[i], &c.best, c.memoContext(i)
 	var memo string
 	if !c.Decoding {
 		memo = c.entries[i-1].Memo
-		c.chooseMemo(i, memo, &best)
+		c.chooseMemo(i, memo, in)
 	}
-	switch r.memoWay = byte(c.Index(uint64(c.Symbol(best.In, best.Way)), memoWays)); {
+	switch r.memoWay = byte(c.Index(uint64(c.Symbol(in, best.Way)), memoWays)); {
 	case r.memoWay == memoIsAbsent:
 	case r.memoWay != memoIsSpelled:
 		c.codeByEarlier(i, memo, best.Number)
@@ -128,9 +125,8 @@ func (c *Coder) codeMemo(i rowID, spelled *spelledMemos) {
 		return
 	}
 	r.memoEnd = int32(len(c.memos))
-	payee := c.partyOf(r, payeeSide)
-	if payee.memoClass = 1 + memoWayClasses[r.memoWay]; r.memoWay != memoIsAbsent {
-		payee.lastMemo, c.partyOf(r, payerSide).lastMemo = i, i
+	if r.memos = [2]rowID{i, i}; r.memoWay == memoIsAbsent {
+		r.memos = [2]rowID{c.rows[r.last[payerSide]].memos[payerSide], c.rows[r.last[payeeSide]].memos[payeeSide]}
 	}
 }
 
@@ -152,8 +148,9 @@ func (c *Coder) codeByEarlier(i rowID, memo string, distance uint64) {
 	}
 }
 
-func (c *Coder) chooseMemo(i rowID, memo string, best *entropy.Choice) {
-	if memo == "" {
+func (c *Coder) chooseMemo(i rowID, memo string, in entropy.Context) {
+	best := &c.best
+	if *best = (entropy.Choice{In: in, Price: entropy.TooDear}); memo == "" {
 		best.Way = memoIsAbsent
 		return
 	}

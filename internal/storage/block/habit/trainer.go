@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block/lookup"
 	"meridian.example/meridian/internal/storage/block/memotext"
@@ -45,6 +47,7 @@ type sighting struct{ pair, when uint32 }
 // seenUsual becomes a usual.
 type seenUsual struct {
 	memo         string
+	hash, shape  uint16 // of the memo, and of its text apart from numbers
 	count        uint32
 	amount, unit uint32
 	steady       uint8
@@ -132,7 +135,7 @@ func (t *Trainer) add(e *entry.Entry) {
 	if uint64(e.Amount) <= math.MaxUint32 {
 		amount = uint32(e.Amount)
 	}
-	memo := keptMemo{text: e.Memo}
+	memo := newMemo(e.Memo)
 	sameAmount := false
 	if place != 0 {
 		p := t.pairs.At(place)
@@ -194,8 +197,17 @@ func (p *seenPair) next() uint32 {
 
 // keptMemo copies a memo when it is first kept, since it is a part of its block's string.
 type keptMemo struct {
-	text   string
-	copied bool
+	text        string
+	hash, shape uint16
+	copied      bool
+}
+
+// newMemo hashes a memo once, so that comparing it with earlier ones needn't wait for those to load.
+func newMemo(text string) keptMemo {
+	if text == "" || len(text) > maxHabitMemo {
+		return keptMemo{text: text}
+	}
+	return keptMemo{text: text, hash: uint16(xxh3.HashString(text)), shape: memotext.Shape(text)}
 }
 
 func (u *seenUsual) add(amount uint32, memo *keptMemo) {
@@ -218,16 +230,16 @@ func (u *seenUsual) add(amount uint32, memo *keptMemo) {
 		u.class = memoAbsent
 	case len(text) > maxHabitMemo:
 		u.class = memoOther
-	case text == u.memo:
+	case memo.hash == u.hash && len(text) == len(u.memo):
 		u.class = memoSame
 	default:
-		if u.class = memoOther; u.count == 0 || memotext.SameButNumbers(u.memo, text) {
+		if u.class = memoOther; u.count == 0 || memo.shape == u.shape {
 			u.class = memoEdited
 		}
 		if !memo.copied {
 			memo.text, memo.copied = strings.Clone(text), true
 		}
-		u.memo = memo.text
+		u.memo, u.hash, u.shape = memo.text, memo.hash, memo.shape
 	}
 	u.count++
 }

@@ -22,11 +22,10 @@ type Item[T any] struct {
 	Value T
 }
 
-// Reset empties the list, and makes room for capacity items. Its table is then at most a quarter
-// full, since each collision is a mispredicted branch.
+// Reset empties the list, and makes room for capacity items.
 func (k *Keyed[T]) Reset(capacity int) {
 	k.Items = append(slices.Grow(k.Items[:0], capacity+1), Item[T]{})
-	k.Index(2 * capacity)
+	k.Index(capacity)
 }
 
 // Index builds the hash table of the items, with room for capacity of them.

@@ -80,15 +80,19 @@ func NumberAt[T string | []byte](text T) (value uint64, digits int) {
 	return value, digits
 }
 
-// SameButNumbers reports whether two texts differ only in their numbers.
-func SameButNumbers(old, memo string) bool {
-	for old != "" && memo != "" {
-		_, a := NumberAt(old)
-		_, b := NumberAt(memo)
-		if (a == 0 || b == 0) && old[0] != memo[0] {
-			return false
+// Shape is a hash that is the same for texts that differ only in their numbers. It is never 0.
+func Shape(text string) uint16 {
+	var hash uint32
+	var before byte
+	for i := range len(text) {
+		c, next := text[i], hash
+		if IsDigit(c) {
+			c = '0'
 		}
-		old, memo = old[max(a, 1):], memo[max(b, 1):]
+		if hash = hash*31 + uint32(c); (c^'0')|(before^'0') == 0 {
+			hash = next
+		}
+		before = c
 	}
-	return old == memo
+	return uint16(hash*0x9E3779B1>>16) | 1
 }
