@@ -30,18 +30,30 @@ func (v *state) newTrainingJob(m *model, e block.Epoch) *trainingJob {
 	return &trainingJob{v.stream, e, m, v.formats.of(e.TrainTo - 1).NewTrainer(e), e.TrainFrom}
 }
 
-// feed gives the trainer its next blocks, up to the given number of blocks or about the given
-// number of decoded bytes. After the last block it finishes the model.
-func (j *trainingJob) feed(v *state, blocks uint64, bytes int) error {
-	for end := min(j.next+blocks, j.epoch.TrainTo); j.next < end && bytes > 0; {
+// pace is how much one call feeds a trainer, and how many blocks it decodes side by side.
+type pace struct {
+	blocks, width uint64
+	bytes         int // decoded
+}
+
+var (
+	// Maintain feeds a few blocks at a time, since training a whole model held up the sealing of Home's
+	// stream (journal/storage.md). It leaves the other threads to statements and to Offer.
+	inBackground = pace{blocks: 32, width: 1, bytes: 32 * blockBytes}
+	inAHurry     = pace{blocks: math.MaxUint32, width: scanWidth, bytes: math.MaxInt}
+)
+
+// feed gives the trainer its next blocks. After the last block it finishes the model.
+func (j *trainingJob) feed(v *state, p pace) error {
+	for end := min(j.next+p.blocks, j.epoch.TrainTo); j.next < end && p.bytes > 0; {
 		if fed, err := j.feedAccounts(v); err != nil {
 			return err
 		} else if fed {
 			continue
 		}
-		err := v.scan(blockRange(j.next, min(j.next+scanWidth, end)), func(_ uint64, entries []entry.Entry) bool {
+		err := v.scan(blockRange(j.next, min(j.next+p.width, end)), func(_ uint64, entries []entry.Entry) bool {
 			j.trainer.Add(entries)
-			j.next, bytes = j.next+1, bytes-sizeOf(entries)
+			j.next, p.bytes = j.next+1, p.bytes-sizeOf(entries)
 			return true
 		})
 		if err != nil {
@@ -73,9 +85,9 @@ func (j *trainingJob) feedAccounts(v *state) (fed bool, _ error) {
 }
 
 // feedAhead carries on with the model that Maintain began.
-func (t *training) feedAhead(blocks uint64, bytes int) error {
+func (t *training) feedAhead(p pace) error {
 	j := t.ahead
-	err := j.feed(j.stream.now.Load(), blocks, bytes)
+	err := j.feed(j.stream.now.Load(), p)
 	if err != nil || j.model.ready.Load() != nil {
 		t.ahead = nil
 	}
@@ -88,19 +100,15 @@ func (v *state) trainNow(m *model, e block.Epoch) error {
 	t.Lock()
 	defer t.Unlock()
 	if t.ahead != nil && m.ready.Load() == nil {
-		if err := t.feedAhead(t.ahead.epoch.TrainTo, math.MaxInt); err != nil {
+		if err := t.feedAhead(inAHurry); err != nil {
 			return err
 		}
 	}
 	if m.ready.Load() != nil {
 		return nil
 	}
-	return v.newTrainingJob(m, e).feed(v, e.TrainTo, math.MaxInt)
+	return v.newTrainingJob(m, e).feed(v, inAHurry)
 }
-
-// trainBatch is how many blocks one Maintain feeds a trainer. Training a whole model at once
-// held up the sealing of Home's stream (journal/storage.md).
-const trainBatch = 32
 
 // trainAhead does a little training, and reports whether there was any to do.
 func (s *Store) trainAhead() (worked bool, err error) {
@@ -114,7 +122,7 @@ func (s *Store) trainAhead() (worked bool, err error) {
 			return false, nil
 		}
 	}
-	return true, t.feedAhead(trainBatch, trainBatch*blockBytes)
+	return true, t.feedAhead(inBackground)
 }
 
 // mostUrgent begins the model that will be needed first, among those that can be trained and that
