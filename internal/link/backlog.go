@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/spans"
 )
 
 // backlogLane is one link's state for sending what the far end lacks. Whole runs of blocks go as
@@ -16,6 +17,8 @@ type backlogLane struct {
 	nextPlan   time.Duration // on a short link
 	nextSpare  time.Duration
 	restTill   time.Duration
+	batch      []spans.Set // by stream: the entries that may go as stripes while the link is starved
+	nextBatch  time.Duration
 }
 
 // busy reports whether a backlog is filling the link.

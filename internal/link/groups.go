@@ -18,7 +18,8 @@ import (
 const (
 	groupsFormat = 3
 	// The smallest group has 1/groupSizes of the blocks of the largest, and up to 1/urgentSizes it is
-	// urgent. Small groups lie where the live lane has left gaps.
+	// urgent. Small groups lie where the live lane has left gaps. So do those within a largest group's length
+	// of their stream's end, which are urgent too.
 	groupSizes, urgentSizes = 64, 8
 	// A link weaves as many groups as take 1/weavesPerDelay of its light time, up to maxWeave. An outage
 	// then takes a little from each, which a few extra shards make up for. The price is that the
@@ -118,13 +119,16 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	for stream := range grouped {
 		grouped[stream] = spans.Of(grouped[stream]...)
 	}
+	for _, g := range s.groups {
+		most := s.Options.GroupBlocks
+		g.Urgent = g.cell.Blocks() <= most/urgentSizes || s.held[g.cell.Stream].Prefix() < g.cell.Entries().First+entry.Number(most*block.Size)
+	}
 	s.sortGroups(portions)
 	return grouped
 }
 
 func (s *sender) newGroup(cell group.Cell) *sentGroup {
-	urgent := cell.Blocks() <= s.Options.GroupBlocks/urgentSizes
-	return &sentGroup{cell: cell, Group: policy.Group{Lacks: s.estimatedShards(cell.Blocks()), Urgent: urgent}}
+	return &sentGroup{cell: cell, Group: policy.Group{Lacks: s.estimatedShards(cell.Blocks())}}
 }
 
 // landGroups gives the groups what a new report says of them.
@@ -159,19 +163,33 @@ func (s *sender) landGroups(now time.Duration) {
 }
 
 // hasRoom reports whether the link has nothing surer to send than extra copies.
-func (s *sender) hasRoom() bool { return s.lastReason != policy.Short && s.lastReason != policy.Lap }
+func (s *sender) hasRoom() bool {
+	return s.lastReason == policy.Nothing || s.lastReason == policy.Extra
+}
 
 // starved reports whether a long link has a backlog and delivers so little that live stripes would take
-// much of it. Live entries then wait to fill a small group, which takes half the bytes.
+// much of it. Live entries then wait a while to fill a small group, which takes half the bytes.
 func (s *sender) starved() bool {
 	const starvingLoss = 0.75
-	return s.long() && !s.hasRoom() && s.loss().Rate > starvingLoss
+	loss := s.loss().Rate
+	return s.long() && loss > starvingLoss && s.airtime(int(float64(s.lacking())/(1-loss))) > s.delay()/batchesPerDelay
+}
+
+// lacking is the shards that the far end lacks of all groups, by its last report.
+func (s *sender) lacking() (shards int) {
+	for _, g := range s.groups {
+		shards += g.Lacks
+	}
+	return shards
 }
 
 // policyLink is what the policy may know of the link.
 func (s *sender) policyLink(now time.Duration) policy.Link {
+	forecast := s.forecast.Follow(s.loss(), s.roundTrip(), now)
+	forecast.Rate = max(forecast.Rate, s.trialLoss())
 	return policy.Link{
-		Loss: s.forecast.Follow(s.loss(), s.roundTrip(), now), Delay: s.delay(), Silences: s.doubts(), Silent: s.state == silent,
+		Loss: forecast, Reported: s.loss(), Delay: s.delay(),
+		Holds: int(s.roundTrip() / max(s.airtime(1), 1)), Silences: s.doubts(), Silent: s.state == silent,
 		Outage: s.lastOutage(), Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
 	}
 }

@@ -81,7 +81,7 @@ func TestAnyLinkDeliversNearItsFloor(t *testing.T) {
 			}
 			w.announce(shifted(plan, w.now()))
 			took, floor := w.deliver(40 * time.Minute / time.Duration(min(slower, 4)))
-			t.Logf("%vx, %v away, 1/%d of the rate, loss %v, outages %v, %d contacts: %v where the floor is %v", speed, delay, slower, loss, outages, len(plan), took, floor)
+			t.Logf("seed %d, %vx, %v away, 1/%d of the rate, loss %v, outages %v, %d contacts: %v where the floor is %v", seed, speed, delay, slower, loss, outages, len(plan), took, floor)
 			if limit := scale(floor, multiple) + 2*delay; took > limit {
 				t.Errorf("want at most %v", limit)
 			}
@@ -293,5 +293,30 @@ func TestAPlanIsObeyedOnceItIsRightAgain(t *testing.T) {
 		if got := w.outposts[earth1].leader.out[0].state; (got == resting) != step.rests {
 			t.Errorf("at minute %d the state is %v", step.at, got)
 		}
+	}
+}
+
+func TestAPlannedRateIsOverruledOnlyIfItIsTooLow(t *testing.T) {
+	t.Parallel()
+	const delay, rate, planned = 5 * time.Minute, 400_000, 50_000
+	wait := func(file, truth int64, plan []contacts.Contact, sending time.Duration) (took time.Duration, offered float64) {
+		w := newWorld(t, pair(delay, file), 1, 1, Options{GroupBlocks: 16})
+		w.rate = 20
+		w.setRate(truth, earth2)
+		w.announce(plan)
+		w.run(delay + 2*time.Minute)
+		before := w.models[outward].Counters.Sent.Bytes
+		took, _ = w.deliver(sending)
+		return took, 8 * float64(w.models[outward].Counters.Sent.Bytes-before) / took.Seconds()
+	}
+	plan := passes(0, 48*time.Hour, 48*time.Hour, delay, func() int64 { return planned })
+	unplanned, _ := wait(rate, rate, nil, 25*time.Minute)
+	wrong, _ := wait(rate, rate, plan, 25*time.Minute)
+	atMost(t, "delivery with too low a rate", wrong, scale(unplanned, 1.2)+2*delay)
+
+	filed, _ := wait(planned, planned, nil, 40*time.Minute)
+	right, offered := wait(rate, planned, plan, 5*time.Minute)
+	if atMost(t, "delivery with the right rate", right, scale(filed, 1.1)); offered > trialPace*planned {
+		t.Errorf("a link whose plan is right was sent %.0f bit/s", offered)
 	}
 }

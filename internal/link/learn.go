@@ -77,7 +77,7 @@ func (l *Links) learnedOf(id network.LinkID) *learned {
 // costs nothing, and delivers all that it can the moment that it recovers (journal/groups.md).
 func (s *sender) followConditions(now time.Duration) {
 	s.current = s.conditions(s.link, now)
-	if s.pace = s.current.rate; s.link.Via != "" || s.Network.Speed > 1 {
+	if s.pace = s.drivenRate(now); s.link.Via != "" || s.Network.Speed > 1 {
 		s.pace = max(min(s.pace, int64(8*emulatedRate/s.Network.Speed/headroom)), 1)
 	}
 	s.paced.pace.Store(s.pace)

@@ -167,7 +167,8 @@ func (p *pacer) run() {
 func (o *pacedLink) choose(now time.Duration) *stripe {
 	live, stripes, runs := o.lanes[frame.Live], o.lanes[frame.Backlog], o.lanes[frame.Group]
 	switch {
-	case len(live) > 0 && live[0].due <= now && (len(stripes)+len(runs) == 0 || o.liveAllowance >= 0):
+	// A live shard keeps its place within a burst. At the head of each it would always get through a full queue.
+	case len(live) > 0 && (live[0].due <= o.clock && o.liveAllowance >= 0 || live[0].due <= now && len(stripes)+len(runs) == 0):
 		return live[0]
 	case len(stripes) > 0:
 		return stripes[0]

@@ -15,6 +15,8 @@ const (
 	// the second. The first two leave within 20 s, so one short outage could take both.
 	thirdCopyUse   = 0.25
 	thirdCopyAfter = 40 * time.Second
+	// On a starved link, entries that fill no group go as stripes batchesPerDelay times in a light time.
+	batchesPerDelay = 2
 )
 
 // plan cuts what the far end may lack into groups, and makes jobs for the next stripes of the
@@ -48,19 +50,23 @@ func (s *sender) plan(now time.Duration) {
 		}
 	}
 	grouped := s.regroup(unsent)
-	if s.starved() {
-		return
+	starved := s.starved()
+	if !starved || now >= s.nextBatch {
+		s.batch, s.nextBatch = s.aged, now+s.delay()/batchesPerDelay
 	}
-	room := s.hasRoom()
+	room := s.hasRoom() && !s.busy() && !starved
 	var first, again, spare []selection
 	for _, sel := range lacking {
 		rest, flown := sel.entries.Minus(grouped[sel.stream]), flights[sel.stream]
+		if starved {
+			rest = rest.Within(s.batch[sel.stream])
+		}
 		once := rest.Minus(flown[backlogCopy]).Minus(flown[spareCopy])
 		never := once.Minus(flown[liveCopy])
 		if first = sel.appendTo(first, never); room {
 			again = sel.appendTo(again, once.Minus(never))
 		}
-		if now >= s.nextSpare {
+		if now >= s.nextSpare && !starved {
 			spare = sel.appendTo(spare, s.needsSpare(sel.stream, rest, flown[spareCopy], room, now))
 		}
 	}
@@ -73,7 +79,7 @@ func (s *sender) plan(now time.Duration) {
 	if len(spare) > 0 {
 		s.stripes = append(s.stripes, s.newBuildJob(spareCopy, now, spare))
 		if !room { // larger stripes need less parity
-			s.nextSpare = now + s.timing.flood - s.timing.round/2
+			s.nextSpare = now + (s.timing.flood-s.timing.round)/2
 		}
 	}
 }
@@ -83,7 +89,7 @@ func (s *sender) needsSpare(stream entry.Outpost, entries, spared spans.Set, roo
 	switch {
 	case s.state == silent || s.promiseAtRisk() || s.long() && s.state == shaken && room:
 		return entries.Minus(s.inFlight(stream, now-s.spacing()).all())
-	case s.long() && s.state == shaken:
+	case s.long() && (s.state == shaken || s.hasRoom() && !room):
 		return entries.Minus(spared).Minus(s.inFlight(stream, now-s.spacing()).all())
 	case room && s.use.fraction < thirdCopyUse && s.delay() > 3*thirdCopyAfter:
 		return entries.Minus(spared).Minus(s.inFlight(stream, now-thirdCopyAfter).all())

@@ -18,14 +18,17 @@ type sender struct {
 	*Links
 	shardSize
 	aim
-	link    network.Link
-	index   int // in Network.Links
-	paced   *pacedLink
-	part    int // its rank among the links to the far end
-	use     usage
-	current conditions // as of the last tick
-	pace    int64      // bits a second: the stated rate, within what an emulator can carry
+	link         network.Link
+	index        int // in Network.Links
+	paced        *pacedLink
+	part         int // its rank among the links to the far end
+	use          usage
+	current      conditions   // as of the last tick
+	pace         int64        // bits a second: the stated rate, within what an emulator can carry
+	measuredLoss erasure.Loss // as of the last tick
+	past         pastLoss
 	trust
+	overdrive
 	caller
 	missedAt   atomic.Int64 // see Unanswered
 	nextBeacon time.Duration
@@ -50,6 +53,7 @@ type flight struct {
 	policy.Span             // pending until the last shard has left
 	entries     []spans.Set // by stream
 	expected    float64     // the loss that a backlog stripe was sized for
+	needs       float64     // the share of its shards that must arrive, if that is known
 }
 
 // flightKind says which copy of its entries a flight is.
@@ -78,6 +82,7 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 	s.belief.lit, s.paced = true, l.pacer.newPacedLink(link, key)
 	s.startAiming()
 	s.followConditions(l.now())
+	s.followLoss(l.now())
 	return s
 }
 
@@ -105,28 +110,16 @@ func (s *sender) wanted(stream entry.Outpost) bool {
 	return stream != s.link.To || s.far() != nil && s.far().recovering
 }
 
-// loss is the link's loss as the far end measures it. After an outage that measure takes a round
-// trip to arrive. Until then the network file's figure is used, unless the opposite link is
-// clearly losing more.
-func (s *sender) loss() erasure.Loss {
-	if h, _, _ := s.reportedState(s.link); h.lit && s.belief.lit {
-		return h.loss
-	}
-	prior := priorLoss(s.link).Clamp()
-	if h, _ := s.announcer.reports[s.Home].inboundState(s.link.To); h.loss.Rate > 1.5*prior.Rate {
-		return h.loss
-	}
-	return prior
-}
-
 // airtime is how long the link takes to send this many full datagrams.
 func (s *sender) airtime(shards int) time.Duration {
 	return transmission(shards*s.wireBytes(), s.paced.rate())
 }
 
-// landStripes ends the flights that the far end's report must show by now. What it doesn't show is
-// then sent again.
+// landStripes ends the flights that the far end's report must show by now, and those with too little
+// parity for the loss that has come to light. What the report doesn't show is then sent again.
 func (s *sender) landStripes(now time.Duration) {
+	arrives := 1 - s.loss().Rate
+	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.needs > arrives && f.End != pending })
 	far := s.far()
 	if far == nil {
 		return
@@ -140,14 +133,14 @@ func (s *sender) landStripes(now time.Duration) {
 	})
 }
 
-// checkDelivery has the next stripes expect half as much to arrive as one that failed, or as is now measured.
+// checkDelivery has the next stripes expect less to arrive than one that failed, or as is now measured.
 // Each that arrives wins a little back.
 func (s *sender) checkDelivery(f *flight, far *report) {
-	const regain, most = 1.02, 0.96 // journal/groups.md
+	const setback, regain, most = 0.6, 1.02, 0.96 // journal/groups.md
 	for stream, sent := range f.entries {
 		if missing := sent.Minus(far.held[stream]).Size(); missing > 0 {
 			s.warn("sending again what a report shows missing", "to", s.Network.Name(s.link.To), "entries", missing)
-			s.wary = max(s.wary, min((1+max(f.expected, s.loss().Rate))/2, most))
+			s.wary = max(s.wary, min(1-(1-max(f.expected, s.loss().Rate))*setback, most))
 			return
 		}
 	}
@@ -157,7 +150,7 @@ func (s *sender) checkDelivery(f *flight, far *report) {
 // launch hands a stripe to the pacer. done runs once it has left or been dropped.
 func (s *sender) launch(st *stripe, f *flight, done func()) {
 	if f != nil {
-		f.Start, f.End = pending, pending
+		f.Start, f.End, f.needs = pending, pending, float64(len(st.data)/st.size)/float64(st.shards())
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
 	st.sent = func(left policy.Span, _ int) {

@@ -13,7 +13,7 @@ type state int
 const (
 	// steady: reports come, and they speak for a link with no recent outage.
 	steady state = iota
-	// shaken: the link has been dark within a round trip, so it may be again. Live entries get a spare copy.
+	// shaken: the link was dark within a light time of what reports now show, so it may be again. Live entries get a spare copy.
 	shaken
 	// silent: the link seems dark, or no reports come. It may be lit, so the sender goes round its backlog.
 	silent
@@ -45,6 +45,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	if b := s.believe(s.link.ID(), now); !s.awaitsBeacon(b, now) {
 		s.belief = b
 	}
+	s.followLoss(now)
 	s.weighSilences(now)
 	switch missed, ok := s.missedPass(now); {
 	case s.belief.outage():
@@ -75,7 +76,7 @@ func (s *sender) nextState(now time.Duration) state {
 		return resting
 	case !s.apart && (s.belief.outage() || unheard > 4*s.timing.slack):
 		return silent
-	case len(doubts) > 0 && now-doubts[len(doubts)-1].End < s.roundTrip():
+	case len(doubts) > 0 && now-doubts[len(doubts)-1].End < s.roundTrip()+s.delay():
 		return shaken
 	default:
 		return steady

@@ -11,6 +11,7 @@ package policy
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"meridian.example/meridian/internal/link/erasure"
@@ -25,6 +26,11 @@ const (
 	dearest, few = 50, 16
 	// Extra shards are added 1/extraSteps of a group at a time. Finer steps read it more often.
 	extraSteps = 10
+	// A lap that weaves a whole backlog gives each group 1/lapSteps of its need at a time.
+	lapSteps = 8
+	// From this attempt on, a top-up is sent twice, an outage apart. Reports are a fixed time late, so on a
+	// link that flaps in step with them it would otherwise fall into the dark for ever.
+	echoedAttempt = 3
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
 	// goes round at most lapsPerDelay times. That spreads a small backlog's copies over time.
 	extrasPerDelay, lapsPerDelay = 16, 8
@@ -44,18 +50,25 @@ type Span struct{ Start, End time.Duration }
 type Flight struct {
 	Shards int
 	Span
+	arrives float64 // the share that was expected to when it left, or zero if that is unknown
 }
 
 // Group is what a sender knows of one group.
 type Group struct {
 	Lacks   int // by the last report
 	Flights []*Flight
-	// Urgent groups share the link with the oldest, so that live entries don't wait for the backlog.
+	// Urgent groups share the link with the oldest, so that live entries don't wait for the backlog. They
+	// are few, so they are sent enough for the worst that is known of the link.
 	Urgent bool
 
 	lap  int // the last lap in which owed was set
 	owed int // shards still to send in that lap
 	sent int // shards, ever
+	// attempts counts the times that it was found short, since it was last part of a lap.
+	attempts int
+	// echo is the shards to send again once an outage has had time to pass since topUp.
+	echo  int
+	topUp *Flight
 	// neededAt is when the group was last sent anything but extras, and nextAt when it may have more of those.
 	neededAt, nextAt time.Duration
 }
@@ -69,10 +82,11 @@ func (g *Group) Report(lacks int, landed time.Duration) {
 // Counted is how many of the flight's shards left outside the silences.
 func (f *Flight) Counted(silences []Span) float64 {
 	share := 1.0
-	for _, s := range silences {
-		if overlap := min(f.End, s.End) - max(f.Start, s.Start); overlap >= 0 {
-			share -= float64(overlap+1) / float64(f.End-f.Start+1)
+	for _, s := range silences[sort.Search(len(silences), func(i int) bool { return silences[i].End >= f.Start }):] {
+		if s.Start > f.End {
+			break
 		}
+		share -= float64(min(f.End, s.End)-max(f.Start, s.Start)+1) / float64(f.End-f.Start+1)
 	}
 	return max(share, 0) * float64(f.Shards)
 }
@@ -91,8 +105,9 @@ func (g *Group) queued() bool {
 
 // Link is what is believed of the link.
 type Link struct {
-	Loss  erasure.Loss
-	Delay time.Duration
+	Loss, Reported erasure.Loss // the first is a Forecast of the second
+	Delay          time.Duration
+	Holds          int // the shards that leave in a round trip
 	// Silences are when the link may have been dark, in order. Silent means that the last goes on.
 	Silences []Span
 	Silent   bool
@@ -104,14 +119,36 @@ type Link struct {
 	Run    int // the most shards in a Choice
 }
 
+// lossFor is the loss that a group counts on.
+func (l Link) lossFor(g *Group) erasure.Loss {
+	if g.Urgent && l.Reported.Rate > l.Loss.Rate {
+		return l.Reported.Clamp()
+	}
+	return l.Loss.Clamp()
+}
+
+// discount shrinks the flights that left for a much worse link, so that they don't pass for plenty now.
+func (l Link) discount(g *Group) {
+	arrives := 1 - l.lossFor(g).Rate
+	for _, f := range g.Flights {
+		if f.arrives > 0 && f.arrives < arrives/2 && f.End != Queued {
+			f.Shards, f.arrives = int(float64(f.Shards)*f.arrives/arrives), arrives
+		}
+	}
+}
+
 // need is how many shards must be sent for a group to be whole, with a margin of some deviations.
 func (l Link) need(g *Group, deviations float64) float64 {
 	if g.Lacks == 0 {
 		return 0
 	}
-	margin := min(l.Loss.Deviation(g.Lacks)+1, float64(g.Lacks/dearest+few)/enough) * deviations
-	return (float64(g.Lacks) + margin) / (1 - l.Loss.Clamp().Rate)
+	loss := l.lossFor(g)
+	margin := min(loss.Deviation(g.Lacks)+1, float64(g.Lacks/dearest+few)/enough) * deviations
+	return (float64(g.Lacks) + margin) / (1 - loss.Rate)
 }
+
+// whole is a group's need if nothing were in flight.
+func (l Link) whole(g *Group) int { return int(math.Ceil(l.need(g, enough))) }
 
 // shortfall is how many more shards a group needs, beyond those in flight.
 func (l Link) shortfall(g *Group) int {
@@ -121,16 +158,29 @@ func (l Link) shortfall(g *Group) int {
 	return 0
 }
 
+// unguarded is how many more shards a group needs to outlast one outage. It is zero while
+// the same outage would take them too.
+func (l Link) unguarded(g *Group, outage, now time.Duration) int {
+	exposed, ongoing := g.exposed(outage, l.Silences, math.MinInt64, now)
+	if left := g.Counted(l.Silences) - exposed; left < l.need(g, barely) && !ongoing {
+		return int(l.need(g, enough)-left) + 1
+	}
+	return 0
+}
+
 // exposed is the most shards of a group that one outage of some length may have taken, among those that
 // left since a time. ongoing means that the same outage would take any that left now.
 func (g *Group) exposed(outage time.Duration, silences []Span, since, now time.Duration) (most float64, ongoing bool) {
-	for _, first := range g.Flights {
+	for i, first := range g.Flights {
 		if outage == 0 || first.End < since {
 			continue
 		}
 		start, shards := min(first.Start, now), 0.0
-		for _, f := range g.Flights {
-			left := Flight{f.Shards, Span{min(f.Start, now), min(f.End, now)}}
+		for _, f := range g.Flights[i:] {
+			left := Flight{Shards: f.Shards, Span: Span{min(f.Start, now), min(f.End, now)}}
+			if left.Start > start+outage {
+				break
+			}
 			shards += min(float64(f.Shards)-left.Counted([]Span{{start, start + outage}}), f.Counted(silences))
 		}
 		if shards > most {
@@ -147,6 +197,7 @@ type Reason int
 const (
 	Nothing Reason = iota // nothing is worth sending
 	Short                 // it would lack shards even if all in flight landed as expected
+	Echo                  // an outage like the last could have taken its last top-up, and it has waited long enough
 	Lap                   // nothing is known of the link, and it is this group's turn
 	Extra                 // no group is short, and this one has the least to spare
 )
@@ -173,9 +224,21 @@ func (p *Policy) Interrupt() { p.lapping = false }
 
 // Next chooses what to send. It changes nothing that matters unless Sent follows.
 func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
+	for _, g := range groups {
+		l.discount(g)
+	}
 	if !l.Silent {
 		p.lapping = false
 	} else if c, decided := p.goRound(groups, l, now); decided {
+		return c
+	}
+	echo := func(g *Group) int {
+		if g.echo == 0 || now-g.topUp.End < l.Outage {
+			return 0
+		}
+		return min(g.echo, l.whole(g))
+	}
+	if c := weave(groups, l, Echo, true, echo); c.Reason != Nothing {
 		return c
 	}
 	if c := weave(groups, l, Short, true, l.shortfall); c.Reason != Nothing || !l.Extras {
@@ -193,21 +256,27 @@ func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
 			if now < g.nextAt || best.Reason == Extra && g.neededAt < groups[best.Group].neededAt {
 				continue
 			}
-			exposed, ongoing := g.exposed(outage, l.Silences, math.MinInt64, now)
-			if left := g.Counted(l.Silences) - exposed; left < l.need(g, barely) && !ongoing {
-				best = Choice{Extra, i, min(int(l.need(g, enough)-left)+1, l.Run)}
+			if shards := l.unguarded(g, outage, now); shards > 0 {
+				best = Choice{Extra, i, min(shards, l.Run)}
 			}
 		}
 		if best.Reason == Extra {
 			return best
 		}
 	}
+	if best = l.leastToSpare(groups, l.Outage, now); best.Reason == Nothing && l.Outage > 0 {
+		return l.leastToSpare(groups, 0, now)
+	}
+	return best
+}
+
+func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Choice) {
 	least := math.Inf(1)
 	for i, g := range groups {
 		if g.Lacks == 0 || now < g.nextAt {
 			continue
 		}
-		exposed, ongoing := g.exposed(l.Outage, l.Silences, now-l.Delay, now) // a silence would have shown an earlier one
+		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Delay, now) // a silence would have shown an earlier one
 		if spare := (g.Counted(l.Silences) - exposed) / l.need(g, enough); spare < least && !ongoing {
 			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
 		}
@@ -229,23 +298,32 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 		if !g.Urgent || p.lap == p.firstLap {
 			return 0
 		}
-		return int(math.Ceil(l.need(g, enough))) - g.sent
+		return l.whole(g) - g.sent
 	}
 	if c = weave(groups, l, Short, true, unsent); c.Reason != Nothing {
 		return c, true
 	}
 	owed := func(g *Group) int { return g.owed }
 	for {
+		backlog := 0
 		for _, g := range groups {
-			need := int(math.Ceil(l.need(g, enough)))
+			need := l.whole(g)
 			if g.lap != p.lap {
 				if g.lap, g.owed = p.lap, need; p.lap == p.firstLap {
 					g.owed = l.shortfall(g)
 				}
 			}
-			g.owed = min(g.owed, need)
+			g.owed, backlog = min(g.owed, need), backlog+need
 		}
-		if c = weave(groups, l, Lap, p.lap == p.firstLap, owed); c.Reason != Nothing || now < p.nextLap {
+		switch {
+		case p.lap == p.firstLap:
+			c = weave(groups, l, Short, true, owed)
+		case backlog < l.Holds:
+			c = weaveAll(groups, l)
+		default:
+			c = weave(groups, l, Lap, false, owed)
+		}
+		if c.Reason != Nothing || now < p.nextLap {
 			return c, c.Reason != Nothing || p.lap > p.firstLap
 		}
 		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
@@ -278,18 +356,38 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 	return c
 }
 
+// weaveAll gives every group a step of its lap in turn. It is for a backlog that will have left before any
+// report can speak of it. Whenever the link is lit, and whatever it delivers, all then get the same share.
+func weaveAll(groups []*Group, l Link) (c Choice) {
+	most := 0.0
+	for i, g := range groups {
+		if need := l.whole(g); g.owed > 0 && float64(g.owed)/float64(need) > most {
+			c, most = Choice{Lap, i, min(g.owed, max(need/lapSteps+1, few), l.Run)}, float64(g.owed)/float64(need)
+		}
+	}
+	return c
+}
+
 // Sent records that some shards of a choice have been queued. The caller sets the flight's Span once
 // they have left.
 func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
-	f := &Flight{shards, Span{Queued, Queued}}
+	f := &Flight{shards, Span{Queued, Queued}, 1 - l.lossFor(g).Rate}
 	g.Flights, g.sent = append(g.Flights, f), g.sent+shards
-	if c.Reason == Lap {
-		g.owed = max(g.owed-shards, 0)
-	}
-	if c.Reason == Extra {
+	switch {
+	case c.Reason == Extra:
 		g.nextAt = now + l.Delay/extrasPerDelay*time.Duration(shards)/time.Duration(max(g.Lacks, shards))
-	} else {
-		g.neededAt = now
+		return f
+	case c.Reason == Echo:
+		g.echo = max(min(g.echo, l.whole(g))-shards, 0)
+		return f
+	case c.Reason == Lap:
+		g.attempts = 0
+	case g.attempts == 0 || now-g.neededAt > l.Delay/2:
+		g.attempts++
 	}
+	if c.Reason == Short && l.Outage > 0 && g.attempts >= echoedAttempt {
+		g.echo, g.topUp = g.echo+shards, f
+	}
+	g.owed, g.neededAt = max(g.owed-shards, 0), now
 	return f
 }

@@ -12,7 +12,7 @@ import (
 var stated = erasure.Loss{Rate: 0.02}
 
 func flown(lacks, shards int, left Span) *Group {
-	return &Group{Lacks: lacks, Flights: []*Flight{{shards, left}}}
+	return &Group{Lacks: lacks, Flights: []*Flight{{Shards: shards, Span: left}}}
 }
 
 func TestNext(t *testing.T) {
