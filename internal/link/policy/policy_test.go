@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +116,63 @@ func TestABacklogCrossesWithNoReportAtAll(t *testing.T) {
 		if took, floor := trial(60, arrives, 1, 0, false); float64(took) > limit*float64(floor) {
 			t.Errorf("with %v arriving it took %d s, where the floor is %d", arrives, took, floor)
 		}
+	}
+}
+
+func TestOnlyAnUrgentGroupCountsOnTheWorstLoss(t *testing.T) {
+	link := Link{Loss: stated, Reported: erasure.Loss{Rate: 0.4}, Weave: 4, Run: 512}
+	groups := []*Group{flown(100, 115, Span{0, 10}), flown(100, 115, Span{0, 10})}
+	groups[1].Urgent = true
+	if c := new(Policy).Next(groups, link, time.Hour); c.Reason != Short || c.Group != 1 || c.Shards < 167-115 {
+		t.Errorf("chose %+v", c)
+	}
+}
+
+func TestShardsThatLeftForABadLinkAreNotTakenForPlenty(t *testing.T) {
+	link := Link{Loss: erasure.Loss{Rate: 0.9}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
+	groups := []*Group{flown(100, 300, Span{0, time.Hour}), {Lacks: 100}}
+	groups[1].Sent(Choice{Reason: Short}, link, 1200, 0).Span = Span{0, time.Hour}
+	link.Loss = stated
+	if c := new(Policy).Next(groups, link, 2*time.Hour); c.Reason != Extra || c.Group != 1 {
+		t.Errorf("chose %+v", c)
+	}
+}
+
+// Each top-up leaves a light time after the end of the outage that took the last, which is in the next one.
+func TestATopUpDoesNotFallIntoTheDarkForEver(t *testing.T) {
+	const delay, lit, period = 22 * time.Minute, 4 * time.Minute, 6 * time.Minute
+	link, g := Link{Loss: stated, Delay: delay, Outage: period - lit, Weave: 4, Run: 512}, &Group{Lacks: 100}
+	var p Policy
+	for now := lit; now < 3*delay; now += time.Second {
+		if seen := now - delay; seen > 0 && seen%period == 0 {
+			link.Silences = append(link.Silences, Span{seen - link.Outage, seen})
+		}
+		if c := p.Next([]*Group{g}, link, now); c.Reason != Nothing {
+			if g.Sent(c, link, c.Shards, now).Span = (Span{now, now}); now%period < lit {
+				return
+			}
+		}
+	}
+	t.Error("nothing left while the link was lit")
+}
+
+func TestASilentLinkSharesAnyStretchOfTimeEvenlyOverASmallBacklog(t *testing.T) {
+	link := Link{Loss: stated, Delay: 10 * time.Minute, Holds: 100_000, Silent: true, Weave: 4, Run: 512}
+	groups := make([]*Group, 30)
+	for i := range groups {
+		groups[i] = &Group{Lacks: 4000 >> (i % 3)}
+	}
+	var p Policy
+	got := make([]float64, len(groups))
+	for now := time.Duration(0); now < 2*time.Hour; now += time.Second {
+		if c := p.Next(groups, link, now); c.Reason != Nothing {
+			g := groups[c.Group]
+			if g.Sent(c, link, c.Shards, now).Span = (Span{now, now}); now >= time.Hour && now < time.Hour+2*time.Minute {
+				got[c.Group] += float64(c.Shards) / float64(g.Lacks)
+			}
+		}
+	}
+	if least, most := slices.Min(got), slices.Max(got); least < 0.25 || most-least > 0.3 {
+		t.Errorf("in two minutes, groups got from %.2f to %.2f of their shards", least, most)
 	}
 }

@@ -1,0 +1,43 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+// draining is a pair with a backlog that lasts for hours, whose link then loses more than its file says.
+func draining(t *testing.T, delay time.Duration, loss float64) *world {
+	w := newWorld(t, pair(delay, 200_000), 1, 1, Options{GroupBlocks: 32})
+	w.rate = 40
+	w.run(2*delay + 2*time.Minute)
+	w.grow(earth1, 1e8)
+	w.run(2 * time.Minute)
+	w.watch()
+	w.model(earth1, earth2).Weather.Loss = loss
+	return w
+}
+
+func TestLostLiveEntriesNeverWaitForTheBacklog(t *testing.T) {
+	t.Parallel()
+	const delay = 8 * time.Minute
+	for _, loss := range []float64{0.4, 0.9} {
+		w := draining(t, delay, loss)
+		w.run(10 * delay)
+		far := w.outposts[earth2]
+		// Nothing shows the loss for a round trip, and a second one is never needed.
+		atMost(t, "the worst delay", far.lateness(far.seen, 1), scale(2*delay, 1.75))
+	}
+}
+
+func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
+	t.Parallel()
+	w := draining(t, 2*time.Minute, 0.4)
+	w.run(8 * time.Minute)
+	w.setDark(true, earth1, earth2)
+	s := w.outposts[earth1].leader.out[0]
+	w.run(20 * time.Minute)
+	soon := s.loss().Rate
+	if w.run(lossMemory); soon < 0.35 || s.loss().Rate > 0.05 {
+		t.Errorf("it expects to lose %.2f after 20 minutes of darkness, and %.2f hours later", soon, s.loss().Rate)
+	}
+}
