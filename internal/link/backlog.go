@@ -17,8 +17,9 @@ type backlogLane struct {
 	nextPlan   time.Duration // on a short link
 	nextSpare  time.Duration
 	restTill   time.Duration
-	batch      []spans.Set // by stream: the entries that may go as stripes while the link is starved
-	nextBatch  time.Duration
+	// batch is the entries, by stream, that may go as stripes while the link is starved. batching is the next.
+	batch, batching []spans.Set
+	nextBatch       time.Duration
 }
 
 // busy reports whether a backlog is filling the link.

@@ -73,6 +73,16 @@ func (s *sender) weave() int {
 	return min(max(min(int(byDelay)+1, s.narrowWeave()), int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
 }
 
+// wholeWeave is the shards of the largest backlog that a silent link weaves whole. That pays if it would
+// all leave before news of the link can come. But it then all reaches the far end at once, which at 60x needs minutes
+// to take it in. So beyond a light time's worth, that must be quick (journal/groups.md).
+func (s *sender) wholeWeave() int {
+	const intake, quick = 30e6, 2 * time.Minute // bytes a wall second, on six cores
+	shard := max(s.airtime(1), 1)
+	takenIn := s.shardsFor(int(intake * s.Network.Wall(quick).Seconds()))
+	return min(max(takenIn, int(s.delay()/shard)), int(s.roundTrip()/shard))
+}
+
 func (s *sender) sendable(g *sentGroup) bool {
 	stream := g.cell.Stream
 	return s.format.Load() >= groupsFormat && bytes.Equal(s.labels, s.groupLabels) && s.maySend(stream) &&
@@ -189,7 +199,7 @@ func (s *sender) policyLink(now time.Duration) policy.Link {
 	forecast.Rate = max(forecast.Rate, s.trialLoss())
 	return policy.Link{
 		Loss: forecast, Reported: s.loss(), Delay: s.delay(),
-		Holds: int(s.roundTrip() / max(s.airtime(1), 1)), Silences: s.doubts(), Silent: s.state == silent,
+		WholeWeave: s.wholeWeave(), Silences: s.doubts(), Silent: s.state == silent,
 		Outage: s.lastOutage(), Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
 	}
 }

@@ -15,8 +15,9 @@ const (
 	// the second. The first two leave within 20 s, so one short outage could take both.
 	thirdCopyUse   = 0.25
 	thirdCopyAfter = 40 * time.Second
-	// On a starved link, entries that fill no group go as stripes batchesPerDelay times in a light time.
-	batchesPerDelay = 2
+	// On a starved link, stripes go batchesPerDelay times in a light time, with the entries that have filled no
+	// group since the time before.
+	batchesPerDelay = 3
 )
 
 // plan cuts what the far end may lack into groups, and makes jobs for the next stripes of the
@@ -51,8 +52,10 @@ func (s *sender) plan(now time.Duration) {
 	}
 	grouped := s.regroup(unsent)
 	starved := s.starved()
-	if !starved || now >= s.nextBatch {
-		s.batch, s.nextBatch = s.aged, now+s.delay()/batchesPerDelay
+	if !starved || s.batching == nil {
+		s.batch, s.batching = s.aged, s.aged
+	} else if now >= s.nextBatch {
+		s.batch, s.batching, s.nextBatch = s.batching, s.aged, now+s.delay()/batchesPerDelay
 	}
 	room := s.hasRoom() && !s.busy() && !starved
 	var first, again, spare []selection

@@ -30,7 +30,10 @@ const (
 	lapSteps = 8
 	// From this attempt on, a top-up is sent twice, an outage apart. Reports are a fixed time late, so on a
 	// link that flaps in step with them it would otherwise fall into the dark for ever.
-	echoedAttempt = 3
+	// A top-up of under 1/slight of what the group lacks only follows the measured loss, and is no attempt.
+	echoedAttempt, slight = 3, 20
+	// Shards that left since a silence began count for 1/dubious when extras are shared out.
+	dubious = 8
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
 	// goes round at most lapsPerDelay times. That spreads a small backlog's copies over time.
 	extrasPerDelay, lapsPerDelay = 16, 8
@@ -65,7 +68,8 @@ type Group struct {
 	owed int // shards still to send in that lap
 	sent int // shards, ever
 	// attempts counts the times that it was found short, since it was last part of a lap.
-	attempts int
+	attempts  int
+	attemptAt time.Duration
 	// echo is the shards to send again once an outage has had time to pass since topUp.
 	echo  int
 	topUp *Flight
@@ -107,7 +111,6 @@ func (g *Group) queued() bool {
 type Link struct {
 	Loss, Reported erasure.Loss // the first is a Forecast of the second
 	Delay          time.Duration
-	Holds          int // the shards that leave in a round trip
 	// Silences are when the link may have been dark, in order. Silent means that the last goes on.
 	Silences []Span
 	Silent   bool
@@ -117,6 +120,8 @@ type Link struct {
 	Extras bool
 	Weave  int // how many groups are sent at once
 	Run    int // the most shards in a Choice
+	// WholeWeave is the shards of the largest backlog whose laps weave all groups together.
+	WholeWeave int
 }
 
 // lossFor is the loss that a group counts on.
@@ -271,13 +276,18 @@ func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
 }
 
 func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Choice) {
-	least := math.Inf(1)
+	least, unending := math.Inf(1), l.Silences
+	if n := len(unending); l.Silent && n > 0 {
+		unending = append(unending[:n-1:n-1], Span{unending[n-1].Start, Queued})
+	}
 	for i, g := range groups {
 		if g.Lacks == 0 || now < g.nextAt {
 			continue
 		}
 		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Delay, now) // a silence would have shown an earlier one
-		if spare := (g.Counted(l.Silences) - exposed) / l.need(g, enough); spare < least && !ongoing {
+		left := g.Counted(l.Silences) - exposed
+		sure := min(left, g.Counted(unending))
+		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
 			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
 		}
 	}
@@ -318,7 +328,7 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 		switch {
 		case p.lap == p.firstLap:
 			c = weave(groups, l, Short, true, owed)
-		case backlog < l.Holds:
+		case backlog < l.WholeWeave:
 			c = weaveAll(groups, l)
 		default:
 			c = weave(groups, l, Lap, false, owed)
@@ -331,7 +341,7 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 }
 
 // weave picks the oldest group that wants shards and is not being sent already. Urgent groups may
-// come first, for up to half of the weave.
+// come first, the smallest of them first, for up to half of the weave.
 func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Group) int) (c Choice) {
 	urgent := 0
 	for _, g := range groups {
@@ -347,7 +357,7 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 				rank = 2
 			}
 		}
-		if rank > best {
+		if rank > best || rank == 2 && g.Lacks < groups[c.Group].Lacks {
 			if shards := wants(g); shards > 0 {
 				best, c = rank, Choice{why, i, min(shards, l.Run)}
 			}
@@ -382,8 +392,11 @@ func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
 		return f
 	case c.Reason == Lap:
 		g.attempts = 0
-	case g.attempts == 0 || now-g.neededAt > l.Delay/2:
-		g.attempts++
+	case shards >= min(g.Lacks/slight, l.Run):
+		if g.attempts == 0 || now-g.attemptAt > l.Delay/2 {
+			g.attempts++
+		}
+		g.attemptAt = now
 	}
 	if c.Reason == Short && l.Outage > 0 && g.attempts >= echoedAttempt {
 		g.echo, g.topUp = g.echo+shards, f

@@ -157,7 +157,7 @@ func TestATopUpDoesNotFallIntoTheDarkForEver(t *testing.T) {
 }
 
 func TestASilentLinkSharesAnyStretchOfTimeEvenlyOverASmallBacklog(t *testing.T) {
-	link := Link{Loss: stated, Delay: 10 * time.Minute, Holds: 100_000, Silent: true, Weave: 4, Run: 512}
+	link := Link{Loss: stated, Delay: 10 * time.Minute, WholeWeave: 100_000, Silent: true, Weave: 4, Run: 512}
 	groups := make([]*Group, 30)
 	for i := range groups {
 		groups[i] = &Group{Lacks: 4000 >> (i % 3)}
