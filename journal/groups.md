@@ -81,15 +81,47 @@ Minutes over six seeds:
 | Halve the measured share, if that is lower than the expected one | 27 to 34 |
 | Win back 2% for each stripe that arrives, in place of 10%, and stay wary while any is in flight | 31 to 35 |
 | Three times as long, as every other stripe is too | 36 to 42 |
-| **Halve the measured share, win back 2%, and three times as long** | **20 to 24** |
+| Halve the measured share, win back 2%, and three times as long | 20 to 24 |
+| The same, and send again at once what has too little parity for the measured loss | 18 to 19 |
+| The same, expecting 0.85 or 0.75 as much in place of half | 20 to 24, 17 to 21 |
+| **The same, with 0.6** | **17 to 18** |
 
 Winning back quickly made the next stripes fail again, and short stripes spent half of the link on their margin. Neither fix shows alone.
 
+## What a troubled link was spent on
+
+Groups alone left several rows far from their floors. A trace of each lane's share, every two minutes, showed that the groups were seldom at fault.
+Figures are times the floor in the link simulation, one run each, with 60 million payments unless they say otherwise.
+
+| Cause | Cure | Before and after |
+|---|---|---|
+| While extras were sent the link counted as having room, so all live entries in flight were repeated every 3 minutes, ahead of the extras. That took 45% of a link at half its rate, and 80% in a dip | A link that extras fill gives live entries one spare copy | Half: 1.29 to 1.22, with the next |
+| A lap wove 16 groups at a time. Those cut by the link's return took a whole weave again, and a flap took all of some small groups | A backlog that will have left before any news comes is woven whole, so every group gets the same share of any stretch of time | Steady: 1.15 to 1.07. Flap: 1.43 to 1.14, and one way 1.62 to 1.14 |
+| Lost live entries were counted on until a report showed them missing. They then joined large groups at the end of the order, which counted on the forecast's optimism | A stripe with too little parity for the loss now known is sent again at once. The newest groups are urgent, and count on the reported loss | Live p99 at 40% loss, at full size: 90 minutes to 25 |
+| Urgent groups that were sent ten times over in a dip looked well supplied after it, and got no extras | Shards that left for a link over twice as bad are discounted | Dip: 1.37 at first, 1.57 with urgent groups, then 1.16 |
+| A starved link sent no stripes, so gaps smaller than a group waited for the whole backlog | They go in batches, three times in a light time | Live p99 at a twentieth: 13 hours to 51 minutes, with the next |
+| The pacer put live shards at the head of each burst, and a full queue admits just the head. So live parity, sized for 95% loss, all arrived and took 40% of the link | A live shard keeps its place within a burst | A twentieth: 2.22 to 1.23 |
+| Each outage reset the loss to the file's 2%, so the forecast never followed a slow link that flapped. Such a link never counted as starved either, and live stripes took up to 65% of it | The sender remembers loss for 2 hours, and starvation goes by the size of the backlog | 15 of 160 random links missed their limit, and then none |
+| A link that flaps one way is known to a light time later, by when it no longer counted as shaken | It stays shaken for that much longer | No gain by itself was measured |
+| Finding what one outage could take of a group compared every pair of its flights, for each run of shards | It looks only at those within the outage | A test of 99 s took 16 |
+
+A whole weave has a price: all its groups reach the far end together. That is seconds at real speed, but 7 mission minutes for 60 million payments at 60x.
+A narrow weave pays about half of that anyway, since the oldest group comes at a random point of the lap, and loses 3 minutes more to the cut weave.
+So at 60x only a light time's worth is woven whole, and at real speed a round trip's.
+
 ## Order on a flapping link
 
-At 4 minutes lit and 2 dark, nothing is in order at three quarters of the catch-up. A first pass counts on the loss while lit, so each group lacks a third.
-Its top-up leaves 22 minutes later and falls into the dark one time in three, so some old group always waits. Counting on the lit share would waste a third of
-the link in rhythms that are longer than the weave. Sending each small top-up twice, an outage apart, should fix it cheaply. Neither was built.
+At 4 minutes lit and 2 dark, nothing was in order at three quarters of the catch-up. A top-up leaves 22 minutes after the outage that it makes up for has
+ended, which is just as a later one begins. So the same few groups fell into the dark until the backlog was over. Other rhythms do the same at other light times.
+
+
+
+## A plan that states too low a rate
+
+Only sending faster can show that a link carries more than its plan says. But if the plan is right, the file's rate may lose 90% of the live lane for a round trip.
+So the sender tries a quarter more, and only once a backlog would outlast a round trip, which is the most that obeying can then cost. A tenth more would be cheaper, but
+the meter of loss can't surely tell that from 2% within a short pass. With a plan that states an eighth of the true rate, a backlog of 25 minutes takes 46, where
+obeying would take over 200. If the plan is right, the trial costs under a tenth, even at 50 kbit/s.
 
 ## Calls
 

@@ -24,7 +24,7 @@ const (
 	// A link weaves as many groups as take 1/weavesPerDelay of its light time, up to maxWeave. An outage
 	// then takes a little from each, which a few extra shards make up for. The price is that the
 	// receiver gets them all at once (journal/groups.md).
-	weavesPerDelay, maxWeave = 4, 16
+	weavesPerDelay, maxWeave = 3, 24
 	// A run is the shards that are made at once. It is as many as leave in runTicks, within bounds that
 	// trade memory against reading the group again for each run of parity.
 	runTicks, minRun, maxRun = 3, 16, 512
@@ -77,10 +77,14 @@ func (s *sender) weave() int {
 // all leave before news of the link can come. But it then all reaches the far end at once, which at 60x needs minutes
 // to take it in. So beyond a light time's worth, that must be quick (journal/groups.md).
 func (s *sender) wholeWeave() int {
-	const intake, quick = 30e6, 2 * time.Minute // bytes a wall second, on six cores
 	shard := max(s.airtime(1), 1)
-	takenIn := s.shardsFor(int(intake * s.Network.Wall(quick).Seconds()))
-	return min(max(takenIn, int(s.delay()/shard)), int(s.roundTrip()/shard))
+	return min(max(s.takenIn(2*time.Minute), int(s.delay()/shard)), int(s.roundTrip()/shard))
+}
+
+// takenIn is about how many shards the far end can take into its streams in some mission time.
+func (s *sender) takenIn(d time.Duration) int {
+	const intake = 30e6 // bytes a wall second, on six cores (journal/catch-up.md)
+	return s.shardsFor(int(intake * s.Network.Wall(d).Seconds()))
 }
 
 func (s *sender) sendable(g *sentGroup) bool {

@@ -25,7 +25,7 @@ func TestLostLiveEntriesNeverWaitForTheBacklog(t *testing.T) {
 		w.run(10 * delay)
 		far := w.outposts[earth2]
 		// Nothing shows the loss for a round trip, and a second one is never needed.
-		atMost(t, "the worst delay", far.lateness(far.seen, 1), scale(2*delay, 1.75))
+		atMost(t, "the worst delay", far.lateness(far.seen, 1), scale(2*delay, 1.5))
 	}
 }
 

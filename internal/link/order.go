@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/group"
@@ -107,7 +108,7 @@ func (s *sender) sortGroups(portions []portion) {
 }
 
 // narrowWeave is the most groups to weave as a backlog ends. Woven groups reach the far end together, and
-// it takes in one weave while the next, a little smaller, arrives.
+// it takes in one weave while the next, a little smaller, arrives. At real speed it takes in any weave at once.
 func (s *sender) narrowWeave() int {
 	const least = 4 // each narrower weave delays the extra shards of the others (journal/catch-up.md)
 	if s.state == silent || s.lastOutage() > 0 {
@@ -119,5 +120,5 @@ func (s *sender) narrowWeave() int {
 			unsent++
 		}
 	}
-	return max(unsent/3, least)
+	return max(unsent/3, least, s.takenIn(30*time.Second)/s.estimatedShards(s.Options.GroupBlocks))
 }

@@ -26,6 +26,7 @@ type meter struct {
 	prior        erasure.Loss
 	past, sample tally
 	run          float64
+	age          float64 // datagrams since the link last changed
 	nextRare     float64 // how many must be heard before another hiccup is left out
 	outageRun    int     // a run of more losses than this is an outage, not loss
 }
@@ -33,7 +34,7 @@ type meter struct {
 func newMeter(prior erasure.Loss, outageRun int) meter {
 	l := prior.Clamp()
 	lost := l.Rate * priorWeight
-	return meter{prior: prior, outageRun: outageRun, past: tally{priorWeight, lost, lost * (2*l.Burst - 1)}}
+	return meter{prior: prior, outageRun: outageRun, age: 2 * priorWeight, past: tally{priorWeight, lost, lost * (2*l.Burst - 1)}}
 }
 
 func (m *meter) count(heard bool) {
@@ -51,13 +52,15 @@ func (m *meter) count(heard bool) {
 	if m.sample.total < sampleSize {
 		return
 	}
-	keep := 1 - m.sample.total/memory
+	// The first samples after a change are partly from before it, so memory grows only with their age.
+	m.age += m.sample.total
+	keep := 1 - m.sample.total/min(m.age/2+2*m.sample.total, memory)
 	mean := m.sample.total * m.past.lost / m.past.total
 	// A link that loses most of its datagrams is better judged by those that it doesn't.
 	arrived, expected := m.sample.total-m.sample.lost, m.sample.total-mean
 	spread := 3 * math.Sqrt(m.past.dispersion()*expected/m.sample.total)
 	if math.Abs(math.Sqrt(m.sample.lost)-math.Sqrt(mean)) > spread || math.Abs(math.Sqrt(arrived)-math.Sqrt(expected)) > spread {
-		keep = min(keep, sampleSize/m.past.total) // the link has changed, so older samples count for little
+		keep, m.age = min(keep, sampleSize/m.past.total), 0 // the link has changed, so older samples count for little
 	}
 	m.past = tally{m.past.total*keep + m.sample.total, m.past.lost*keep + m.sample.lost, m.past.squares*keep + m.sample.squares}
 	m.sample = tally{}

@@ -41,7 +41,7 @@ const (
 
 // guardedOutages are the lengths of outage that extra shards make up for first. Each costs its length once
 // for every weave in flight (journal/groups.md).
-var guardedOutages = [...]time.Duration{35 * time.Second, 130 * time.Second}
+var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second}
 
 // Queued is the time of a flight that has not left yet.
 const Queued time.Duration = math.MaxInt64 / 2
