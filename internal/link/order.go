@@ -120,5 +120,5 @@ func (s *sender) narrowWeave() int {
 			unsent++
 		}
 	}
-	return max(unsent/3, least, s.takenIn(30*time.Second)/s.estimatedShards(s.Options.GroupBlocks))
+	return max(unsent/3, least, s.takenIn(30*time.Second)/max(s.estimatedShards(s.Options.GroupBlocks), 1))
 }

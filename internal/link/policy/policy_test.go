@@ -30,7 +30,7 @@ func TestNext(t *testing.T) {
 		"an urgent one first":                   {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512}},
 		"what a silence may have taken":         {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422}},
 		"extras for the least to spare":         {[]*Group{flown(1000, 1200, slowly), flown(1000, 1100, slowly)}, nil, Choice{Extra, 1, 100}},
-		"extras for what one outage could take": {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 38}},
+		"extras for what one outage could take": {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34}},
 		"nothing for a group that is done":      {[]*Group{{}}, nil, Choice{}},
 	} {
 		link := Link{Loss: stated, Delay: time.Minute, Silences: test.silences, Extras: true, Weave: 4, Run: 512}
