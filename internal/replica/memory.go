@@ -14,6 +14,10 @@ const memoryGoal = 416 << 20
 // growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
 const growthPercent = 200
 
+// governEvery is short, since a snapshot of millions of accounts takes all the headroom at once. Until the
+// limit follows, the collector runs without pause.
+const governEvery = 100 * time.Millisecond
+
 // GovernMemory tunes the garbage collector of a process that runs one replica,
 // until ctx ends. It aims at memoryGoal. If the accounts need more than that,
 // it raises the limit, as a fixed one would have the collector run without pause.
@@ -29,7 +33,7 @@ func GovernMemory(ctx context.Context) {
 		debug.SetGCPercent(growthPercent)
 	}
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for tick := time.Tick(time.Second); ; {
+	for tick := time.Tick(governEvery); ; {
 		metrics.Read(sample)
 		debug.SetMemoryLimit(memoryLimit(int64(sample[0].Value.Uint64())))
 		select {

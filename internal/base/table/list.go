@@ -12,23 +12,27 @@ const chunkSize = 1024
 // List is a sequence that grows in chunks. Its values never move, so growing a large one neither stalls
 // nor needs twice the memory (journal/growth.md). The zero List is empty.
 type List[T any] struct {
+	chunked[T]
+	views []*view[T]
+}
+
+type chunked[T any] struct {
 	chunks []*[chunkSize]T
 	len    int
-	views  []*view[T]
 }
 
 // Len is the number of values.
-func (l *List[T]) Len() int { return l.len }
+func (c *chunked[T]) Len() int { return c.len }
 
 // Extend adds zero values until there are n.
-func (l *List[T]) Extend(n int) {
-	for l.len = max(l.len, n); len(l.chunks)*chunkSize < l.len; {
-		l.chunks = append(l.chunks, new([chunkSize]T))
+func (c *chunked[T]) Extend(n int) {
+	for c.len = max(c.len, n); len(c.chunks)*chunkSize < c.len; {
+		c.chunks = append(c.chunks, new([chunkSize]T))
 	}
 }
 
 // At gives a value to read.
-func (l *List[T]) At(i int) *T { return &l.chunks[uint(i)/chunkSize][uint(i)%chunkSize] }
+func (c *chunked[T]) At(i int) *T { return &c.chunks[uint(i)/chunkSize][uint(i)%chunkSize] }
 
 // Edit gives a value to change, until the next Freeze.
 func (l *List[T]) Edit(i int) *T {
@@ -38,56 +42,60 @@ func (l *List[T]) Edit(i int) *T {
 	return l.At(i)
 }
 
+// spanSize is how many values a reader copies under the lock. With fewer, it would mostly wait for a busy writer.
+const spanSize = 16 * chunkSize
+
 // view is the values at one moment: the List's own, but for those that have been edited since.
 type view[T any] struct {
-	chunks []*[chunkSize]T
-	// The values from next up to end are still to be read.
-	next, end int
-	edits     []*edits[T] // by chunk
+	values chunked[T]
+	next   int      // the first that is still to be read
+	kept   []uint64 // a bit for each value that is in old
+	old    chunked[oldValue[T]]
+	latest []int32 // by span: its last in old, from 1
 }
 
-// edits has the old values of one chunk.
-type edits[T any] struct {
-	kept   [chunkSize / 64]uint64
-	places []uint16
-	values []T
+type oldValue[T any] struct {
+	value           T
+	index, previous int32
 }
+
+func (v *view[T]) ended() bool { return v.next >= v.values.len }
 
 func (l *List[T]) preserve(i int) {
-	l.views = slices.DeleteFunc(l.views, func(v *view[T]) bool { return v.next >= v.end })
+	if l.views[0].ended() {
+		l.views = slices.DeleteFunc(l.views, (*view[T]).ended)
+	}
 	for _, v := range l.views {
-		if i < v.next || i >= v.end {
+		if i < v.next || i >= v.values.len || v.kept[i/64]&(1<<(i%64)) != 0 {
 			continue
 		}
-		if v.edits[i/chunkSize] == nil {
-			v.edits[i/chunkSize] = new(edits[T])
-		}
-		if e, place := v.edits[i/chunkSize], i%chunkSize; e.kept[place/64]&(1<<(place%64)) == 0 {
-			e.kept[place/64] |= 1 << (place % 64)
-			e.places, e.values = append(e.places, uint16(place)), append(e.values, *l.At(i))
-		}
+		v.kept[i/64] |= 1 << (i % 64)
+		v.old.Extend(v.old.len + 1)
+		*v.old.At(v.old.len - 1) = oldValue[T]{*l.At(i), int32(i), v.latest[i/spanSize]}
+		v.latest[i/spanSize] = int32(v.old.len)
 	}
 }
 
 // Freeze gives the values as they are now, to go through once. It copies nothing: until the reader has
-// passed a value, Edit keeps the old one. The reader takes lock for a moment at each chunk, and that
+// passed a value, Edit keeps the old one. The reader takes lock for a moment now and then, and that
 // must exclude Edit and Freeze.
 func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
-	v := &view[T]{chunks: l.chunks, end: l.len, edits: make([]*edits[T], len(l.chunks))}
-	if v.end > 0 {
-		l.views = append(l.views, v)
-	}
+	end := l.len
+	v := &view[T]{values: l.chunked, kept: make([]uint64, end/64+1), latest: make([]int32, end/spanSize+1)}
+	l.views = append(slices.DeleteFunc(l.views, (*view[T]).ended), v)
 	return func(yield func(int, *T) bool) {
-		var chunk []T
-		for first := 0; first < v.end; first += chunkSize {
+		defer func() {
 			lock.Lock()
-			chunk = v.take(chunk[:0])
+			defer lock.Unlock()
+			*v = view[T]{}
+		}()
+		var span []T
+		for first := 0; first < end; first += spanSize {
+			lock.Lock()
+			span = v.take(span[:0])
 			lock.Unlock()
-			for i := range chunk {
-				if !yield(first+i, &chunk[i]) {
-					lock.Lock()
-					v.next = v.end
-					lock.Unlock()
+			for i := range span {
+				if !yield(first+i, &span[i]) {
 					return
 				}
 			}
@@ -95,15 +103,15 @@ func (l *List[T]) Freeze(lock sync.Locker) iter.Seq2[int, *T] {
 	}
 }
 
-// take copies the next chunk, as it was.
+// take copies the next span, as it was.
 func (v *view[T]) take(dst []T) []T {
-	k := v.next / chunkSize
-	dst = append(dst, v.chunks[k][:min(chunkSize, v.end-v.next)]...)
-	if e := v.edits[k]; e != nil {
-		for i, place := range e.places {
-			dst[place] = e.values[i]
-		}
+	first := v.next
+	for ; !v.ended() && len(dst) < spanSize; v.next += chunkSize {
+		dst = append(dst, v.values.chunks[v.next/chunkSize][:min(chunkSize, v.values.len-v.next)]...)
 	}
-	v.next, v.edits[k] = v.next+chunkSize, nil
+	for k := v.latest[first/spanSize]; k != 0; {
+		old := v.old.At(int(k - 1))
+		dst[int(old.index)-first], k = old.value, old.previous
+	}
 	return dst
 }

@@ -26,13 +26,13 @@ func TestAFrozenListIsReadAsItWasWhileItChanges(t *testing.T) {
 	}
 	var readers sync.WaitGroup
 	for range 8 {
-		for range chunkSize / 2 {
+		for range spanSize / 4 {
 			change()
 		}
 		mu.Lock()
 		want, frozen, abandoned := slices.Clone(plain), list.Freeze(mu.RLocker()), list.Freeze(mu.RLocker())
 		mu.Unlock()
-		for range chunkSize / 2 {
+		for range spanSize / 4 {
 			change()
 		}
 		for range abandoned {

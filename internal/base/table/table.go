@@ -75,7 +75,7 @@ func (t *Table[T]) add(a entry.Account) {
 func (t *Table[T]) Len() int { return len(t.accounts) }
 
 // All goes through the accounts in the order in which they were added.
-func (t *Table[T]) All() iter.Seq2[entry.Account, *T] { return each(t.accounts, t.values) }
+func (t *Table[T]) All() iter.Seq2[entry.Account, *T] { return each(t.accounts, t.values.chunked) }
 
 // Freeze is All as of now, on the terms of List.Freeze.
 func (t *Table[T]) Freeze(lock sync.Locker) iter.Seq2[entry.Account, *T] {
@@ -87,14 +87,14 @@ func (t *Table[T]) Freeze(lock sync.Locker) iter.Seq2[entry.Account, *T] {
 
 // Copy is All over a copy, for a Table that is changed without a lock.
 func (t *Table[T]) Copy() iter.Seq2[entry.Account, *T] {
-	values := List[T]{chunks: slices.Clone(t.values.chunks)}
+	values := chunked[T]{chunks: slices.Clone(t.values.chunks)}
 	for k, chunk := range values.chunks {
 		values.chunks[k] = new(*chunk)
 	}
 	return each(t.accounts, values)
 }
 
-func each[T any](accounts []entry.Account, values List[T]) iter.Seq2[entry.Account, *T] {
+func each[T any](accounts []entry.Account, values chunked[T]) iter.Seq2[entry.Account, *T] {
 	return func(yield func(entry.Account, *T) bool) {
 		for i, a := range accounts {
 			if !yield(a, values.At(i)) {
