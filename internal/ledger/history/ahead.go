@@ -32,9 +32,10 @@ type batch struct {
 	// decode fills the batch, or waits for the thread that is doing so.
 	decode func() error
 	// begun says that a spare thread has taken the batch.
-	begun  bool
-	blocks []entry.Packed
-	spaces []*entry.Packed
+	begun bool
+	// blocks come from spaces, and the first read of them have been given to the merge.
+	blocks []*entry.Packed
+	read   int
 }
 
 // spaces spare a long merge from allocating a gigabyte a second.
@@ -44,8 +45,8 @@ var spaces = sync.Pool{New: func() any { return new(entry.Packed) }}
 // the next call for that stream, and empty if there is nothing more.
 func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) {
 	src := &m.cursors[s].source
-	if b := src.current; b != nil && len(b.blocks) == 0 {
-		for _, space := range b.spaces {
+	if b := src.current; b != nil && b.read == len(b.blocks) {
+		for _, space := range b.blocks {
 			spaces.Put(space)
 		}
 		src.current = nil
@@ -64,13 +65,12 @@ func (m *Merge) read(s entry.Outpost, first entry.Number) (entry.Packed, error) 
 		}
 		src.current, src.next = src.next, nil
 	}
-	run := src.current.blocks[0]
-	if src.next == nil {
-		src.next = m.plan(s, first+entry.Number(len(src.current.blocks)*block.Size))
+	left := src.current.blocks[src.current.read:]
+	if src.current.read++; src.next == nil {
+		src.next = m.plan(s, first+entry.Number(len(left)*block.Size))
 	}
-	src.current.blocks = src.current.blocks[1:]
 	m.readAhead()
-	return run, nil
+	return *left[0], nil
 }
 
 // plan gives the batch that begins at first, or nil if no whole block does.
@@ -82,14 +82,13 @@ func (m *Merge) plan(s entry.Outpost, first entry.Number) *batch {
 		return nil
 	}
 	b := new(batch)
-	b.decode = sync.OnceValue(func() error {
+	b.decode = sync.OnceValue(func() (err error) {
 		for k, size := from, 0; k < end && size < most*bytesPerBlock; k++ {
 			space := spaces.Get().(*entry.Packed)
-			packed, err := streams.PackedBlock(s, k, space)
-			if err != nil {
+			if *space, err = streams.PackedBlock(s, k, *space); err != nil {
 				return err
 			}
-			b.blocks, b.spaces, size = append(b.blocks, packed), append(b.spaces, space), size+len(packed)
+			b.blocks, size = append(b.blocks, space), size+len(*space)
 		}
 		return nil
 	})

@@ -79,7 +79,8 @@ func BenchmarkStages(b *testing.B) {
 	perEntry(b, "decode", func(b *testing.B) int {
 		var space entry.Packed
 		for k := range uint64(256) {
-			_, err := view.PackedBlock(0, block.Of(view.Count(0))-1-k, &space)
+			var err error
+			space, err = view.PackedBlock(0, block.Of(view.Count(0))-1-k, space)
 			check(b, err)
 		}
 		return 256 * block.Size
@@ -128,12 +129,12 @@ type packedStreams struct {
 	blocks map[[2]uint64]entry.Packed
 }
 
-func (p packedStreams) PackedBlock(s entry.Outpost, k uint64, _ *entry.Packed) (_ entry.Packed, err error) {
+func (p packedStreams) PackedBlock(s entry.Outpost, k uint64, space entry.Packed) (_ entry.Packed, err error) {
 	key := [2]uint64{uint64(s), k}
 	if p.blocks[key] == nil {
-		p.blocks[key], err = p.Streams.PackedBlock(s, k, new(entry.Packed))
+		p.blocks[key], err = p.Streams.PackedBlock(s, k, nil)
 	}
-	return p.blocks[key], err
+	return append(space[:0], p.blocks[key]...), err
 }
 
 // floors times only what no design of a stage could avoid, for one step's entries. Nothing is

@@ -28,9 +28,8 @@ func (p plainStreams) Read(s entry.Outpost, first entry.Number) ([]entry.Entry, 
 	return p[s][first-1 : min(int(block.Of(first)+1)*block.Size, len(p[s]))], nil
 }
 
-func (p plainStreams) PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error) {
-	*space = (*space)[:0].Append(s, p[s][k*block.Size:][:block.Size])
-	return *space, nil
+func (p plainStreams) PackedBlock(s entry.Outpost, k uint64, space entry.Packed) (entry.Packed, error) {
+	return space[:0].Append(s, p[s][k*block.Size:][:block.Size]), nil
 }
 
 const (

@@ -11,8 +11,8 @@ type Streams interface {
 	Count(s entry.Outpost) entry.Number
 	// Read gives the entries from first to the end of its block, and none if first is beyond Count.
 	Read(s entry.Outpost, first entry.Number) ([]entry.Entry, error)
-	// PackedBlock gives a whole block. If it has to pack the block, it overwrites *space.
-	PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error)
+	// PackedBlock gives a whole block. It overwrites space.
+	PackedBlock(s entry.Outpost, k uint64, space entry.Packed) (entry.Packed, error)
 }
 
 // Endless is a frontier above every stamp.

@@ -13,6 +13,7 @@ type cache[T any] struct {
 	mu          sync.Mutex
 	limit, size int // in the unit of sizeOf
 	sizeOf      func(T) int
+	onEvict     func(T)     // may be nil
 	items       []cached[T] // least recently used first
 }
 
@@ -60,7 +61,9 @@ func (c *cache[T]) put(key cacheKey, value T) {
 	}
 	c.items = append(c.items, cached[T]{key, value, size})
 	for c.size += size; c.size > c.limit && len(c.items) > 1; {
-		c.size -= c.items[0].size
+		if c.size -= c.items[0].size; c.onEvict != nil {
+			c.onEvict(c.items[0].value)
+		}
 		c.items = slices.Delete(c.items, 0, 1)
 	}
 }

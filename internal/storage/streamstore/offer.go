@@ -27,8 +27,8 @@ type OfferResult struct {
 	Unreadable []Unreadable
 }
 
-// Run is consecutive entries of a stream, within one block. They are read-only,
-// and only openings are sure to have their memos.
+// Run is consecutive entries of a stream, within one block. They are read-only and valid until
+// the next Offer, and only openings are sure to have their memos.
 type Run struct {
 	Stream  entry.Outpost
 	First   entry.Number
@@ -82,6 +82,7 @@ const maxUnsealed = 16 * blockBytes
 // The budget is how many entries to make contiguous. Pieces are never cut, so
 // each stream may exceed its share by one piece.
 func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
+	s.recycler.collect()
 	var all OfferResult
 	incoming := make([][]block.Piece, len(s.streams))
 	for _, p := range pieces {

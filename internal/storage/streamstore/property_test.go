@@ -99,6 +99,11 @@ func (m *machine) offer(t *rapid.T) {
 		clear(p.Data)
 	}
 	absorb(t, m.streams, pieces, budget, first)
+	for _, runs := range [][]Run{first.Seen, first.Held} { // their entries are valid only until the next Offer
+		for i := range runs {
+			runs[i].Entries = slices.Clone(runs[i].Entries)
+		}
+	}
 	m.log = append(m.log, func(t *rapid.T) {
 		again, err := m.store.Offer(pieces, budget)
 		if err != nil || !sameIntake(first, again) {

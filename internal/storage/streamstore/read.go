@@ -42,11 +42,11 @@ func (v *state) readInto(k uint64, s *scratch) ([]entry.Entry, error) {
 // read gives block k, or the tail. Unless the entries are shared, they overwrite space, or new
 // memory if that is too small.
 func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared bool, err error) {
-	switch d := v.inMemory(k); {
-	case d.entries != nil:
-		return d.entries, true, nil
-	case d.packed != nil:
-		return d.packed.Unpack(slices.Grow(space[:0], block.Size)), false, nil
+	switch entries, packed := v.inMemory(k, func(p entry.Packed) { space = p.Unpack(slices.Grow(space[:0], block.Size)) }); {
+	case entries != nil:
+		return entries, true, nil
+	case packed:
+		return space, false, nil
 	}
 	s := getScratch()
 	defer s.release()
@@ -54,33 +54,31 @@ func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared boo
 	return space, false, err
 }
 
-// readPacked gives whole block k. Unless that is in memory packed, it overwrites *space.
-func (v *state) readPacked(k uint64, space *entry.Packed) (entry.Packed, error) {
-	switch d := v.inMemory(k); {
-	case d.packed != nil:
-		return d.packed, nil
-	case d.entries != nil:
-		*space = (*space)[:0].Append(v.id, d.entries)
-		return *space, nil
+// readPacked gives whole block k, and overwrites space with it.
+func (v *state) readPacked(k uint64, space entry.Packed) (entry.Packed, error) {
+	switch entries, packed := v.inMemory(k, func(p entry.Packed) { space = append(space[:0], p...) }); {
+	case entries != nil:
+		return space[:0].Append(v.id, entries), nil
+	case packed:
+		return space, nil
 	}
 	s := getScratch()
 	defer s.release()
 	p, err := v.coded(k, &s.bytes)
-	if err == nil {
-		*space, err = decodeStored(v, decodePacked, *space, p)
+	if err != nil {
+		return nil, err
 	}
-	return *space, err
+	return decodeStored(v, decodePacked, space, p)
 }
 
 // mentions gives the entries of block k, or of the tail, that mention an account.
 func (v *state) mentions(k uint64, a entry.Account) ([]block.Mention, error) {
 	s := getScratch()
 	defer s.release()
-	switch d := v.inMemory(k); {
-	case d.entries != nil:
-		return block.MentionsAmong(d.entries, a), nil
-	case d.packed != nil:
-		s.entries = d.packed.Unpack(s.entries[:0])
+	switch entries, packed := v.inMemory(k, func(p entry.Packed) { s.entries = p.Unpack(s.entries[:0]) }); {
+	case entries != nil:
+		return block.MentionsAmong(entries, a), nil
+	case packed:
 		return block.MentionsAmong(s.entries, a), nil
 	}
 	p, err := v.coded(k, &s.bytes)
@@ -92,15 +90,22 @@ func (v *state) mentions(k uint64, a entry.Account) ([]block.Mention, error) {
 	}, nil, p)
 }
 
-func (v *state) inMemory(k uint64) decoded {
+// inMemory gives the entries of block k, or of the tail, if they need no decoding. If they are packed
+// it calls use instead, which must keep no reference to them.
+func (v *state) inMemory(k uint64, use func(entry.Packed)) (_ []entry.Entry, packed bool) {
 	if k == v.wholeBlocks() {
-		return decoded{entries: slices.Clip(v.tail)}
+		return slices.Clip(v.tail), false
 	}
 	if b := v.unsealed(k); b != nil && b.entries != nil {
-		return decoded{entries: b.entries}
+		return b.entries, false
 	}
+	v.store.recycler.using.RLock()
+	defer v.store.recycler.using.RUnlock()
 	d, _ := v.store.decoded.get(v.key(k))
-	return d
+	if d.packed != nil {
+		use(d.packed)
+	}
+	return d.entries, d.packed != nil
 }
 
 // coded gives whole block k in its stored encoding. The piece's Data is nil if the block has

@@ -80,6 +80,7 @@ type Store struct {
 	// retired lists the segments that Rewind has replaced, which a durable checkpoint may still need.
 	retired []*record.File
 
+	recycler     recycler
 	decoded      *cache[decoded]
 	storedModels *cache[*model]
 	training     training
@@ -154,6 +155,7 @@ func newStore(files *directory, o Options) *Store {
 		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, decoded.size),
 		storedModels: newCache(storedModelBytes, (*model).size),
 	}
+	s.decoded.onEvict = s.recycler.evict
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {
 			for i := range n {

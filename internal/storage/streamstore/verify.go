@@ -23,7 +23,7 @@ func (o *streamOffer) checkHeld(p block.Piece) error {
 // o.room bytes are decoded. It gives those that it examined.
 func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candidate {
 	if len(batch) == 1 {
-		batch[0].examine(m, o.store.readable)
+		batch[0].examine(m, o.store)
 		return batch
 	}
 	var next, size atomic.Int64
@@ -33,7 +33,7 @@ func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candida
 			if i >= len(batch) {
 				return
 			}
-			batch[i].examine(m, o.store.readable)
+			batch[i].examine(m, o.store)
 			size.Add(int64(batch[i].size))
 		}
 	})
@@ -42,9 +42,9 @@ func (o *streamOffer) examineSome(batch []*candidate, m *block.Model) []*candida
 
 // examine decodes and hashes the candidate. It reads nothing from the stream, so many can run
 // at once.
-func (c *candidate) examine(m *block.Model, r *Readable) {
+func (c *candidate) examine(m *block.Model, store *Store) {
 	if c.from != nil { // it may have been parked before SetReadable was called
-		if c.err = r.check(c.Piece); c.err != nil {
+		if c.err = store.readable.check(c.Piece); c.err != nil {
 			return
 		}
 	}
@@ -64,7 +64,7 @@ func (c *candidate) examine(m *block.Model, r *Readable) {
 	c.hash.Write(c.run.Entries)
 	c.chain = chain(c.hash.Sum(s.bytes[:0]))
 	c.size = len(c.run.Entries) + c.run.Count*(entryBytes-entry.CanonicalHeader)
-	c.run.Entries = slices.Clone(c.run.Entries)
+	c.run.Entries = store.recycler.clone(c.run.Entries)
 }
 
 // decodeOffered decodes a piece from outside into s.packed, and lists its payers and payees in

@@ -111,8 +111,8 @@ func (v *View) ReadBlock(s entry.Outpost, k uint64, space []entry.Entry) ([]entr
 	return entries, err
 }
 
-// PackedBlock is ReadBlock for the packed form. Unless that is in memory, it overwrites *space.
-func (v *View) PackedBlock(s entry.Outpost, k uint64, space *entry.Packed) (entry.Packed, error) {
+// PackedBlock is ReadBlock for the packed form. It overwrites space.
+func (v *View) PackedBlock(s entry.Outpost, k uint64, space entry.Packed) (entry.Packed, error) {
 	st := v.streams[s]
 	if err := st.mustHold(lastOf(k)); err != nil {
 		return nil, err
