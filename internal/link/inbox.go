@@ -100,11 +100,13 @@ func (b *inbox) hasAny(s entry.Outpost, r entry.Range) bool {
 	return slices.ContainsFunc(b.pieces, func(p heardPiece) bool { return p.Stream == s && p.First <= r.Last && p.Last() >= r.First })
 }
 
-// hasRoom reports whether a group can be added without crowding out what has not been taken.
+// hasRoom reports whether a group should be added. Groups are safe on disk, so only enough of them
+// wait here to keep the steps full. More would make Take give more than a step can take in, and
+// payments queue in the log behind so large a command (journal/tails.md).
 func (b *inbox) hasRoom() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.untakenBytes() < b.limit/2
+	return b.untakenBytes() < b.limit/4
 }
 
 func listed(pieces []heardPiece, p block.Piece) bool {
