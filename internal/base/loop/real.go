@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -17,19 +16,32 @@ type Real struct {
 	stopped chan struct{}
 	stop    sync.Once
 	loops   sync.WaitGroup
-	// helpers has a place for each goroutine that Parallel and Spare may have running.
-	helpers chan struct{}
+	// helpers is where the idle helpers of Parallel and Spare wait for work.
+	helpers chan func()
 }
 
-// Parallel leaves threadsForLoops threads free for the loops, but has at least leastHelpers
-// goroutines. While every thread is busy, Go polls its sockets only every 10 ms, and a payment
-// would wait that long (journal/finalizing.md).
-const threadsForLoops, leastHelpers = 4, 2
+// Helpers leave coresForLoops cores free for the loops, but there are at least leastHelpers (journal/finalizing.md).
+const coresForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
-	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
-	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
+	r := &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan func())}
+	for range max(Cores()-coresForLoops, leastHelpers) {
+		go r.help()
+	}
+	return r
+}
+
+func (r *Real) help() {
+	giveWay()
+	for {
+		select {
+		case <-r.stopped:
+			return
+		case f := <-r.helpers:
+			f()
+		}
+	}
 }
 
 // Stop drops queued tasks and waits for running ones. A task must not call it.
@@ -58,13 +70,10 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		}
 	}
 	for range n - 1 {
-		select {
-		case r.helpers <- struct{}{}:
-			helpers.Go(func() {
-				work()
-				<-r.helpers
-			})
-		default:
+		helpers.Add(1)
+		if !r.Spare(func() { work(); helpers.Done() }) {
+			helpers.Done()
+			break
 		}
 	}
 	work()
@@ -74,11 +83,7 @@ func (r *Real) Parallel(n int, f func(i int)) {
 // Spare implements Runtime.
 func (r *Real) Spare(f func()) bool {
 	select {
-	case r.helpers <- struct{}{}:
-		go func() {
-			f()
-			<-r.helpers
-		}()
+	case r.helpers <- f:
 		return true
 	default:
 		return false
