@@ -92,12 +92,11 @@ after the leader gave the group up. The sender still sent it again, since a repo
 One run of aa8ad80, on the same layout with machines 2 ms apart, which verified. It had the tick, block version 2, groups, advices and the new finalizer.
 Mars spent on an advice 23 minutes after the link returned, with 413 million entries still to come. The history took 2.67 hours, or 1.13 times its floor.
 
-Two results are worse than the second release's, and neither cause is known.
+Two results are worse than the second release's.
 
 - **Acknowledgements during the catch-up had a p99 of 943 ms**, against 45, though no outpost was silent for more than 105 ms. So the open loop queued: 512
   clients carry earth-1's 8,400 payments a second only while an answer takes under 61 ms. It is not the new commit path alone. With no catch-up, on the same machines
-  and one run each, `steady` had a median of 9.8 ms and a p99 of 20, against the second release's 16.4 and 33. The first suspect is the finalizer, which now takes steps four times as long
-  and keeps spare threads busy on six cores. Holders made 10 million entries final a wall second.
+  and one run each, `steady` had a median of 9.8 ms and a p99 of 20, against the second release's 16.4 and 33. [The causes](tails.md) were found later.
 - **The wire carried 1.19 times the coded bytes**, where the link simulation gives 1.113. Mars's prefix hardly moved for 24 minutes after the first shards could have come.
 
 In that `steady`, Ceres's finality was 22 mission seconds beyond its floor at p99, against 11 for the second release. The other outposts' were level.
