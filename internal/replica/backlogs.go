@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
@@ -48,15 +47,6 @@ func (b *backlogs) fill(step *ledger.Step, in *link.Inbound, own *ledger.Summary
 			step.Advices = append(step.Advices, c.Encoded)
 		}
 	}
-}
-
-// watch looks often at first. A new process may lead within seconds, and until it has seen a report its
-// rounds of advice get nowhere.
-func (b *backlogs) watch(chores loop.Loop) {
-	for soon := time.Second; soon < backlogsEvery; soon += time.Second {
-		chores.After(b.net.Wall(soon), b.look)
-	}
-	loop.Every(chores, b.net.Wall(backlogsEvery), b.look)
 }
 
 // look reads the reports again. It may read entries from disk.

@@ -98,6 +98,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,
 		setSending: func(on bool) {
 			r.links.SetLeading(on)
+			chores.Post(backlogs.look) // a process that has just started has not looked since it heard any report
 			r.stepper.setLeading(on)
 		},
 	}
@@ -119,7 +120,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(watch.look(now()), r.gossip.survey().CPU) })
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
-	backlogs.watch(chores)
+	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
 		r.time.remember()
