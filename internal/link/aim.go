@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 )
 
 // Entrance is what an outpost's status says about where datagrams can reach it.
@@ -27,7 +28,7 @@ func (s *sender) startAiming() {
 		s.everyReplica = append(s.everyReplica, network.Destination(slot))
 	}
 	s.entrance.Leader = -1
-	s.paced.to.Store(new(s.destinations(false)))
+	s.paced.To.Store(new(s.destinations(false)))
 }
 
 // takeAim points the link at wherever the far end's newest report says that it can be reached.
@@ -43,7 +44,7 @@ func (s *sender) takeAim(now time.Duration) {
 		inTouch = false
 	}
 	to := s.destinations(inTouch)
-	s.paced.to.Store(&to)
+	s.paced.To.Store(&to)
 	if s.leading && !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {
 		s.reportDirectly(now)
 	}
@@ -68,10 +69,10 @@ func (s *sender) destinations(inTouch bool) []network.Destination {
 
 // widenAim sends a live stripe to every replica if only the leader would get it, and a long link has
 // room. Otherwise the death of that one machine would stop finality for a round trip.
-func (s *sender) widenAim(st *stripe) {
-	toReceiver := (*s.paced.to.Load())[0] == network.ToReceiver
-	if !toReceiver && st.lane == frame.Live && s.long() && !s.busy() && s.airtime(st.shards()*len(s.everyReplica)) <= s.timing.tick {
-		st.to = s.everyReplica
+func (s *sender) widenAim(st *pace.Job) {
+	toReceiver := (*s.paced.To.Load())[0] == network.ToReceiver
+	if !toReceiver && st.Lane == frame.Live && s.long() && !s.busy() && s.airtime(st.Shards()*len(s.everyReplica)) <= s.timing.tick {
+		st.To = s.everyReplica
 	}
 }
 
@@ -86,7 +87,7 @@ func (s *sender) reportDirectly(now time.Duration) {
 	if !s.Entrance(own.status).ReceiverDown {
 		return
 	}
-	st := s.newStripe(frame.Live, own.append([]byte{tagReport}, now), 0)
-	st.to = s.everyReplica
+	st := &pace.Job{Stripe: s.Cut(frame.Live, own.append([]byte{tagReport}, now), 0)}
+	st.To = s.everyReplica
 	s.launch(st, nil, func() {})
 }

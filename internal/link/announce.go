@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/link/pace"
 )
 
 // A report lists every stream, and every outpost makes one, so their bytes grow with the square of the
@@ -27,7 +28,7 @@ type announcing struct {
 
 // stretch is how many periods the link takes to afford some bytes of reports.
 func (s *sender) stretch(bytes int, period time.Duration) int {
-	needs := transmission(bytes*reportShare, float64(max(s.current.rate, leastReportRate))/8)
+	needs := pace.Transmission(bytes*reportShare, float64(max(s.current.rate, leastReportRate))/8)
 	return min(int(needs/period)+1, maxStretch)
 }
 

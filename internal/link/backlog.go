@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -24,7 +25,7 @@ type backlogLane struct {
 
 // busy reports whether a backlog is filling the link.
 func (s *sender) busy() bool {
-	return s.fullStripe || s.paced.runs.Load() > 0
+	return s.fullStripe || s.paced.Runs.Load() > 0
 }
 
 // prompt reports whether the link repairs gaps at once, and not at the next round. That pays where
@@ -42,7 +43,7 @@ func (s *sender) feedBacklog(now time.Duration, round bool) {
 		return
 	}
 	// The queue must last until the next tick, which may come late.
-	if s.planDue && len(s.stripes) == 0 && s.airtime(int(s.paced.waiting.Load())) <= 3*s.timing.tick {
+	if s.planDue && len(s.stripes) == 0 && s.airtime(int(s.paced.Waiting.Load())) <= 3*s.timing.tick {
 		s.planDue, s.fullStripe = false, false
 		s.plan(now)
 	}
@@ -84,7 +85,7 @@ func (s *sender) buildStripe(job *buildJob) {
 			if b.full { // what is left of it comes before any later job
 				s.fullStripe, s.planDue, s.stripes = true, true, nil
 			}
-			s.use.observe(b.count(), len(b.stripe.data))
+			s.use.observe(b.count(), len(b.stripe.Data))
 			s.launch(b.stripe, &flight{kind: job.kind, entries: b.entries, expected: job.loss.Rate}, s.backlogLeft)
 			s.restIfDark(b.stripe)
 		}
@@ -100,13 +101,13 @@ func (s *sender) backlogLeft() {
 
 // restIfDark slows a dark short link to a full stripe in each flood. Its return is known within
 // seconds, so repeating the backlog often gains little.
-func (s *sender) restIfDark(sent *stripe) {
+func (s *sender) restIfDark(sent *pace.Job) {
 	if !s.belief.lit && !s.long() {
-		s.restTill = s.now() + s.timing.flood*time.Duration(sent.shards())/maxStripeShards
+		s.restTill = s.now() + s.timing.flood*time.Duration(sent.Shards())/maxStripeShards
 	}
 }
 
 // backlogSent is the bytes that both carriers of the backlog have put on the wire.
-func (o *pacedLink) backlogSent() uint64 {
-	return o.sent[frame.Backlog].Load() + o.sent[frame.Group].Load()
+func backlogSent(o *pace.Link) uint64 {
+	return o.Sent[frame.Backlog].Load() + o.Sent[frame.Group].Load()
 }

@@ -87,7 +87,7 @@ func (s *sender) sendBeacon(now time.Duration) {
 		reverse := in.inboundState(now)
 		b.reverse = &reverse
 	}
-	s.pacer.sendAtOnce(s.paced, b.shard())
+	s.paced.SendAtOnce(b.shard())
 }
 
 // arrivedBy is the time before which all that we sent had reached the far end, or been lost, when

@@ -7,7 +7,9 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/link/stripes"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -25,7 +27,7 @@ const (
 
 // buildJob asks the build loop for one backlog stripe.
 type buildJob struct {
-	shardSize
+	stripes.Size
 	streams  Streams
 	labels   []byte // the records that name their incarnations
 	outposts int
@@ -36,7 +38,7 @@ type buildJob struct {
 }
 
 func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
-	job := &buildJob{shardSize: s.shardSize, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
+	job := &buildJob{Size: s.Size, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
 	job.loss.Rate = max(job.loss.Rate, s.wary)
 	if kind == spareCopy && s.busy() { // parity to outlast a burst can cost twenty times the copy
 		job.loss.Burst = 0
@@ -79,7 +81,7 @@ func (sel *selection) next() entry.Range {
 }
 
 type buildResult struct {
-	stripe  *stripe // nil if there was nothing to send
+	stripe  *pace.Job // nil if there was nothing to send
 	entries []spans.Set
 	full    bool
 	err     error
@@ -102,15 +104,15 @@ type stripeBuilder struct {
 
 // build reads pieces until the stripe is full or nothing is left, and computes its parity.
 func (job *buildJob) build() buildResult {
-	b := stripeBuilder{job: job, room: job.shards*int(job.shardSize) - len(job.labels)}
+	b := stripeBuilder{job: job, room: job.shards*int(job.Size) - len(job.labels)}
 	b.entries = make([]spans.Set, job.outposts)
 	for _, selections := range job.passes {
 		b.addPieces(selections)
 	}
 	if len(b.payload) > 0 {
 		b.payload = append(b.payload, job.labels...)
-		k := job.shardsFor(len(b.payload))
-		b.stripe = job.newStripe(frame.Backlog, b.payload, job.loss.Parity(k, backlogRisk, erasure.MaxShards-k))
+		k := job.ShardsFor(len(b.payload))
+		b.stripe = &pace.Job{Stripe: job.Cut(frame.Backlog, b.payload, job.loss.Parity(k, backlogRisk, erasure.MaxShards-k))}
 	}
 	return b.buildResult
 }

@@ -40,7 +40,7 @@ func (s *sender) rotate(r *rotation, shares chunkShares, count int, appendChunk 
 		}
 		before := len(payload)
 		payload = appendChunk(payload, r.next)
-		airtime := s.airtime(len(payload)-before) / time.Duration(s.shardSize)
+		airtime := s.airtime(len(payload)-before) / time.Duration(s.Size)
 		r.next, r.due, r.spent = r.next+1, r.due+shares.round*airtime, r.spent+shares.repeat*airtime
 	}
 	return payload

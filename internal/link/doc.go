@@ -12,17 +12,18 @@
 //
 // A payload of records is cut into a stripe of data and parity shards, one to a datagram, with the
 // parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
-// (unpack in receive.go, using package erasure).
+// (packages stripes and erasure).
 //
 // The bulk of a backlog goes in groups instead, of which every shard that arrives counts (R18).
-// Package group cuts and codes them, package policy chooses which to send (groups.go), and package
+// Package group cuts and codes them, package policy chooses which to send (groups.go, order.go), and package
 // kept stores them at the far end (keeper.go). What is lost of a stripe shows as a gap in a report, and
 // is sent again (plan.go). state.go says how far a sender trusts its link.
 //
 // Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
 // paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
-// flight, and never gives up (backlog.go). Package frame encrypts the datagrams, aim.go chooses
-// the address at the far outpost that each goes to, and package udp carries and copies them.
+// flight, and never gives up (backlog.go). Package pace shares the rate between them, package frame
+// encrypts the datagrams, aim.go chooses the address at the far outpost that each goes to, and package
+// udp carries and copies them.
 //
 // # How links are measured
 //

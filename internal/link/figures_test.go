@@ -10,6 +10,8 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/link/pace"
+	"meridian.example/meridian/internal/link/stripes"
 )
 
 // The tests here run at full size, and log the figures that the journal quotes.
@@ -38,15 +40,15 @@ func retransmitOnly(c conjunction) (took time.Duration) {
 	net := shrunk(1, c.loss, c.burst)
 	link, _ := net.Link(network.LinkID{From: earth1, To: mars})
 	model := emulator.NewModel(link, net.Speed, c.seed)
-	fresh := shardSizeOf(link).shardsFor(int(fullConjunction * (1 - share(mars)) * blockBytes))
+	fresh := stripes.SizeOn(link).ShardsFor(int(fullConjunction * (1 - share(mars)) * blockBytes))
 	var again []time.Duration
-	for now := time.Duration(0); fresh+len(again) > 0; now += fullDatagram * 8 * time.Second / time.Duration(link.Rate) {
+	for now := time.Duration(0); fresh+len(again) > 0; now += pace.FullDatagram * 8 * time.Second / time.Duration(link.Rate) {
 		if fresh == 0 || len(again) > 0 && again[0] <= now {
 			now, again = max(now, again[0]), again[1:]
 		} else {
 			fresh--
 		}
-		if arrivals := model.Send(nil, now, fullDatagram-network.HeaderBytes); len(arrivals) > 0 {
+		if arrivals := model.Send(nil, now, pace.FullDatagram-network.HeaderBytes); len(arrivals) > 0 {
 			took = arrivals[0].At
 		} else {
 			again = append(again, now+2*link.Delay)

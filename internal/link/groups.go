@@ -10,8 +10,10 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/link/stripes"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -59,7 +61,7 @@ func (g *sentGroup) begun(doubts []policy.Span) bool {
 func (s *sender) groupShardSize() int { return (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1 }
 
 func (s *sender) estimatedShards(blocks int) int {
-	return min(s.shardsFor(int(s.use.bytesPerEntry()*float64(blocks*block.Size))), group.MaxShards)
+	return min(s.ShardsFor(int(s.use.bytesPerEntry()*float64(blocks*block.Size))), group.MaxShards)
 }
 
 func (s *sender) runShards() int {
@@ -84,7 +86,7 @@ func (s *sender) wholeWeave() int {
 // takenIn is about how many shards the far end can take into its streams in some mission time.
 func (s *sender) takenIn(d time.Duration) int {
 	const intake = 30e6 // bytes a wall second, on six cores (journal/catch-up.md)
-	return s.shardsFor(int(intake * s.Network.Wall(d).Seconds()))
+	return s.ShardsFor(int(intake * s.Network.Wall(d).Seconds()))
 }
 
 func (s *sender) sendable(g *sentGroup) bool {
@@ -211,7 +213,7 @@ func (s *sender) policyLink(now time.Duration) policy.Link {
 // feedGroups has the next run of shards made, if the weave has room for it.
 func (s *sender) feedGroups(now time.Duration) {
 	link := s.policyLink(now)
-	if int(s.paced.runs.Load()) >= link.Weave {
+	if int(s.paced.Runs.Load()) >= link.Weave {
 		return
 	}
 	ruled := make([]*policy.Group, len(s.groups))
@@ -225,7 +227,7 @@ func (s *sender) feedGroups(now time.Duration) {
 	switch g := s.groups[choice.Group]; {
 	case s.cutAt != s.policy.Repeats:
 		s.planDue = true
-	case choice.Reason == policy.Extra && s.paced.runs.Load() > 1: // it would slow the last runs that are needed
+	case choice.Reason == policy.Extra && s.paced.Runs.Load() > 1: // it would slow the last runs that are needed
 	case !s.sendable(g):
 		s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool { return !s.sendable(g) })
 		s.feedGroups(now)
@@ -298,12 +300,12 @@ func (s *sender) sendRun(g *sentGroup, choice policy.Choice, link policy.Link) {
 			}
 			f := g.Sent(choice, link, run.Count, s.now())
 			g.next = run.First + run.Count
-			st := &stripe{lane: frame.Group, size: source.ShardSize, data: shards, group: layout.Name, first: run.First}
-			st.sent = func(left policy.Span, shards int) {
+			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: source.ShardSize, Data: shards, Group: layout.Name, First: run.First}}
+			st.Sent = func(left policy.Span, shards int) {
 				f.Span, f.Shards = left, shards
 				s.backlogLeft()
 			}
-			s.pacer.enqueue(s.paced, st)
+			s.paced.Enqueue(st)
 			s.restIfDark(st)
 		}
 	})

@@ -177,7 +177,7 @@ func TestABacklogGoesAsStripesUntilEveryOutpostReadsFormat3(t *testing.T) {
 		outageAt(3*time.Minute, time.Minute, bothWays)(w)
 		t.Log(format, w.until(30*time.Minute, w.caughtUp()))
 		near := w.outposts[earth1].leader
-		sent := &near.out[0].paced.sent
+		sent := &near.out[0].paced.Sent
 		if groups := sent[frame.Group].Load() > 0; groups != want || near.Cursor()[0] != format {
 			t.Errorf("at format %d it sent groups %v, and wrote cursor version %d", format, groups, near.Cursor()[0])
 		}
@@ -210,7 +210,7 @@ func TestAGroupThatIsTooLargeForSmallDatagramsIsHalved(t *testing.T) {
 	w.run(30 * time.Second)
 	w.grow(earth1, 2*256*4096)
 	w.until(time.Minute, w.caughtUp())
-	if sent := w.outposts[earth1].leader.out[0].paced.sent[frame.Group].Load(); sent < 5e6 {
+	if sent := w.outposts[earth1].leader.out[0].paced.Sent[frame.Group].Load(); sent < 5e6 {
 		t.Errorf("only %d bytes went in groups", sent)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -53,7 +54,7 @@ func (c conjunction) audit() (audited conjunction, settle func(outcome) account)
 			for _, out := range w.outposts[earth1].leader.out {
 				for lane := range s.sent {
 					if out.link.To == mars {
-						s.sent[lane] = out.paced.sent[lane].Load()
+						s.sent[lane] = out.paced.Sent[lane].Load()
 					}
 				}
 			}
@@ -72,7 +73,7 @@ func (c conjunction) audit() (audited conjunction, settle func(outcome) account)
 		}
 		a.idle = o.took - link.Delay
 		for lane, sent := range samples[int(a.idle.Seconds())].sent {
-			a.lanes[lane] = transmission(int(sent-samples[0].sent[lane]), float64(link.Rate)/8)
+			a.lanes[lane] = pace.Transmission(int(sent-samples[0].sent[lane]), float64(link.Rate)/8)
 			a.idle -= a.lanes[lane]
 		}
 		return a

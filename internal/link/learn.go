@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/pace"
 )
 
 const (
@@ -78,9 +79,9 @@ func (l *Links) learnedOf(id network.LinkID) *learned {
 func (s *sender) followConditions(now time.Duration) {
 	s.current = s.conditions(s.link, now)
 	if s.pace = s.drivenRate(now); s.link.Via != "" || s.Network.Speed > 1 {
-		s.pace = max(min(s.pace, int64(8*emulatedRate/s.Network.Speed/headroom)), 1)
+		s.pace = max(min(s.pace, int64(8*emulatedRate/s.Network.Speed/pace.Headroom)), 1)
 	}
-	s.paced.pace.Store(s.pace)
+	s.paced.Pace.Store(s.pace)
 }
 
 // awaitsBeacon reports whether the link has come back, but when it did is not known until a beacon

@@ -12,6 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/spans"
 )
 
@@ -69,7 +70,7 @@ type Links struct {
 	// The control loop owns the fields below the blank line. Building stripes, repairing them and
 	// pacing datagrams each have a loop of their own, so that none delays the others.
 	control, building, repairing loop.Loop
-	pacer                        *pacer
+	pacer                        *pace.Pacer
 	in                           []*receiver // by the far outpost; nil where there is no link
 	inbox                        *inbox
 	keeper                       *keeper
@@ -122,7 +123,7 @@ func Start(c Config) *Links {
 		learned: map[network.LinkID]*learned{}, misplanned: map[network.LinkID]time.Duration{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
 	l.started, l.keeper = l.now(), l.newKeeper()
-	l.pacer = &pacer{links: l, loop: c.Runtime.NewLoop("link-pace")}
+	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	for _, link := range c.Network.Links {
 		if link.From != c.Home && link.To != c.Home {
 			continue

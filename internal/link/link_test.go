@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/stripes"
 )
 
 // nearby is the reference network at full rate, with light times of a few minutes.
@@ -311,8 +312,8 @@ func earth2Key(net *network.Network, to entry.Outpost) frame.Key {
 
 // inject hands earth-1 a payload of one shard.
 func (w *world) inject(key frame.Key, payload []byte) {
-	st := shardSize(frame.MaxShard).newStripe(frame.Backlog, payload, 0)
-	w.outposts[earth1].leader.Deliver(frame.NewSealer(key, w.sim.Rand).Seal(st.shard(0)))
+	st := stripes.Size(frame.MaxShard).Cut(frame.Backlog, payload, 0)
+	w.outposts[earth1].leader.Deliver(frame.NewSealer(key, w.sim.Rand).Seal(st.Shard(0)))
 }
 
 func TestForgedReplayedAndForeignDatagramsChangeNothing(t *testing.T) {

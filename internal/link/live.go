@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
 )
@@ -88,7 +89,7 @@ func (l *Links) flood(p block.Piece) {
 type liveLane struct {
 	queue       []block.Piece
 	queuedBytes int
-	sending     *stripe
+	sending     *pace.Job
 	nextFlush   time.Duration
 	announcing
 	standbyLoad
@@ -114,7 +115,7 @@ func (s *sender) offerLive(p block.Piece) {
 	}
 	// An overflow drops the whole queue. That leaves a few long gaps, which are cheaper to report
 	// than many short ones.
-	if s.queuedBytes > maxLiveBytes || s.airtime(s.shardsFor(s.queuedBytes)) > maxLiveWait {
+	if s.queuedBytes > maxLiveBytes || s.airtime(s.ShardsFor(s.queuedBytes)) > maxLiveWait {
 		s.queue, s.queuedBytes = nil, 0
 	}
 	s.queue, s.queuedBytes = append(s.queue, p), s.queuedBytes+len(p.Data)
@@ -122,7 +123,7 @@ func (s *sender) offerLive(p block.Piece) {
 
 // flushLive sends the next live stripe, if one is due.
 func (s *sender) flushLive(now time.Duration) {
-	queued := s.shardsFor(s.queuedBytes)
+	queued := s.ShardsFor(s.queuedBytes)
 	overfull := queued >= maxLiveShards || s.airtime(queued) > maxLiveWait/2
 	if s.sending != nil || now < s.nextFlush && !overfull {
 		return
@@ -150,16 +151,16 @@ func (s *sender) flushLive(now time.Duration) {
 		return
 	}
 	payload = s.names.appendLabels(payload, len(s.in))
-	k := s.shardsFor(len(payload))
+	k := s.ShardsFor(len(payload))
 	parity := s.liveParity(k, entries, period/2)
-	st := s.newStripe(frame.Live, payload, parity)
+	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, parity)}
 	if s.long() && s.busy() {
-		st.gap = period / 2 / time.Duration(k+parity)
+		st.Gap = period / 2 / time.Duration(k+parity)
 	} else if s.long() && parity > 0 {
-		st.gap, st.spreadFrom = period/2/time.Duration(parity), k
+		st.Gap, st.SpreadFrom = period/2/time.Duration(parity), k
 	}
 	if overfull {
-		st.gap = 0
+		st.Gap = 0
 	}
 	s.sending = st
 	s.launch(st, f, func() {
@@ -194,7 +195,7 @@ func (s *sender) takeLive() (payload []byte, f *flight) {
 		return nil, nil
 	}
 	f = &flight{kind: liveCopy, entries: make([]spans.Set, len(s.in))}
-	for len(s.queue) > 0 && s.shardsFor(len(payload)) < maxLiveShards {
+	for len(s.queue) > 0 && s.ShardsFor(len(payload)) < maxLiveShards {
 		p := s.queue[0]
 		s.queue[0] = block.Piece{}
 		s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(p.Data)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link/pace"
 )
 
 // Options are limits of size and rate. Zero means the production default.
@@ -66,7 +67,7 @@ func (t timing) silenceOn(link network.Link) time.Duration {
 	if isLong(link) {
 		return t.silence
 	}
-	datagram := time.Duration(fullDatagram * 8 * int64(time.Second) / link.Rate)
+	datagram := time.Duration(pace.FullDatagram * 8 * int64(time.Second) / link.Rate)
 	return min(t.silence, max(t.failover, time.Duration(5+2*link.Burst)*max(t.tick, datagram)+link.Jitter))
 }
 

@@ -89,13 +89,12 @@ func (s *sender) sendsTheSame(link int, stream entry.Outpost) bool {
 // passes of a light time or more, each over all ages, and what it sent unknowingly is then spread evenly.
 func (s *sender) sortGroups(portions []portion) {
 	byOrder := func(a, b *sentGroup) int { return a.order.compare(b.order) }
-	lacks := 0
 	for _, g := range s.groups {
-		g.order, lacks = order{stamp: stampOf(s.streams, g.cell.Stream, g.cell.Entries().First)}, lacks+g.Lacks
+		g.order = order{stamp: stampOf(s.streams, g.cell.Stream, g.cell.Entries().First)}
 	}
 	slices.SortStableFunc(s.groups, byOrder)
 	s.repeating = s.repeating && s.state == silent
-	passes, older := 1<<bits.Len(uint(s.airtime(lacks)/max(s.delay(), longDelay)/2)), 0
+	passes, older := 1<<bits.Len(uint(s.airtime(s.lacking())/max(s.delay(), longDelay)/2)), 0
 	for _, g := range s.groups {
 		p, place := portions[g.cell.Stream], s.place(g.cell)
 		if older += g.Lacks; s.repeating {

@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"meridian.example/meridian/internal/link/pace"
+)
 
 // A plan that states less than the network file's rate may be wrong, and only sending faster can show
 // that. It matters once a backlog would outlast a round trip, so the sender tries it then.
@@ -54,7 +58,7 @@ func (s *sender) nextDrive(planned int64, now time.Duration) drive {
 		}
 		return s.drive
 	}
-	atPlanned := func(shards int) time.Duration { return transmission(shards*s.wireBytes(), float64(planned)/8) }
+	atPlanned := func(shards int) time.Duration { return pace.Transmission(shards*s.WireBytes(), float64(planned)/8) }
 	if h, _ := s.far().inboundState(s.Home); s.drive != obeying && h.lit && min(h.lasted, s.arrivedBy(s.far(), now)-s.driveAt) > atPlanned(verdictShards) {
 		if float64(s.pace)*(1-h.loss.Rate) > beatenBy*float64(planned)*(1-s.link.Loss) {
 			return overruling

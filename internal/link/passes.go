@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/policy"
 )
 
@@ -84,8 +85,8 @@ func (s *sender) passLeft(now time.Duration) time.Duration {
 // shardsLeft is the largest backlog stripe that will have left before the pass ends, even if the
 // live lane takes its whole share.
 func (s *sender) shardsLeft(now time.Duration) int {
-	copies := len(*s.paced.to.Load())
-	return int(s.passLeft(now) / (1 + liveShare) / max(s.airtime(copies), 1))
+	copies := len(*s.paced.To.Load())
+	return int(s.passLeft(now) / (1 + pace.LiveShare) / max(s.airtime(copies), 1))
 }
 
 // sendGapProbe is all that the live lane does in a planned gap. It sends a few bytes, so that the far
@@ -97,7 +98,7 @@ func (s *sender) sendGapProbe(now time.Duration) {
 		payload = append(s.names.appendLabels(s.appendAnnouncements(nil, now), len(s.in)), tagEnd)
 		s.nextFlood = now + gapFloods*s.timing.flood
 	}
-	st := s.newStripe(frame.Live, payload, 0)
+	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, 0)}
 	s.sending = st
 	s.launch(st, nil, func() {
 		if s.sending == st {

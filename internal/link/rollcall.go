@@ -9,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 )
 
 // Every replica, leader or not, calls its slot on each link, and the far end reports the slots that it
@@ -48,8 +49,8 @@ func (s *sender) callPeriod() time.Duration {
 	if s.long() {
 		period = s.timing.round
 	}
-	bytes := callBytes * len(s.Network.Outposts[s.Home].Replicas) * len(*s.paced.to.Load())
-	return max(period, s.Network.Mission(callWall), transmission(callShare*bytes, s.paced.rate()))
+	bytes := callBytes * len(s.Network.Outposts[s.Home].Replicas) * len(*s.paced.To.Load())
+	return max(period, s.Network.Mission(callWall), pace.Transmission(callShare*bytes, s.paced.Rate()))
 }
 
 // call sends this replica's call if one is due, and notes whether a new report has heard them.
@@ -60,7 +61,7 @@ func (s *sender) call(now time.Duration) {
 			s.callingSince = now
 		}
 		s.nextCall = now + period - s.timing.tick/2
-		s.pacer.sendAtOnce(s.paced, frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), 0}})
+		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), 0}})
 	}
 	far := s.far()
 	if far == s.checked {

@@ -80,7 +80,7 @@ func TestEveryReplicaIsWrittenToOnceTheirLeadersCallsAreMissed(t *testing.T) {
 	t.Parallel()
 	w := production(t, 2, time.Second, false, nil)
 	w.run(2 * time.Minute)
-	destinations := func() int { return len(*w.outposts[earth2].leader.out[0].paced.to.Load()) }
+	destinations := func() int { return len(*w.outposts[earth2].leader.out[0].paced.To.Load()) }
 	if destinations() != 1 {
 		t.Fatalf("%d replicas are written to while all is well", destinations())
 	}

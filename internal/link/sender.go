@@ -9,18 +9,20 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
+	"meridian.example/meridian/internal/link/stripes"
 )
 
 // sender decides what goes out on one link. It belongs to the control loop.
 type sender struct {
 	*Links
-	shardSize
+	stripes.Size
 	aim
 	link         network.Link
 	index        int // in Network.Links
-	paced        *pacedLink
+	paced        *pace.Link
 	part         int // its rank among the links to the far end
 	use          usage
 	current      conditions   // as of the last tick
@@ -73,13 +75,13 @@ const (
 )
 
 func (l *Links) newSender(link network.Link, key frame.Key) *sender {
-	s := &sender{Links: l, shardSize: shardSizeOf(link), link: link, index: slices.Index(l.Network.Links, link)}
+	s := &sender{Links: l, Size: stripes.SizeOn(link), link: link, index: slices.Index(l.Network.Links, link)}
 	for _, other := range l.Network.Links[:s.index] {
 		if other.To == link.To {
 			s.part++
 		}
 	}
-	s.belief.lit, s.paced = true, l.pacer.newPacedLink(link, key)
+	s.belief.lit, s.paced = true, l.pacer.NewLink(key)
 	s.startAiming()
 	s.followConditions(l.now())
 	s.followLoss(l.now())
@@ -88,7 +90,7 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 
 func (s *sender) reset() {
 	s.leaderState = leaderState{}
-	s.pacer.clear(s.paced)
+	s.paced.Clear()
 }
 
 func (s *sender) long() bool { return s.delay() >= longDelay }
@@ -112,7 +114,7 @@ func (s *sender) wanted(stream entry.Outpost) bool {
 
 // airtime is how long the link takes to send this many full datagrams.
 func (s *sender) airtime(shards int) time.Duration {
-	return transmission(shards*s.wireBytes(), s.paced.rate())
+	return pace.Transmission(shards*s.WireBytes(), s.paced.Rate())
 }
 
 // landStripes ends the flights that the far end's report must show by now, and those with too little
@@ -148,19 +150,19 @@ func (s *sender) checkDelivery(f *flight, far *report) {
 }
 
 // launch hands a stripe to the pacer. done runs once it has left or been dropped.
-func (s *sender) launch(st *stripe, f *flight, done func()) {
+func (s *sender) launch(st *pace.Job, f *flight, done func()) {
 	if f != nil {
-		f.Start, f.End, f.needs = pending, pending, float64(len(st.data)/st.size)/float64(st.shards())
+		f.Start, f.End, f.needs = pending, pending, float64(len(st.Data)/st.Size)/float64(st.Shards())
 		s.flights = append(slices.Delete(s.flights, 0, len(s.flights)/maxFlights), f)
 	}
-	st.sent = func(left policy.Span, _ int) {
+	st.Sent = func(left policy.Span, _ int) {
 		if f != nil {
 			f.Span = left
 		}
 		done()
 	}
 	s.widenAim(st)
-	s.pacer.enqueue(s.paced, st)
+	s.paced.Enqueue(st)
 }
 
 // flown is a stream's entries in flight, by kind.

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -22,7 +23,7 @@ func (s *sender) weighStandby(p block.Piece, now time.Duration) {
 		s.standbyBytes, s.roundEnds = 0, now+s.timing.round
 	}
 	s.standbyBytes += len(p.Data)
-	if transmission(s.standbyBytes*standbyShare, float64(s.current.rate)/8) > s.timing.round {
+	if pace.Transmission(s.standbyBytes*standbyShare, float64(s.current.rate)/8) > s.timing.round {
 		s.crowdedTill = s.roundEnds + s.timing.round
 	}
 }

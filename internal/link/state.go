@@ -138,7 +138,7 @@ func (s *sender) spacing() time.Duration {
 func (s *sender) breakOff() {
 	// A receiver gives up on a stripe long before the next pass, so one that is cut short is useless.
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End == pending })
-	s.pacer.clear(s.paced)
+	s.paced.Clear()
 	s.policy.Interrupt()
 	s.liveLane, s.backlogLane = liveLane{}, backlogLane{}
 }

@@ -107,7 +107,7 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d := OutboundStatus{
 		ID: s.link.ID(), Dark: !s.belief.lit, Loss: s.loss().Rate,
 		Delay: s.delay(), Rate: s.deliveredRate(s.link, now), FileDelay: s.link.Delay, FileRate: s.link.Rate,
-		SentLive: o.sent[frame.Live].Load(), SentBacklog: o.backlogSent(), SentParity: o.parity.Load(), SentBeacons: o.sent[frame.Beacon].Load() + o.sent[frame.Call].Load(),
+		SentLive: o.Sent[frame.Live].Load(), SentBacklog: backlogSent(o), SentParity: o.Parity.Load(), SentBeacons: o.Sent[frame.Beacon].Load() + o.Sent[frame.Call].Load(),
 	}
 	if sent := d.SentLive + d.SentBacklog + d.SentBeacons; now-u.at >= s.timing.round {
 		u.fraction = min(1, 8*float64(sent-u.sent)/(now-u.at).Seconds()/float64(s.current.rate))
@@ -129,7 +129,7 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d.BytesPerEntry = u.bytesPerEntry()
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
 	if d.BacklogEntries > 0 {
-		k := s.shardsFor(int(d.BacklogBytes))
+		k := s.ShardsFor(int(d.BacklogBytes))
 		d.CatchUp = s.delay() + s.airtime(int(float64(k)/(1-s.loss().Clamp().Rate)))
 	}
 	return d
