@@ -52,9 +52,14 @@ func (l *Links) judgePlan(now time.Duration) {
 			if began > -pending && plan.began(id, began-1) > wrongAt {
 				delete(l.misplanned, id)
 			}
-		} else if seen.asOf-max(seen.since, began) > 2*l.timing.silence {
+		} else if seen.asOf-max(seen.since, began) > 2*l.timing.silenceOn(link) {
 			if !wrong && link.To == l.Home {
 				l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.Network.Name(link.From))
+			}
+			for _, s := range l.out {
+				if !wrong { // the link's sender may hear of this only by way of other links that rest
+					s.nextFlood = now
+				}
 			}
 			l.misplanned[id], l.misplanned[back] = max(wrongAt, seen.asOf), max(l.misplanned[back], seen.asOf)
 		}

@@ -51,6 +51,7 @@ func (l *Links) believe(id network.LinkID, now time.Duration) belief {
 func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 	own, haveOwn := l.evidence(id, now)
 	opposite, haveOpposite := l.evidence(network.LinkID{From: id.To, To: id.From}, now)
+	link, _ := l.Network.Link(id)
 	switch {
 	case !haveOpposite && !haveOwn:
 		return belief{lit: true}
@@ -58,7 +59,7 @@ func (l *Links) weighEvidence(id network.LinkID, now time.Duration) belief {
 		return opposite
 	case !haveOpposite || own.asOf >= opposite.asOf:
 		return own
-	case own.lit == opposite.lit || opposite.since > own.asOf-l.timing.slack:
+	case own.lit == opposite.lit || opposite.since > own.asOf-min(l.timing.slack, l.timing.silenceOn(link)+l.timing.slackOn(link)):
 		return opposite
 	default:
 		return own
