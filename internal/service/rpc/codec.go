@@ -58,14 +58,11 @@ func readAll(src io.Reader) ([]byte, error) {
 
 func (c codec) Name() string { return c.name }
 
-func (c codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) error {
-	var space []byte
-	if pooled, ok := dst.(*bytes.Buffer); ok { // as Connect passes a response
-		space = pooled.AvailableBuffer()
-	}
-	data, err := c.append(space, msg.(proto.Message))
-	if err == nil {
-		_, err = dst.Write(data)
+func (c codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) (err error) {
+	buf := getBuffer()
+	defer putBuffer(buf)
+	if *buf, err = c.append((*buf)[:0], msg.(proto.Message)); err == nil {
+		_, err = dst.Write(*buf)
 	}
 	return err
 }

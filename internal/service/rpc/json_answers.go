@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -56,8 +55,7 @@ func (w *jsonWriter) answer(a *api.Answer) {
 }
 
 func (w *jsonWriter) answers(b *api.PayBatchResponse) {
-	const usualAnswerBytes = 160
-	w.buf = append(slices.Grow(w.buf, usualAnswerBytes*len(b.Answers)), `{"answers":[`...)
+	w.buf = append(w.buf, `{"answers":[`...)
 	for i, a := range b.Answers {
 		if i > 0 {
 			w.buf = append(w.buf, ',')
