@@ -8,17 +8,17 @@ import (
 )
 
 // commandReader decodes commands for the apply loop. While that applies one large command,
-// another loop decodes the next, if it is known by then. It is known whenever the apply loop is what limits speed.
+// another loop decodes the next, as soon as it is known.
 type commandReader struct {
 	membership
 	loop loop.Loop
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// expected has the large commands after current, which is the last one read.
 	expected []expectedCommand
-
-	// The rest belongs to the apply loop. space holds the current command, and spare the one at aheadIndex.
+	current  uint64
+	// space holds the current command, and spare the first that is expected, if ahead is set.
 	space, spare *batchSpace
-	aheadIndex   uint64
 	ahead        loop.Future[decoded]
 }
 
@@ -39,37 +39,51 @@ func newCommandReader(m membership, on loop.Loop) *commandReader {
 // Expect says that a committed command is on its way to Apply. It is only a hint, which any loop may give.
 func (l *Ledger) Expect(index uint64, data []byte) {
 	if c, err := readHeader(data); err == nil && c.kind == batchesCommand && len(data) >= worthWaking {
-		l.reader.mu.Lock()
-		defer l.reader.mu.Unlock()
-		l.reader.expected = append(l.reader.expected, expectedCommand{index, data})
+		l.reader.expect(expectedCommand{index, data})
+	}
+}
+
+func (r *commandReader) expect(c expectedCommand) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c.index > r.current {
+		r.expected = append(r.expected, c)
+		r.readAhead()
+	}
+}
+
+// readAhead starts on the next expected command, if spare is free. The caller has the lock.
+func (r *commandReader) readAhead() {
+	if r.ahead == nil && len(r.expected) > 0 {
+		data, spare := r.expected[0].data, r.spare
+		r.ahead = loop.Start(r.loop, func() (d decoded) {
+			d.command, d.err = r.readCommand(data, spare)
+			return d
+		}, nil)
 	}
 }
 
 // read gives a command, which is valid until the next call.
-func (r *commandReader) read(index uint64, data []byte) (c command, err error) {
-	if r.ahead != nil && r.aheadIndex == index {
-		d := r.ahead()
-		c, err, r.ahead, r.space, r.spare = d.command, d.err, nil, r.spare, r.space
-	} else {
-		c, err = r.readCommand(data, r.space)
+func (r *commandReader) read(index uint64, data []byte) (command, error) {
+	r.mu.Lock()
+	r.current = index
+	due, ahead := len(r.expected) > 0 && r.expected[0].index <= index, r.ahead
+	r.mu.Unlock()
+	if due {
+		if d := ahead(); r.advance(index) {
+			return d.command, d.err
+		}
 	}
-	if next, ok := r.after(index); ok && r.ahead == nil {
-		spare := r.spare
-		r.aheadIndex, r.ahead = next.index, loop.Start(r.loop, func() (d decoded) {
-			d.command, d.err = r.readCommand(next.data, spare)
-			return d
-		}, nil)
-	}
-	return c, err
+	return r.readCommand(data, r.space)
 }
 
-// after gives the first command that is expected after an index, and forgets those up to it.
-func (r *commandReader) after(index uint64) (expectedCommand, bool) {
+// advance takes over what has been read ahead, and reports whether that is the command at index.
+func (r *commandReader) advance(index uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	hit := r.expected[0].index == index
 	r.expected = slices.DeleteFunc(r.expected, func(e expectedCommand) bool { return e.index <= index })
-	if len(r.expected) == 0 {
-		return expectedCommand{}, false
-	}
-	return r.expected[0], true
+	r.ahead, r.space, r.spare = nil, r.spare, r.space
+	r.readAhead()
+	return hit
 }
