@@ -13,7 +13,7 @@ import (
 // The costs are in seconds. They trade a heavy token's speed for the others' latency, as journal/shares.md measures.
 const (
 	turnCallCost     = 160e-6
-	turnRowCost      = 20e-6
+	turnRowCost      = 10e-6
 	turnTextByteCost = 100e-9
 	// turnSlack is the work that may go at once, since timers are no finer.
 	turnSlack = 1e-3
