@@ -59,8 +59,10 @@ type Checker struct {
 	mu        sync.Mutex
 	sightings []sighting
 	watched   map[entry.Account]*watchedAccount
-	findings  []Finding
-	broken    map[Rule]int
+	// restores has the time from each loss of an outpost until it served again.
+	restores []period
+	findings []Finding
+	broken   map[Rule]int
 }
 
 // New returns a Checker that has seen nothing.

@@ -15,7 +15,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/workload"
-	"meridian.example/meridian/internal/ledger/closing"
 )
 
 var (
@@ -149,17 +148,39 @@ func TestACreditMayBeSpentOnAnAdvice(t *testing.T) {
 	}
 }
 
-// Bob has spent 40 of an advised 50 when a closing takes back the rest.
+// Bob has spent 40 of an advised 50, and is then paid 25 from home, which he reads at 71.
 func TestAClosingLeavesOnlyTheAdvisedMoneyThatWasSpent(t *testing.T) {
-	for left, legal := range map[entry.Amount]bool{39: false, 40: true, 41: false} {
+	for _, c := range []struct {
+		restore period
+		left    entry.Amount
+		legal   bool
+	}{
+		{period{52, 59}, 40, true}, {period{52, 59}, 39, false}, {period{52, 59}, 41, false}, {period{52, 59}, 15, false},
+		{period{66, 69}, 15, true}, {period{66, 69}, 40, false},
+		{period{52, 69}, 40, true}, {period{52, 69}, 15, true}, {period{52, 69}, 30, false},
+		{period{1, 49}, 40, false}, {period{80, 90}, 15, false},
+	} {
 		r := goodRun()
 		r.advised()
-		r.Lineage = closing.Lineage{{ID: 1}}
-		r.reads[1].Cleared, r.reads[1].Ahead, r.reads[1].Available = 0, left, left-40
-		if r.judge(t); !legal {
-			wantFinding(t, r.Checker, RuleLinearizable, "earth-1:2")
-		} else if len(r.Findings()) > 0 {
-			t.Error(r.Findings())
+		r.restores = []period{c.restore}
+		r.rows = append(r.rows, row{0, entry.Entry{Stamp: 30, From: ann, To: bob, Amount: 25}})
+		r.attempts = append(r.attempts, Attempt{Key: "e", Fields: Fields{From: ann, To: bob, Amount: 25}, Answer: Answer{Number: 5, Final: 4, Cleared: 10}, Called: 60, Returned: 65})
+		r.reads = append(r.reads, BalanceRead{Available: c.left - 15, Final: 4, Ahead: c.left, Called: 71, Returned: 72})
+		if r.judge(t); c.legal != (len(r.Findings()) == 0) {
+			t.Errorf("%+v: %v", c, r.Findings())
+		}
+	}
+}
+
+// Bob has seen 10 of his advised money, and is refused it at 60.
+func TestAdvisedMoneyIsRefusedOnlyAfterARestoreHasBegun(t *testing.T) {
+	for restore, legal := range map[period]bool{{1, 49}: false, {52, 55}: true, {62, never}: true, {66, never}: false} {
+		r := goodRun()
+		r.advised()
+		r.restores = []period{restore}
+		r.attempts = append(r.attempts, Attempt{Key: "e", Fields: Fields{From: bob, To: ann, Amount: 10}, Answer: Answer{Reason: reasonNoFunds, Final: 4}, Called: 60, Returned: 65})
+		if r.judge(t); legal != (len(r.Findings()) == 0) {
+			t.Errorf("%+v: %v", restore, r.Findings())
 		}
 	}
 }

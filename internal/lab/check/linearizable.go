@@ -85,7 +85,7 @@ func (c *Checker) recordCall(account entry.Account, call any, called, returned i
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if w := c.watched[account]; w != nil {
-		w.calls = append(w.calls, porcupine.Operation{Input: call, Call: called, Return: returned})
+		w.calls = append(w.calls, porcupine.Operation{Input: call, Output: period{called, returned}, Call: called, Return: returned})
 	}
 }
 
@@ -99,7 +99,7 @@ func (c *Checker) Linearizable(patience time.Duration) (calls int) {
 		calls += len(w.calls)
 		result := porcupine.Ok
 		for searched := range inLayers(withoutImpliedReads(w.calls)) {
-			if result = porcupine.CheckOperationsTimeout(w.model(account, len(c.Lineage) > 0), searched, patience); result != porcupine.Ok {
+			if result = porcupine.CheckOperationsTimeout(w.model(account, c.restores), searched, patience); result != porcupine.Ok {
 				break
 			}
 		}
@@ -171,61 +171,4 @@ func withoutImpliedReads(calls []porcupine.Operation) []porcupine.Operation {
 		kept = append(kept, call)
 	}
 	return kept
-}
-
-// accountState is the specification's state: what the account has from its own
-// outpost, the lowest that the final position and the advised time can be, and
-// how many of its entries have been applied.
-type accountState struct {
-	local entry.Amount
-	// drawn is the most that it has ever spent of other outposts' credits.
-	drawn entry.Amount
-	Reach
-	applied int
-}
-
-// model is the specification. Only in a run with closings may advised money be withdrawn,
-// and what is left of it must then have been spent.
-func (w *watchedAccount) model(account entry.Account, closings bool) porcupine.Model {
-	// Entries take effect in the order of their numbers, which prunes the search.
-	var numbers []entry.Number
-	for _, call := range w.calls {
-		if t, ok := call.Input.(*Attempt); ok && t.Accepted() {
-			numbers = append(numbers, t.Number)
-		}
-	}
-	slices.Sort(numbers)
-	return porcupine.Model{
-		Init: func() any { return accountState{local: w.opening} },
-		Step: func(state, call, _ any) (bool, any) {
-			s := state.(accountState)
-			if read, ok := call.(BalanceRead); ok {
-				final, reach := w.creditsAt(Reach{Final: read.Final}), Reach{read.Final, read.Cleared}
-				legal := read.Final >= s.Final && read.Available == s.local+final+read.Ahead && w.creditsAt(reach) >= w.creditsAt(s.Reach)
-				withdrawn := closings && read.Cleared == 0 && read.Ahead > 0 && read.Available >= 0 && final+read.Ahead <= s.drawn
-				legal = legal && (withdrawn || final+read.Ahead == w.creditsAt(reach))
-				if s.Final = read.Final; !closings {
-					s.Cleared = read.Cleared
-				}
-				return legal, s
-			}
-			// A replayed answer shows a later final position than the one that the
-			// payment met, so each side gets the bound that favours it.
-			t := call.(*Attempt)
-			if !t.Accepted() {
-				return s.local+w.creditsAt(Reach{max(s.Final, t.Floor), s.Cleared}) < t.Amount, s
-			}
-			legal := t.Number == numbers[s.applied]
-			s.applied++
-			if t.From == account {
-				s.local -= t.Amount
-				legal = legal && s.local+w.creditsAt(t.reach()) >= 0
-			}
-			if t.To == account {
-				s.local += t.Amount
-			}
-			s.drawn = max(s.drawn, -s.local)
-			return legal, s
-		},
-	}
 }

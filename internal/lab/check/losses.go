@@ -62,6 +62,9 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 			lr.checkKeys(l)
 			lr.checkOverruling(l)
 			lr.checkBranch(l)
+			if l.ended != never {
+				r.checker.restores = append(r.checker.restores, period{l.ended, r.recovered(l)})
+			}
 		}
 	}
 	lr.submit()

@@ -3,6 +3,7 @@
 package trial
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"math/rand/v2"
 	"slices"
@@ -48,11 +49,15 @@ func (tr *trial) readAnything(s *site, at replica) {
 }
 
 func (tr *trial) readBalance(s *site, at replica, account entry.Account) *api.Balance {
+	advised := s.advised(account)
 	got, call, ok := read(tr, s, at, "balance", func() (*api.Balance, error) {
 		return at.GetBalance(tr.ctx, &api.GetBalanceRequest{Account: tr.account(account)})
 	})
 	if !ok {
 		return nil
+	}
+	if i := slices.Index(s.watched, account); i >= 0 {
+		raiseTime(&s.clearedOf[i], got.ClearedThrough)
 	}
 	tr.expect(func(r *replay) {
 		b := r.books[account]
@@ -64,7 +69,7 @@ func (tr *trial) readBalance(s *site, at replica, account entry.Account) *api.Ba
 		if right && account.Home() == s.home {
 			ahead := b.ahead(got.FinalPosition, got.ClearedThrough)
 			spent, _ := strconv.ParseInt(got.SpentAheadMinor, 10, 64)
-			right = got.ClearedAheadMinor == min(ahead, got.GetAvailableMinor()) && spent == ahead-got.ClearedAheadMinor && b.during(s, call, func(own standing) bool {
+			right = ahead >= b.ahead(got.FinalPosition, advised) && got.ClearedAheadMinor == min(ahead, got.GetAvailableMinor()) && spent == ahead-got.ClearedAheadMinor && b.during(s, call, func(own standing) bool {
 				return got.GetAvailableMinor() == b.available(own.number, got.FinalPosition)+ahead && out == own.out-final.out && got.Frozen == own.frozen
 			})
 		}
@@ -162,10 +167,14 @@ func (tr *trial) readStatus(at replica) {
 	if err != nil {
 		return
 	}
-	if got.FinalPosition > 0 {
+	switch {
+	case got.FinalPosition > 0:
 		tr.sawHash(at, got.FinalPosition, got.FinalHash)
+	case got.FinalHash != "":
+		tr.require(got.FinalHash == entry.Hash(sha256.Sum256(nil)).String(), oneHistory, "%s shows the hash %s of an empty history", at.name, got.FinalHash)
 	}
-	for _, outpost := range got.Outposts {
+	for i, outpost := range got.Outposts {
+		raiseTime(&tr.sites[i].cleared, outpost.ClearedThrough)
 		for _, alarm := range outpost.Alarms {
 			tr.require(alarm.Kind != "fork", oneHistory, "%s reports a fork at %s: %s", at.name, outpost.Name, alarm.Detail)
 		}

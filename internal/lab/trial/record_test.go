@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/lab"
@@ -52,6 +54,8 @@ type trial struct {
 	atEnd      []func(*replay)
 }
 
+const poorAccounts, watchedAccounts = 6, 12
+
 // site is an outpost, as its clients know it.
 type site struct {
 	home     entry.Outpost
@@ -65,6 +69,9 @@ type site struct {
 	// The highest stream number and final position that any answer has shown.
 	number, final atomic.Uint64
 	latest        atomic.Pointer[write]
+	// The highest advised time that a status has shown for all accounts, and that a balance has for each watched one.
+	cleared   atomic.Uint64
+	clearedOf [watchedAccounts]atomic.Uint64
 
 	mu sync.Mutex
 	// claims[i] explains the entry first+i. Those before first are older than the trial.
@@ -146,13 +153,12 @@ func (tr *trial) must(err error) {
 
 // findAccounts shares out the accounts that the history begins with.
 func (tr *trial) findAccounts() {
-	const poor, watched = 6, 12
 	for r, err := range tr.history(tr.sites[0].leader, 0) {
 		tr.must(err)
 		if r.kind != entry.Open {
 			break
 		}
-		if s := tr.sites[r.to.Home()]; len(s.watched) < watched {
+		if s := tr.sites[r.to.Home()]; len(s.watched) < watchedAccounts {
 			s.watched = append(s.watched, r.to)
 		} else {
 			s.crowd = append(s.crowd, r.to)
@@ -160,9 +166,9 @@ func (tr *trial) findAccounts() {
 	}
 	for _, s := range tr.sites {
 		if len(s.crowd) == 0 {
-			tr.t.Fatalf("%s needs more than %d accounts", s.name, watched)
+			tr.t.Fatalf("%s needs more than %d accounts", s.name, watchedAccounts)
 		}
-		s.poor = s.watched[:poor]
+		s.poor = s.watched[:poorAccounts]
 	}
 }
 
@@ -172,6 +178,21 @@ func (tr *trial) account(a entry.Account) string { return tr.lab.Network.FormatA
 
 func (tr *trial) begin(s *site) span {
 	return span{number: s.number.Load(), final: s.final.Load(), sent: tr.now()}
+}
+
+// advised is the least that an account has been advised of, or nil. With no restore, that is never taken back.
+func (s *site) advised(account entry.Account) *timestamppb.Timestamp {
+	i := slices.Index(s.watched, account)
+	if i < 0 {
+		return nil
+	}
+	return entry.Timestamp(entry.Stamp(max(s.cleared.Load(), s.clearedOf[i].Load())))
+}
+
+func raiseTime(highest *atomic.Uint64, to *timestamppb.Timestamp) {
+	if to != nil {
+		raise(highest, uint64(to.AsTime().UnixNano()))
+	}
 }
 
 // end closes a call that was answered at a final position, which may never fall at an outpost.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
@@ -25,6 +27,8 @@ type write struct {
 	// mayBeUnknown says that the payee's opening may not have reached the site.
 	mayBeUnknown bool
 	first        span
+	// advised is what each row's payer had been advised of before that.
+	advised []*timestamppb.Timestamp
 	// doubtful counts the attempts that are under way, or that may have had an effect.
 	doubtful atomic.Int32
 
@@ -35,7 +39,8 @@ type write struct {
 
 func (tr *trial) payments(s *site, rows ...fields) *write {
 	w := &write{site: s, rows: rows, first: tr.begin(s)}
-	for range rows {
+	for _, f := range rows {
+		w.advised = append(w.advised, s.advised(f.from))
 		w.keys = append(w.keys, fmt.Sprintf("%s-%09d", tr.run, tr.keys.Add(1)))
 	}
 	return w
@@ -243,11 +248,15 @@ func (tr *trial) refused(w *write, row int, call span) {
 	case s.watches(f.from):
 		tr.expect(func(r *replay) {
 			b := r.books[f.from]
+			ahead := b.ahead(call.final, w.advised[row])
+			if ahead > 0 {
+				tr.count("checked: refusals with money cleared ahead", 1)
+			}
 			justified := b.during(s, call, func(at standing) bool {
 				if a.Reason == api.ReasonFrozen {
 					return at.frozen
 				}
-				return b.available(at.number, call.final) < needed
+				return b.available(at.number, call.final)+ahead < needed
 			})
 			tr.require(justified, reads, "%s refused %+v as %s, which was never so during %+v", s.name, f, a.Reason, call)
 		})
