@@ -12,7 +12,7 @@ has passed it, and Earth knows that long before Mars holds it.
 |---|---|
 | Send the entries that pay Mars first | Worked out, not built. About 5.4% of the reference payments go from elsewhere to Mars: 26 million, or 110 MB at 4.2 bytes and 8 minutes of the link. That is 30 minutes in all, and grows with the blackout and with Mars's share. Picked out of their blocks they need their numbers too, can't be checked against a chain, and are sent again with those blocks, which adds over 6% to the catch-up. Mars would still have to be told that it has them all, which is an advice's header |
 | Clear credits by watermarks that are heard and not yet usable | It would serve Earth sooner too, but a trial forked twice in restores. A lost outpost's late datagram was spent after the cut was proposed, and a payment was spent whose own funding nobody held. Both are tests now: `TestAnAdviceThatArrivesDuringAClosing`, and the pair of holders in `TestOutpostsAreLostJustAfterAnAdviceWasSpent` |
-| One total for each account, up to a stamp | Built. Its size depends on the accounts alone, at 4 or 5 bytes each |
+| One total for each account, up to a stamp | Built. Its size depends on the accounts alone, at 4 or 5 bytes each: 37 kB against those 110 MB, 23 minutes against 30, and 0.5% on the catch-up against 6% |
 
 Totals count from the genesis, so a chunk needs no earlier one, and repeats, losses and two authors need no rule but "the greater".
 
@@ -21,10 +21,50 @@ Totals count from the genesis, so a chunk needs no earlier one, and repeats, los
 - **In replicated state.** A leader could sum by itself, but a flipped bit would then become money, and each failover would scan the backlog again.
   The chunks' hash is in the digest, so a majority agrees on them before they leave.
 - **Forward, from the final history.** Taking the newest entries away from ingesting's totals needs no cursor, but would read the 24 minutes that lie past the stamp for every advice.
-- **In rounds 20 s apart,** and not at each step, which would decode each stream's last block dozens of times a second.
+- **In rounds 10 s apart,** and not at each step, which would decode each stream's last block dozens of times a second.
 - **Not beside the finalizer.** In a catch-up Ceres is behind too, and a round for it would decode all that the finalizer is about to. Such a round ends at the final history.
   The first version missed the case in which Mars's watermark had passed that of Ceres, which cost about 35 ns an entry.
-- **A draft outlasts a leader.** A new one knows of nobody who is behind for a few seconds, so a draft is dropped only once the final history has passed it.
+- **A draft outlasts a spell of not being behind.** It is dropped only once the final history has passed it.
+
+## Leaders that don't last
+
+An independent check changed Earth's leader every 20 s. One network's first advice took 100 s, and another had none in 200 s. No money was wrong.
+The assumption behind it was that a leader has time to find things out again, and it had been made in four places.
+
+| What a new leader lost | Now | Test |
+|---|---|---|
+| Who is behind. Its first step said nobody, which dropped the advice | Followers read the reports too, and a step repeats the last one's verdict on an outpost that the process has not heard of | `sim.TestAdvicesOutlastLeaders`: 30 s for a wage with a leader every 6 s. Before, it had not come after 300 s |
+| After a restart, the dark outpost itself. The cursor keeps its last report without the status, and only the status was read. So nothing was sent until Mars had been heard again, 45 minutes after the link's return | The report's own counts are used | `sim.TestAuthorsThatRestartInTheDarkGoOnAdvising` |
+| Its place in the round. At 600,000 accounts a round takes minutes, so the last chunks were never sent | It starts at a random chunk. Keeping the place in the cursor would save little, since that is 10 s old | `link.TestALargeAdviceOutlastsTheSendersLeaders` |
+| The chunks that the last one had heard and not committed | Every replica keeps the newest of each index | `link.TestAChunkOutlastsTheLeaderThatHeardIt` |
+
+My first test killed a leader every 20 s on short links, and passed on the old code: the loss needs a leader to last less than a look, a round and a stripe.
+Once followers read reports, seed 24020078 of `TestRandomBacklogs` found one reading a ledger that it had closed to take a snapshot.
+
+## Where a new credit waits
+
+The full conjunction gave a p99 of 237 s beyond light time. I logged one chunk at each stage, in mission seconds, at a sixteenth of everything. All 15 replicas shared six cores.
+
+| Stage | Before: median, 90th percentile | Now |
+|---|---|---|
+| From the last watermark's arrival until the advice is published: three steps | 7, 52 | 7, 40 |
+| The advice's age when its chunk leaves | 9, 18 | 3, 10 |
+| Between two sendings of a chunk | 62, 82 | 40, 42 |
+| The stripe, which a busy link spreads over 10 s | 8, 9 | 8, 9 |
+| The commit at Mars | 1, 7 | 1, 5 |
+| `credits_excess_p50_s`, `credits_excess_p99_s` | 55, 265 | 41, 164 |
+
+- No chunk was lost on the link, since its stripe has parity.
+- A busy link's stripes are a little under or over 20 s apart, so "once a minute" often became 80 s. Thirty seconds is always two stripes.
+- That took the protocol's worst case from about 120 s to 70. The rest is steps that are slow at 60x. All those of over 25 s fell in the 18 minutes in which Earth makes its own backlog final.
+- Every stripe would save 20 s more, for another 0.4% of the catch-up. Sending only the accounts that have changed, 2 kB a round, would save as much for less, and
+  minutes at 600,000 accounts. It needs a second kind of chunk that relays must queue, so it is not built.
+
+## Telling the payer
+
+A payer could learn only that Mars had made the payment final, hours after the payee could spend it. An outpost now announces one stamp up to which all its accounts have cleared.
+The lowest stamp over the chunks' indexes would be wrong: accounts move to later chunks as more are paid, so chunk 3 of a new advice and chunk 4 of an old one can leave some out.
+So each chunk names its range of account numbers, and the ledger keeps a stamp for each range.
 
 ## What went wrong on the way
 
@@ -47,6 +87,16 @@ The checker and the model came first. Spin leaves out eight rules in turn, and e
 | The stamp ignores other outposts' watermarks | `spendable`, for passing a dark outpost, and `linearizable` in both random runs |
 | A closing's answer leaves out what was relied on | The closing that should stop does not |
 | An advised credit counts again when it is final | An overdraft in both random runs |
+
+Two rules were then still weaker than those for final money. The storm took any refusal of advised money for right. And with a closing anywhere in a run, the
+specification forgot every advice, and let a withdrawal leave any amount up to the most that the account had ever spent. Now the storm holds a refusal to what earlier reads
+and statuses showed. The specification lets a withdrawal happen only between an outpost's loss and its return, and leave exactly what was spent at that moment.
+
+| Bug planted in the ledger | Of 36 seeds with restores, the old rules caught | The new |
+|---|---|---|
+| A debit ignores advised money. The storm on real processes now catches it too | 1 | 18 |
+| Advised money is withdrawn now and then, with no closing | 0 | 18 |
+| A withdrawal leaves one unit that was not spent | 7 | 7 |
 
 Of 200 seeds of `TestRandomRestoresBehindBacklogs`, 159 showed an advice and 4 came to a closing that stops. One failed, through the checker: all four outposts were lost
 just as a restore was decided, and it took two lives that had begun meanwhile for survivors. All 100 seeds of `TestRandomBacklogs` passed.
