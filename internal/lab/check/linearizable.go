@@ -85,7 +85,7 @@ func (c *Checker) recordCall(account entry.Account, call any, called, returned i
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if w := c.watched[account]; w != nil {
-		w.calls = append(w.calls, porcupine.Operation{Input: call, Output: period{called, returned}, Call: called, Return: returned})
+		w.calls = append(w.calls, porcupine.Operation{Input: call, Call: called, Return: returned})
 	}
 }
 

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/anishathalye/porcupine"
@@ -11,94 +13,118 @@ import (
 // period is from one reading of the clock of Attempt to another.
 type period struct{ from, until int64 }
 
-// accountState is the specification's state: what the account has from its own
-// outpost, the lowest that the final position and the advised time can be, and
-// how many of its entries have been applied.
-type accountState struct {
+// specification says what one account's calls may answer. Its accepted payments take effect in
+// the order of their numbers, which prunes the search.
+type specification struct {
+	*watchedAccount
+	account  entry.Account
+	restores []period
+	payments []*Attempt
+	// stages[n] is the account after n of those.
+	stages []stage
+}
+
+// stage is what an account has from its own outpost between two of its entries, and when that can have been.
+type stage struct {
 	local entry.Amount
-	Reach
+	period
+}
+
+// accountState is how many payments have been applied, and what the last read showed.
+type accountState struct {
 	applied int
-	// left is the credits from other outposts that the account had spent when its advice was withdrawn.
+	shown
+	// That read came after readAt payments, and no earlier than readFrom. They are kept only in a run with restores.
+	readAt   int
+	readFrom int64
+}
+
+// shown is the lowest that the final position and the advised time can be. left is the credits
+// from other outposts that the account had spent when its advice was withdrawn, or 0.
+type shown struct {
+	Reach
 	left entry.Amount
-	// now is the earliest that the last call can have taken effect.
-	now int64
 }
 
-// spendable is what an account can spend from other outposts, given the part of the history that it has been told of.
-func (w *watchedAccount) spendable(s accountState, reach Reach) entry.Amount {
-	return max(w.creditsAt(reach), s.left)
-}
-
-// model is the specification. At any moment of a restore, and at no other, advised money that is unspent may be withdrawn.
 func (w *watchedAccount) model(account entry.Account, restores []period) porcupine.Model {
-	// Entries take effect in the order of their numbers, which prunes the search.
-	var numbers []entry.Number
+	sp := &specification{watchedAccount: w, account: account, restores: restores, stages: []stage{{w.opening, period{0, never}}}}
 	for _, call := range w.calls {
 		if t, ok := call.Input.(*Attempt); ok && t.Accepted() {
-			numbers = append(numbers, t.Number)
+			sp.payments = append(sp.payments, t)
 		}
 	}
-	slices.Sort(numbers)
-	step := func(s accountState, call any) (bool, accountState) {
-		if read, ok := call.(BalanceRead); ok {
-			return w.read(s, read)
+	slices.SortFunc(sp.payments, func(a, b *Attempt) int { return cmp.Compare(a.Number, b.Number) })
+	for n, t := range sp.payments {
+		next := sp.stages[n]
+		if next.from = max(next.from, t.Called); t.From == account {
+			next.local -= t.Amount
 		}
-		return w.pay(s, call.(*Attempt), account, numbers)
-	}
-	if restores == nil {
-		return porcupine.Model{
-			Init: func() any { return accountState{local: w.opening} },
-			Step: func(state, call, _ any) (bool, any) { return step(state.(accountState), call) },
+		if t.To == account {
+			next.local += t.Amount
 		}
+		sp.stages = append(sp.stages, next)
 	}
-	return (&porcupine.NondeterministicModel{
-		Init: func() []any { return []any{accountState{local: w.opening}} },
-		Step: func(state, call, during any) (next []any) {
-			s, span := state.(accountState), during.(period)
-			before := []accountState{s}
-			if slices.ContainsFunc(restores, func(r period) bool { return r.from <= span.until && s.now <= r.until }) {
-				s.Cleared, s.left = 0, max(-s.local, 0)
-				before = append(before, s)
+	for n, t := range slices.Backward(sp.payments) {
+		sp.stages[n].until = min(t.Returned, sp.stages[n+1].until)
+	}
+	return porcupine.Model{
+		Init: func() any { return accountState{} },
+		Step: func(state, call, _ any) (bool, any) {
+			if read, ok := call.(BalanceRead); ok {
+				return sp.read(state.(accountState), read)
 			}
-			for _, s := range before {
-				if legal, after := step(s, call); legal {
-					if after.now = max(after.now, span.from); after.left <= w.creditsAt(Reach{Final: after.Final}) {
-						after.left = 0 // it no longer makes a difference
-					}
-					next = append(next, after)
-				}
-			}
-			return next
+			return sp.pay(state.(accountState), call.(*Attempt))
 		},
-	}).ToModel()
+	}
 }
 
-func (w *watchedAccount) read(s accountState, read BalanceRead) (bool, accountState) {
-	if read.Cleared != 0 {
-		s.left = 0
+// possible yields what may have become of the last read's advice by some time. At any moment of
+// a restore, and at no other, it may have been withdrawn but for what was spent at that moment.
+func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
+	return func(yield func(shown) bool) {
+		if !yield(s.shown) || sp.restores == nil {
+			return
+		}
+		for _, at := range sp.stages[s.readAt : s.applied+1] {
+			meets := func(r period) bool { return max(r.from, at.from, s.readFrom) <= min(r.until, at.until, by) }
+			if slices.ContainsFunc(sp.restores, meets) && !yield(shown{Reach{Final: s.Final}, max(-at.local, 0)}) {
+				return
+			}
+		}
 	}
-	reach := Reach{read.Final, read.Cleared}
-	credits := w.spendable(s, reach)
-	legal := read.Final >= s.Final && w.creditsAt(reach) >= w.creditsAt(s.Reach) &&
-		read.Available == s.local+credits && read.Ahead == credits-w.creditsAt(Reach{Final: read.Final})
-	s.Reach = reach
-	return legal, s
+}
+
+func (sp *specification) read(s accountState, read BalanceRead) (bool, accountState) {
+	now, final := shown{Reach: Reach{read.Final, read.Cleared}}, sp.creditsAt(Reach{Final: read.Final})
+	if read.Final < s.Final || read.Available != sp.stages[s.applied].local+final+read.Ahead {
+		return false, s
+	}
+	for was := range sp.possible(s, read.Returned) {
+		if now.left = 0; read.Cleared == 0 && was.left > final {
+			now.left = was.left
+		}
+		if credits := sp.creditsAt(now.Reach); credits >= sp.creditsAt(was.Reach) && final+read.Ahead == max(credits, now.left) {
+			if s.shown = now; sp.restores != nil {
+				s.readAt, s.readFrom = s.applied, max(s.readFrom, read.Called)
+			}
+			return true, s
+		}
+	}
+	return false, s
 }
 
 // pay gives each side the bound that favours it, since a replayed answer shows a later final position
 // than the one that the payment met.
-func (w *watchedAccount) pay(s accountState, t *Attempt, account entry.Account, numbers []entry.Number) (bool, accountState) {
-	if !t.Accepted() {
-		return s.local+w.spendable(s, Reach{max(s.Final, t.Floor), s.Cleared}) < t.Amount, s
+func (sp *specification) pay(s accountState, t *Attempt) (bool, accountState) {
+	local := sp.stages[s.applied].local
+	if t.Accepted() {
+		s.applied++
+		return t.Number == sp.payments[s.applied-1].Number && (t.From != sp.account || local+sp.creditsAt(t.reach()) >= t.Amount), s
 	}
-	legal := t.Number == numbers[s.applied]
-	s.applied++
-	if t.From == account {
-		s.local -= t.Amount
-		legal = legal && s.local+w.creditsAt(t.reach()) >= 0
+	for was := range sp.possible(s, t.Returned) {
+		if local+max(sp.creditsAt(Reach{max(was.Final, t.Floor), was.Cleared}), was.left) < t.Amount {
+			return true, s
+		}
 	}
-	if t.To == account {
-		s.local += t.Amount
-	}
-	return legal, s
+	return false, s
 }
