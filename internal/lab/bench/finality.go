@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// finalityPoll is the resolution of every time to finality: 0.6 mission seconds at 60x.
-	finalityPoll = 10 * time.Millisecond
+	// finalityPoll is the resolution of every time to finality. Many outposts may widen it up to
+	// finalityResolution in mission time, which is what it comes to at 60x.
+	finalityPoll, finalityResolution = 10 * time.Millisecond, 600 * time.Millisecond
 	// One poll in so many gives its hash to the checker.
 	pollsPerHash    = 50
 	finalitySamples = 5000
@@ -55,7 +56,8 @@ func (g *growth) reached(position entry.Position) (time.Time, bool) {
 
 // watchFinality follows one outpost's final position until the run ends.
 func (r *rig) watchFinality(at entry.Outpost) {
-	for n := 0; r.rest(finalityPoll); n++ {
+	poll := min(r.probePeriod(finalityPoll), max(finalityPoll, r.network.Wall(finalityResolution)))
+	for n := 0; r.rest(poll); n++ {
 		floor := r.checker.Floor(at)
 		response, err := r.clients[at].GetHash(r.ctx, &api.GetHashRequest{})
 		if err != nil {

@@ -55,7 +55,7 @@ func (r *rig) startProbes() {
 }
 
 func (r *rig) watchReplica(p *watchedReplica) {
-	for on := true; on; on = r.rest(statusEvery) {
+	for on := true; on; on = r.rest(r.probePeriod(statusEvery)) {
 		status, err := p.client.GetStatus(r.ctx, &api.GetStatusRequest{})
 		if err != nil {
 			r.abortOn(r.crashed(p))

@@ -19,10 +19,17 @@ const (
 	statementRows = 50
 )
 
+// probePeriod lengthens a period beyond the reference network's outposts, so that the probes make as many
+// calls in all. With 64 outposts they would otherwise make twice as many as the load.
+func (r *rig) probePeriod(period time.Duration) time.Duration {
+	const reference = 5
+	return period * time.Duration(max(len(r.sites), reference)) / reference
+}
+
 // probeReads keeps reading back what home has just acknowledged, from each of
 // its replicas in turn. A stale follower or a deposed leader would be caught here.
 func (r *rig) probeReads(home entry.Outpost) {
-	for slot := 0; r.rest(probeEvery); slot = (slot + 1) % len(r.replicas[home]) {
+	for slot := 0; r.rest(r.probePeriod(probeEvery)); slot = (slot + 1) % len(r.replicas[home]) {
 		receipt := r.sites[home].latest.Load()
 		if receipt == nil {
 			continue
