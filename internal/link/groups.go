@@ -51,6 +51,7 @@ type sentGroup struct {
 	layout *group.Layout // nil until the group has been read. Lacks is then an estimate
 	next   int           // the position after the last shard that was made
 	order  order
+	taken  bool // this link has sent some of it, and so will see it through
 }
 
 // begun reports whether the far end has any of the group, or is expected to.

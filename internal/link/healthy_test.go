@@ -130,3 +130,21 @@ func TestAShortLinksBacklogNeedsNoSecondRound(t *testing.T) {
 		w.run(time.Minute)
 	}
 }
+
+// The better link sends the oldest groups before it knows of the other, which leaves them to it.
+func TestOneOfTwoLinksRepairsTheOldestGroupsAtOnce(t *testing.T) {
+	t.Parallel()
+	c := small
+	c.farOnly, c.returning = true, []entry.Outpost{earth1, ceres}
+	c.during = func(w *world) {
+		w.after(w.lightTimes(1.1), func() { w.model(earth1, mars).Weather.Loss = 0.2 })
+		w.after(w.lightTimes(1.4), func() { w.model(earth1, mars).Weather.Loss = 0.02 })
+		w.after(w.lightTimes(4.8), func() {
+			if held := w.outposts[mars].streams().Count(earth1); held < 500_000 {
+				t.Errorf("a round trip later, only %d entries are in order", held)
+			}
+		})
+	}
+	c.payments, c.lightTimes = 1.5*fullConjunction, 2
+	c.run(t)
+}

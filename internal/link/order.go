@@ -83,7 +83,7 @@ func (s *sender) sendsTheSame(link int, stream entry.Outpost) bool {
 
 // sortGroups puts this link's portion first. The rest follow from the new end if another link is at work on
 // them, since that may be slower than stated. The oldest groups are all left to the best link, which sends
-// for nearly a light time before it can hear of any other.
+// for nearly a light time before it can hear of any other. A link finishes whatever it has begun.
 //
 // A link that goes round its backlog in a long silence may come back at any point of the lap. So it makes
 // passes of a light time or more, each over all ages, and what it sent unknowingly is then spread evenly.
@@ -93,13 +93,15 @@ func (s *sender) sortGroups(portions []portion) {
 		g.order = order{stamp: stampOf(s.streams, g.cell.Stream, g.cell.Entries().First)}
 	}
 	slices.SortStableFunc(s.groups, byOrder)
+	doubts := s.doubts()
 	s.repeating = s.repeating && s.state == silent
 	passes, older := 1<<bits.Len(uint(s.airtime(s.lacking())/max(s.delay(), longDelay)/2)), 0
 	for _, g := range s.groups {
 		p, place := portions[g.cell.Stream], s.place(g.cell)
+		g.taken = !s.repeating && (g.taken || g.Counted(doubts) > 0)
 		if older += g.Lacks; s.repeating {
 			g.order.pass = int(math.Mod(1+place-p.from, 1) * float64(passes))
-		} else if place < p.from || place >= p.to || p.from > 0 && s.airtime(older) < s.delay()*3/4 {
+		} else if !g.taken && (place < p.from || place >= p.to || p.from > 0 && s.airtime(older) < s.delay()*3/4) {
 			g.order.pass, g.order.newestFirst = 1, p.joint
 		}
 	}
