@@ -313,3 +313,32 @@ func TestCreditsFromBeforeFormat3AreCountedOnce(t *testing.T) {
 	x.wantMoney(opening+120, 120, 0)
 	x.end(opening + 120)
 }
+
+// An advice ends at the other outposts' watermarks, so those must keep up while the receiver's own backlog comes in.
+func TestALiveStreamKeepsUpBesideABacklog(t *testing.T) {
+	const live = 20
+	for format, wantHeld := range map[ledger.Format]entry.Number{ledger.Format2: 2, ledger.Format3: live} {
+		all := newOutposts(t)
+		for _, o := range all {
+			o.format = format
+		}
+		converge(all)
+		e, m, c := all[earth], all[mars], all[ceres]
+		var backlog ledger.Batch
+		for range ledger.MaxBatch {
+			backlog.Requests = append(backlog.Requests, ledger.Request{From: miner, To: miner, Amount: 1, Key: m.newKey()})
+		}
+		m.submit(&backlog)
+		m.tick(time.Second)
+		s := m.entries(accountsEach + 1)
+		for range live {
+			n := c.pay(account(ceres, 1), miner, 1).Number
+			c.tick(time.Second)
+			s.Pieces = append(s.Pieces, c.entries(n).Pieces...)
+		}
+		s.Limit = 700
+		e.commit(s.Command(format, e.clock), nil)
+		e.commit((&ledger.Step{}).Command(format, e.clock), nil)
+		want(t, "the live entries that one step takes", e.Summary().View.Count(ceres)-accountsEach, wantHeld)
+	}
+}

@@ -43,7 +43,13 @@ type conflict struct {
 
 // ingest stores the pieces, and works out which watermarks have become usable.
 func (ig *ingester) ingest(next *Step, known []order.Heard) (in ingestResult) {
-	if in.OfferResult, in.err = ig.store.Offer(next.Pieces, next.Limit); in.err != nil {
+	// Beside a large backlog a live stream's share would be next to nothing, and its watermark would
+	// fall minutes behind (journal/advices.md).
+	least := 0
+	if ig.format.get() >= Format3 {
+		least = next.Limit / (4 * ig.outposts)
+	}
+	if in.OfferResult, in.err = ig.store.Offer(next.Pieces, next.Limit, least); in.err != nil {
 		return in
 	}
 	for _, run := range in.Seen {

@@ -154,7 +154,7 @@ func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 			continue
 		}
 		opened := g.genesis.View().Count(p.Stream) > 0
-		result, err := g.genesis.Offer([]block.Piece{p}, block.Size)
+		result, err := g.genesis.Offer([]block.Piece{p}, block.Size, 0)
 		if err != nil || len(result.Forks) > 0 {
 			return cmp.Or(err, g.otherGenesis(p.Stream))
 		}

@@ -204,7 +204,7 @@ func (s *benchStore) catchUp(b *testing.B, gap int) {
 		step := func(pieces []block.Piece) {
 			for more := true; more; pieces = nil {
 				start := time.Now()
-				in, err := to.Offer(pieces, 64*block.Size)
+				in, err := to.Offer(pieces, 64*block.Size, 0)
 				check(b, err)
 				more, took = in.More, append(took, time.Since(start))
 				total += time.Since(start)

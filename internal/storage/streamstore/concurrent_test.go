@@ -48,7 +48,7 @@ func TestEveryCallerAtOnce(t *testing.T) {
 			defer close(checkpoints)
 			for k := range far.blocks {
 				ahead := min(firstOf(uint64(k+2))+9, far.count())
-				if _, err := store.Offer([]block.Piece{far.blocks[min(k^1, len(far.blocks)-1)], far.plain(ahead, ahead+50)}, noBudget); err != nil {
+				if _, err := store.Offer([]block.Piece{far.blocks[min(k^1, len(far.blocks)-1)], far.plain(ahead, ahead+50)}, noBudget, 0); err != nil {
 					return err
 				}
 				checkpoints <- store.Checkpoint()

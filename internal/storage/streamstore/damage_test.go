@@ -60,7 +60,7 @@ func useAll(t failer, store *Store) (errs []error) {
 	if failed == nil && len(want) > 0 {
 		t.Fatalf("%d postings are missing", len(want))
 	}
-	in, err := store.Offer(s.blocks[19:21], noBudget)
+	in, err := store.Offer(s.blocks[19:21], noBudget, 0)
 	if err == nil && (in.Forks != nil || store.View().Count(s.id) != lastOf(25)) {
 		t.Fatalf("the stream ends at %d, with forks %v", store.View().Count(s.id), in.Forks)
 	}

@@ -103,7 +103,7 @@ func FuzzOffer(f *testing.F) {
 		for p, rest, err := block.ReadPiece(data); err == nil; p, rest, err = block.ReadPiece(rest) {
 			pieces = append(pieces, p)
 		}
-		_, err := store.Offer(pieces, budget)
+		_, err := store.Offer(pieces, budget, 0)
 		check(t, err)
 		offer(t, store)
 		// Chains are unforgeable, so whatever was accepted is true.

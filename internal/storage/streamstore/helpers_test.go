@@ -51,7 +51,7 @@ func settle(t failer, s *Store) {
 
 func offer(t failer, s *Store, pieces ...block.Piece) OfferResult {
 	t.Helper()
-	in, err := s.Offer(pieces, noBudget)
+	in, err := s.Offer(pieces, noBudget, 0)
 	check(t, err)
 	return in
 }

@@ -80,8 +80,8 @@ const maxUnsealed = 16 * blockBytes
 // on parked pieces, further ones are dropped and must be offered again.
 //
 // The budget is how many entries to make contiguous. Pieces are never cut, so
-// each stream may exceed its share by one piece.
-func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
+// each stream may exceed its share by one piece. No share is smaller than least.
+func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, error) {
 	s.recycler.collect()
 	var all OfferResult
 	incoming := make([][]block.Piece, len(s.streams))
@@ -118,7 +118,7 @@ func (s *Store) Offer(pieces []block.Piece, budget int) (OfferResult, error) {
 	// still in the cache.
 	if share := float64(max(budget, 0)) / available; share < 1 {
 		for _, o := range work {
-			o.limit = o.start + entry.Number(math.Ceil(float64(o.limit-o.start)*share))
+			o.limit = min(o.limit, o.start+max(entry.Number(least), entry.Number(math.Ceil(float64(o.limit-o.start)*share))))
 		}
 	}
 	if err := s.runAll(work, pieces, available); err != nil {

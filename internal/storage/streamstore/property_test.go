@@ -93,7 +93,7 @@ func (m *machine) offer(t *rapid.T) {
 	for i := range lent {
 		lent[i].Data = slices.Clone(lent[i].Data)
 	}
-	first, err := m.store.Offer(lent, budget)
+	first, err := m.store.Offer(lent, budget, 0)
 	check(t, err)
 	for _, p := range lent {
 		clear(p.Data)
@@ -105,7 +105,7 @@ func (m *machine) offer(t *rapid.T) {
 		}
 	}
 	m.log = append(m.log, func(t *rapid.T) {
-		again, err := m.store.Offer(pieces, budget)
+		again, err := m.store.Offer(pieces, budget, 0)
 		if err != nil || !sameIntake(first, again) {
 			t.Fatalf("a replayed Offer differs: %v", err)
 		}
