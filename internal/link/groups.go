@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/group"
+	"meridian.example/meridian/internal/link/kept"
 	"meridian.example/meridian/internal/link/pace"
 	"meridian.example/meridian/internal/link/policy"
 	"meridian.example/meridian/internal/link/spans"
@@ -20,13 +21,14 @@ import (
 const (
 	groupsFormat = 3
 	// The smallest group has 1/groupSizes of the blocks of the largest, and up to 1/urgentSizes it is
-	// urgent. Small groups lie where the live lane has left gaps. So do those within a largest group's length
-	// of their stream's end, which are urgent too.
+	// urgent.
 	groupSizes, urgentSizes = 64, 8
 	// A link weaves as many groups as take 1/weavesPerDelay of its light time, up to maxWeave. An outage
 	// then takes a little from each, which a few extra shards make up for. The price is that the
 	// receiver gets them all at once (journal/groups.md).
 	weavesPerDelay, maxWeave = 3, 24
+	// Under a contact plan it also weaves at most 1/weavesPerPass of its backlog.
+	weavesPerPass = 12
 	// A run is the shards that are made at once. It is as many as leave in runTicks, within bounds that
 	// trade memory against reading the group again for each run of parity.
 	runTicks, minRun, maxRun = 3, 16, 512
@@ -43,6 +45,7 @@ type groupLane struct {
 	cutAt       int  // policy.Repeats at the last cut
 	repeating   bool // it has started the backlog over in this silence
 	landedBy    *report
+	rested      []spans.Set // by stream: what was held when the last planned gap ended
 }
 
 type sentGroup struct {
@@ -71,7 +74,11 @@ func (s *sender) runShards() int {
 }
 
 func (s *sender) weave() int {
-	byDelay := s.delay() / weavesPerDelay / max(s.airtime(s.estimatedShards(s.Options.GroupBlocks)), 1)
+	span := s.delay() / weavesPerDelay
+	if s.schedule.covers(s.link.ID(), s.now()) { // every pass starts with a backlog, whose oldest entries should not wait for the rest
+		span = min(span, s.airtime(s.lacking())/weavesPerPass)
+	}
+	byDelay := span / max(s.airtime(s.estimatedShards(s.Options.GroupBlocks)), 1)
 	// A fast link must also have enough queued to outlast the reading of a group.
 	return min(max(min(int(byDelay)+1, s.narrowWeave()), int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
 }
@@ -101,9 +108,13 @@ func (s *sender) sendable(g *sentGroup) bool {
 func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	grouped = make([]spans.Set, len(s.in))
 	idle, doubts := map[group.Cell]*sentGroup{}, s.doubts()
-	if s.cutAt != s.policy.Repeats { // all is about to be sent again anyway
-		s.cutAt, s.repeating, doubts = s.policy.Repeats, true, []policy.Span{{Start: -pending, End: pending}}
+	// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
+	// a link that seems dark. One that is only unheard is probably lit, and joins them only to keep their number down.
+	afresh := s.cutAt != s.policy.Repeats && (s.belief.outage() || len(s.groups) > kept.MaxGroups/2)
+	if afresh {
+		doubts = []policy.Span{{Start: -pending, End: pending}}
 	}
+	s.cutAt, s.repeating = s.policy.Repeats, s.repeating || s.cutAt != s.policy.Repeats
 	s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool {
 		if !s.sendable(g) {
 			return true
@@ -137,11 +148,18 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 		grouped[stream] = spans.Of(grouped[stream]...)
 	}
 	for _, g := range s.groups {
-		most := s.Options.GroupBlocks
-		g.Urgent = g.cell.Blocks() <= most/urgentSizes || s.held[g.cell.Stream].Prefix() < g.cell.Entries().First+entry.Number(most*block.Size)
+		g.Urgent = g.Urgent && !afresh || s.urgent(g.cell)
 	}
 	s.sortGroups(portions)
 	return grouped
+}
+
+// urgent reports whether a cell may hold entries that the live lane has lost. Those make small cells, or lie
+// within a largest cell's length of their stream's end. What waited through a planned gap was never live.
+func (s *sender) urgent(c group.Cell) bool {
+	most := s.Options.GroupBlocks
+	newest := s.held[c.Stream].Prefix() < c.Entries().First+entry.Number(most*block.Size)
+	return c.Blocks() <= most/urgentSizes || newest && (s.rested == nil || !s.rested[c.Stream].Covers(c.Entries()))
 }
 
 func (s *sender) newGroup(cell group.Cell) *sentGroup {
@@ -207,7 +225,7 @@ func (s *sender) policyLink(now time.Duration) policy.Link {
 	return policy.Link{
 		Loss: forecast, Reported: s.loss(), Delay: s.delay(),
 		WholeWeave: s.wholeWeave(), Silences: s.doubts(), Silent: s.state == silent,
-		Outage: s.lastOutage(), Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
+		Outage: s.lastOutage(), Unseen: s.unseen, Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
 	}
 }
 

@@ -34,6 +34,8 @@ type trust struct {
 	// apart means that a report has shown the link lit through one of them. So it is the opposite link
 	// that goes dark, and the silences cast no doubt on this one.
 	apart bool
+	// unseen is how late the last silence was known: by a light time, or two if only a report showed it.
+	unseen time.Duration
 }
 
 func (s *sender) roundTrip() time.Duration { return 2*s.delay() + s.timing.slackOn(s.link) }
@@ -49,6 +51,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	s.weighSilences(now)
 	switch missed, ok := s.missedPass(now); {
 	case s.belief.outage():
+		s.unseen = now - s.belief.asOf
 		s.doubt(policy.Span{Start: s.belief.since, End: s.belief.asOf})
 	case was.outage() && s.belief.lit && s.belief.since > was.since:
 		s.doubt(policy.Span{Start: was.since, End: s.belief.since})
@@ -140,5 +143,6 @@ func (s *sender) breakOff() {
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool { return f.End == pending })
 	s.paced.Clear()
 	s.policy.Interrupt()
+	s.rested = s.held
 	s.liveLane, s.backlogLane = liveLane{}, backlogLane{}
 }

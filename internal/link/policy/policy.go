@@ -28,10 +28,8 @@ const (
 	extraSteps = 10
 	// A lap that weaves a whole backlog gives each group 1/lapSteps of its need at a time.
 	lapSteps = 8
-	// From this attempt on, a top-up is sent twice, an outage apart. Reports are a fixed time late, so on a
-	// link that flaps in step with them it would otherwise fall into the dark for ever.
 	// A top-up of under 1/slight of what the group lacks only follows the measured loss, and is no attempt.
-	echoedAttempt, slight = 3, 20
+	slight = 20
 	// Shards that left since a silence began count for 1/dubious when extras are shared out.
 	dubious = 8
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
@@ -41,7 +39,7 @@ const (
 
 // guardedOutages are the lengths of outage that extra shards make up for first. Each costs its length once
 // for every weave in flight (journal/groups.md).
-var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second}
+var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second, 310 * time.Second}
 
 // Queued is the time of a flight that has not left yet.
 const Queued time.Duration = math.MaxInt64 / 2
@@ -103,8 +101,14 @@ func (g *Group) Counted(silences []Span) (shards float64) {
 	return shards
 }
 
-func (g *Group) queued() bool {
-	return slices.ContainsFunc(g.Flights, func(f *Flight) bool { return f.End == Queued })
+// queued is how many of its runs have not left yet.
+func (g *Group) queued() (runs int) {
+	for _, f := range g.Flights {
+		if f.End == Queued {
+			runs++
+		}
+	}
+	return runs
 }
 
 // Link is what is believed of the link.
@@ -116,12 +120,24 @@ type Link struct {
 	Silent   bool
 	// Outage is how long the next outage is likely to last, or zero if none is expected.
 	Outage time.Duration
+	// Unseen is how long it took to hear of the last one. Any earlier than that would have shown by now.
+	Unseen time.Duration
 	// Extras allows shards that are probably not needed, which pays where a round trip is long.
 	Extras bool
 	Weave  int // how many groups are sent at once
 	Run    int // the most shards in a Choice
 	// WholeWeave is the shards of the largest backlog whose laps weave all groups together.
 	WholeWeave int
+}
+
+// echoedAttempt is the attempt from which a top-up is sent twice, an outage apart. News is a fixed time late,
+// so on a link that flaps in step with it a top-up would otherwise fall into the dark for ever. Echoing the
+// third costs a link that goes dark alone a sixth of its time, and gains it little (journal/groups.md).
+func (l Link) echoedAttempt() int {
+	if l.Unseen > l.Delay*3/2 {
+		return 4
+	}
+	return 3
 }
 
 // lossFor is the loss that a group counts on.
@@ -157,7 +173,7 @@ func (l Link) whole(g *Group) int { return int(math.Ceil(l.need(g, enough))) }
 
 // shortfall is how many more shards a group needs, beyond those in flight.
 func (l Link) shortfall(g *Group) int {
-	if counted := g.Counted(l.Silences); counted < l.need(g, barely) || g.queued() {
+	if counted := g.Counted(l.Silences); counted < l.need(g, barely) || g.queued() > 0 {
 		return max(int(math.Ceil(l.need(g, enough)-counted)), 0)
 	}
 	return 0
@@ -252,7 +268,7 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 	return l.extra(groups, now)
 }
 
-// extra first makes every group proof against one short outage, and then against a longer one. The
+// extra first makes every group proof against one short outage, and then against longer ones. The
 // last sent go first, since a report would take longest to ask for them. After that it
 // adds to the group that would have the least to spare after an outage like the last.
 func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
@@ -284,7 +300,7 @@ func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Cho
 		if g.Lacks == 0 || now < g.nextAt {
 			continue
 		}
-		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Delay, now) // a silence would have shown an earlier one
+		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Unseen, now)
 		left := g.Counted(l.Silences) - exposed
 		sure := min(left, g.Counted(unending))
 		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
@@ -345,17 +361,17 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Group) int) (c Choice) {
 	urgent := 0
 	for _, g := range groups {
-		if g.Urgent && g.queued() {
-			urgent++
+		if g.Urgent {
+			urgent += g.queued()
 		}
 	}
 	best := -1
 	for i, g := range groups {
 		rank := 0
-		if !g.queued() {
-			if rank = 1; urgentFirst && g.Urgent && 2*urgent < l.Weave {
-				rank = 2
-			}
+		if urgentFirst && g.Urgent && 2*urgent < l.Weave {
+			rank = 2
+		} else if g.queued() == 0 {
+			rank = 1
 		}
 		if rank > best || rank == 2 && g.Lacks < groups[c.Group].Lacks {
 			if shards := wants(g); shards > 0 {
@@ -398,7 +414,7 @@ func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
 		}
 		g.attemptAt = now
 	}
-	if c.Reason == Short && l.Outage > 0 && g.attempts >= echoedAttempt {
+	if c.Reason == Short && l.Outage > 0 && g.attempts >= l.echoedAttempt() {
 		g.echo, g.topUp = g.echo+shards, f
 	}
 	g.owed, g.neededAt = max(g.owed-shards, 0), now

@@ -29,7 +29,7 @@ func TestNext(t *testing.T) {
 		"the same again, if it is alone":        {[]*Group{flown(1000, 800, queued)}, nil, Choice{Short, 0, 240}},
 		"an urgent one first":                   {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512}},
 		"what a silence may have taken":         {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422}},
-		"extras for the least to spare":         {[]*Group{flown(1000, 1200, slowly), flown(1000, 1100, slowly)}, nil, Choice{Extra, 1, 100}},
+		"extras for the least to spare":         {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 100}},
 		"extras for what one outage could take": {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34}},
 		"nothing for a group that is done":      {[]*Group{{}}, nil, Choice{}},
 	} {
