@@ -24,22 +24,12 @@ const (
 	// A margin costs at most 1/dearest of its group, or a few shards. Where the loss is so heavy that
 	// this binds, a round trip is short beside the whole catch-up.
 	dearest, few = 50, 16
-	// Extra shards are added 1/extraSteps of a group at a time. Finer steps read it more often.
-	extraSteps = 10
-	// A lap that weaves a whole backlog gives each group 1/lapSteps of its need at a time.
-	lapSteps = 8
 	// A top-up of under 1/slight of what the group lacks only follows the measured loss, and is no attempt.
 	slight = 20
-	// Shards that left since a silence began count for 1/dubious when extras are shared out.
-	dubious = 8
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
 	// goes round at most lapsPerDelay times. That spreads a small backlog's copies over time.
 	extrasPerDelay, lapsPerDelay = 16, 8
 )
-
-// guardedOutages are the lengths of outage that extra shards make up for first. Each costs its length once
-// for every weave in flight (journal/groups.md).
-var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second, 310 * time.Second}
 
 // Queued is the time of a flight that has not left yet.
 const Queued time.Duration = math.MaxInt64 / 2
@@ -179,38 +169,6 @@ func (l Link) shortfall(g *Group) int {
 	return 0
 }
 
-// unguarded is how many more shards a group needs to outlast one outage. It is zero while
-// the same outage would take them too.
-func (l Link) unguarded(g *Group, outage, now time.Duration) int {
-	exposed, ongoing := g.exposed(outage, l.Silences, math.MinInt64, now)
-	if left := g.Counted(l.Silences) - exposed; left < l.need(g, barely) && !ongoing {
-		return int(l.need(g, enough)-left) + 1
-	}
-	return 0
-}
-
-// exposed is the most shards of a group that one outage of some length may have taken, among those that
-// left since a time. ongoing means that the same outage would take any that left now.
-func (g *Group) exposed(outage time.Duration, silences []Span, since, now time.Duration) (most float64, ongoing bool) {
-	for i, first := range g.Flights {
-		if outage == 0 || first.End < since {
-			continue
-		}
-		start, shards := min(first.Start, now), 0.0
-		for _, f := range g.Flights[i:] {
-			left := Flight{Shards: f.Shards, Span: Span{min(f.Start, now), min(f.End, now)}}
-			if left.Start > start+outage {
-				break
-			}
-			shards += min(float64(f.Shards)-left.Counted([]Span{{start, start + outage}}), f.Counted(silences))
-		}
-		if shards > most {
-			most, ongoing = shards, now < start+outage
-		}
-	}
-	return most, ongoing
-}
-
 // Reason is why a group was chosen.
 type Reason int
 
@@ -268,94 +226,6 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 	return l.extra(groups, now)
 }
 
-// extra first makes every group proof against one short outage, and then against longer ones. The
-// last sent go first, since a report would take longest to ask for them. After that it
-// adds to the group that would have the least to spare after an outage like the last.
-func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
-	for _, outage := range guardedOutages {
-		for i, g := range groups {
-			if now < g.nextAt || best.Reason == Extra && g.neededAt < groups[best.Group].neededAt {
-				continue
-			}
-			if shards := l.unguarded(g, outage, now); shards > 0 {
-				best = Choice{Extra, i, min(shards, l.Run)}
-			}
-		}
-		if best.Reason == Extra {
-			return best
-		}
-	}
-	if best = l.leastToSpare(groups, l.Outage, now); best.Reason == Nothing && l.Outage > 0 {
-		return l.leastToSpare(groups, 0, now)
-	}
-	return best
-}
-
-func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Choice) {
-	least, unending := math.Inf(1), l.Silences
-	if n := len(unending); l.Silent && n > 0 {
-		unending = append(unending[:n-1:n-1], Span{unending[n-1].Start, Queued})
-	}
-	for i, g := range groups {
-		if g.Lacks == 0 || now < g.nextAt {
-			continue
-		}
-		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Unseen, now)
-		left := g.Counted(l.Silences) - exposed
-		sure := min(left, g.Counted(unending))
-		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
-			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
-		}
-	}
-	return best
-}
-
-// goRound sends each group its need in turn, since the link may be lit and no report can say what has
-// arrived. The first lap only finishes what was under way. No other begins until the silence has
-// lasted a light time, as the ordinary rule does better in a short one.
-func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, decided bool) {
-	if !p.lapping {
-		p.lap++
-		p.lapping, p.firstLap, p.nextLap = true, p.lap, now+l.Delay
-	}
-	// Later laps keep one order, so that no group waits longer than a lap. An urgent one goes once
-	// besides, when it is new.
-	unsent := func(g *Group) int {
-		if !g.Urgent || p.lap == p.firstLap {
-			return 0
-		}
-		return l.whole(g) - g.sent
-	}
-	if c = weave(groups, l, Short, true, unsent); c.Reason != Nothing {
-		return c, true
-	}
-	owed := func(g *Group) int { return g.owed }
-	for {
-		backlog := 0
-		for _, g := range groups {
-			need := l.whole(g)
-			if g.lap != p.lap {
-				if g.lap, g.owed = p.lap, need; p.lap == p.firstLap {
-					g.owed = l.shortfall(g)
-				}
-			}
-			g.owed, backlog = min(g.owed, need), backlog+need
-		}
-		switch {
-		case p.lap == p.firstLap:
-			c = weave(groups, l, Short, true, owed)
-		case backlog < l.WholeWeave:
-			c = weaveAll(groups, l)
-		default:
-			c = weave(groups, l, Lap, false, owed)
-		}
-		if c.Reason != Nothing || now < p.nextLap {
-			return c, c.Reason != Nothing || p.lap > p.firstLap
-		}
-		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
-	}
-}
-
 // weave picks the oldest group that wants shards and is not being sent already. Urgent groups may
 // come first, the smallest of them first, for up to half of the weave.
 func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Group) int) (c Choice) {
@@ -377,18 +247,6 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 			if shards := wants(g); shards > 0 {
 				best, c = rank, Choice{why, i, min(shards, l.Run)}
 			}
-		}
-	}
-	return c
-}
-
-// weaveAll gives every group a step of its lap in turn. It is for a backlog that will have left before any
-// report can speak of it. Whenever the link is lit, and whatever it delivers, all then get the same share.
-func weaveAll(groups []*Group, l Link) (c Choice) {
-	most := 0.0
-	for i, g := range groups {
-		if need := l.whole(g); g.owed > 0 && float64(g.owed)/float64(need) > most {
-			c, most = Choice{Lap, i, min(g.owed, max(need/lapSteps+1, few), l.Run)}, float64(g.owed)/float64(need)
 		}
 	}
 	return c

@@ -1,0 +1,91 @@
+package policy
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Extra shards are added 1/extraSteps of a group at a time. Finer steps read it more often.
+	extraSteps = 10
+	// Shards that left since a silence began count for 1/dubious when extras are shared out.
+	dubious = 8
+)
+
+// guardedOutages are the lengths of outage that extra shards make up for first. Each costs its length once
+// for every weave in flight (journal/groups.md).
+var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second, 310 * time.Second}
+
+// extra first makes every group proof against one short outage, and then against longer ones. The
+// last sent go first, since a report would take longest to ask for them. After that it
+// adds to the group that would have the least to spare after an outage like the last.
+func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
+	for _, outage := range guardedOutages {
+		for i, g := range groups {
+			if now < g.nextAt || best.Reason == Extra && g.neededAt < groups[best.Group].neededAt {
+				continue
+			}
+			if shards := l.unguarded(g, outage, now); shards > 0 {
+				best = Choice{Extra, i, min(shards, l.Run)}
+			}
+		}
+		if best.Reason == Extra {
+			return best
+		}
+	}
+	if best = l.leastToSpare(groups, l.Outage, now); best.Reason == Nothing && l.Outage > 0 {
+		return l.leastToSpare(groups, 0, now)
+	}
+	return best
+}
+
+func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Choice) {
+	least, unending := math.Inf(1), l.Silences
+	if n := len(unending); l.Silent && n > 0 {
+		unending = append(unending[:n-1:n-1], Span{unending[n-1].Start, Queued})
+	}
+	for i, g := range groups {
+		if g.Lacks == 0 || now < g.nextAt {
+			continue
+		}
+		exposed, ongoing := g.exposed(outage, l.Silences, now-l.Unseen, now)
+		left := g.Counted(l.Silences) - exposed
+		sure := min(left, g.Counted(unending))
+		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
+			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
+		}
+	}
+	return best
+}
+
+// unguarded is how many more shards a group needs to outlast one outage. It is zero while
+// the same outage would take them too.
+func (l Link) unguarded(g *Group, outage, now time.Duration) int {
+	exposed, ongoing := g.exposed(outage, l.Silences, math.MinInt64, now)
+	if left := g.Counted(l.Silences) - exposed; left < l.need(g, barely) && !ongoing {
+		return int(l.need(g, enough)-left) + 1
+	}
+	return 0
+}
+
+// exposed is the most shards of a group that one outage of some length may have taken, among those that
+// left since a time. ongoing means that the same outage would take any that left now.
+func (g *Group) exposed(outage time.Duration, silences []Span, since, now time.Duration) (most float64, ongoing bool) {
+	for i, first := range g.Flights {
+		if outage == 0 || first.End < since {
+			continue
+		}
+		start, shards := min(first.Start, now), 0.0
+		for _, f := range g.Flights[i:] {
+			left := Flight{Shards: f.Shards, Span: Span{min(f.Start, now), min(f.End, now)}}
+			if left.Start > start+outage {
+				break
+			}
+			shards += min(float64(f.Shards)-left.Counted([]Span{{start, start + outage}}), f.Counted(silences))
+		}
+		if shards > most {
+			most, ongoing = shards, now < start+outage
+		}
+	}
+	return most, ongoing
+}
