@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/logqueue"
-	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/console"
 	"meridian.example/meridian/internal/lab"
@@ -43,7 +42,6 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	loop.PutBulkLast()
 	go replica.GovernMemory(ctx)
 	go rpc.ExpectConnections(4096)
 	node, err := replica.Open(local, version(), log)

@@ -60,8 +60,7 @@ type Loops struct{ Ingest, Final, Streams, Keys, Snapshots, Decode loop.Loop }
 
 // NewLoops starts the loops. They can serve one ledger after another.
 func NewLoops(rt loop.Runtime) Loops {
-	bulk := func(name string) loop.Loop { return loop.Bulk(rt.NewLoop(name)) }
-	return Loops{bulk("ingest"), bulk("final"), bulk("streams"), bulk("keys"), bulk("snapshots"), rt.NewLoop("decode")}
+	return Loops{rt.NewLoop("ingest"), rt.NewLoop("final"), rt.NewLoop("streams"), rt.NewLoop("keys"), rt.NewLoop("snapshots"), rt.NewLoop("decode")}
 }
 
 // Options sizes the ledger. Zero values are the defaults.

@@ -60,7 +60,7 @@ type arrivals struct {
 
 func (l *Links) newKeeper() *keeper {
 	k := &keeper{Links: l, uncounted: -maxAge}
-	k.wake = loop.Trigger(loop.Bulk(l.Runtime.NewLoop("link-keep")), k.work)
+	k.wake = loop.Trigger(l.Runtime.NewLoop("link-keep"), k.work)
 	k.working.Store(true)
 	return k
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -16,32 +17,19 @@ type Real struct {
 	stopped chan struct{}
 	stop    sync.Once
 	loops   sync.WaitGroup
-	// helpers is where the idle helpers of Parallel and Spare wait for work.
-	helpers chan func()
+	// helpers has a place for each goroutine that Parallel and Spare may have running.
+	helpers chan struct{}
 }
 
-// Helpers leave coresForLoops cores free for the loops, but there are at least leastHelpers (journal/finalizing.md).
-const coresForLoops, leastHelpers = 4, 2
+// Parallel leaves threadsForLoops threads free for the loops, but has at least leastHelpers
+// goroutines. While every thread is busy, Go polls its sockets only every 10 ms, and a payment
+// would wait that long (journal/finalizing.md).
+const threadsForLoops, leastHelpers = 4, 2
 
 // NewReal starts a runtime. The caller must Stop it.
 func NewReal() *Real {
-	r := &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan func())}
-	for range max(Cores()-coresForLoops, leastHelpers) {
-		go r.help()
-	}
-	return r
-}
-
-func (r *Real) help() {
-	giveWay()
-	for {
-		select {
-		case <-r.stopped:
-			return
-		case f := <-r.helpers:
-			f()
-		}
-	}
+	helpers := max(runtime.GOMAXPROCS(0)-threadsForLoops, leastHelpers)
+	return &Real{origin: time.Now(), stopped: make(chan struct{}), helpers: make(chan struct{}, helpers)}
 }
 
 // Stop drops queued tasks and waits for running ones. A task must not call it.
@@ -70,10 +58,13 @@ func (r *Real) Parallel(n int, f func(i int)) {
 		}
 	}
 	for range n - 1 {
-		helpers.Add(1)
-		if !r.Spare(func() { work(); helpers.Done() }) {
-			helpers.Done()
-			break
+		select {
+		case r.helpers <- struct{}{}:
+			helpers.Go(func() {
+				work()
+				<-r.helpers
+			})
+		default:
 		}
 	}
 	work()
@@ -83,7 +74,11 @@ func (r *Real) Parallel(n int, f func(i int)) {
 // Spare implements Runtime.
 func (r *Real) Spare(f func()) bool {
 	select {
-	case r.helpers <- f:
+	case r.helpers <- struct{}{}:
+		go func() {
+			f()
+			<-r.helpers
+		}()
 		return true
 	default:
 		return false

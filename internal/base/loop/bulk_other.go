@@ -1,8 +1,0 @@
-//go:build !linux
-
-package loop
-
-// Elsewhere, niceness belongs to the whole process.
-const canRenice = false
-
-func renice(int) (thread int) { return 0 }
