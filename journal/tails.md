@@ -39,15 +39,16 @@ We gave those loops and the helpers threads of their own, and changed their trea
 | As before | 12.6; 68 | 4 | 25 to 38; 52 to 102 |
 | No helpers | 12.7; 50 | 4 | |
 | Twice as many threads as cores | 14.1; 58 | 4 | |
-| **That, with the long computations at niceness 10** | 8.2; 50 | 3 | 21 to 31; 42 to 110 |
+| That, with the long computations at niceness 10 | 8.2; 50 | 3 | 21 to 31; 42 to 110 |
 | That, with them in `SCHED_IDLE` | 6.9; 31 | 2 | |
 
 Mars's figures are medians of ten seconds each. earth-1's are the range of 12 and 6 seconds in another run, where the medians were 31; 75 and 22; 51.
 Where collections were the trouble, no variant differed from the others by more than the noise.
 
-`SCHED_IDLE` is the quickest, but any other program on the machine could then stop a thread for seconds, and a collection waits for every thread.
-Niceness has a milder form of that risk. It is used only with 4 to 12 cores and no limit on threads, and was measured only with 6. The meter that says
-whether a replica is short of CPU leaves out the waits of those threads.
+`SCHED_IDLE` is the quickest, but any other program could then stop a thread for seconds, and a collection waits for every thread. So we built
+niceness (13cf619), **and took it out again** after one full run. In the dark phase's flood of batches, earth-1's leader starved its own ingesting: a step took 5 s,
+its leaders handed over 23 times, and memory reached 629 MiB. Clients and the collector took all the cores, while only the starved work could free memory.
+Priorities need batches to be slowed when that work falls behind, which is not built. So backlog work can still make a payment wait for a thread.
 
 ## Wrong guesses
 
