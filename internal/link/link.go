@@ -76,6 +76,7 @@ type Links struct {
 	keeper                       *keeper
 	groupBuffer                  []byte // the build loop owns it
 	stopped                      atomic.Bool
+	unpacking                    [frame.Backlog + 1]atomic.Int64 // by lane: the bytes of complete stripes, over all links
 	waitingForwards              atomic.Int32
 	refused                      refusals
 	warnings                     warnings

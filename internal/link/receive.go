@@ -16,7 +16,6 @@ import (
 type receiver struct {
 	link      network.Link
 	silence   time.Duration
-	waiting   atomic.Int64  // bytes of complete stripes that are not yet unpacked
 	lightTime atomic.Int64  // the link's, as well as the control loop knows it
 	longerBy  time.Duration // than the opposite link's delay, in the network file
 	clock     func() entry.Time
@@ -140,9 +139,9 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 // unpack rebuilds a stripe's lost datagrams from its parity, and decodes the payload. Backlog
 // stripes are large, so they go to the repair loop, where they can't delay live ones.
 func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
-	bytes := int64(a.Bytes())
-	if r.waiting.Add(bytes) > stripes.MaxBytes {
-		r.waiting.Add(-bytes)
+	bytes, waiting := int64(a.Bytes()), &l.unpacking[a.Lane()]
+	if waiting.Add(bytes) > stripes.MaxBytes {
+		waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
 		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))
 		return
@@ -154,7 +153,7 @@ func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
 	worker.Post(func() {
 		p, err := readPayload(a.Payload(), len(l.in), r.sentAt(a.Began))
 		l.control.Post(func() {
-			r.waiting.Add(-bytes)
+			waiting.Add(-bytes)
 			if err != nil {
 				l.refuse(err)
 				return
