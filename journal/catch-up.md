@@ -97,6 +97,66 @@ Two results are worse than the second release's.
 - **Acknowledgements during the catch-up had a p99 of 943 ms**, against 45, though no outpost was silent for more than 105 ms. So the open loop queued: 512
   clients carry earth-1's 8,400 payments a second only while an answer takes under 61 ms. It is not the new commit path alone. With no catch-up, on the same machines
   and one run each, `steady` had a median of 9.8 ms and a p99 of 20, against the second release's 16.4 and 33. [The causes](tails.md) were found later.
-- **The wire carried 1.19 times the coded bytes**, where the link simulation gives 1.113. Mars's prefix hardly moved for 24 minutes after the first shards could have come.
+- **The wire carried 1.19 times the coded bytes**, where the link simulation gives 1.113. The next section has the cause.
 
 In that `steady`, Ceres's finality was 22 mission seconds beyond its floor at p99, against 11 for the second release. The other outposts' were level.
+
+## Every minute of a healthy link
+
+That run's timeline shows Mars gaining entries at twice the link's rate in its last minutes, so they had been waiting there. A dark sender goes round its backlog, and for 22 minutes it doesn't know that the link
+is back. That time it must have been near the newest end of a lap. So 70 million entries waited at Mars until all the others had come, and taking them in needed
+ten wall seconds, which are ten minutes at 60x. `wire_over_coded` counts that as wire. The simulation missed it twice over: its link always returned early in a lap, and taking entries in was free.
+
+`TestFullHealthy` now brings the link back at six points of a lap, allows 7.5 million entries a mission minute for taking in, and counts each lane's minutes.
+On the old order it gives 153.4 minutes early in a lap and 162.5 late in one, where the real run took 160.4.
+
+| Minutes | Simulation, before | Simulation, after | Real processes, at 814a210 |
+|---|---|---|---|
+| Light | 22 | 22 | 22 |
+| Groups. In the real run the coded bytes alone take 115.1, headers, tags and loss 7.9, and the margin about 1.2. Pieces' fields, young models, small groups and top-ups share the rest | 126.3 | 125.6 | 125.7 |
+| Live stripes, with advices | 2.3 | 2.5 | 2.0 |
+| Backlog stripes, mostly spare copies of live entries | 1.7 | 0.9 | 1.2 |
+| Headroom. The link is otherwise never idle | 0.3 | 0.3 | 0.3 |
+| Taking in what is left | 0.8 to 9.2 | 0.5 to 0.7 | 1.9 |
+| In all | 153.4 to 162.5 | 151.8 to 153.2 | 153.1 |
+
+The real runs here had one replica for each outpost, on machines of 6 cores. The simulation's lanes are for a return early in a lap. A later return
+also has a minute more of backlog.
+
+| Change | Gain |
+|---|---|
+| A lap is made of passes of a light time or more, each over all ages | Up to 8.5 minutes, in about one return of three. Repeating only the oldest would start finality 22 minutes sooner, but would waste a link whose return path alone is dark |
+| The weave narrows at the end, so that fewer groups reach the store together | About 0.1 in the simulation. It was not measured alone on real machines, which lag more. Each narrower weave delays the extras of the others by half a minute, so it stops at 4 |
+| A group's datagram has 1 byte of its session in place of 8, and no lane | 0.5 to 0.7. Shortening the session itself would risk a repeated nonce. A new receiver loses up to 256 shards before it learns the session |
+| Live entries that wait for their stripe count as in flight | 0.8 in the simulation and by the counters about 0.2 on real processes. They waited 20 s, and the backlog lane sent whatever was 10 s old |
+| A rare run of losses is left out of the measure, and a spare copy gets no parity for bursts | In one run, Earth's busy machine twice dropped hundreds of Mars's datagrams. Earth took its own link to be as bad, and spent 2.4 minutes on stripes, some with 20 times their size in parity |
+
+**Why 150 minutes holds out.** With real stamps the sum is still about 152. What is left is the margin of 3.5 deviations (1.2 minutes), live entries that don't pay Mars (about 1.2),
+advices (0.6) and spare copies (0.6). Three deviations would save 0.2 and leave a group short in about one catch-up of four. Sending only Mars's payments
+live needs pieces with holes, which no chain can check. Datagrams of 1,452 bytes would save 0.25, and stop working in most tunnels. One piece for each stream in a live stripe would save about 0.1.
+None of these was built.
+
+## Two links, again
+
+Minutes in the simulation at a quarter of the light time and rate, times four, over six points of a lap:
+
+| Order | All held | All taken in | In order at three quarters |
+|---|---|---|---|
+| From opposite ends | 92 to 114 | 122 to 138 | 15 to 34% |
+| Alternate groups, if the other link may be lit | 90 to 132 | 105 to 126, and once 153 | 39 to 55% |
+| **Alternate groups, but the better link sends in order until it hears of the other** | 95 to 109 | 113 to 119 | 22 to 41% |
+
+The second is the best for two links, and lost on one. A lone link then sends every other group for 22 minutes, so Mars starts 22 minutes late. On a slow machine it never made that up, and a real
+run took 172 minutes. That run was stopped before its check.
+
+At full size the third holds all after 92 to 112 minutes and has taken it in after 112 to 122, with 19 to 44% in order. A real run of it verified in 132 minutes, on a machine that
+took in only 4 to 6.5 million entries a minute. It had a flaw that was fixed later: an old group that the better link had begun could fall to the other, which skips the oldest, and then waited until the end.
+
+**Why 90 minutes holds out.** Half of what a dark link sends belongs to the other, which hears of it too late. That costs up to 20 minutes. Keeping a dark link to its own half would cost 49 when the return path alone is dark.
+Swapping halves by the clock would cure both, but links that return at different times could then settle on the same half. And at 60x nothing is in order before minute 44, after which taking in needs 55.
+
+## Behind a real cap
+
+Two million payments took 1.16 times a floor of 5 bytes each, and the sender offered 83% of the rate. A count for each second showed the link full throughout, but for up to 4 s until the healed
+partition was noticed, and 7 s at the end. On a short link a report counts shards of a run that is still being sent, and the sender counted those twice. So groups fell short, and the last
+needed two more rounds. A short link now takes a report on a group only once all its flights have landed, and offers 91%. With a backlog of 16 minutes neither matters: both took 1.05 times the true floor.

@@ -39,7 +39,7 @@ The code did not shrink: without tests the links grew from 6,700 lines to 7,800.
 | A group of which nothing is thought to have arrived starts from its data again | Always-fresh shards made every lap after the first all parity. A run of 512 takes 7 ms and a reading of the whole group, or about a third of a core at 60x. The price falls on a lossy link with no return path, whose laps then overlap |
 | Runs are woven a shard at a time, in a shuffled round | A fixed round can fall in step with a full queue. A random pick made an outage's toll uneven, and a 30 s outage cost 6.3 minutes in place of 0.8 |
 | Followers rebuild a group only if the leader passes it over | Rebuilding takes 27 ms for 5 MB on a busy host, and nearly all of it would be thrown away |
-| Two links still start from opposite ends | Alternate groups were not built. A link can't know for 44 minutes whether the other is back, and a lone link that took every other group would make nothing final meanwhile |
+| Two links take alternate groups | [The comparison](catch-up.md#two-links-again) |
 
 ## Extra shards
 

@@ -59,7 +59,7 @@ We didn't build fixed stripes. A lone link would send only its own stripes for t
 and nothing could become final at Mars meanwhile. Opposite ends need no agreement on rates or on who
 is up, and waste nothing until they meet. Their cost is that the newer half waits on disk, and must
 be taken in all at once when they do meet. At 60x that can make the CPU the limit, which the
-simulation doesn't show.
+simulation didn't show. Groups now [alternate](catch-up.md#two-links-again).
 
 ## Standby paths
 
