@@ -56,9 +56,36 @@ The full conjunction gave a p99 of 237 s beyond light time. I logged one chunk a
 
 - No chunk was lost on the link, since its stripe has parity.
 - A busy link's stripes are a little under or over 20 s apart, so "once a minute" often became 80 s. Thirty seconds is always two stripes.
-- That took the protocol's worst case from about 120 s to 70. The rest is steps that are slow at 60x. All those of over 25 s fell in the 18 minutes in which Earth makes its own backlog final.
+- That took the worst case of these stages from about 120 s to 70.
 - Every stripe would save 20 s more, for another 0.4% of the catch-up. Sending only the accounts that have changed, 2 kB a round, would save as much for less, and
   minutes at 600,000 accounts. It needs a second kind of chunk that relays must queue, so it is not built.
+
+The first stage's tail all fell in the minutes in which Earth takes in Mars's own backlog. I put it down to steps that are slow at 60x, and that was only half of it.
+With 160 million payments the advices came on time, but their stamp crept by 1 to 3 s a step and then jumped. A step shared its budget among the streams in proportion to what each
+had waiting. Beside millions of parked entries from Mars, Ceres got one live piece a step, and its watermark fell behind. Now no stream gets less than a quarter of an equal share.
+
+| `--payments 160000000 --replicas 1 --rate 100`, all on six cores, one run each | Before | With that floor |
+|---|---|---|
+| The first stage: median, 90th percentile, worst | 48, 226, 340 | 51, 78, 107 |
+| `credits_excess_p99_s` | 415 | 190 |
+| `live_excess_p99_s` | 347 | 126 |
+| `catchup_s`, which the processors bound here | 168 min | 175 min |
+
+What is left there is three steps of 15 to 30 mission seconds, on a machine that is too small. One run each can't tell whether the 4% on the catch-up is noise.
+
+## What advices cost
+
+The catch-up is from the link simulation at full size, with three seeds that agree within 0.1 minutes. On real processes at a sixteenth, runs with and without advices differed by under 1%, in favour of advices, which is noise.
+Processor time is that of the threads while they plan, sum and install, from the start until the last advice, at Earth's leader with 20 million payments. Mars's replicas spent about 1 s.
+
+| Accounts | Mars's advice | Sent every | Catch-up, against 170.5 min with none | The author's processor time |
+|---|---|---|---|---|
+| 60,000 | 37 kB | 40 s | 171.3 min, 0.5% more | 2.0 s, 1.2% of the replica's |
+| 600,000 | 370 kB | 3 to 4 min | 172.0 min, 0.9% more | 3.0 s, 1.6% |
+
+At 600,000 accounts `credits_s` was 24.5 and 24.9 minutes with one replica an outpost, and 28 and 31 with 15 replicas on six cores. The largest replica took 486 MiB with 20 million payments,
+and 591 MiB with 160 million, which misses the 512. Advices are little of that: in heap profiles they hold 0.5 MB at a flooded author, and 17 MB at Mars, of which the final credits are 11.
+That author's 440 MB of live heap is pieces, unsealed blocks, the flows, the accounts and requests.
 
 ## Telling the payer
 
@@ -94,21 +121,22 @@ and statuses showed. The specification lets a withdrawal happen only between an 
 
 | Bug planted in the ledger | Of 36 seeds with restores, the old rules caught | The new |
 |---|---|---|
-| A debit ignores advised money. The storm on real processes now catches it too | 1 | 18 |
-| Advised money is withdrawn now and then, with no closing | 0 | 18 |
-| A withdrawal leaves one unit that was not spent | 7 | 7 |
+| A debit ignores advised money. The storm on real processes now catches it too | 1 | 19 |
+| Advised money is withdrawn now and then, with no closing | 0 | 17 |
+| A withdrawal leaves one unit that was not spent | 7 | 6 |
+
+The new rules' column is from a later commit, on which a seed takes another course. The third bug shows no gain, so the exact amount rests on `TestAClosingLeavesOnlyTheAdvisedMoneyThatWasSpent`.
+My first specification kept a set of possible states. Each refusal thinned the set differently, and one seed in 500 outlasted the search's minute. Keeping only where the last read was takes 20 ms on that seed.
 
 Of 200 seeds of `TestRandomRestoresBehindBacklogs`, 159 showed an advice and 4 came to a closing that stops. One failed, through the checker: all four outposts were lost
 just as a restore was decided, and it took two lives that had begun meanwhile for survivors. All 100 seeds of `TestRandomBacklogs` passed.
 
-## Figures
+## On real processes
 
-`bench conjunction` on a 32-core host with a load average near 100, one verified run each. Only the second row has the backlog in groups.
-
-| Run | `credits_s` | `credits_excess_p99_s` | `catchup_s` |
-|---|---|---|---|
-| A sixteenth of everything: `--payments 30240000 --link-rate 0.125 --accounts 3750 --rate 25` | 23.0 min | 89 s | 143 min |
-| The same | 22.6 min | 133 s | 142 min |
-| `--payments 60000000` | 23.8 min | 249 s, in a run whose acknowledgements took up to 3.5 wall s, or 210 s | 65 min |
-
-In production mode, behind 200,000 payments on 32 kbit/s, wages were spendable within 8 s of Mars's restart and final after 178 s.
+| Run | Outcome |
+|---|---|
+| The first version, at a sixteenth on a crowded host, before and after the backlog went in groups | `credits_s` 23.0 and 22.6 min, `credits_excess_p99_s` 89 and 133 |
+| Production mode behind 500,000 payments on 32 kbit/s. Earth restarts while Mars is down, and then Earth and Mars each lose a leader about every 12 s | Wages were spendable 7 s after Mars's restart, and after 8 s at an outpost beyond it. The payer was told after 16 s. All was final after 327 s |
+| Each outpost and each pair lost just after an advice was spent | The money was kept, except that losing both holders stopped the restore with its alarm |
+| A planned conjunction; leads with both links and killed leaders. Both at a 64th of the link | `credits_s` 23.1 and 22.4 min, `credits_excess_p99_s` 67 and 102 |
+| A contact plan with a favor | Spendable 55 s into the pass, and final after 16 min |
