@@ -133,7 +133,7 @@ func (e *encoder) stale(entries []entry.Entry) bool {
 
 var rankSpans = new(entropy.SpanTable).With(accountRanked, accountSame-accountRanked, 1)
 
-// takeAccounts decodes payers and payees. Like lookup.RankTable.findAll, it works in passes so that
+// takeAccounts decodes payers and payees. Like lookup.RankTable.FindAll, it works in passes so that
 // cache misses overlap.
 func (d *decoder) takeAccounts(n int, m *Model) {
 	d.literals, d.limits = d.literals[:0], homeLimits{}

@@ -1,7 +1,7 @@
 // Package block turns runs of a stream's entries into bytes and back.
 //
 // Each field of a run is coded by itself, as a column. In version 2, a run whose payments repeat
-// earlier ones is coded by its habits instead: see habit.Coder.
+// earlier ones is coded by its habits instead: see package habit.
 //
 // A run is either plain or coded with a Model. A plain run is self-contained. Models are never
 // sent: both ends derive them from earlier blocks of the stream. Decode gives back exactly the

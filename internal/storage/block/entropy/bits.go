@@ -89,7 +89,7 @@ func (w *Writer) AppendTo(dst []byte) []byte {
 }
 
 // Reader reads what a Writer wrote. Past the end it gives zeros, so hot loops need no
-// checks, and the decoder calls done once at the end.
+// checks, and the decoder calls Done once at the end.
 type Reader struct {
 	padded []byte
 	size   uint // bytes before the padding
@@ -130,7 +130,7 @@ func (r *Reader) takeLong(n uint) uint64 {
 // TakeBool reads one bit.
 func (r *Reader) TakeBool() bool { return r.Take(1) == 1 }
 
-// TakeSmall reads what putSmall wrote, and fails unless that is at most limit.
+// TakeSmall reads what PutSmall wrote, and fails unless that is at most limit.
 func (r *Reader) TakeSmall(limit uint64) uint64 {
 	n := uint(bits.TrailingZeros64(r.peekShort() | 1<<32))
 	r.at += n + 1
@@ -165,7 +165,7 @@ func (w *Writer) PutNumber(v uint64) byte {
 	return bucket
 }
 
-// BucketOf is the bucket that putNumber returns, and how many low bits it writes.
+// BucketOf is the bucket that PutNumber returns, and how many low bits it writes.
 func BucketOf(v uint64) (bucket byte, low uint) {
 	n := uint(bits.Len64(v|2) - 2)
 	return byte(2*uint64(n) + v>>n), n

@@ -11,7 +11,7 @@ import (
 // which is entropy coded by itself.
 //
 // It works in both directions, so that one piece of code can be both encoder and decoder, and the
-// two can't drift apart. A method such as symbol takes the value to encode and returns it. When
+// two can't drift apart. A method such as Symbol takes the value to encode and returns it. When
 // decoding, it ignores its argument and returns the value that it read.
 type Channel struct {
 	Decoding bool
@@ -81,7 +81,7 @@ const lengthBits = 5
 
 func bucketWidth(n int) uint { return uint(Log2(uint64(n)) >> 8) }
 
-// StartDecoding reads the columns of what appendTo wrote.
+// StartDecoding reads the columns of what AppendTo wrote.
 func (c *Channel) StartDecoding(contexts int, data []byte) {
 	c.start(contexts, true)
 	c.Reset(data)
@@ -107,7 +107,7 @@ func (c *Channel) Finished() bool {
 	return c.Done() && !slices.ContainsFunc(c.Columns, func(col contextColumn) bool { return col.read != len(col.Symbols) })
 }
 
-// Symbol gives zeros once a column is used up, and finished then fails.
+// Symbol gives zeros once a column is used up, and Finished then fails.
 func (c *Channel) Symbol(in Context, s byte) byte {
 	col := &c.Columns[in]
 	if !c.Decoding {

@@ -42,7 +42,7 @@ type usual struct {
 	memo   usualMemo
 }
 
-// usualMemo packs where the last memo is in habits.text, and how it related to the one before.
+// usualMemo packs where the last memo is in Habits.text, and how it related to the one before.
 type usualMemo uint32
 
 func (m usualMemo) class() memoClass { return memoClass(m % memoClasses) }
@@ -115,7 +115,7 @@ func (h *Habits) Prepare() {
 	h.amountPlaces = lookup.ListOf(places)
 }
 
-// touchPairsOf loads the likeliest pairs of some payers. See keyed.touch.
+// touchPairsOf loads the likeliest pairs of some payers. See lookup.Keyed.Touch.
 func (h *Habits) touchPairsOf(payers []lookup.Rank) (touched uint64) {
 	for i := 0; i < len(payers) && !h.Empty(); i++ {
 		l := h.pairsOf[payers[i]]

@@ -244,7 +244,7 @@ func (u *seenUsual) add(amount uint32, memo *keptMemo) {
 	u.count++
 }
 
-// habitBuilder fills habits.text, with each memo once.
+// habitBuilder fills Habits.text, with each memo once.
 type habitBuilder struct {
 	Habits
 	memos map[string]usualMemo

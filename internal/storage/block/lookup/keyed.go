@@ -65,7 +65,7 @@ func (k *Keyed[T]) slot(key uint64) *uint32 {
 func (k *Keyed[T]) Find(key uint64) (place uint32) { return *k.slot(key) }
 
 // Touch loads what finding a key would. A loop of touches has no branch that depends on memory, so
-// its cache misses overlap, unlike those of find. Use the result, or the compiler may drop the loads.
+// its cache misses overlap, unlike those of Find. Use the result, or the compiler may drop the loads.
 func (k *Keyed[T]) Touch(key uint64) uint64 { return k.Items[k.slots[k.hash(key)]].Key }
 
 // Add finds a key, or adds it if the list has fewer than limit items. Otherwise it gives 0.

@@ -18,7 +18,7 @@ type Ranker struct {
 
 const lowNumbers = 1 << 16
 
-// RankAll is addAll.
+// RankAll gives the ranks of many accounts, and adds the new ones.
 func (r *Ranker) RankAll(accounts []entry.Account) []Rank {
 	ranks := make([]Rank, len(accounts))
 	for i, a := range accounts {

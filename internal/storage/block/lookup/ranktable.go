@@ -73,7 +73,7 @@ func (r *RankTable) Add(a entry.Account) (_ Rank, known bool) {
 	return *s, known
 }
 
-// addAll is add for many accounts.
+// addAll is Add for many accounts.
 func (r *RankTable) addAll(accounts []entry.Account) []Rank {
 	ranks := make([]Rank, len(accounts))
 	r.FindAll(ranks, accounts)

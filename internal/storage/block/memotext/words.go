@@ -12,7 +12,7 @@ import (
 // text, and also whole templates that have few known words.
 type WordCoder struct {
 	entropy.Channel
-	Text   []byte // what encode leaves, or what decode gives
+	Text   []byte // what Encode leaves, or what Decode gives
 	places []int  // of one template's words, from 1, or 0
 	joined []byte
 }
@@ -71,7 +71,7 @@ func (c *WordCoder) encodeTemplate(template []byte, places map[string]int) {
 	}
 }
 
-// Decode takes the words and the text that encode left, and reports whether they are valid.
+// Decode takes the words and the text that Encode left, and reports whether they are valid.
 func (c *WordCoder) Decode(words, text []byte, known [][]byte) bool {
 	c.StartDecoding(wordContexts, words)
 	c.Text = c.Text[:0]
