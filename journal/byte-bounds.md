@@ -52,5 +52,17 @@ inbox of 64 MiB, stripes being assembled, and its unsealed blocks. With `--rando
 habits, whose models and trainers add up to 100 MB, it reached 537 MiB. The collector's limit was half as much again as the live heap, which passes 512 MiB
 from 330 MB on. It is now a quarter more. The encoder also no longer tries habits on long memos, and a trainer's tables grow by doubling. A dark phase with memos then peaked at 501 MiB.
 
-That is not enough. Later runs on an overloaded host reached 531 MiB with memos and 524 with habits. Still to try: a smaller inbox, one budget for it and the
-unsealed and cached blocks, and one trainer at a time in place of two.
+That was not enough: later runs reached 531 MiB with memos and 524 with habits. Each part had a bound, but several were for each stream, or in items. Now:
+
+| Part | Before | Bound |
+|---|---|---|
+| The link's inbox | 64 MiB | 32 MiB, since groups now wait on disk |
+| Models that are on disk | One for each stream in use, and seven more, at up to 8 MB | 56 MiB in all. One in use can be evicted too, and loads in 3 ms |
+| Models that are not yet | One for each stream | Training ahead stops at 24 MiB |
+| Trainers | Two, of up to 45 MB | One. A model that is needed at once first finishes the other |
+| What an Offer has decoded, and what it has yet to seal | 16 MiB each, for each stream | 24 MiB each, shared |
+| A statement | Eight decoded blocks for each stream | The matching entries of 12 blocks |
+| The collector's limit above 416 MiB | The live heap and a quarter | The live heap, and a quarter of what it has over 208 MiB |
+
+A flood with habits now has a live heap of up to 365 MB, of which the codec's models and trainer are about 65. The bounds of all parts, with those on requests and on Raft, still add up to more than
+512 MiB. They are not all reached at once, so the limit rests on [measurements](../docs/performance.md#real-memos) and not on that sum.

@@ -130,7 +130,7 @@ and fixed words took it from 12.7 ms to 4.5.
 
 ## What version 2 made worse
 
-These apply only to traffic with habits.
+These apply only to traffic with habits. [The next entry](codec-statements.md) is about mending them, which changed the format a little and the bytes above by 0 to 7%.
 
 - **Statements.** A page of 50 rows decodes about 50 blocks, at 2.3 ms each in place of 0.6. With all five habits, timing reads and restarts at full backlog took 28 s on an idle
   host, where the reference took 5. That suggests a mean of about 55 ms, so the limit of 50 ms at p99 is missed. Loading models is under 1% of it. Stopping at the
