@@ -57,8 +57,9 @@ That was not enough: later runs reached 531 MiB with memos and 524 with habits. 
 | Part | Before | Bound |
 |---|---|---|
 | The link's inbox | 64 MiB | 32 MiB, since groups now wait on disk |
-| Models that are on disk | One for each stream in use, and seven more, at up to 8 MB | 56 MiB in all. One in use can be evicted too, and loads in 3 ms |
-| Models that are not yet | One for each stream | Training ahead stops at 24 MiB |
+| Models that are on disk | One for each stream in use, and seven more, at up to 8 MB | 40 MiB in all. One in use can be evicted too, and loads in 3 ms |
+| Models that are not yet | One for each stream | Training ahead stops at 16 MiB |
+| Home's blocks that wait to be sealed | 32 MiB | 16 MiB |
 | Trainers | Two, of up to 45 MB | One. A model that is needed at once first finishes the other |
 | What an Offer has decoded, and what it has yet to seal | 16 MiB each, for each stream | 24 MiB each, shared |
 | A statement | Eight decoded blocks for each stream | The matching entries of 12 blocks |

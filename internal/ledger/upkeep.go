@@ -8,7 +8,7 @@ import (
 )
 
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
-const maxUnsealed = 32 << 20
+const maxUnsealed = 16 << 20
 
 // worthWaking is the size in bytes from which a command of batches wakes the background
 // tasks. Waking costs time, and smaller commands seldom fill a block.

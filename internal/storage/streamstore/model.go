@@ -9,11 +9,11 @@ import (
 
 // A model with habits takes up to about 8 MB, and one without under 2 (journal/byte-bounds.md).
 const (
-	// storedModelBytes bounds the cache of models that are on disk. It holds two with habits for
-	// each of five streams, since finality may be an epoch behind sealing.
-	storedModelBytes = 56 << 20
+	// storedModelBytes bounds the cache of models that are on disk. It holds one with habits for
+	// each of five streams, and one more.
+	storedModelBytes = 40 << 20
 	// newModelBytes is how much may wait to be stored before Maintain stops training ahead.
-	newModelBytes = 24 << 20
+	newModelBytes = 16 << 20
 )
 
 // model holds an epoch's codec model. The first goroutine that needs it loads or trains it.

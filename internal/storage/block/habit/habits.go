@@ -137,6 +137,7 @@ const (
 
 // Append appends the stored form.
 func (h *Habits) Append(dst []byte) []byte {
+	dst = slices.Grow(dst, len(h.text)+4*(len(h.amounts)+len(h.prices)+pairWords*len(h.pairs.Items)+payeeWords*len(h.payees.Items)))
 	dst = wire.Bytes(dst, h.text[1:])
 	dst = appendWords(wire.Uint(dst, len(h.amounts)), h.amounts...)
 	dst = appendWords(wire.Uint(dst, len(h.prices)), h.prices...)
