@@ -124,6 +124,21 @@ Others' payment p99 in ms, on a quiet 32-core machine, three runs in turns of 2 
 It does for holders. For a gateway, no fixed rate is both its honest full speed and harmless to others, and turns at the log don't help a call that is waiting for a core.
 The short commands also cost a lone gateway a fifth of its speed. The kept design missed in 4 runs of 24, which are short enough for one stall to be the p99, and the plain one in 16.
 
+### What could still go
+
+That loss says that yielding is the part to keep, so we looked for meters that it makes redundant, and removed none.
+
+| Meter | Without it |
+|---|---|
+| Demand and turns | These are the yielding |
+| Work | A holder has no limit. A gateway's replays and waste would be free beside another heavy token, since heavy tokens don't yield to each other |
+| Scanning | Charged to turns, a gateway's statements would hold up its own payments |
+| Rejections | Charged to work, each retry would put off the time to retry that the last answer gave |
+| Recorded answers | It is the share that an operator sets in a token |
+
+The price could fall, though. At 200,000 rows a second, others' p99 beside a gateway's refused batches was 1.6 and 2.5 times that alone, and beside its replays 1.6 and 1.8.
+That leaves too little room under three, so the rate went from 50,000 to 100,000.
+
 ## Decisions
 
 | Question | Chosen | Instead of |

@@ -72,23 +72,73 @@ Nine replicas with almost no payments take 2 cores at 60x, which none of this to
 
 In batches the loop was 28% of a leader's CPU, and decoding was 15% of the loop. Keys of 80 bytes were also passed by value at every level, and now go by pointer.
 Raft tells the ledger of each command as it is queued, and another loop decodes the next large one while the last is applied. In a profile that moved 70% of the decoding.
-The two changes were not timed apart. What is left is mostly cache misses on accounts and keys.
+The two changes were not timed apart.
 
 Decoding every command as it is appended would hide it behind the sync too, but would hold up to 32 MB of commands at seven times their size. Two commands' space is enough.
 
-## Beside the second release
+### Waiting for memory
 
-All of it together has been compared only on a host at a load average of 50 to 79, in turns. The capacity runs had 8 cores, which other work shared, and every `bench` run was verified.
+On a quiet host those two gave batches only 1.01 times the second release's rate. We guessed that newer checks, advices or the codec had eaten the gain, and the profile
+showed none of them on the apply loop. That loop was 87% busy, and nearly half of it was waiting for memory:
 
-| One outpost | Second release | Now | Target |
-|---|---|---|---|
-| A lone median, ms | 2.20, 1.75, 1.81 | 1.96, 1.65, 1.30 | 0.75 times |
-| Batches, thousand a second | 515, 573, 580 | 606, 600, 881 | 1.4 times |
-| Single payments, thousand a second | 18, 25, 33 | 18, 18, 28 | 1.3 times |
-| The same with `--join` | | 46, 40, 62 | |
-| The leader's CPU for a payment in a JSON batch, µs | 9.4, 9.7, 9.6 | 4.6, 4.8, 5.1 | 0.35 times |
-| At 8,400 a second: cores | 2.3, 2.7, 5.3 | 2.5, 2.1, 3.5 | 0.75 times |
-| The median there, ms | 12.4, 6.9, 2.2 | 7.7, 9.0, 4.0 | No higher |
+- A batch of 4,000 pushes 2 MB through a cache of 1 MB. So its accounts had left the cache by the time that the digest hashed them, which took 17% of the loop.
+- Settling a step took each account's miss by itself: 10%.
+- Warming 64 rows with loads took 15%. Loads overlap with each other, but not with the work that follows.
 
-Only the JSON row is steady enough to judge, and it misses. Nothing here made a saturated leader's single payments cheaper, since three quarters of that is net/http with the handlers.
-Gathering from 500 µs trades the median for CPU, and a quiet host has yet to show that the median is no higher than the second release's.
+Now a prefetch instruction fetches each account and each key's slot eight rows ahead, and changed accounts are hashed 128 at a time. The digest is a sum, so it is the same.
+These are two runs each of 8 million payments on 16 cores of a quiet host, in million a second.
+
+| Each row adds to the one above | Rate | Gain |
+|---|---|---|
+| Before | 1.31, 1.33 | |
+| Prefetch keys' slots and filters | 1.33, 1.37 | 2% |
+| Prefetch accounts, and hash them while they are at hand | 1.41, 1.53 | 9% |
+| Write answers and entries in place, as copying a struct that was just written stalls | 1.46, 1.57 | 3% |
+| Keep a changed account's id beside its index | 1.49, 1.59 | 1% |
+| Find a new entry's accounts once for pending and booking, on a second host | 1.71, 1.62 against 1.62, 1.62 | 3%, or noise |
+| Decode a command as soon as it is committed, and not only if that was before the last one began, on a third | 1.57, 1.61 against 1.51, 1.58 | 3% |
+
+| Not kept | Result |
+|---|---|
+| Hashing 1,024 accounts at a time | 7% slower |
+| Looking keys up on four threads even when they rise | 5% and 18% slower |
+| A profile-guided build | 3% and 6% in batches, and nothing for single payments or JSON. Not worth a binary profile that goes stale, and a second compilation of every package |
+
+After the first four changes the loop took 580 ns a payment, and was still 88% busy. Its profile is flat: finding accounts is a fifth, and no function is a tenth.
+That is far from the floor of 40 ns, which was measured on a faster host. The next step would be to answer keys and move money on two threads, and each needs the other's result for every row.
+
+## Single payments
+
+At 80,000 a second the 16 cores are nearly all busy: the leader takes half, the load's own client 38% and the followers a tenth. Two runs each, in thousand a second:
+
+| Trial | Result |
+|---|---|
+| 64 channels in place of the one on which every call waited to be given up. A select locks each of its channels | 82, 81 to 87, 85. Kept |
+| The Go client sends a timeout only with a call that can be held, which spares the server a timer and a context | 87, 85 to 86, 90. Kept |
+| One or four small commands in flight; commands of 16 or 256 batches; `GOGC=800` | Within 5% |
+| Six threads a process | 17% slower |
+
+System calls are 30% of the leader, and net/http and connect-go most of the rest. The ledger is 4%, and admission 5%. Only a second HTTP path would reach 1.3 times, as the prototypes found.
+
+## JSON batches
+
+A quarter of the leader's CPU was not JSON at all. The script's payments all have one amount and go from one half of the accounts to the other, so the codec trains habits for them and codes with those.
+Reading JSON is 13% and writing it 5%. A run of 70 batches also counts the heap's first growth, whose page faults were 18% of it.
+Writing answers straight into Connect's buffer saved a copy and cost 4% more, in two pairs, so it was taken out again.
+
+## At peak
+
+With five outposts at 60x, net/http with the handlers is 29% of the replicas' CPU, looking for work 20%, the runtime's monitor 12% and the log 7%. The ledger is 3%.
+These trials had three outposts and 24,000 payments a wall second.
+
+| Trial | Cores | Median, ms |
+|---|---|---|
+| The second release | 12.4 | 2.5 |
+| This version | 9.1 | 2.7 |
+| Gathering for twice as long, or from 0 µs | 7.9, 7.8 | 4.2, 4.1 |
+| On a second host: this version | 9.5, 9.6 | 4.2, 3.5 |
+| Sockets read and written by raw system calls, which don't wake the monitor | 9.4, 9.6 | 4.0, 3.3 |
+| That, with a runtime patched so that the monitor sleeps for 2 ms at least | 8.8, 8.9 | 3.6, 3.5 |
+
+We expected raw calls to save half of the monitor's time. They saved nothing, probably because every sync wakes it anyway, and it polls for as long as a sync lasts.
+Even a patched runtime saves only 7%. More gathering is the one lever left, and it costs the median. [The manual](../docs/performance.md#beside-the-second-release) has the current figures.
