@@ -137,7 +137,8 @@ That loss says that yielding is the part to keep, so we looked for meters that i
 | Recorded answers | It is the share that an operator sets in a token |
 
 The price could fall, though. At 200,000 rows a second, others' p99 beside a gateway's refused batches was 1.6 and 2.5 times that alone, and beside its replays 1.6 and 1.8.
-That leaves too little room under three, so the rate went from 50,000 to 100,000.
+We chose 100,000, where those ratios were 2.6, 2.0 and 1.1, and 1.9. So the rate hardly moves them, and the worst is near the limit of three at either.
+The change is not free: beside long memos the ratio rose from 1.5 to 2.0, in one run each.
 
 ## Decisions
 

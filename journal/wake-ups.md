@@ -98,6 +98,8 @@ These are two runs each of 8 million payments on 16 cores of a quiet host, in mi
 | Find a new entry's accounts once for pending and booking, on a second host | 1.71, 1.62 against 1.62, 1.62 | 3%, or noise |
 | Decode a command as soon as it is committed, and not only if that was before the last one began, on a third | 1.57, 1.61 against 1.51, 1.58 | 3% |
 
+In six pairs on these hosts the later versions made 1.18 to 1.58 times the second release's rate, and the final three pairs 1.18. That release's own rate ranged from 1.00 to 1.44.
+
 | Not kept | Result |
 |---|---|
 | Hashing 1,024 accounts at a time | 7% slower |
@@ -118,7 +120,7 @@ At 80,000 a second the 16 cores are nearly all busy: the leader takes half, the 
 | One or four small commands in flight; commands of 16 or 256 batches; `GOGC=800` | Within 5% |
 | Six threads a process | 17% slower |
 
-System calls are 30% of the leader, and net/http and connect-go most of the rest. The ledger is 4%, and admission 5%. Only a second HTTP path would reach 1.3 times, as the prototypes found.
+System calls are 30% of the leader, and net/http and connect-go most of the rest. The ledger is 4%, and admission 5%. We see no way to 1.3 times but a second HTTP path, which gave the prototypes 11% and 16%.
 
 ## JSON batches
 
