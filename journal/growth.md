@@ -90,13 +90,13 @@ We suspected the collector's limit, which had gone from 1.5 to 1.25 times the li
 collection of 1.2 GB takes 5 to 13 ms, with pauses mostly under a millisecond.
 
 What remained was putting a step's sums into the accounts. With 60,000 accounts a full step takes 3 ms, since its entries share accounts that are in the cache. With 6 million
-it took 750 ms (`BenchmarkStep` in `ledger/money`, with even traffic, on a busy host). The leader chooses each step's limit, so it now lowers that as the accounts grow, to a sixteenth from 4 million. That needs no new format.
+it took 750 ms (`BenchmarkStep` in `ledger/money`, with even traffic, on a busy host). The leader chooses each step's limit, so it now lowers that as the accounts grow, to a sixteenth. That needs no new format.
 
 | The same run, on a quiet machine of 8 cores | Peak, GB | `ack_p99_ms` | `longest_gap_ms` |
 |---|---|---|---|
 | With all of the above | 1.70 | 40 | 193 |
 | And a step's accounts fetched ahead of their use | 1.65 | 20 | 111 |
-| And a snapshot's old values in one log, where each chunk had two growing slices; the collector's limit set every 100 ms, where it was every second | 1.60, 1.58 | 13, 13 | 63, 53 |
+| And a snapshot's old values in one log, where each chunk had two growing slices; the collector's limit set every 100 ms, where it was every second | 1.60, 1.58, 1.57 | 13, 13, 14 | 63, 53, 51 |
 
 Timers inside the replica placed the second row's stalls in the steps that ran beside a snapshot. The third row's two changes were not measured apart.
 Its encoder also takes 16 chunks for each turn at the lock. With one, it had needed 24 s in a catch-up, since each turn waited for a step.
@@ -106,6 +106,11 @@ Two more trials with `BenchmarkStep`:
 - Huge pages for the table, in slabs of 32 MB, took a step of 6 million accounts from 396 to 445 ms to 311 to 326. That was not worth unsafe code and a file for each system.
 - Fetching accounts ahead, with hashing while they are at hand, halves a step at 6 million. At 60,000 it took 5.5 to 6.9 ms against 3.8 to 4.3, because an account that is both pended and settled is
   hashed twice. So a step does it only for a large table.
+
+### Six hundred thousand
+
+At first the limit fell only from 262,144 accounts. `bench conjunction --replicas 1 --accounts 600000 --payments 30000000`, with everything on 8 saturated cores, then peaked at 544 and 549 MB, which is over
+512 MiB. Starting from 65,536 accounts makes those steps a quarter as long. One run then peaked at 475 MB, and its longest gap was 139 ms against 319. Its catch-up took 5,743 s against 5,555, at twice the floor on that machine.
 
 ### What is left
 

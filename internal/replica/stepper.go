@@ -156,11 +156,11 @@ func (s *stepper) wakeAt(due, now time.Duration) {
 	}
 }
 
-// stepLimit shortens steps once there are more accounts than a step has entries. Payments wait while a step's sums
-// go into the accounts, and by then most of its entries touch one of their own, far from any cache (journal/growth.md).
+// stepLimit shortens steps once a step has under four entries for each account. Payments wait while a step's sums
+// go into the accounts, and ever more of its entries then touch one of their own, far from any cache (journal/growth.md).
 func stepLimit(most, accounts int) int {
 	const shortest = 16
-	return max(min(most, most*most/max(accounts, 1)), most/shortest)
+	return max(min(most, most*most/4/max(accounts, 1)), most/shortest)
 }
 
 // gather builds a step from what the links have brought.
