@@ -71,3 +71,16 @@ A stream's first 2,048 blocks train seven models, and a catch-up from the start 
 
 `TestRandomBacklogs/11` took 97 s of processor time. We expected fixed costs in small blocks or in setting up models, and found none: a run of one entry takes 0.8 µs to encode.
 The simulator's payments have habits, and coding those was 15% of the time. Rebuilding the index of keys was 13%, and stack traces in the simulated disk 6%.
+
+## 100 million payments
+
+[The manual](../docs/performance.md#real-memos) has the run. It shows that the work above was not enough on machines that share their processors.
+
+- **The link is not kept full there.** Mars took in 1 to 2.3 million entries a second, where the link carries 3.1. So it caught up in 97 minutes, and the second release, with
+  larger blocks, in 78. At 60x the processors decide. In production, decoding a full link takes under a tenth of a core.
+- On an idle host, with each process held to 6 threads and 36 million payments, Mars reached 4.1 million a second with the mix, which is more than the link carries. With machines it
+  reached 7 million, and the link carries 11. `statement_p99_ms` was 75 and 50, and `ack_p99_ms` 14 and 7. That was before training left the spare threads alone.
+- A first run took the busiest outpost to 622 MiB while it was flooded. In a heap profile of a like run, its own unsealed and cached entries were over 100 MB. We halved
+  the unsealed ones and made the bounds on models smaller. The second run peaked at 495 MiB. Three pairs of `bench capacity` on a busy host showed no difference beyond their noise.
+
+Next to try: more than three threads for a catch-up on 6 cores, keeping decoded blocks until they are final so that none is decoded twice, and working out only a statement's own rows.
