@@ -21,13 +21,9 @@ The design with stripes is the parent of b6be259. Figures are mission minutes fr
 | The same, one way | 228.4 | 269.8 | 50% | 47.1 | 90.4 | 67.0 |
 | The return path is dark for 90 minutes | 159.9 | 174.5 | 68% | | | |
 
-The runs were made as the design settled, so they are not all of one commit. Those with stripes also waited for Ceres's newest entries, which takes 46 minutes.
+These runs were made as the design settled, at 4.8 bytes an entry, and before [the cures below](#what-a-troubled-link-was-spent-on). Those with stripes also waited for Ceres's newest entries, which takes 46 minutes.
 At full size stripes had taken 169.8 minutes as stated, 95.5 with both links, 355.2 at half the rate and 269.7 when flapping, or 287.4 one way. So groups are level on a good link and far better on a lossy one.
-When flapping, live p99 fell from 21 minutes to 5. It is 82 minutes at 40% loss at full size, and 17 with 60 million flapping one way. Wire over coded rose from 1.105 to 1.113.
-
-A backlog of 60 million has all left before the first report comes, so blind extras decide its time, and it misses the limits of `TestFullTrouble` when slow or flapping. On real processes,
-with as many minutes of backlog at 250 kbit/s, half the rate took 75.7 minutes and flapping 74.6, until every outpost had it all. Both verified.
-The code did not shrink: without tests the links grew from 6,700 lines to 7,800.
+Wire over coded rose from 1.105 to 1.113, and without tests the links grew from 6,700 lines to 7,800.
 
 ## Choices
 
@@ -52,8 +48,15 @@ A sender can't know of an outage at the end of its backlog for 22 or 44 minutes,
 | Each group in turn, as much as one outage could have taken of it, newest entries first | 0.8 | 16.0 |
 | **The same, the last sent first** | **0.8** | **8.4** |
 
-The last groups of a backlog are woven with few others, so an outage takes more of each. And the last to be sent are often top-ups of the oldest. A wider weave would
-cheapen all this, but its groups reach the store together, which costs time at 60x. Only 16 was measured.
+The last groups of a backlog are woven with few others, so an outage takes more of each. And the last to be sent are often top-ups of the oldest.
+
+Guarding against an outage costs its length once for each weave that leaves in a round trip, so a wider weave is cheaper. With 24 groups in place of 16, and a backlog woven whole while the link is silent,
+those two cases cost 3.5 and 3.7 minutes, and 30 s with both leaders dying 5.7. With the full backlog every 30 s outage in `TestFullOutage` then costs under 5 minutes on the narrow channel.
+A third guard, of 310 s, brought outages of 5 minutes from up to 28 minutes to under 20. Two cases still miss that test's limits:
+
+- **2 minutes one way, 30 minutes before the end, cost 12.5 minutes.** The shorter guard goes first, and the longer reaches so far back only after 12. A report would take 16.
+- **30 s at the same moment cost 5.7 minutes on the reference link at 60x.** There the weave narrows at the end, so that Mars can take the groups in, and a round trip holds about ten weaves.
+  At real speed it doesn't narrow. Covers were cheaper, since one of them could repair any stripe. That needs parity across groups, which was not built.
 
 ## What went wrong on the way
 
@@ -102,6 +105,7 @@ Figures are times the floor in the link simulation, one run each, with 60 millio
 | A starved link sent no stripes, so gaps smaller than a group waited for the whole backlog | They go in batches, three times in a light time | Live p99 at a twentieth: 13 hours to 51 minutes, with the next |
 | The pacer put live shards at the head of each burst, and a full queue admits just the head. So live parity, sized for 95% loss, all arrived and took 40% of the link | A live shard keeps its place within a burst | A twentieth: 2.22 to 1.23 |
 | Each outage reset the loss to the file's 2%, so the forecast never followed a slow link that flapped. Such a link never counted as starved either, and live stripes took up to 65% of it | The sender remembers loss for 2 hours, and starvation goes by the size of the backlog | 15 of 160 random links missed their limit, and then none |
+| The meter of loss kept what it had seen before a change, and took 20 minutes to go from 71% to 89% | Its memory grows only with the age of the change | The worst live entry at 90% loss, with a round trip of 16 minutes: 29 minutes to 20 |
 | A link that flaps one way is known to a light time later, by when it no longer counted as shaken | It stays shaken for that much longer | No gain by itself was measured |
 | Finding what one outage could take of a group compared every pair of its flights, for each run of shards | It looks only at those within the outage | A test of 99 s took 16 |
 
@@ -114,7 +118,26 @@ So at 60x only a light time's worth is woven whole, and at real speed a round tr
 At 4 minutes lit and 2 dark, nothing was in order at three quarters of the catch-up. A top-up leaves 22 minutes after the outage that it makes up for has
 ended, which is just as a later one begins. So the same few groups fell into the dark until the backlog was over. Other rhythms do the same at other light times.
 
+A top-up that is *echoed* is sent again an outage later. At full size, times the floor and the share in order, one run each:
 
+| Echo | Both ways | One way |
+|---|---|---|
+| Never | 1.18, 0% | 1.16, 47% |
+| From the second attempt | 1.21, 55% | 1.25, 41% |
+| From the third | 1.16 to 1.21, 35 to 50% | 1.23 to 1.33, 34 to 55% |
+| **From the third, or the fourth if the link goes dark alone** | **1.16 to 1.19, 41%** | **1.20 to 1.22, 36 to 48%** |
+
+So the target of half is missed. The second attempt would meet it at this rhythm, but only because its top-ups are all lost. At one where they aren't, it wastes a ninth of the link.
+Making a late group proof against one outage, in place of the echo, gained nothing: two top-ups a period apart pass for that, and both are lost.
+Echoing every urgent group doubled the end of each backlog. Giving live entries just one spare copy in a short silence raised their p99 from 6 minutes to 23 or 45, and we did not find why.
+
+## What no sender could avoid
+
+- **An outage just after the floor.** The floor has no framing or margin. If the link goes dark as it ends, any real sender pays for the whole outage. Lit for 60 minutes and dark for 30, the full backlog
+  needs 118 lit minutes by the floor and 124 with framing, so the least is 1.21 times the floor. We take 1.33. For the same reason one random link in 200, seed 489, misses
+  `TestAnyLinkDeliversNearItsFloor`: it lacked 54 shards of 22,000 when an outage of 46 minutes began, 6 minutes after the floor.
+- **A twentieth of the rate.** Of 515 shards a minute, the floor leaves 452 for the backlog and we deliver 392. On paper the difference is framing, announcements and margins at 10 to 13 each, and 25 for the margins
+  of live entries' small groups. That is 1.15 times the floor. Until reports get through, an hour in, the small groups and their repeats take more, and the whole comes to 1.25. This is no bound, only what was left.
 
 ## A plan that states too low a rate
 
@@ -122,6 +145,12 @@ Only sending faster can show that a link carries more than its plan says. But if
 So the sender tries a quarter more, and only once a backlog would outlast a round trip, which is the most that obeying can then cost. A tenth more would be cheaper, but
 the meter of loss can't surely tell that from 2% within a short pass. With a plan that states an eighth of the true rate, a backlog of 25 minutes takes 46, where
 obeying would take over 200. If the plan is right, the trial costs under a tenth, even at 50 kbit/s.
+
+## One-way rings at real speed
+
+The simulator gave a lopsided network ten light times of its longest link to converge, though a report has to go round the ring. It now gives five laps, which is the same for a link with an opposite.
+Two of 300 fresh seeds missed that, and both waited on a timer of a minute that was meant for long links. A dead link was believed lit because its opposite was, and a link that was lit in
+a planned gap took a minute to notice and five to report it. Both now go by the link's own timers, and the news is passed on at once.
 
 ## Calls
 
