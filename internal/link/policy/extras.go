@@ -33,7 +33,11 @@ func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
 			return best
 		}
 	}
-	if best = l.leastToSpare(groups, l.Outage, now); best.Reason == Nothing && l.Outage > 0 {
+	outage := l.Outage
+	if outage == 0 { // none is known, but what left in one burst is still less sure than what was spread
+		outage, l.Unseen = guardedOutages[1], 2*l.Delay
+	}
+	if best = l.leastToSpare(groups, outage, now); best.Reason == Nothing {
 		return l.leastToSpare(groups, 0, now)
 	}
 	return best
