@@ -162,6 +162,10 @@ func (s *sender) flushLive(now time.Duration) {
 	if overfull {
 		st.Gap = 0
 	}
+	if s.starved() { // parity makes even announcements dear, and the backlog must get the rest
+		const share, mostFloods = 50, 2
+		s.nextFlush = max(s.nextFlush, now+min(share*s.airtime(k+parity), mostFloods*s.timing.flood))
+	}
 	s.sending = st
 	s.launch(st, f, func() {
 		if s.sending == st {
