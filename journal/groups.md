@@ -109,6 +109,16 @@ Figures are times the floor in the link simulation, one run each, with 60 millio
 | A link that flaps one way is known to a light time later, by when it no longer counted as shaken | It stays shaken for that much longer | No gain by itself was measured |
 | Finding what one outage could take of a group compared every pair of its flights, for each run of shards | It looks only at those within the outage | A test of 99 s took 16 |
 
+Three more came from other seeds and from real processes:
+
+- **A burst made a group look safe.** A group that had left all at once counted as well supplied, and got no extras. Spare shards are now measured after the worst 130 s are taken away. Over eight seeds of one-way flap that
+  gave 1.12 to 1.27 in place of 1.13 to 1.63, and half the rate went from 1.10–1.20 to 1.16–1.22. With 310 s, half the rate took up to 1.27. The test's own seed still takes 1.40, and real processes 1.5 to 1.6.
+  In those the last few hundred thousand entries waited for a report, and at 7 minutes lit and 4 dark a still smaller remainder waited half an hour. We did not find why.
+- **Announcements and advices starved a narrow slow link.** The simulation's rows have no advices. On real processes at a twentieth of 250 kbit/s, groups got a tenth of what arrived for 13 hours. A starved link
+  now spaces out its live stripes, which gave groups 40% in the first two hours. Advices are still budgeted by the stated rate, and that is the next thing to change.
+- **A pass's oldest entries waited for the weave and for urgent groups.** Over 30 days of passes, p99 finality beyond the ideal was 296 s. A weave of a twelfth of the backlog gave 239, and not treating what waited
+  through a gap as urgent gave 181.
+
 A whole weave has a price: all its groups reach the far end together. That is seconds at real speed, but 7 mission minutes for 60 million payments at 60x.
 A narrow weave pays about half of that anyway, since the oldest group comes at a random point of the lap, and loses 3 minutes more to the cut weave.
 So at 60x only a light time's worth is woven whole, and at real speed a round trip's.
