@@ -127,8 +127,19 @@ Machines differed by up to two times, so read each row alone. The figures are ns
 | Hand one lot at a time to a spare thread to hash | 124, at 17.8 | 134, at 18.3 | The same. Replaced by a queue, as told below |
 | Leave to the finalizer what a round of advices would sum beside it | About 35 more | | The share of a real holder's profile that it removes |
 
-Compact rows, packed blocks and the one serial thread were not timed apart in the repository. With the faster
-decoding and training, they took a held backlog from 162 to 183 ns down to 134, and an arriving one from 382 to 470 down to 293.
+We later took each remaining piece out alone, in `BenchmarkCatchUp`, held. These are three runs each in turns, with six threads on a busy host. All were kept.
+
+| Without | Million entries a second | ns of CPU an entry |
+|---|---|---|
+| Nothing | 16.1 to 20.3 | 117 to 138 |
+| Hashing on a spare thread | 10.9 to 15.0 | 125 to 135 |
+| The queue, leaving one lot in hand | 14.6 to 16.3 | 135 to 144 |
+| Reading ahead | 8.5 to 13.4 | 106 to 118 |
+| Decoding straight to packed. The merge still gets packed entries | 8.5 to 18.1 | 134 to 138 |
+| The assembly for merging and summing | 6.5 to 8.7 | 215 to 229 |
+| That, and with rows of 64 bytes for 16 | 6.4 to 7.9 | 226 to 264 |
+
+The ranges for the queue, packed decoding and compact rows touch those that they are compared with, so only their medians show a gain.
 
 ### Wrong guesses, and what failed
 
@@ -156,6 +167,8 @@ Packed entries would then be misread, so such a block is now malformed.
 
 ### Left to do
 
+- Groups bring a million entries of one stream at a time, so most blocks leave the cache before the merge wants them. Decoding them again is 6% of a Mars follower's
+  profile, as are training and installing. Taking streams in level by stamp would need several groups in memory, which [costs acknowledgements](tails.md), or parking them all.
 - Mars's chains take 21 to 25 ns. AVX-512 hashes 16 at once in a third of that, but a step has only 3 to 26 blocks of a stream, and they
   would have left the cache by the time that enough were decoded. We estimate a gain of 8 ns.
 - Training decodes its blocks a second time. Feeding it during `Offer` needs a trainer for each stream at once, at 10 MB or more each.
