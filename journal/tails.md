@@ -60,3 +60,18 @@ Priorities need batches to be slowed when that work falls behind, which is not b
 
 **That slow reads had the same cause.** They are timed before the link returns. A balance takes two round trips, one to the leader and one to confirm that it still
 leads. On machines 2 to 3 ms apart its mean was 4 to 15 ms, by outpost, and the worst outpost is reported.
+
+## The full run afterwards
+
+One run with less garbage and smaller steps, and without priorities, which verified. Other changes had landed too, and the machines were others.
+
+| | Before | After |
+|---|---|---|
+| Acknowledgement: median; p99, ms | 16; 943 | 14; 73 |
+| A new credit can be spent: p99 beyond light time, mission s | 237 | 93 |
+| Balance; statement, p99 ms | 34; 55 | 50; 70 |
+| Catch-up, mission hours; wire over coded bytes | 2.69; 1.19 | 2.87; 1.29 |
+
+The last row is worse, and we have not found out why. Mars held little more for 25 minutes after the first shards could have come, and then took in
+at most 4.2 million entries a wall second, hardly more than the link brings. So the time was never made up. Smaller steps may be part of that:
+they carry 0.8 to 1.2 MB where 1.1 would fill them. Mars also handed its lead over once, as its intake began. Reads were slower for no known reason.
