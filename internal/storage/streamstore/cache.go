@@ -12,9 +12,11 @@ import (
 type cache[T any] struct {
 	mu          sync.Mutex
 	limit, size int // in the unit of sizeOf
-	sizeOf      func(T) int
-	onEvict     func(T)     // may be nil
-	items       []cached[T] // least recently used first
+	// Once limit has been put since the last renew, the cache keeps only limit/shrinkBy.
+	shrinkBy, sinceRenew int
+	sizeOf               func(T) int
+	onEvict              func(T)     // may be nil
+	items                []cached[T] // least recently used first
 }
 
 type cacheKey struct {
@@ -31,8 +33,15 @@ type cached[T any] struct {
 	size  int
 }
 
-func newCache[T any](limit int, sizeOf func(T) int) *cache[T] {
-	return &cache[T]{limit: limit, sizeOf: sizeOf}
+func newCache[T any](limit, shrinkBy int, sizeOf func(T) int) *cache[T] {
+	return &cache[T]{limit: limit, shrinkBy: shrinkBy, sizeOf: sizeOf}
+}
+
+// renew says that the reader for whom the cache is so large is at work.
+func (c *cache[T]) renew() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sinceRenew = 0
 }
 
 func (c *cache[T]) find(key cacheKey) int {
@@ -60,7 +69,11 @@ func (c *cache[T]) put(key cacheKey, value T) {
 		c.items = slices.Delete(c.items, i, i+1)
 	}
 	c.items = append(c.items, cached[T]{key, value, size})
-	for c.size += size; c.size > c.limit && len(c.items) > 1; {
+	limit := c.limit / c.shrinkBy
+	if c.sinceRenew < c.limit {
+		limit, c.sinceRenew = c.limit, c.sinceRenew+size
+	}
+	for c.size += size; c.size > limit && len(c.items) > 1; {
 		if c.size -= c.items[0].size; c.onEvict != nil {
 			c.onEvict(c.items[0].value)
 		}

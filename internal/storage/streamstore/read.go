@@ -54,8 +54,9 @@ func (v *state) read(k uint64, space []entry.Entry) (_ []entry.Entry, shared boo
 	return space, false, err
 }
 
-// readPacked gives whole block k, and overwrites space with it.
+// readPacked gives whole block k to a merge, and overwrites space with it.
 func (v *state) readPacked(k uint64, space entry.Packed) (entry.Packed, error) {
+	v.store.decoded.renew()
 	switch entries, packed := v.inMemory(k, func(p entry.Packed) { space = append(space[:0], p...) }); {
 	case entries != nil:
 		return space[:0].Append(v.id, entries), nil

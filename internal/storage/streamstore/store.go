@@ -58,7 +58,8 @@ type Options struct {
 	ParkFileBytes int64
 	// CacheBlocks is how many decoded blocks are cached, at 256 KiB each. Fewer fit if their
 	// memos are long. The default keeps the blocks that one ledger step ingests until the next
-	// step has merged them into the history.
+	// step has merged them into the history. While no merge reads blocks, as in a blackout, only a
+	// quarter are kept (journal/byte-bounds.md).
 	CacheBlocks int
 }
 
@@ -152,8 +153,8 @@ func newStore(files *directory, o Options) *Store {
 		},
 		caps:         productionCaps,
 		files:        files,
-		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, decoded.size),
-		storedModels: newCache(storedModelBytes, (*model).size),
+		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, 4, decoded.size),
+		storedModels: newCache(storedModelBytes, 1, (*model).size),
 	}
 	s.decoded.onEvict = s.recycler.evict
 	if s.parallel == nil {

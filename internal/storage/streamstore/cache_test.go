@@ -1,0 +1,41 @@
+package streamstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
+	const full = 8
+	store, at := open(t, vfs.NewMem(), Options{Streams: 1, CacheBlocks: full}, nil), testStart
+	cachedAfter := func(blocks int) int {
+		entries := make([]entry.Entry, blocks*block.Size)
+		for i := range entries {
+			at += 1e6
+			entries[i] = entry.Entry{Stamp: entry.Stamp(at), AcceptedAt: at, Amount: 500, From: entry.NewAccount(0, 1), To: entry.NewAccount(0, 2)}
+		}
+		store.Append(0, entries)
+		for more := true; more; {
+			var err error
+			if more, err = store.Maintain(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return len(store.decoded.items)
+	}
+	if n := cachedAfter(2 * full); n != full/4 {
+		t.Errorf("%d blocks are cached with no merge, want %d", n, full/4)
+	}
+	for range 3 {
+		if _, err := store.View().PackedBlock(0, 0, nil); err != nil {
+			t.Fatal(err)
+		}
+		if n := cachedAfter(full); n < full {
+			t.Errorf("%d blocks are cached beside a merge, want %d", n, full)
+		}
+	}
+}
