@@ -45,7 +45,7 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 		leader, wait := s.node.Leader(), leaderPoll+time.Since(start)/8
 		switch {
 		case leader == s.slot:
-			if response, err := here(); !errors.Is(err, replica.ErrNotLeader) && !errors.Is(err, replica.ErrNoMajority) {
+			if response, err := here(); !mayTryAgain(err) {
 				return response, err
 			}
 		case leader >= 0:
@@ -70,6 +70,11 @@ func write[Response any](ctx context.Context, s *service, procedure string, requ
 			return nil, errNoLeader
 		}
 	}
+}
+
+// mayTryAgain reports whether a local attempt had no effect, and another leader might take the request.
+func mayTryAgain(err error) bool {
+	return errors.Is(err, replica.ErrNotLeader) || errors.Is(err, replica.ErrNoMajority)
 }
 
 func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {

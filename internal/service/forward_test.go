@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -61,6 +62,32 @@ func TestWriteWaitsForANewLeaderToBeReady(t *testing.T) {
 			rig.Must(rig.Start(t, rig.Options{Node: script.Node}).Client(0, slot, once).Pay(rig.Context(t), payment("k")))(t)
 			if script.Accepted() != 1 {
 				t.Errorf("the payment arrived %d times", script.Accepted())
+			}
+		})
+	}
+}
+
+func TestABatchIsPassedOnWholeByALeaderThatLosesOffice(t *testing.T) {
+	full := &api.Payment{Key: "k", From: "earth-1:1", To: "earth-1:2", AmountMinor: 5, Memo: "rent", PayeeName: "Ada", AllowDuplicate: true}
+	for m, i := full.ProtoReflect(), 0; i < m.Descriptor().Fields().Len(); i++ {
+		if field := m.Descriptor().Fields().Get(i); !m.Has(field) {
+			t.Fatalf("set %s here, since it must be passed on too", field.Name())
+		}
+	}
+	for name, rows := range map[string][]*api.Payment{"sound": {full, payment("l")}, "flawed": {full, {Key: "l", From: "earth-1:1", To: "nowhere"}}} {
+		t.Run(name, func(t *testing.T) {
+			arrived := make(chan []ledger.Request, 3)
+			script := &rig.Script{}
+			script.OnSubmit = func(slot int, b *ledger.Batch) error {
+				if arrived <- b.Requests; slot == 0 {
+					script.Elect(1)
+					return replica.ErrNotLeader
+				}
+				return nil
+			}
+			rig.Must(rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, once).PayBatch(rig.Context(t), &api.PayBatchRequest{Payments: rows}))(t)
+			if first, second := <-arrived, <-arrived; len(first) != len(rows) || !slices.Equal(first, second) {
+				t.Errorf("the first leader got %+v, and the second %+v", first, second)
 			}
 		})
 	}

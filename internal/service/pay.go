@@ -51,8 +51,15 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		return nil, flaws[0]
 	}
 	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
+		// The decoded rows are a third of a waiting batch's memory. Unless one has a flaw, the batch says all that they do.
+		if len(flaws) == 0 {
+			in.Payments = nil
+		}
 		receipt, err := s.submit(ctx, batch)
 		if err != nil {
+			if in.Payments == nil && mayTryAgain(err) {
+				in.Payments = each(batch.Requests, s.requestedPayment)
+			}
 			return nil, err
 		}
 		answers := s.answers(receipt)
@@ -85,6 +92,14 @@ func (s *service) paymentRequest(who *caller, p *api.Payment) (ledger.Request, *
 		request.From, request.To = from, to
 	}
 	return request, problem
+}
+
+// requestedPayment undoes paymentRequest.
+func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
+	return &api.Payment{
+		From: s.net.FormatAccount(r.From), To: s.net.FormatAccount(r.To), AmountMinor: int64(r.Amount),
+		Key: r.Key, Memo: r.Memo, PayeeName: r.PayeeName, AllowDuplicate: r.AllowDuplicate,
+	}
 }
 
 // submitOne makes one request, for which "invalid" is the call's error.
