@@ -115,7 +115,7 @@ Three more came from other seeds and from real processes:
   gave 1.12 to 1.27 in place of 1.13 to 1.63, and half the rate went from 1.10–1.20 to 1.16–1.22. With 310 s, half the rate took up to 1.27. The test's own seed still takes 1.40, and real processes 1.5 to 1.6.
   In those the last few hundred thousand entries waited for a report, and at 7 minutes lit and 4 dark a still smaller remainder waited half an hour. We did not find why.
 - **Announcements and advices starved a narrow slow link.** The simulation's rows have no advices. On real processes at a twentieth of 250 kbit/s, groups got a tenth of what arrived for 13 hours. A starved link
-  now spaces out its live stripes, which gave groups 40% in the first two hours. Advices are still budgeted by the stated rate, and that is the next thing to change.
+  now spaces out its live stripes, which gave groups a third in the first two and a half hours. That may have a price: two of five dips then took 1.7 times the floor, where four before had taken 1.18 to 1.25. We kept it, since a tenth is less than the live entries need. Advices are still budgeted by the stated rate, and that is the next thing to change.
 - **A pass's oldest entries waited for the weave and for urgent groups.** Over 30 days of passes, p99 finality beyond the ideal was 296 s. A weave of a twelfth of the backlog gave 239, and not treating what waited
   through a gap as urgent gave 181.
 
