@@ -100,7 +100,7 @@ func (sp *specification) read(s accountState, read BalanceRead) (bool, accountSt
 		return false, s
 	}
 	for was := range sp.possible(s, read.Returned) {
-		if now.left = 0; read.Cleared == 0 && was.left > final {
+		if now.left = 0; read.Cleared == 0 && read.Available >= 0 && was.left > final {
 			now.left = was.left
 		}
 		if credits := sp.creditsAt(now.Reach); credits >= sp.creditsAt(was.Reach) && final+read.Ahead == max(credits, now.left) {
