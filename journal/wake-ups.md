@@ -45,6 +45,10 @@ None helped at peak, since none removed a message or a sync.
 
 A command now takes four messages and two syncs, and a share of the trailing follower's.
 
+A follower that is told of the leader's sync gets no news of the commit, so that word must be of use to it. Twice it wasn't, and payments waited for up to a whole spell:
+a follower became the quickest while its entry was still held back, and an older announcement replaced a newer. One seed had hidden both. Of 16, three had a wait of about 5 ms, and four more passed 500 µs.
+An append that overtakes another also costs a round trip, but a connection doesn't allow that. With both mended and appends in order, none of 300 seeds passes 500 µs.
+
 ## What each part gains
 
 On a slower 32-core host that ran nothing else, three runs of each in turns. "Peak" is `bench steady --outposts 3 --rate 320` for 4 s, with the CPU of all nine replicas.

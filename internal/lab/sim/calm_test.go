@@ -19,9 +19,11 @@ const (
 const lightTime = 20 * time.Second
 
 // calmWorld is three outposts that have settled a few payments.
-func calmWorld(t *testing.T) *world {
+func calmWorld(t *testing.T) *world { return calmWorldOf(t, 1) }
+
+func calmWorldOf(t *testing.T, seed uint64) *world {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w := newWorld(t, loop.NewSim(seed), smallNetwork(3, 3, func() time.Duration { return lightTime }))
 	w.heal()
 	w.payEverywhere()
 	w.converge()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +59,21 @@ func TestQuickCommitsAreNotGathered(t *testing.T) {
 	w := calmWorld(t)
 	_, longest, _ := w.pace(0, 150*time.Microsecond)
 	w.require(longest < ms/2, "a payment waited %v, and a commit takes a quarter of a millisecond", longest)
+}
+
+// A payment waits for the command before it and for its own, and for no timer: neither the proposer's nor a
+// spell of trailing. An append that overtakes another would cost a third round trip, so here none does.
+func TestNoTimerHoldsUpAQuickCommit(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(16) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := calmWorldOf(t, seed)
+			w.lastEntries = map[*machine]time.Duration{}
+			_, longest, _ := w.pace(0, 150*time.Microsecond)
+			w.require(longest < ms/2, "a payment waited %v, and a commit takes a quarter of a millisecond", longest)
+		})
+	}
 }
 
 func TestSlowCommitsAreGathered(t *testing.T) {

@@ -17,7 +17,7 @@ type port struct {
 	process *loop.Process
 }
 
-func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
+func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	w := p.from.w
 	if p.from.process != p.process {
 		return
@@ -26,7 +26,7 @@ func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
 		msg = w.tamper(w.outposts[p.from.home][to], msg)
 	}
 	send := func() {
-		p.from.tell(w.outposts[p.from.home][to], func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
+		p.from.tell(w.outposts[p.from.home][to], lane, func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
 	}
 	if w.rand.Float64() >= w.peerLoss {
 		send()
@@ -36,10 +36,17 @@ func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
 	}
 }
 
-func (m *machine) tell(peer *machine, arrive func(*raftgroup.Group)) {
-	if !m.mute && !peer.deaf {
-		peer.receive(m.sendDelay+100*time.Microsecond+m.w.upTo(20*time.Microsecond), func(r *replica.Replica) { arrive(r.Group()) })
+func (m *machine) tell(peer *machine, lane raftgroup.Lane, arrive func(*raftgroup.Group)) {
+	if m.mute || peer.deaf {
+		return
 	}
+	now := m.w.sim.Now()
+	at := now + m.sendDelay + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
+	if last := m.w.lastEntries; last != nil && lane == raftgroup.LaneLog {
+		at = max(at, last[peer])
+		last[peer] = at
+	}
+	peer.receive(at-now, func(r *replica.Replica) { arrive(r.Group()) })
 }
 
 // sendDatagram models the documented set-up, in which every outpost has a receiver.

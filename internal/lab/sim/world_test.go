@@ -70,6 +70,8 @@ type world struct {
 	peerLoss float64
 	// peerEcho is the share that come again, up to seconds later.
 	peerEcho float64
+	// lastEntries, if set, keeps entries in order, as a connection does. It has when the last will reach each machine.
+	lastEntries map[*machine]time.Duration
 	// slowLoops holds the longest wait of some loops, by name.
 	slowLoops map[string]time.Duration
 	// supervised restarts a replica that halts on an injected error. It can take

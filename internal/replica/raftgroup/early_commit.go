@@ -24,7 +24,7 @@ type earlyCommit struct {
 	told      [maxReplicas]raftlog.Point
 	// news has, by slot, the highest commit index that Raft has wanted to send.
 	news [maxReplicas]uint64
-	// heard is the last announcement of a leader.
+	// heard is the highest announcement of a leader. They may come out of order.
 	heard raftlog.Point
 }
 
@@ -47,6 +47,9 @@ func (r *replica) announceSynced() {
 	msg := wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index)
 	for slot := range ms {
 		if r.g.isPeer(slot) && r.g.peers[slot].readsHeartbeats() && !r.trails(slot) && c.told[slot] != last {
+			if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
+				r.endTrailing()
+			}
 			c.announced, c.told[slot] = last, last
 			r.g.config.Transport.Send(slot, LaneControl, msg)
 		}
@@ -68,7 +71,9 @@ func (r *replica) onSynced(body []byte) error {
 	if err := in.Close(); err != nil {
 		return err
 	}
-	r.early.heard = heard
+	if r.early.heard.Less(heard) {
+		r.early.heard = heard
+	}
 	return nil
 }
 

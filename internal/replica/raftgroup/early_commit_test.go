@@ -53,3 +53,27 @@ func TestAnEarlyCommitOutlivesItsLeader(t *testing.T) {
 		c.converge() // each machine checks that it has the same history
 	}
 }
+
+// While the follower syncs an entry, all that it was sent for the one before comes again.
+func TestAnOlderAnnouncementDoesNotUndoANewer(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	leader, follower := c.awaitLeader(), c.followers()[0]
+	c.followers()[1].isolate(true)
+	var older []func()
+	c.intercept = func(_, to *node, land func()) bool {
+		if to == follower {
+			older = append(older, land)
+		}
+		return false
+	}
+	c.must(c.outcome(c.propose(leader)))
+	c.intercept, follower.diskDelay = nil, 20*ms
+	p := c.propose(leader)
+	c.sim.Run(10 * ms)
+	follower.isolate(true)
+	for _, land := range older {
+		land()
+	}
+	c.sim.Run(50 * ms)
+	c.require(p.applied, "the follower has not applied what it and the leader have synced")
+}

@@ -53,6 +53,26 @@ func TestTheQuickFollowersStallCostsOneSpellAtMost(t *testing.T) {
 	}
 }
 
+// The entry goes to one follower, and the word of the leader's sync to the other.
+func TestAChangeOfTheQuickestLeavesNoFollowerWaitingForTheSpell(t *testing.T) {
+	c, leader, quick, trailing := trailingCluster(t)
+	for range 20 {
+		c.timed(c.propose(leader))
+		c.sim.Run(ms / 2)
+		c.intercept = func(from, to *node, _ func()) bool {
+			if from == leader && to == quick {
+				quick, trailing, c.intercept = trailing, quick, nil
+				c.sim.After(0, func() { leader.group.SetQuickest(1 << quick.slot) })
+			}
+			return false
+		}
+		c.timed(c.propose(leader))
+		c.sim.Run(ms / 2)
+		commit := leader.group.Status().Commit
+		c.require(max(quick.group.Status().Commit, trailing.group.Status().Commit) == commit, "no follower knows of commit %d", commit)
+	}
+}
+
 func TestAReadAtATrailingFollowerDoesNotWaitForTheSpell(t *testing.T) {
 	c, leader, _, trailing := trailingCluster(t)
 	for range 20 {
