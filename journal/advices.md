@@ -73,6 +73,33 @@ had waiting. Beside millions of parked entries from Mars, Ceres got one live pie
 
 What is left there is three steps of 15 to 30 mission seconds, on a machine that is too small. One run each can't tell whether the 4% on the catch-up is noise.
 
+## With both links
+
+A full conjunction with both of Mars's links gave a `credits_excess_p99_s` of 1,731 s. The suspects were an advice lost at a relay, two authors in each other's way, the starved live
+stream above, and the benchmark's floor. It is mostly none of them: **a second link brings the watermarks sooner, but not the advice.**
+
+With one link, Ceres's watermark reaches Mars by way of Earth, in 46 minutes, just as Earth's advice does. With both it comes straight, so the floor falls to 22. But an advice
+can't be written until that watermark has reached its author. The simulator shows it on the reference network, with no load (`sim.TestANewCreditWaitsOnlyForItsAuthor`):
+
+| Mars hears | The floor, minutes | The quickest advice | A wage from Earth clears after |
+|---|---|---|---|
+| Earth | 46 | Ceres's watermark to Earth, 24, and Earth's advice, 22 | 46:51 |
+| Both | 22 | The same | 46:51 |
+| Both, and Ceres makes no payments | 22 | Earth's watermark to Ceres, 24, and Ceres's advice, 20 | 44:51 |
+| Ceres | 44 | Ceres's entries to Earth and word of that back, 48, and Ceres's advice, 20 | 69:15 |
+
+A busy Ceres is of no help as an author, since it may not advise past its own first entry that has no second holder. So 1,440 s of the 1,731 follow from the rule. The other 291 are
+near the 237 that one link gave before the starved stream was fixed. Nobody waits longer than with one link, but the target of 180 s is missed, and no tuning can meet it.
+
+| Option | Verdict |
+|---|---|
+| Measure from the quickest advice | No. Light does allow 22 minutes, and the payee does wait, so the figure is right as it is |
+| Mars adds the live entries that it holds behind the gap to the last advice | It would reach the floor. But it is clearing by watermarks that are heard and not yet usable, which forked in restores (above) |
+| Earth advises without Ceres's watermark | Credits would clear out of the history's order, and a silent Ceres would no longer stop them. Closings rely on both |
+| Ceres advises past its entries that have no second holder | It gains 2 minutes of the 24, and spent money could be lost with Ceres alone |
+
+None was built. The second is the one to try again, starting with the closing in the Spin model.
+
 ## What advices cost
 
 The catch-up is from the link simulation at full size, with three seeds that agree within 0.1 minutes. On real processes at a sixteenth, runs with and without advices differed by under 1%, in favour of advices, which is noise.
