@@ -67,3 +67,46 @@ That was not enough: later runs reached 531 MiB with memos and 524 with habits. 
 
 Before the last of these cuts, a flood with habits had a heap of up to 420 MB, of which models and the trainer were about 90. The bounds of all parts, with those on requests and on Raft, still add up to more than
 512 MiB. They are not all reached at once, so the limit rests on [measurements](../docs/performance.md#real-memos) and not on that sum.
+
+## A flood at 600,000 accounts
+
+`bench conjunction --accounts 600000 --replicas 1 --rate 100` had peaked at 486 MiB with 20 million payments and 591 with 160 million, so we looked for something that grows with the backlog.
+With the bounds above and 64 million it reached 516. We took a heap profile of three replicas every 6 s. The peak is earth-1's, in the dark: it takes the most payments while its neighbours' floods fill its inbox.
+The others stayed at the collector's goal, which is a process of about 440 MiB. So did all five in the catch-up, where the profiles show at most 310.
+
+| earth-1 in the dark, MiB | Before | After | Grows with |
+|---|---|---|---|
+| Accounts, their index and names | 47 | 53 | Accounts |
+| The two sets of rows that sum a step, and their lists | 56 | 56 | Accounts |
+| Decoded and unsealed blocks | 50 to 65 | 20 to 35 | |
+| Requests: decoded rows | 22 | 3 | |
+| Requests: bodies, batches, commands and answers | 40 | 35 | |
+| The inbox | 35 | 36 | |
+| A step's pieces, in its command and decoded, and Raft's entries | 25 to 45 | 20 to 35 | |
+| Keys: memtables | 14 | 21 | |
+| Keys: filters | 18 | 18 | Keys, up to 32 |
+| Models, trainers and the encoder's scratch | 25 | 25 | |
+| Payees of early pieces | 6 | 6 | Parked pieces, up to a cap |
+| A snapshot's state, until it is saved | 0 or 25 | 0 or 25 | Accounts |
+| **Live heap at each collection: median, most** | **379, 451** | **332, 394** | |
+| The collector's limit at that most, which covers the runtime's own 30 | 512 | 440 | |
+| The program's file, outside the limit | 28 | 28 | |
+| **Peak of the process** | **516** | **466** | |
+
+We had guessed wrong: only the filters and the parked pieces grow with the backlog, and both have caps. The live heap is level from about 20 million payments on. The peak rose with the run's length because the heap sat at
+the collector's goal. Each chance meeting of a snapshot, a full inbox and a large step then raised the limit, and a longer run has more such meetings. The collector also ran 14 times a second, and took 16% of the processors.
+
+So the cure is a live heap well below the goal. Two parts were held for no use.
+
+- **The cache of blocks, 36 MiB.** It is sized for the merge, which stands still in a blackout. Once a cacheful has gone in with no block read for a merge, it keeps a quarter. We weighed sizing it by the step's
+  limit, which falls as accounts grow. That saves less, and takes it from the catch-up, which has room.
+- **A waiting batch's decoded rows, 19 MiB.** They were kept only in case the leader lost office and had to pass the call on. It now makes them again from the batch. A smaller allowance for requests would have
+  saved as much by turning more calls away.
+
+Each gain is from its own lines in the profiles. There is one run on each side, and the host was five times slower in the second, which may be why it has a third memtable.
+earth-1 spent 167 s of processor time on the dark phase, against 205. `BenchmarkCatchUp/arriving`, with 10 million entries and 60,000 accounts, took 355 to 414 ns an entry, beside 339 to 407 with a cache that never shrinks.
+
+We left the collector's limit alone. A ceiling on it would make a replica with a million accounts collect without pause, unless it were told how many there are.
+
+The limit still rests on measurement. By the governor's rule the process passes 512 MiB at a live heap of about 425, which is 30 above the most that we saw. Full filters would take 14 of that, and a leader of three also
+has queues for its followers. With `--planned` the merge runs in the dark, so the cache stays full. None of those three was measured. The next savings are to write a snapshot's state as it is encoded (25), and a smaller inbox for the live lane.
