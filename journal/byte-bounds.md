@@ -91,7 +91,7 @@ The others stayed at the collector's goal, which is a process of about 440 MiB. 
 | **Live heap at each collection: median, most** | **379, 451** | **332, 394** | |
 | The collector's limit at that most, which covers the runtime's own 30 | 512 | 440 | |
 | The program's file, outside the limit | 28 | 28 | |
-| **Peak of the process** | **516** | **466** | |
+| **Peak of the process** | **516** | **467** | |
 
 We had guessed wrong: only the filters and the parked pieces grow with the backlog, and both have caps. The live heap is level from about 20 million payments on. The peak rose with the run's length because the heap sat at
 the collector's goal. Each chance meeting of a snapshot, a full inbox and a large step then raised the limit, and a longer run has more such meetings. The collector also ran 14 times a second, and took 16% of the processors.
