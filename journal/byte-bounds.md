@@ -91,7 +91,7 @@ The others stayed at the collector's goal, which is a process of about 440 MiB. 
 | **Live heap at each collection: median, most** | **379, 451** | **332, 394** | |
 | The collector's limit at that most, which covers the runtime's own 30 | 512 | 440 | |
 | The program's file, outside the limit | 28 | 28 | |
-| **Peak of the process** | **516** | **467** | |
+| **Peak of the process** | **516** | **466** | |
 
 We had guessed wrong: only the filters and the parked pieces grow with the backlog, and both have caps. The live heap is level from about 20 million payments on. The peak rose with the run's length because the heap sat at
 the collector's goal. Each chance meeting of a snapshot, a full inbox and a large step then raised the limit, and a longer run has more such meetings. The collector also ran 14 times a second, and took 16% of the processors.
@@ -103,8 +103,9 @@ So the cure is a live heap well below the goal. Two parts were held for no use.
 - **A waiting batch's decoded rows, 19 MiB.** They were kept only in case the leader lost office and had to pass the call on. It now makes them again from the batch. A smaller allowance for requests would have
   saved as much by turning more calls away.
 
-Each gain is from its own lines in the profiles. There is one run on each side, and the host was five times slower in the second, which may be why it has a third memtable.
+Each gain is from its own lines in the profiles. There is one run on each side, and the host was five times slower in the second, which may be why it has a third memtable. That build also has other changes of the same hour.
 earth-1 spent 167 s of processor time on the dark phase, against 205. `BenchmarkCatchUp/arriving`, with 10 million entries and 60,000 accounts, took 355 to 414 ns an entry, beside 339 to 407 with a cache that never shrinks.
+The runs' own catch-ups can't be compared: the second lasted 130 s against 82, and every replica spent about half as much again on it. In that run earth-2 reached 457 MiB in the catch-up, and 467 while its history was read for the check.
 
 We left the collector's limit alone. A ceiling on it would make a replica with a million accounts collect without pause, unless it were told how many there are.
 
