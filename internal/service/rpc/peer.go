@@ -40,6 +40,8 @@ type Peer struct {
 	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
 	dials chan struct{}
 	freed chan *conn
+	// dialFor is dialTimeout, except in tests.
+	dialFor time.Duration
 
 	mu     sync.Mutex
 	idle   []*conn // the most recently used last
@@ -48,7 +50,7 @@ type Peer struct {
 
 // NewPeer connects when first used. A nil config trusts the system's roots.
 func NewPeer(to Endpoint, config *tls.Config) *Peer {
-	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns), dials: make(chan struct{}, maxDials), freed: make(chan *conn)}
+	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns), dials: make(chan struct{}, maxDials), freed: make(chan *conn), dialFor: dialTimeout}
 	if to.TLS {
 		if p.tls = config.Clone(); p.tls == nil {
 			p.tls = new(tls.Config)
@@ -173,7 +175,7 @@ func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
 }
 
 func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, time.Until(call.Deadline)))
+	ctx, cancel := context.WithTimeout(ctx, min(p.dialFor, time.Until(call.Deadline)))
 	defer cancel()
 	// A paused replica accepts connections, but never finishes a TLS handshake.
 	watched := *call

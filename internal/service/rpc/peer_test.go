@@ -32,6 +32,7 @@ func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
 	defer server.Close()
 	p := NewPeer(Endpoint{Address: server.Listener.Addr().String(), TLS: true}, server.Client().Transport.(*http.Transport).TLSClientConfig)
 	defer p.Close()
+	p.dialFor = time.Minute // how quickly a busy machine gets through the handshakes is not the point
 	var callers sync.WaitGroup
 	for range calls {
 		callers.Go(func() {
