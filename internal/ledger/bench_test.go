@@ -105,7 +105,9 @@ func cpuTime(b *testing.B) time.Duration {
 // BenchmarkCatchUp times one replica's work when a link returns. Mars takes a
 // backlog in as it finalizes it, and the other outposts finalize what they held.
 func BenchmarkCatchUp(b *testing.B) {
-	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5})
+	// No home authorizes these payments, so each account needs enough for a rare large one, however many accounts there are.
+	funded := workload.ConjunctionPayments * int64(*benchAccounts) / 60000
+	people := workload.NewPopulation(workload.Config{Seed: 1, Accounts: *benchAccounts, Outposts: 5, Payments: funded})
 	pieces := backlog(b, people)
 	for _, name := range []string{"arriving", "held"} {
 		b.Run(name, func(b *testing.B) {
