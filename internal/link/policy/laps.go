@@ -45,10 +45,15 @@ func (p *Policy) goRound(groups []*Group, l Link, now time.Duration) (c Choice, 
 			c = weave(groups, l, Lap, false, owed)
 		}
 		if c.Reason != Nothing || now < p.nextLap {
-			return c, c.Reason != Nothing || p.lap > p.firstLap
+			return c, c.Reason != Nothing || p.lap > p.firstLap || l.doubts(now)
 		}
 		p.lap, p.Repeats, p.nextLap = p.lap+1, p.Repeats+1, now+l.Delay/lapsPerDelay+1
 	}
+}
+
+// doubts reports whether a shard that left now would count for nothing. The ordinary rule would then send it again and again.
+func (l Link) doubts(now time.Duration) bool {
+	return len(l.Silences) > 0 && l.Silences[len(l.Silences)-1].End >= now
 }
 
 // weaveAll gives every group a step of its lap in turn. It is for a backlog that will have left before any

@@ -176,3 +176,18 @@ func TestASilentLinkSharesAnyStretchOfTimeEvenlyOverASmallBacklog(t *testing.T) 
 		t.Errorf("in two minutes, groups got from %.2f to %.2f of their shards", least, most)
 	}
 }
+
+// A short opposite link that is dark puts the very present in doubt, so nothing that leaves counts.
+func TestASilenceThatReachesThePresentDoesNotSendAGroupWithoutEnd(t *testing.T) {
+	link, g := Link{Loss: stated, Delay: 70 * time.Second, Silent: true, Extras: true, Weave: 4, Run: 512}, &Group{Lacks: 10}
+	var p Policy
+	for now := time.Duration(0); now < 3*link.Delay; now += 100 * time.Millisecond {
+		link.Silences = []Span{{-time.Second, now + time.Second}}
+		if c := p.Next([]*Group{g}, link, now); c.Reason != Nothing {
+			g.Sent(c, link, c.Shards, now).Span = Span{now, now}
+		}
+	}
+	if sent := len(g.Flights); sent < lapsPerDelay || sent > 3*lapsPerDelay {
+		t.Errorf("the group was sent %d times in three light times", sent)
+	}
+}
