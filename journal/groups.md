@@ -158,9 +158,13 @@ obeying would take over 200. If the plan is right, the trial costs under a tenth
 
 ## One-way rings at real speed
 
-The simulator gave a lopsided network ten light times of its longest link to converge, though a report has to go round the ring. It now gives five laps, which is the same for a link with an opposite.
-Two of 300 fresh seeds missed that, and both waited on a timer of a minute that was meant for long links. A dead link was believed lit because its opposite was, and a link that was lit in
+The simulator gives a lopsided network a minute and ten light times of its longest link to converge. A report has to go round the ring, so we tried five laps, but no seed has needed that:
+the slowest of some 400 took 91% of the shorter limit, on a ring of 16.
+Earlier, two of 300 fresh seeds missed both limits, and both waited on a timer of a minute that was meant for long links. A dead link was believed lit because its opposite was, and a link that was lit in
 a planned gap took a minute to notice and five to report it. Both now go by the link's own timers, and the news is passed on at once.
+
+One seed hardly advanced at all. Its long link had a short opposite that was dark, so the silence reached past the present, and no shard counted once it had left. During the first lap the
+ordinary rule then found a group of 7 shards short for ever: it sent 8,000 in two seconds, and the policy's time grows with the square of the flights. While the present is in doubt, only laps now send.
 
 ## Calls
 

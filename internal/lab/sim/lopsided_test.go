@@ -50,7 +50,6 @@ func TestLopsidedNetworks(t *testing.T) {
 			replicas = 1
 		}
 		runStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *storm, m *machine) []fault {
-			s.lopsided = true
 			faults := s.linkFaults(m)
 			if spare := s.net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
 				id := pick(sim, spare...).ID()
@@ -59,17 +58,4 @@ func TestLopsidedNetworks(t *testing.T) {
 			return faults
 		})
 	})
-}
-
-// lap is the wall time that light needs to go from one outpost to another and back, for the worst pair. On a
-// bare ring that is once round it. Each loss costs so much to repair.
-func (w *world) lap() (lap time.Duration) {
-	open := w.net.Clone()
-	open.Links = slices.DeleteFunc(open.Links, func(l network.Link) bool { return slices.Contains(w.severed, l.ID()) })
-	for a := range entry.Outpost(len(w.outposts)) {
-		for b := range a {
-			lap = max(lap, open.LightTime(a, b)+open.LightTime(b, a))
-		}
-	}
-	return w.net.Wall(lap)
 }

@@ -66,15 +66,12 @@ func (w *world) total() (total entry.Position) {
 func (w *world) converge() {
 	w.t.Helper()
 	w.await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
-	var roundTrip time.Duration
+	var farthest time.Duration
 	for _, l := range w.net.Links {
-		roundTrip = max(roundTrip, 2*w.net.Wall(l.Delay))
-	}
-	if w.lopsided {
-		roundTrip = w.lap()
+		farthest = max(farthest, w.net.Wall(l.Delay))
 	}
 	for _, m := range w.machines() {
-		w.await(time.Minute+5*roundTrip, m.String()+" to converge", func() bool {
+		w.await(time.Minute+10*farthest, m.String()+" to converge", func() bool {
 			w.sim.Run(20 * ms)
 			return m.votes() && m.own().FinalPosition >= w.total()
 		})

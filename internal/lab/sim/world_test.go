@@ -56,8 +56,6 @@ type world struct {
 	links    map[network.LinkID]*emulator.Model
 	// severed links stay dark when all else is healed.
 	severed []network.LinkID
-	// lopsided says that links may have no opposite, so that a round trip is a lap of the network.
-	lopsided bool
 	// stalled picks out the datagrams of a link that are lost.
 	stalled map[network.LinkID]func([]byte) bool
 	// tap, if set, sees each datagram as it is sent.
