@@ -79,7 +79,7 @@ A full conjunction with both of Mars's links gave a `credits_excess_p99_s` of 1,
 stream above, and the benchmark's floor. It is mostly none of them: **a second link brings the watermarks sooner, but not the advice.**
 
 With one link, Ceres's watermark reaches Mars by way of Earth, in 46 minutes, just as Earth's advice does. With both it comes straight, so the floor falls to 22. But an advice
-can't be written until that watermark has reached its author. The simulator shows it on the reference network, with no load (`sim.TestANewCreditWaitsOnlyForItsAuthor`):
+can't be written until that watermark has reached its author. The simulator shows it on the reference network, with no load. `sim.TestANewCreditWaitsOnlyForItsAuthor` holds the last three rows.
 
 | Mars hears | The floor, minutes | The quickest advice | A wage from Earth clears after |
 |---|---|---|---|
@@ -90,6 +90,13 @@ can't be written until that watermark has reached its author. The simulator show
 
 A busy Ceres is of no help as an author, since it may not advise past its own first entry that has no second holder. So 1,440 s of the 1,731 follow from the rule. The other 291 are
 near the 237 that one link gave before the starved stream was fixed. Nobody waits longer than with one link, but the target of 180 s is missed, and no tuning can meet it.
+
+Real processes agree, with one replica an outpost (064432a). The part that the rule explains scales with the light times, and the rest is what one link gives:
+
+| Both links | The rule explains | `credits_excess_p50_s` | `credits_excess_p99_s` | The rest at p99 |
+|---|---|---|---|---|
+| A sixth of the light times and payments, three runs on a quiet host | 240 | 284 to 288 | 335 to 343 | 95 to 103. One link at full size has 93 |
+| A sixteenth of the rate and payments, on a busy host | 1,440 | 1,591 | 1,917 | 477. So narrow a link sends the advice only every 330 s |
 
 | Option | Verdict |
 |---|---|

@@ -155,6 +155,26 @@ took in only 4 to 6.5 million entries a minute. It had a flaw that was fixed lat
 **Why 90 minutes holds out.** Half of what a dark link sends belongs to the other, which hears of it too late. That costs up to 20 minutes. Keeping a dark link to its own half would cost 49 when the return path alone is dark.
 Swapping halves by the clock would cure both, but links that return at different times could then settle on the same half. And at 60x nothing is in order before minute 44, after which taking in needs 55.
 
+### Against the second release
+
+The 2.21 h and the second release's 1.88 came from different machines, and the 1.88 had packed stamps. So both ran at two smaller scales, with one replica an outpost (064432a and 3bbeb9b).
+Every run verified. The figures are mission minutes with real stamps, and in brackets as measured.
+
+| Scale | Floor | The second release | This version |
+|---|---|---|---|
+| A sixth of the light times and payments, at the full rate, so that Mars must take entries in as fast as at full size. Three runs each, in turns on a quiet 32-core host. Times six | 81 | 148 to 155 (133 to 139) | **115 to 117** (115 to 117) |
+| A sixteenth of the rate and payments, side by side on a busy host | 81 | 115 (103) | 121 (121) |
+| The same, starved on six cores that two other runs shared | 82 | 150 (135) | 178 (177) |
+
+At the full rate this version is 22% quicker, and still far from 90. In its timelines nothing is in order until minute 48, since the senders go round their laps until they hear that the links are back.
+Until about minute 102 the prefix then grows by about 4 million entries a minute, where the two links carry over 6. The last 22 to 30 of the 69 million then go in at 10 to 12 million a minute, which takes until minute 115.
+So the late start and the order are the larger limit, and taking in is the smaller. The second release starts at 42 to 60, and takes in only 5 to 8 million a minute to the end.
+
+**On the narrow link this version is slower.** Its prefix moved in steps 10 to 15 minutes apart, and 11 of the 26 million came into order in the last ten minutes. A group of 256 blocks takes 5 minutes of such a link,
+and at least two are woven, so the groups' size is the likely cause. That was not tested. Sizing groups by their airtime is the next thing to try.
+
+In all these runs Ceres had only just received the backlog, so the others' reports of it were older than they would be after two real weeks.
+
 ## Behind a real cap
 
 Two million payments took 1.16 times a floor of 5 bytes each, and the sender offered 83% of the rate. A count for each second showed the link full throughout, but for up to 4 s until the healed
