@@ -96,7 +96,8 @@ Real processes agree, with one replica an outpost (064432a). The part that the r
 | Both links | The rule explains | `credits_excess_p50_s` | `credits_excess_p99_s` | The rest at p99 |
 |---|---|---|---|---|
 | A sixth of the light times and payments, three runs on a quiet host | 240 | 284 to 288 | 335 to 343 | 95 to 103. One link at full size has 93 |
-| A sixteenth of the rate and payments, on a busy host | 1,440 | 1,591 | 1,917 | 477. So narrow a link sends the advice only every 330 s |
+| A sixteenth of the rate and payments, two runs on a busy host | 1,440 | 1,591 and 1,601 | 1,917 and 1,970 | 477 and 530. So narrow a link has room for the advice only about every 330 s |
+| The same, starved of processors (5f91bef) | 1,440 | 1,744 | 2,223 | 783 |
 
 | Option | Verdict |
 |---|---|

@@ -163,14 +163,14 @@ Every run verified. The figures are mission minutes with real stamps, and in bra
 | Scale | Floor | The second release | This version |
 |---|---|---|---|
 | A sixth of the light times and payments, at the full rate, so that Mars must take entries in as fast as at full size. Three runs each, in turns on a quiet 32-core host. Times six | 81 | 148 to 155 (133 to 139) | **115 to 117** (115 to 117) |
-| A sixteenth of the rate and payments, side by side on a busy host | 81 | 115 (103) | 121 (121) |
+| A sixteenth of the rate and payments, two runs each, side by side on a busy host | 81 | 115 and 108 (103 and 97) | **121 and 126** (121 and 125) |
 | The same, starved on six cores that two other runs shared | 82 | 150 (135) | 178 (177) |
 
 At the full rate this version is 22% quicker, and still far from 90. In its timelines nothing is in order until minute 48, since the senders go round their laps until they hear that the links are back.
-Until about minute 102 the prefix then grows by about 4 million entries a minute, where the two links carry over 6. The last 22 to 30 of the 69 million then go in at 10 to 12 million a minute, which takes until minute 115.
+Until about minute 102 the prefix then grows by 4 or 5 million entries a minute, where the two links carry over 6. The last 22 to 30 of the 69 million then go in at 10 to 12 million a minute, which takes until minute 115.
 So the late start and the order are the larger limit, and taking in is the smaller. The second release starts at 42 to 60, and takes in only 5 to 8 million a minute to the end.
 
-**On the narrow link this version is slower.** Its prefix moved in steps 10 to 15 minutes apart, and 11 of the 26 million came into order in the last ten minutes. A group of 256 blocks takes 5 minutes of such a link,
+**On the narrow link this version is slower, by 5 and 16%.** `wire_over_coded` was 1.74 and 1.82, against 1.43 and 1.34. Its prefix stood still for 10 to 25 minutes at a time. A group of 256 blocks takes 5 minutes of such a link,
 and at least two are woven, so the groups' size is the likely cause. That was not tested. Sizing groups by their airtime is the next thing to try.
 
 In all these runs Ceres had only just received the backlog, so the others' reports of it were older than they would be after two real weeks.
