@@ -93,8 +93,7 @@ func (s *sender) wholeWeave() int {
 
 // takenIn is about how many shards the far end can take into its streams in some mission time.
 func (s *sender) takenIn(d time.Duration) int {
-	const intake = 30e6 // bytes a wall second, on six cores (journal/catch-up.md)
-	return s.ShardsFor(int(intake * s.Network.Wall(d).Seconds()))
+	return s.ShardsFor(int(s.Options.Intake * s.Network.Wall(d).Seconds()))
 }
 
 func (s *sender) sendable(g *sentGroup) bool {

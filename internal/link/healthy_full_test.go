@@ -19,7 +19,7 @@ func TestFullHealthy(t *testing.T) {
 						t.Parallel()
 						c, settle := conjunction{
 							shrink: shrink, loss: 0.02, payments: payments, lightTimes: lightTimes, returning: returning, farOnly: true,
-							options: Options{GroupBlocks: int(256 / shrink / shrink)},
+							options: Options{GroupBlocks: int(256 / shrink / shrink), Intake: Options{}.withDefaults().Intake / shrink},
 						}.audit()
 						a := settle(c.run(t))
 						if t.Log(t.Name(), a); len(returning) == 1 && payments == fullConjunction && a.taken > scale(a.took, 1.01) {

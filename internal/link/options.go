@@ -15,11 +15,15 @@ type Options struct {
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
+	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
+	// The default is for six cores (journal/catch-up.md).
+	Intake float64
 }
 
 func (o Options) withDefaults() Options {
 	o.GroupBlocks = cmp.Or(o.GroupBlocks, 256)
 	o.InboxBytes = cmp.Or(o.InboxBytes, 32<<20)
+	o.Intake = cmp.Or(o.Intake, 30e6)
 	return o
 }
 
