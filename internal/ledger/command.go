@@ -15,6 +15,7 @@ const (
 	stepCommand
 	controlCommand
 	tailCommand
+	deliveryCommand
 )
 
 // header begins a command: its format, its kind and the leader's clock reading.

@@ -52,6 +52,11 @@ func (m membership) readCommand(data []byte, space *batchSpace) (c command, err 
 		c.batches, err = space.read(&wire.Reader{Rest: c.body}, c.format, m.home)
 	case stepCommand:
 		c.step, err = readStep(c.body, c.format, m.outposts)
+	case deliveryCommand:
+		if c.format < Format3 {
+			return c, unknown("the kind %d", c.kind)
+		}
+		c.step, err = readStep(c.body, c.format, m.outposts)
 	case controlCommand:
 		c.control, err = readControl(c.body, c.format)
 	case tailCommand:

@@ -60,15 +60,15 @@ func (l *Ledger) foldTranscript() {
 	l.keys.transcript = l.keys.transcript[:0]
 }
 
-// updateDigest ends a command. Batches are many, so their digests leave out
-// what is slow to hash and follows from their answers.
+// updateDigest ends a command. Batches and deliveries are many, so their digests leave out
+// what is slow to hash and follows from their answers, or shows at the next step.
 func (l *Ledger) updateDigest(kind byte) (err error) {
 	l.mu.Lock()
 	accounts := l.accounts.Hash()
 	l.mu.Unlock()
 	t := &l.keys.transcript
 	*t = appendWords(*t, accounts, uint64(l.streams.ownCount()), uint64(l.order.Watermark), uint64(l.order.Reading))
-	if kind != batchesCommand && l.format.get() >= Format2 {
+	if kind != batchesCommand && kind != deliveryCommand && l.format.get() >= Format2 {
 		*t, err = l.appendState(*t)
 	}
 	l.foldTranscript()

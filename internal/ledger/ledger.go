@@ -100,10 +100,12 @@ type Ledger struct {
 	adviser   *adviser
 	upkeep    upkeep
 
-	step     atomic.Pointer[step]
-	summary  atomic.Pointer[Summary]
-	digest   uint64
-	applying atomic.Uint64
+	step    atomic.Pointer[step]
+	summary atomic.Pointer[Summary]
+	digest  uint64
+	// delivered belongs to the apply loop.
+	delivered deliveries
+	applying  atomic.Uint64
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool
@@ -260,6 +262,9 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		l.mu.Unlock()
 	case stepCommand:
 		err = l.applyStep(index, c.step, len(c.body))
+	case deliveryCommand:
+		l.delivered = append(l.delivered, c.step)
+		l.work += len(c.body) / bytesPerWork
 	case controlCommand:
 		answer, err = l.applyControl(index, c.control)
 		l.logControl(&c, answer)

@@ -68,6 +68,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 		return err
 	}
 	l.work += size / bytesPerWork
+	l.delivered.handTo(next)
 	l.foldTranscript()
 	l.snapshotIfDue(index, next)
 	l.begin(index, next)

@@ -51,11 +51,15 @@ type Step struct {
 
 // Command encodes s. Its tag is a func(error), called with nil once it is applied.
 func (s *Step) Command(format Format, reading entry.Time) []byte {
+	return s.command(stepCommand, format, reading)
+}
+
+func (s *Step) command(kind byte, format Format, reading entry.Time) []byte {
 	size := len(s.LinkCursor) + 32*len(s.Watermarks)
 	for _, p := range s.Pieces {
 		size += len(p.Data) + 40
 	}
-	return s.append(header(format, stepCommand, reading, size+64), format)
+	return s.append(header(format, kind, reading, size+64), format)
 }
 
 func (s *Step) append(buf []byte, format Format) []byte {

@@ -120,7 +120,7 @@ func (g *GenesisCheck) Command(data []byte) error {
 		control, err := readControl(c.body, c.format)
 		g.restored = g.restored || err == nil && control.Restore != nil && control.Restore.Life == 0
 		return err
-	case stepCommand:
+	case stepCommand, deliveryCommand:
 		step, err := readStep(c.body, c.format, len(g.config.Names))
 		if err != nil { // intact, so it names a stream that this network lacks
 			return fmt.Errorf("%w: its log doesn't fit a network of %d outposts", ErrForeign, len(g.config.Names))

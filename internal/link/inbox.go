@@ -101,12 +101,12 @@ func (b *inbox) hasAny(s entry.Outpost, r entry.Range) bool {
 }
 
 // hasRoom reports whether a group should be added. Groups are safe on disk, so only enough of them
-// wait here to keep the steps full. More would make Take give more than a step can take in, and
-// payments queue in the log behind so large a command (journal/tails.md).
+// wait here to keep the steps full. More would make Take give more than it is asked for, and
+// payments queue in the log behind a large command (journal/tails.md).
 func (b *inbox) hasRoom() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.untakenBytes() < b.limit/4
+	return b.untakenBytes() < b.limit/8
 }
 
 func listed(pieces []heardPiece, p block.Piece) bool {
@@ -164,14 +164,30 @@ func (b *inbox) sampleDue(s entry.Outpost, now, period time.Duration) bool {
 	return true
 }
 
+// take gives all that waits, but only about maxBytes of pieces. A backlog stripe arrives all at once, so live pieces come first.
 func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
+	return b.takeWith(maxBytes, now, frame.Live, frame.Backlog)
+}
+
+func (b *inbox) takeWith(maxBytes int, now time.Duration, lanes ...frame.Lane) (in Inbound, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	in, more = b.takePieces(maxBytes, now, lanes...)
+	in.Watermarks, in.Statuses, in.Outranked = takeAll(b.watermarks), takeAll(b.statuses), takeAll(b.outranked)
+	return in, more
+}
+
+func (b *inbox) takeBacklog(maxBytes int, now time.Duration) (in Inbound, more bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.takePieces(maxBytes, now, frame.Backlog)
+}
+
+func (b *inbox) takePieces(maxBytes int, now time.Duration, lanes ...frame.Lane) (in Inbound, more bool) {
 	if maxBytes > 0 {
 		maxBytes = max(maxBytes, min(b.untakenBytes()/drainTakes, maxTake))
 	}
-	// A backlog stripe arrives all at once, and live pieces must not wait for it.
-	for _, lane := range [...]frame.Lane{frame.Live, frame.Backlog} {
+	for _, lane := range lanes {
 		for i := range b.pieces {
 			p := &b.pieces[i]
 			if p.taken || p.lane != lane {
@@ -186,8 +202,7 @@ func (b *inbox) take(maxBytes int, now time.Duration) (in Inbound, more bool) {
 			in.Pieces = append(in.Pieces, p.Piece)
 		}
 	}
-	in.Watermarks, in.Statuses, in.Lineage = takeAll(b.watermarks), takeAll(b.statuses), b.names.Lineage.ID()
-	in.Outranked = takeAll(b.outranked)
+	in.Lineage = b.names.Lineage.ID()
 	return in, more && len(in.Pieces) > 0
 }
 

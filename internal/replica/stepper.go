@@ -26,6 +26,9 @@ const (
 // stepBytes is how many bytes of pieces a step asks for. The links give more when pieces pile up (journal/repair.md).
 const stepBytes = 512 << 10
 
+// maxDelivered bounds the bytes that are delivered for one step, which matters only when memos are long.
+const maxDelivered = 4 << 20
+
 // stepRetry is the wall time after which a step that could not be proposed is tried again.
 const stepRetry = 5 * time.Millisecond
 
@@ -65,6 +68,9 @@ type stepper struct {
 	leading, inFlight bool
 	// full says that the last step left pieces with the links.
 	full bool
+	// delivered is what has been proposed since the last step, and delivering says that some is not applied yet.
+	delivered  struct{ entries, bytes int }
+	delivering bool
 	// last is when the last step was proposed, timerAt when the earliest timer fires, and cursorAt when the cursor was last read.
 	last, timerAt, cursorAt time.Duration
 }
@@ -72,6 +78,8 @@ type stepper struct {
 // inbox is what the stepper needs of the links.
 type inbox interface {
 	Take(maxBytes int) link.Inbound
+	TakeLive(maxBytes int) link.Inbound
+	TakeBacklog(maxBytes int) link.Inbound
 	Cursor() []byte
 }
 
@@ -92,7 +100,7 @@ func (s *stepper) onWork() {
 func (s *stepper) setLeading(leading bool) {
 	s.loop.Post(func() {
 		s.generation++
-		s.leading, s.inFlight = leading, false
+		s.leading, s.inFlight, s.delivering = leading, false, false
 		s.step()
 	})
 }
@@ -102,9 +110,9 @@ func (s *stepper) pause(l *ledger.Ledger) time.Duration {
 	idle := s.net.Wall(idleStepEvery)
 	undone, result := l.Behind()
 	switch {
-	case undone || s.full:
+	case undone || s.full || s.delivered.bytes > stepBytes/2:
 		return 0
-	case result || s.busy():
+	case result || s.busy() || s.delivered.bytes > 0:
 		return min(busyStepEvery, idle)
 	case s.hasWork.Load():
 		return min(workStepEvery, idle)
@@ -114,10 +122,11 @@ func (s *stepper) pause(l *ledger.Ledger) time.Duration {
 
 func (s *stepper) step() {
 	l := s.state.ledger.Load()
-	if !s.leading || s.inFlight || l == nil || !l.Ready() {
+	if !s.leading || s.inFlight || l == nil {
 		return
 	}
-	if last := l.Summary(); last != s.announced() || !s.mayStep(last) {
+	if last := l.Summary(); !l.Ready() || last != s.announced() || !s.mayStep(last) {
+		s.deliver(l)
 		return
 	}
 	now := s.now()
@@ -130,14 +139,40 @@ func (s *stepper) step() {
 		return
 	}
 	step := s.gather(l, now)
-	s.last, s.inFlight = now, true
+	s.last = now
+	format := max(l.Format(), s.readFormat()) // a step in a newer format raises the outpost's
+	s.send(step.Command(format, s.clock.reading()), &s.inFlight)
+}
+
+// deliver proposes some of the backlog for the next step, while that step has to wait.
+func (s *stepper) deliver(l *ledger.Ledger) {
+	full := s.delivered.entries >= deliveredLimit(s.limit, l.Summary().Accounts) || s.delivered.bytes >= maxDelivered
+	if full || s.delivering || l.Format() < ledger.Format3 || s.space() == raftgroup.SpaceCritical {
+		return
+	}
+	if _, err := s.mayPropose(); err != nil {
+		return
+	}
+	in := s.links.TakeBacklog(stepBytes)
+	if len(in.Pieces) == 0 {
+		return
+	}
+	for _, p := range in.Pieces {
+		s.delivered.entries, s.delivered.bytes = s.delivered.entries+p.Count, s.delivered.bytes+len(p.Data)
+	}
+	s.send(ledger.DeliveryCommand(l.Format(), s.clock.reading(), in.Lineage, in.Pieces), &s.delivering)
+}
+
+// send proposes a command, and keeps underWay set until it has been applied or has failed.
+func (s *stepper) send(command []byte, underWay *bool) {
+	*underWay = true
 	generation := s.generation
 	ended := func(err error) {
 		s.loop.Post(func() {
 			if s.generation != generation {
 				return
 			}
-			s.inFlight = false
+			*underWay = false
 			if err != nil { // the links will offer its contents again
 				s.loop.After(stepRetry, s.step)
 				return
@@ -145,8 +180,7 @@ func (s *stepper) step() {
 			s.step()
 		})
 	}
-	format := max(l.Format(), s.readFormat()) // a step in a newer format raises the outpost's
-	s.propose(step.Command(format, s.clock.reading()), ended, ended)
+	s.propose(command, ended, ended)
 }
 
 func (s *stepper) wakeAt(due, now time.Duration) {
@@ -163,6 +197,15 @@ func stepLimit(most, accounts int) int {
 	return max(min(most, most*most/4/max(accounts, 1)), most/shortest)
 }
 
+// deliveredLimit is the limit of a step whose pieces are delivered ahead. Installing costs the same
+// for any step that touches most accounts, so with few accounts a longer one delays no payment more.
+func deliveredLimit(most, accounts int) int {
+	if limit := stepLimit(most, accounts); limit < most {
+		return limit
+	}
+	return 2 * most
+}
+
 // gather builds a step from what the links have brought.
 func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 	summary := l.Summary()
@@ -171,12 +214,17 @@ func (s *stepper) gather(l *ledger.Ledger, now time.Duration) *ledger.Step {
 		room = 0
 	}
 	s.hasWork.Store(false)
-	in := s.links.Take(room)
-	step := &ledger.Step{Limit: stepLimit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
+	take, limit := s.links.Take, stepLimit
+	if s.delivered.bytes > 0 { // a small step commits sooner
+		take, limit = s.links.TakeLive, deliveredLimit
+	}
+	in := take(room)
+	step := &ledger.Step{Limit: limit(s.limit, summary.Accounts), FileLead: s.net.Outposts[s.home].Lead, Lineage: in.Lineage, CommonFormat: ledger.Format(in.CommonFormat)}
 	if room > 0 {
 		step.Pieces = in.Pieces
 	}
-	size := 0
+	size := s.delivered.bytes
+	s.delivered.entries, s.delivered.bytes = 0, 0
 	for _, p := range step.Pieces {
 		size += len(p.Data)
 	}

@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/block"
+)
+
+// DeliveryCommand encodes pieces that the next step will take in, from Format3 on. A step must wait
+// for the last one's work, and a delivery need not. So a backlog goes through the log during that
+// work, in commands that are small enough for payments to pass between them (journal/intake.md).
+//
+// lineage is as in a Step, and so is the command's tag.
+func DeliveryCommand(format Format, reading entry.Time, lineage uint64, pieces []block.Piece) []byte {
+	return (&Step{Lineage: lineage, Pieces: pieces}).command(deliveryCommand, format, reading)
+}
+
+// deliveries are those since the last step. A snapshot needs none, since it is cut at a step.
+type deliveries []*Step
+
+// handTo puts the pieces before the step's own, except those that were gathered under other closings.
+func (d *deliveries) handTo(next *Step) {
+	var pieces []block.Piece
+	for _, delivery := range *d {
+		if delivery.Lineage == next.Lineage {
+			pieces = append(pieces, delivery.Pieces...)
+		}
+	}
+	if *d = nil; pieces != nil {
+		next.Pieces = append(pieces, next.Pieces...)
+	}
+}
