@@ -381,3 +381,18 @@ func TestOneSeedGivesOneRun(t *testing.T) {
 		t.Fatal("two runs differ")
 	}
 }
+
+func TestTheBacklogCanBeTakenApartFromTheRest(t *testing.T) {
+	b := newInbox(2, 1<<20)
+	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)
+	b.addPiece(heardPiece{Piece: live, lane: frame.Live}, labels{}, true)
+	b.addPiece(heardPiece{Piece: old, lane: frame.Backlog}, labels{}, true)
+	b.addWatermark(StreamWatermark{}, labels{})
+	if in, _ := b.takeBacklog(1<<20, 0); len(in.Pieces) != 1 || in.Pieces[0].First != old.First || len(in.Watermarks) != 0 {
+		t.Fatalf("the backlog came as %d pieces and %d watermarks", len(in.Pieces), len(in.Watermarks))
+	}
+	b.offerAgain()
+	if in, _ := b.takeWith(1<<20, 0, frame.Live); len(in.Pieces) != 1 || in.Pieces[0].First != live.First || len(in.Watermarks) != 1 {
+		t.Fatalf("the rest came as %d pieces and %d watermarks", len(in.Pieces), len(in.Watermarks))
+	}
+}
