@@ -30,6 +30,7 @@ were safe on disk, so steps had 2 to 4 MB. A step takes in only about 1.1 MB, an
 | 2 MB | 18; 62 |
 
 The keeper now stops at a quarter of the inbox, which gives 0.8 to 1.2 MB. At a sixteenth steps are half empty, and Mars has time for only about 15 a second.
+[Deliveries](intake.md) later took a backlog's pieces out of the steps.
 
 **Go has no priorities.** Up to ten goroutines compute for tens of milliseconds at a time. With six threads, traces showed 10 to 40 others waiting to run, for 7 to 22 ms at p99.
 We gave those loops and the helpers threads of their own, and changed their treatment every second or two within one run, so that all variants had the same machines.
