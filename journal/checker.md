@@ -65,3 +65,8 @@ The first run with `--leads` showed a median of 866 mission seconds to finality 
 excess of 1,419 at the 99th percentile. The ledger was right: on a new network, Ceres's first watermark
 still needs 24 minutes to arrive, whatever its lead. With the load started after that, the same run gave
 7.6 and 14.9.
+
+## A limit in steps
+
+The search for an order of an account's calls gave up after a wall minute. One simulated run needs 67 million steps, or 14 s, and failed when the simulations
+ran at low priority on a crowded machine. The same run passed alone. The limit is now 250 million steps, a little under that minute, so one seed gives one verdict.

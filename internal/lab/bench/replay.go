@@ -30,9 +30,8 @@ const (
 	replayReaders = 6
 	// The search for a linearization takes memory that grows with the square of an account's calls, so the
 	// watched accounts are the busiest ones that stay under this limit.
-	watchedAccounts    = 200
-	watchedPayments    = 2000
-	linearizingTimeout = time.Minute
+	watchedAccounts = 200
+	watchedPayments = 2000
 )
 
 // replay is one run of a trace.
@@ -66,7 +65,7 @@ func Replay(ctx context.Context, o Options, dir string) (*Report, error) {
 		judged: func(r *rig) {
 			r.say("searching for linearizations of the calls on %d accounts", len(p.watched))
 			r.report.Figures.add("linearized_accounts", len(p.watched))
-			r.report.Figures.add("linearized_calls", r.checker.Linearizable(linearizingTimeout))
+			r.report.Figures.add("linearized_calls", r.checker.Linearizable(check.SearchSteps))
 		},
 	})
 }

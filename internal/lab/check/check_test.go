@@ -101,7 +101,7 @@ func (r *run) judge(t *testing.T) []Summary {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Linearizable(time.Minute)
+	r.Linearizable(SearchSteps)
 	return summaries
 }
 
@@ -260,7 +260,7 @@ func TestUnfinishedSearchIsNotAPass(t *testing.T) {
 		c.ReadBalance(bob, BalanceRead{Final: final, Returned: 1})
 	}
 	c.ReadBalance(bob, BalanceRead{Available: 1, Called: 2, Returned: 3})
-	c.Linearizable(time.Millisecond)
+	c.Linearizable(5000)
 	wantFinding(t, c, RuleLinearizable, "within")
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -89,17 +88,20 @@ func (c *Checker) recordCall(account entry.Account, call any, called, returned i
 	}
 }
 
+// SearchSteps is about a minute of searching for an order, on an idle machine.
+const SearchSteps = 250_000_000
+
 // Linearizable tests, for each watched account, that its reads and payments
 // could have happened one at a time, each between its call and its answer. A
-// search that outlasts patience is a finding too. Call it after Histories. It
+// search that takes more than the given steps is a finding too. Call it after Histories. It
 // returns how many calls it tested.
-func (c *Checker) Linearizable(patience time.Duration) (calls int) {
+func (c *Checker) Linearizable(steps int) (calls int) {
 	for _, account := range slices.Sorted(maps.Keys(c.watched)) {
 		w := c.watched[account]
 		calls += len(w.calls)
 		result := porcupine.Ok
 		for searched := range inLayers(withoutImpliedReads(w.calls)) {
-			if result = porcupine.CheckOperationsTimeout(w.model(account, c.restores), searched, patience); result != porcupine.Ok {
+			if result = search(w.model(account, c.restores), searched, steps); result != porcupine.Ok {
 				break
 			}
 		}
@@ -108,10 +110,28 @@ func (c *Checker) Linearizable(patience time.Duration) (calls int) {
 		case porcupine.Illegal:
 			c.Fail(RuleLinearizable, "no order explains the %d calls on %s", len(w.calls), c.network.FormatAccount(account))
 		default:
-			c.Fail(RuleLinearizable, "found no order for the %d calls on %s within %v", len(w.calls), c.network.FormatAccount(account), patience)
+			c.Fail(RuleLinearizable, "found no order for the %d calls on %s within %d steps", len(w.calls), c.network.FormatAccount(account), steps)
 		}
 	}
 	return calls
+}
+
+// search gives up after some steps. With a limit in time, the verdict would depend on how busy the machine is.
+func search(model porcupine.Model, calls []porcupine.Operation, steps int) porcupine.CheckResult {
+	step := model.Step
+	model.Step = func(state, call, answer any) (bool, any) {
+		if steps--; steps < 0 {
+			return false, state
+		}
+		return step(state, call, answer)
+	}
+	switch {
+	case porcupine.CheckOperations(model, calls):
+		return porcupine.Ok
+	case steps < 0:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
 }
 
 // concurrentRefusals bounds the search, which may try every subset of calls

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
-	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -94,7 +93,7 @@ func (r *lossRun) judge(t *testing.T) Outcome {
 	if _, err := r.Histories(t.Context(), []History{historyOf(0, len(r.rows), packed)}); err != nil {
 		t.Fatal(err)
 	}
-	r.Linearizable(time.Minute)
+	r.Linearizable(SearchSteps)
 	return outcome
 }
 

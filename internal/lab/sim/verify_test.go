@@ -132,7 +132,7 @@ func (w *world) finish() entry.Hash {
 	w.must(w.attempts.Settle())
 	summaries, err := w.checker.Histories(context.Background(), histories)
 	w.must(err)
-	w.checker.Linearizable(time.Minute)
+	w.checker.Linearizable(check.SearchSteps)
 	w.requireNoFindings()
 	if w.readAhead > 0 {
 		w.t.Logf("%d reads showed an advice, and %d answers followed spending on one", w.readAhead, w.spentAhead)
