@@ -64,7 +64,7 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 
 // betweenSteps makes a change that needs the streams and the history to stand still, and publishes it at once.
 func (l *Ledger) betweenSteps(index uint64, change func() error) error {
-	l.delivered = nil // the links offer those pieces again, if they may still be taken in
+	l.delivered = deliveries{} // the links offer those pieces again, if they may still be taken in
 	if err := l.endStep(); err != nil {
 		return err
 	}

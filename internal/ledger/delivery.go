@@ -14,18 +14,31 @@ func DeliveryCommand(format Format, reading entry.Time, lineage uint64, pieces [
 	return (&Step{Lineage: lineage, Pieces: pieces}).command(deliveryCommand, format, reading)
 }
 
+// maxDeliveries bounds the bytes that wait for a step. One leader delivers far less, but several in a row may commit no step.
+const maxDeliveries = 16 << 20
+
 // deliveries are those since the last step. A snapshot needs none, since it is cut at a step.
-type deliveries []*Step
+type deliveries struct {
+	list  []*Step
+	bytes int
+}
+
+// add ignores a delivery beyond the bound. Its pieces are not held, so the links bring them again.
+func (d *deliveries) add(delivery *Step, size int) {
+	if d.bytes+size <= maxDeliveries {
+		d.list, d.bytes = append(d.list, delivery), d.bytes+size
+	}
+}
 
 // handTo puts the pieces before the step's own, except those that were gathered under other closings.
 func (d *deliveries) handTo(next *Step) {
 	var pieces []block.Piece
-	for _, delivery := range *d {
+	for _, delivery := range d.list {
 		if delivery.Lineage == next.Lineage {
 			pieces = append(pieces, delivery.Pieces...)
 		}
 	}
-	if *d = nil; pieces != nil {
+	if *d = (deliveries{}); pieces != nil {
 		next.Pieces = append(pieces, next.Pieces...)
 	}
 }

@@ -2,11 +2,13 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 func TestADeliveryWaitsForTheNextStepAndNotForTheLast(t *testing.T) {
@@ -55,6 +57,32 @@ func TestADeliveryFromUnderOtherClosingsIsDropped(t *testing.T) {
 	m.commit(ledger.DeliveryCommand(m.format, m.clock, m.Summary().Lineage.ID()+1, e.entries(held+1).Pieces), nil)
 	m.tick(time.Second)
 	want(t, "what is held", m.Summary().View.Count(earth), held)
+}
+
+func TestAMoveDropsWhatWasDelivered(t *testing.T) {
+	e, m := newOutpost(t, earth), newOutpost(t, mars)
+	e.payABlock()
+	held := m.Summary().View.Count(earth)
+	m.commit(ledger.DeliveryCommand(m.format, m.clock, m.Summary().Lineage.ID(), e.entries(held+1).Pieces), nil)
+	must(t, m.control(ledger.Control{Move: &closing.Move{}}))
+	m.tick(time.Second)
+	want(t, "what is held", m.Summary().View.Count(earth), held)
+}
+
+func TestOnlySoMuchWaitsForAStep(t *testing.T) {
+	e, m := newOutpost(t, earth), newOutpost(t, mars)
+	e.payABlock()
+	held, lineage := m.Summary().View.Count(earth), m.Summary().Lineage.ID()
+	pieces := e.entries(held + 1).Pieces
+	delivery := ledger.DeliveryCommand(m.format, m.clock, lineage, pieces)
+	tooMany := slices.Repeat(pieces, 17<<20/len(delivery))
+	m.commit(ledger.DeliveryCommand(m.format, m.clock, lineage, tooMany), nil)
+	m.tick(time.Second)
+	want(t, "what is held", m.Summary().View.Count(earth), held)
+
+	m.commit(delivery, nil)
+	m.tick(time.Second)
+	want(t, "what is held once it has come again", m.Summary().View.Count(earth), e.Summary().View.Count(earth))
 }
 
 func TestFormat2HasNoDeliveries(t *testing.T) {

@@ -263,7 +263,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	case stepCommand:
 		err = l.applyStep(index, c.step, len(c.body))
 	case deliveryCommand:
-		l.delivered = append(l.delivered, c.step)
+		l.delivered.add(c.step, len(c.body))
 		l.work += len(c.body) / bytesPerWork
 	case controlCommand:
 		answer, err = l.applyControl(index, c.control)
