@@ -51,3 +51,23 @@ One run each can't show that they are harmless, and [earlier runs](finalizing.md
 - **Young streams wait for their models.** In the first quarter, that is 28 ms of a step's 74, summed over streams, and with habits 270 of 399.
 - Summing the new entries by account still follows `Offer`, and takes 6 ms of 52.
 - We did not find why Mars handed its lead over as the full run's intake began.
+
+## The full run afterwards
+
+One run of b2c8beb on 15 machines of 6 cores, 3 ms apart, took 3.05 hours, which looked like another step back. We had been comparing runs on different machines.
+So we ran the second release on the same ones straight afterwards. Both verified.
+
+| Build | Machines | Catch-up with real stamps, hours | As run | `ack_p99_ms` |
+|---|---|---|---|---|
+| The second release | Others | 2.82 | | 45 |
+| aa8ad80 | Others | 2.69 | 2.67 | 943 |
+| About 814a210, with one replica for each outpost | Others | 2.57 | 2.55 | |
+| 93e4c5a, before deliveries | Others | 2.87 | 2.85 | 73 |
+| b2c8beb | These | 3.05 | 3.04 | 98 |
+| The second release | These | 4.27 | 3.93 | 73 |
+
+The machines move the figure by more than any change did, so only a pair on the same machines counts. What deliveries give at full size is therefore unknown.
+
+Mars took in 2.2 to 3.5 million entries a wall second until nearly the end, while the holders finalized up to 13 million. No leader handed over. Over the whole run, with its check, Mars's leader used
+1,780 s of CPU and each follower 480. Followers lent it pieces again and again, which they do once a piece has waited 3 s, and its kernel dropped no datagram. So the leader is the place to look next: it alone
+serves clients and sends every piece to two followers, and the keeper now leaves it only 4 MiB in hand. We did not profile it.
