@@ -62,7 +62,7 @@ So we ran the second release on the same ones straight afterwards. Both verified
 | The second release | Others | 2.82 | | 45 |
 | aa8ad80 | Others | 2.69 | 2.67 | 943 |
 | About 814a210, with one replica for each outpost | Others | 2.57 | 2.55 | |
-| 93e4c5a, before deliveries | Others | 2.87 | 2.85 | 73 |
+| About 5ccc617, before deliveries | Others | 2.87 | 2.85 | 73 |
 | b2c8beb | These | 3.05 | 3.04 | 98 |
 | The second release | These | 4.27 | 3.93 | 73 |
 
