@@ -170,6 +170,7 @@ func (u *upgrade) payOnceRecovered(key string) {
 
 func TestUpgradeFromTheFirstRelease(t *testing.T)  { upgradeUnderLoad(t, labtest.FirstRelease(t)) }
 func TestUpgradeFromTheSecondRelease(t *testing.T) { upgradeUnderLoad(t, labtest.SecondRelease(t)) }
+func TestUpgradeFromTheThirdRelease(t *testing.T)  { upgradeUnderLoad(t, labtest.ThirdRelease(t)) }
 
 func upgradeUnderLoad(t *testing.T, old string) {
 	u := newUpgrade(t, old)

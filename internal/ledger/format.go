@@ -21,8 +21,9 @@ const (
 	Format1 Format = iota + 1
 	Format2
 	Format3
+	Format4
 	// NewestFormat is the newest that this release reads.
-	NewestFormat = Format3
+	NewestFormat = Format4
 )
 
 // ErrOldFormat is the error of a command that the outpost's format doesn't have yet.

@@ -13,6 +13,9 @@ func FirstRelease(t testing.TB) string { return buildRelease(t, "858b617") }
 // SecondRelease builds the program that wrote version 2 of the formats.
 func SecondRelease(t testing.TB) string { return buildRelease(t, "3bbeb9b") }
 
+// ThirdRelease builds the program that wrote version 3 of the formats.
+func ThirdRelease(t testing.TB) string { return buildRelease(t, "3c9c54b") }
+
 // buildRelease builds a commit from this checkout's git history.
 func buildRelease(t testing.TB, commit string) string {
 	t.Helper()

@@ -152,7 +152,7 @@ func TestStoredReplicasOpen(t *testing.T) {
 	if *writeFixture {
 		makeFixture(t, ledger.NewestFormat)
 	}
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2} {
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3} {
 		t.Run(fmt.Sprint("version ", format), func(t *testing.T) { openFixture(t, format) })
 	}
 }
