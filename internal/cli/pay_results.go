@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/network"
@@ -20,72 +21,109 @@ import (
 
 const resultsHeader = "row,reference,status,outcome,id,key,from,to,amount_minor,reason,message\n"
 
-// resultsFile is where --results goes. It keeps its old content until the run has ended.
+// resultsFile is where --results goes. A file keeps its old content until the new is whole on disk.
 type resultsFile struct {
-	*os.File
-	regular bool // and not a terminal or a pipe
+	path   string
+	stream *os.File // if it is a terminal or a pipe
 }
 
-// openResults opens the file before any money moves, so that a bad path costs nothing. It gives nil if there is no path.
-func openResults(path string) (*resultsFile, error) {
+// openResults tries the file before any money moves, so that a bad path costs nothing. It gives nil if there is no path.
+func openResults(path string) (_ *resultsFile, err error) {
 	if path == "" {
 		return nil, nil
 	}
-	info, err := os.Stat(path)
-	regular, access := err != nil || info.Mode().IsRegular(), os.O_WRONLY
-	if regular {
-		access = os.O_RDWR | os.O_CREATE
+	f := &resultsFile{path: path}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		f.stream, err = os.OpenFile(path, os.O_WRONLY, 0)
+		return f, err
 	}
-	file, err := os.OpenFile(path, access, 0o666)
+	old, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
 	if err != nil {
 		return nil, err
 	}
-	f := &resultsFile{file, regular}
+	defer old.Close()
 	// Only an earlier results file may be overwritten. Any other file could be the sheet itself, or
 	// something else that matters.
-	if regular {
-		if start, _ := io.ReadAll(io.LimitReader(f.content(), int64(len(resultsHeader)))); !strings.HasPrefix(resultsHeader, string(start)) {
-			file.Close()
-			return nil, usagef("%s exists and is not a results file; give --results another name", path)
-		}
+	if start, _ := io.ReadAll(io.LimitReader(old, int64(len(resultsHeader)))); !strings.HasPrefix(resultsHeader, string(start)) {
+		return nil, usagef("%s exists and is not a results file; give --results another name", path)
 	}
-	return f, nil
+	if f.path, err = filepath.EvalSymlinks(path); err != nil {
+		return nil, err
+	}
+	trial, err := f.createBeside()
+	if err != nil {
+		return nil, err
+	}
+	return f, errors.Join(trial.Close(), os.Remove(trial.Name()))
 }
 
-// write fills and closes the file, if there is one. It never loses an earlier run's receipts. If the
+func (f *resultsFile) createBeside() (*os.File, error) {
+	return os.CreateTemp(filepath.Dir(f.path), "."+filepath.Base(f.path)+".*")
+}
+
+// write fills the file, if there is one. It never loses an earlier run's receipts. If the
 // file has receipts that this run lacks, a run that paid nothing leaves it alone, and a run that paid
 // copies it aside first.
-func (f *resultsFile) write(env *Env, n *network.Network, rows []*payrun.Row, report *runReport) (err error) {
+func (f *resultsFile) write(env *Env, n *network.Network, rows []*payrun.Row, report *runReport) error {
 	if f == nil {
 		return nil
 	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	if f.regular && f.hasOtherReceipts(rows) {
+	if f.stream != nil {
+		return errors.Join(writeResults(f.stream, n, rows, report.DryRun), f.stream.Close())
+	}
+	dir, err := os.Open(filepath.Dir(f.path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// Runs that end together take turns. A file system without such locks still gets its results.
+	_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX)
+	old, err := os.OpenFile(f.path, os.O_RDONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	if hasOtherReceipts(old, rows) {
 		if report.DryRun || report.Reason != "" {
-			return fmt.Errorf("%s was left as it is, since it has receipts that these results lack; give --results another name", f.Name())
+			return fmt.Errorf("%s was left as it is, since it has receipts that these results lack; give --results another name", f.path)
 		}
-		kept, err := f.copyAside()
+		kept, err := copyAside(old)
 		if err != nil {
-			return fmt.Errorf("%s was left as it is, since its earlier receipts can't be kept: %w; run the same command with another name for --results", f.Name(), err)
+			return fmt.Errorf("%s was left as it is, since its earlier receipts can't be kept: %w; run the same command with another name for --results", f.path, err)
 		}
-		fmt.Fprintf(env.Stderr, "%s had other receipts, which are now in %s.\n", f.Name(), kept)
+		fmt.Fprintf(env.Stderr, "%s had other receipts, which are now in %s.\n", f.path, kept)
 	}
-	if f.regular {
-		if err := f.Truncate(0); err != nil {
-			return err
-		}
+	if err := f.replace(old, func(w io.Writer) error { return writeResults(w, n, rows, report.DryRun) }); err != nil {
+		return fmt.Errorf("%s was left as it is, since these results can't be written: %w", f.path, err)
 	}
-	return writeResults(f, n, rows, report.DryRun)
+	return dir.Sync()
 }
 
-// content reads the file without moving its offset from the start.
-func (f *resultsFile) content() io.Reader { return io.NewSectionReader(f, 0, math.MaxInt64) }
+// replace puts a new file with the same permissions in the place of the old one.
+func (f *resultsFile) replace(old *os.File, fill func(io.Writer) error) error {
+	info, err := old.Stat()
+	if err != nil {
+		return err
+	}
+	fresh, err := f.createBeside()
+	if err != nil {
+		return err
+	}
+	_ = fresh.Chmod(info.Mode().Perm()) // some file systems have none
+	if err = errors.Join(fill(fresh), fresh.Sync(), fresh.Close()); err == nil {
+		err = os.Rename(fresh.Name(), f.path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(fresh.Name()))
+	}
+	return nil
+}
 
 // hasOtherReceipts reports whether the file has an accepted payment that rows lack, or may have.
-func (f *resultsFile) hasOtherReceipts(rows []*payrun.Row) bool {
+func hasOtherReceipts(file io.Reader, rows []*payrun.Row) bool {
 	const outcomeColumn, idColumn = 3, 4
 	var ids map[string]bool
-	old := csv.NewReader(f.content())
+	old := csv.NewReader(file)
 	old.FieldsPerRecord, old.ReuseRecord = strings.Count(resultsHeader, ",")+1, true
 	for {
 		cells, err := old.Read()
@@ -108,7 +146,7 @@ func (f *resultsFile) hasOtherReceipts(rows []*payrun.Row) bool {
 }
 
 // copyAside copies paid.csv to paid.1.csv, or the next such name that is free.
-func (f *resultsFile) copyAside() (string, error) {
+func copyAside(f *os.File) (string, error) {
 	extension := filepath.Ext(f.Name())
 	for n := 1; ; n++ {
 		path := fmt.Sprintf("%s.%d%s", strings.TrimSuffix(f.Name(), extension), n, extension)
@@ -119,7 +157,7 @@ func (f *resultsFile) copyAside() (string, error) {
 		if err != nil {
 			return "", err
 		}
-		_, err = io.Copy(kept, f.content())
+		_, err = io.Copy(kept, io.NewSectionReader(f, 0, math.MaxInt64))
 		return path, errors.Join(err, kept.Sync(), kept.Close())
 	}
 }
