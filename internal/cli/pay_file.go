@@ -7,11 +7,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/sheet"
@@ -47,9 +51,12 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (er
 	if err := connectRun(ctx, env, run, reportRateLimits(env, bar)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
 	}
-	rows, err := f.read(env, run)
+	rows, err := f.read(ctx, env, run)
 	if err != nil {
 		return f.reject(env, err)
+	}
+	if err := reportPayersOutages(ctx, env, run, rows); err != nil {
+		return err
 	}
 	if run.Payers, err = f.openPayers(env, run.Network); err != nil {
 		return err
@@ -141,17 +148,35 @@ func connectRun(ctx context.Context, env *Env, run *payrun.Run, onAttempt func(c
 	return nil
 }
 
-func (f *sheetFlags) read(env *Env, run *payrun.Run) ([]*payrun.Row, error) {
-	source := env.Stdin
-	if f.File != "-" {
-		file, err := os.Open(f.File)
-		if err != nil {
-			return nil, err
+// reportPayersOutages watches the outposts that the rows are paid from.
+func reportPayersOutages(ctx context.Context, env *Env, run *payrun.Run, rows []*payrun.Row) error {
+	for home := range run.Outposts {
+		if slices.ContainsFunc(rows, func(row *payrun.Row) bool { return row.From.Home() == home }) {
+			config, err := env.ClientConfig(ctx, run.Network.Name(home))
+			if err != nil {
+				return err
+			}
+			env.reportOutages(ctx, run.Network.Name(home), config)
 		}
-		defer file.Close()
-		source = file
 	}
-	payments, notes, err := sheet.Payments(source, f.Worksheet, run.Network)
+	return nil
+}
+
+func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run) ([]*payrun.Row, error) {
+	var notes []string
+	payments, err := whileWanted(ctx, func() (payments []sheet.Payment, err error) {
+		source := env.Stdin
+		if f.File != "-" {
+			file, err := os.Open(f.File)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			source = file
+		}
+		payments, notes, err = sheet.Payments(source, f.Worksheet, run.Network)
+		return payments, err
+	})
 	if _, several := errors.AsType[*sheet.WorksheetsError](err); several {
 		return nil, fmt.Errorf("%w, or choose one with --worksheet", err)
 	}
@@ -162,6 +187,24 @@ func (f *sheetFlags) read(env *Env, run *payrun.Run) ([]*payrun.Row, error) {
 		fmt.Fprintln(env.Stderr, note)
 	}
 	return run.Prepare(payments)
+}
+
+// whileWanted reads a file, and gives up when the context ends. Neither a pipe nor the calculation
+// of a formula can be interrupted, so the reading then goes on until the program exits.
+func whileWanted[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	var result, none T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, fmt.Errorf("it was still being read: %w", ctx.Err())
+	}
 }
 
 // reject reports a sheet that can't be used.
@@ -185,6 +228,9 @@ func (f *sheetFlags) openPayers(env *Env, n *network.Network) (*payrun.Payers, e
 		dir = filepath.Join(env.Dir, "runs")
 		if config, err := os.UserConfigDir(); err == nil {
 			dir = filepath.Join(config, "meridian", "runs")
+		}
+		if err := disk.MakeDir(vfs.Default, dir); err != nil { // for this user alone
+			return nil, fmt.Errorf("the run's record can't be kept: %w; name another folder with --runs-dir", err)
 		}
 	}
 	return payrun.OpenPayers(dir, n.ID, f.RunName)

@@ -140,7 +140,7 @@ func (r *runReport) verdict(stuck error) error {
 		return fmt.Errorf("%s: %d of %d rows repeat payments that were already made. %s.\n%s. If a row is meant to be paid as well, %s",
 			api.ReasonPossibleDuplicate, r.duplicates, r.Rows, outcome, advice, override)
 	case r.reserved > 0:
-		return fmt.Errorf("%s: another run has started to pay the same %d rows. %s by this one.\n"+
+		return fmt.Errorf("%s: another run has started to pay %d of the same rows. %s by this one.\n"+
 			"Ask who else has this sheet. If that run was interrupted, repeat it with its own name and references. If a row is meant to be paid twice, %s",
 			api.ReasonPossibleDuplicate, r.reserved, outcome, override)
 	case stuck != nil:

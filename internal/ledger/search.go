@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -35,6 +36,19 @@ func PaymentDigest(to entry.Account, amount entry.Amount, memo string) uint32 {
 		}
 	}
 	return moneyDigest(to, amount)<<memoBits | uint32(xxh3.Hash(plain))%(1<<memoBits)
+}
+
+// AppendDigests adds the digests that find a payment in any letter case: that of its memo, and that of
+// its case-folded memo if it is another. Lower case alone keeps ß apart from SS, and ς from Σ.
+func AppendDigests(digests []uint32, to entry.Account, amount entry.Amount, memo string) []uint32 {
+	digest := PaymentDigest(to, amount, memo)
+	digests = append(digests, digest)
+	if strings.ContainsFunc(memo, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		if folded := PaymentDigest(to, amount, fold(memo)); folded != digest {
+			digests = append(digests, folded)
+		}
+	}
+	return digests
 }
 
 func moneyDigest(to entry.Account, amount entry.Amount) uint32 {
@@ -132,7 +146,8 @@ func (f *finder) matches(e *entry.Entry) bool {
 	if e.Kind != entry.Payment || e.AcceptedAt < f.Since || !f.Sees(e.From) && !f.Sees(e.To) {
 		return false
 	}
-	return f.wants(AnyMemoDigest(e.To, e.Amount)) || f.wants(PaymentDigest(e.To, e.Amount, e.Memo))
+	var space [2]uint32
+	return f.wants(AnyMemoDigest(e.To, e.Amount)) || slices.ContainsFunc(AppendDigests(space[:0], e.To, e.Amount, e.Memo), f.wants)
 }
 
 func (f *finder) wants(digest uint32) bool {

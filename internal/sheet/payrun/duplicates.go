@@ -1,7 +1,6 @@
 package payrun
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,28 +30,37 @@ func (r *Run) allowDuplicates(rows []*Row) error {
 	return nil
 }
 
-// toCheck gives the New rows that have not been declared new.
+// needsCheck reports whether a row is New, and has not been declared new.
+func (r *Row) needsCheck() bool { return r.Status == New && !r.allowed }
+
 func toCheck(rows []*Row) []*Row {
-	return slices.DeleteFunc(having(New, rows), func(row *Row) bool { return row.allowed })
+	return slices.DeleteFunc(slices.Clone(rows), func(row *Row) bool { return !row.needsCheck() })
 }
 
 // findDuplicates refuses the New rows that repeat a recent payment: one with the same
-// payer, payee, amount and memo. Rows that it could not check become Unsettled.
-func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) (stuck error) {
+// payer, payee, amount and memo, or one that their own reference made from another payer.
+func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error {
+	found := false
+	for home := range s {
+		if s[home].err != nil {
+			return s[home].err
+		}
+		found = found || len(s[home].found) > 0
+	}
+	if !found {
+		return nil
+	}
 	var suspects []*Row
 	for _, row := range toCheck(rows) {
-		if at := &s[row.From.Home()]; at.err != nil {
-			row.Status, stuck = Unsettled, at.err
-		} else if at.found[row.likeness()] != nil {
+		if s[row.From.Home()].found[row.likeness()] != nil {
 			row.Status, row.attempt = Unsettled, 0
 			suspects = append(suspects, row)
 		}
 	}
-	if len(suspects) == 0 {
-		return stuck
-	}
 	// What the search found may be a row's own payment, which was still on its way when the row was looked up.
-	stuck = cmp.Or(stuck, r.recall(ctx, suspects, uncounted))
+	if err := r.recall(ctx, suspects, uncounted); err != nil {
+		return err
+	}
 	ownRows := map[string]*Row{}
 	for _, row := range having(Replayed, rows) {
 		ownRows[row.ID] = row
@@ -71,7 +79,7 @@ func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) (stuck
 				r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
 		}
 	}
-	return stuck
+	return r.findOtherPayers(ctx, s, rows, ownRows)
 }
 
 func (r *Row) repeats(id, message string) {

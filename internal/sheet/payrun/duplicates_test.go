@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
@@ -16,6 +19,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
 )
 
@@ -26,6 +30,7 @@ type desk struct {
 	outposts map[entry.Outpost]Outpost
 	dir      string // of the record of payers, if it is kept
 	allow    []string
+	retry    bool
 	last     *Run
 	stuck    error // of the last run
 }
@@ -51,7 +56,7 @@ func (d *desk) pay(name string, lines ...string) string {
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{
-		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, MayRead: func(entry.Account) bool { return true },
+		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, RetryRefused: d.retry, MayRead: func(entry.Account) bool { return true },
 		MayPay: func(a entry.Account) error {
 			if d.outposts[a.Home()] == nil {
 				return errLost
@@ -146,8 +151,13 @@ func (m meddler) FindPayments(ctx context.Context, r *api.FindPaymentsRequest) (
 	return m.Outpost.FindPayments(ctx, r)
 }
 
+// reserves reports whether a batch only takes or gives up reservations.
+func reserves(r *api.PayBatchRequest) bool {
+	return r.Payments[0].AmountMinor == math.MaxInt64 && r.Payments[0].Memo != ""
+}
+
 func (m meddler) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
-	if m.beforePay != nil {
+	if m.beforePay != nil && !reserves(r) {
 		if err := m.beforePay(r); err != nil {
 			return nil, err
 		}
@@ -174,10 +184,76 @@ func (m meddler) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api
 func TestNoRowIsSentUnchecked(t *testing.T) {
 	d := newDesk(t)
 	d.outposts[1] = meddler{Outpost: d.outposts[1], beforeSearch: func() error { return errLost }}
-	d.expect("new unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
+	d.expect("unsettled unsettled", "one", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
 	if got := fmt.Sprint(d.stuck); !strings.Contains(got, d.net.Name(1)+": looking for duplicates") {
 		t.Errorf("the error is %s", got)
 	}
+}
+
+// lookUpsFail is an outpost that stops answering look-ups after some.
+type lookUpsFail struct {
+	Outpost
+	left *atomic.Int64
+}
+
+func (o lookUpsFail) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	if o.left.Add(-int64(len(r.Keys))) < 0 {
+		return nil, errLost
+	}
+	return o.Outpost.LookUpKeys(ctx, r)
+}
+
+func TestACheckThatDidNotFinishPaysNothing(t *testing.T) {
+	d := newDesk(t)
+	var left atomic.Int64
+	d.outposts[1] = lookUpsFail{d.outposts[1], &left}
+	d.expect("unsettled unsettled", "short", "r,a:1,a:9,1.00,", "s,b:1,a:9,2.00,")
+
+	var rows []string
+	for i := range firstRows + 1 {
+		rows = append(rows, fmt.Sprintf("r%d,b:1,b:9,0.01,Part %[1]d", i))
+	}
+	left.Store(firstRows)
+	sent := false
+	cutOff := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { sent = true; return errLost }})
+	if got := cutOff.pay("long", rows...); sent || strings.Count(got, "unsettled") != len(rows) {
+		t.Errorf("with the last row unchecked, sent is %v, and the rows begin %s", sent, got[:30])
+	}
+}
+
+func TestARetypedMemoIsTheSame(t *testing.T) {
+	d := newDesk(t)
+	for i, c := range [][3]string{
+		{"Hauptstraße 5", "HAUPTSTRASSE 5", "possible_duplicate"},
+		{"HAUPTSTRASSE 5", "Hauptstraße 5", "possible_duplicate"},
+		{"ΜΙΣΘΟΣ", "Μισθος", "possible_duplicate"},
+		{"Invoice 0042", "Invoice 42", "possible_duplicate"},
+		{"INV 42", "inv042", "possible_duplicate"},
+		{"Invoice 10", "Invoice 1", "new"},
+		{"Invoice 101", "Invoice 11", "new"},
+		{"Invoice 0", "Invoice", "new"},
+	} {
+		row := fmt.Sprintf("r,a:1,a:9,%d.00,", i+1)
+		d.expect("new", fmt.Sprint("first ", i), row+c[0])
+		// By then only the search can tell, as the reservation has ended.
+		d.through(meddler{clockAhead: 2 * reservationPeriod}).expect(c[2], fmt.Sprint("second ", i), row+c[1])
+	}
+}
+
+func TestAChangedPayerIsFoundWithNoRecord(t *testing.T) {
+	d := newDesk(t)
+	d.expect("new", "march", "r,a:1,a:9,1.00,Salary")
+	d.expect("key_reused run_stopped", "march", "r,a:2,a:9,1.00,Salary", "s,a:2,a:8,1.00,Salary")
+	for ctx := rig.Context(t); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		arrived := rig.Must(d.outposts[1].FindPayments(ctx, &api.FindPaymentsRequest{
+			Outpost: d.net.Name(0), Within: durationpb.New(RecentDays * 24 * time.Hour), Digests: []uint32{ledger.AnyMemoDigest(entry.NewAccount(0, 9), 1_00)},
+		}))(t)
+		if len(arrived.Entries) > 0 {
+			break
+		}
+	}
+	d.expect("key_reused", "march", "r,b:2,a:9,1.00,Salary")
+	d.expect("replayed new", "march", "r,a:1,a:9,1.00,Salary", "s,a:2,a:9,1.00,Salary")
 }
 
 func TestARowsOwnLatePaymentIsNoDuplicate(t *testing.T) {

@@ -40,7 +40,7 @@ func (r *Run) recall(ctx context.Context, rows []*Row, advance func(rows int)) e
 			own = append(own, row)
 		case probe == nil:
 		case probe.ID != "":
-			row.settle(Refused, probe.ID, api.ReasonKeyReused, conflictMessage(probe.ID, "from "+r.Network.FormatAccount(probe.From)))
+			r.paidFromAnother(row, probe)
 		default:
 			row.settle(probe.Status, "", probe.Reason, probe.Message)
 			row.DuplicateOf, row.KeyLost = probe.DuplicateOf, probe.KeyLost
@@ -89,6 +89,25 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		return r.matchLostKeys(ctx, unpaid)
 	}
 	settleAll(unpaid, New, "", "")
+	return nil
+}
+
+// recallBatch refuses an atomic run's unpaid rows if the very batch that they make was refused before.
+// That left the rows' own keys unused.
+func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	batch := (&sender{Run: r, atomic: true}).request(rows)
+	earlier, err := r.ask(ctx, rows[:1], 1, func(_ *Row, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
+	}
+	if earlier[0].Outcome == api.OutcomeRefused {
+		message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", earlier[0].Reason)
+		settleAll(rows, Refused, reasonBatchRefused, message)
+		r.warn("%s", message)
+	}
 	return nil
 }
 

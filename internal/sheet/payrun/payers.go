@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +27,7 @@ const (
 // Whether a row was paid is still always asked of the ledger.
 type Payers struct {
 	path   string
+	shared os.FileInfo // the folder of all runs
 	unlock func()
 	of     map[chainID]entry.Account
 	// log is the file's content. A chain's last record is the one that counts.
@@ -37,23 +39,52 @@ type Payers struct {
 // OpenPayers reads a run's record under dir, and keeps other processes from that run until Close.
 func OpenPayers(dir, networkID, run string) (*Payers, error) {
 	name := sha256.Sum256([]byte(networkID + "\x00" + sheet.Identity(run)))
-	dir = filepath.Join(dir, fmt.Sprintf("%x", name[:16]))
-	if err := disk.MakeDir(vfs.Default, dir); err != nil {
+	p := &Payers{path: filepath.Join(dir, fmt.Sprintf("%x", name[:16]), "payers")}
+	err := os.MkdirAll(dir, 0o777)
+	if err == nil {
+		p.shared, err = os.Stat(dir)
+	}
+	if dir = filepath.Dir(p.path); err == nil {
+		err = disk.MakeDir(vfs.Default, dir)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the run's record can't be kept: %w; name another folder with --runs-dir", err)
 	}
-	unlock, err := folder.Lock(dir)
+	p.unlock, err = folder.Lock(dir)
 	if busy, ok := errors.AsType[*folder.BusyError](err); ok {
 		return nil, fmt.Errorf("process %d is working on the run %q; try again when it has ended", busy.PID, run)
+	}
+	if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("%w; whoever began the run can share it, by a dry run of it with this release", err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	p := &Payers{path: filepath.Join(dir, "payers"), unlock: unlock}
+	p.share()
 	if err := p.load(); err != nil {
-		unlock()
+		p.unlock()
 		return nil, fmt.Errorf("%w; if no row's payer has changed since the run began, delete %s and run it again", err, p.path)
 	}
 	return p, nil
+}
+
+// share gives the run's folder and files the group and permissions of the folder of all runs, so that
+// whoever may use that one may work on this run. What fails is a colleague's, who has shared it already.
+func (p *Payers) share() {
+	dir := filepath.Dir(p.path)
+	set := func(path string, mode os.FileMode) {
+		if stat, ok := p.shared.Sys().(*syscall.Stat_t); ok {
+			_ = os.Lchown(path, -1, int(stat.Gid))
+		}
+		_ = os.Chmod(path, mode)
+	}
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if file.Type().IsRegular() {
+			set(filepath.Join(dir, file.Name()), p.shared.Mode()&0o666|0o600)
+		}
+	}
+	set(dir, p.shared.Mode()&(os.ModePerm|os.ModeSetgid)|0o700)
 }
 
 func (p *Payers) load() (err error) {
@@ -98,5 +129,6 @@ func (p *Payers) save() error {
 		return fmt.Errorf("nothing was sent, as the run's record can't be saved: %w", err)
 	}
 	p.saved = len(p.log)
+	p.share()
 	return nil
 }

@@ -1,8 +1,10 @@
 package payrun
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"slices"
@@ -16,122 +18,107 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// A sheet is reserved for the current period of mission time and the next, so two runs that start less
-// than a period apart compete for at least one key. The search for duplicates looks back further than
-// both periods together.
+// A payment is reserved for the current period of mission time, and the periods on both sides are looked
+// at afterwards. So of two runs that start less than a period apart, at least one sees the other. The
+// search for duplicates looks back further than two periods together.
 const reservationPeriod = RecentDays / 2 * 24 * time.Hour
 
-// reservation keeps other runs from paying the same rows at one outpost while no search could find them yet.
+// reservation keeps other runs from making one payment while no search could find it yet.
 //
-// Its keys are made from what the rows pay, and not from the run's name. The run that uses
-// one up first has the reservation, and the recorded fingerprint tells which run that was.
+// Its keys are made from the payment, and not from the run's name. The run that uses one up first has
+// the reservation, and the recorded fingerprint tells which run that was. In each period the keys are a
+// chain like a row's: an even attempt takes the reservation, and the odd one after it gives it up.
 type reservation struct {
-	outpost Outpost
-	rows    []*Row
-	payer   entry.Account // the lowest, whose keys are used
-	// Sums of hashes, so that the order of the rows doesn't count.
-	payments, chains uint64
-	held             []string // keys
+	sum   xxh3.Uint128 // of the likeness
+	rows  []*Row       // all of the sheet that are alike
+	owner *Row         // the first of them that is to be paid
+	held  []heldKey
 }
 
-// reservations has one for each outpost with a row to check, in the order of the outposts.
-// Rows that are paid already count too, so that a run which is resumed asks for the same one.
-func (r *Run) reservations(rows []*Row) (all []*reservation) {
-	var homes [entry.MaxOutposts]reservation
+type heldKey struct {
+	chain   chainID
+	attempt uint32
+	fresh   bool // taken by this command, so no earlier one has a payment on its way under it
+}
+
+// reservations has one for each different payment among the rows to check. Every run has them in the
+// same order, and stops at the first batch that it can't have, so of equal sheets one gets them all.
+func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
+	if !slices.ContainsFunc(rows, (*Row).needsCheck) {
+		return homes
+	}
+	type hashed struct {
+		sum xxh3.Uint128
+		row *Row
+	}
+	all := make([]hashed, len(rows))
 	var text []byte
-	for _, row := range rows {
-		if row.Status != New && row.Status != Replayed {
-			continue
-		}
-		v := &homes[row.From.Home()]
-		if v.rows = append(v.rows, row); v.payer.None() || row.From < v.payer {
-			v.payer = row.From
-		}
+	for i, row := range rows {
 		text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
 		text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
 		text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
 		text = append(text, row.memo...)
-		v.payments += xxh3.Hash(text)
-		v.chains += binary.LittleEndian.Uint64(row.chain[:])
+		all[i] = hashed{xxh3.Hash128(text), row}
 	}
-	for home := range homes {
-		if v := &homes[home]; len(toCheck(v.rows)) > 0 {
-			v.outpost, all = r.Outposts[entry.Outpost(home)], append(all, v)
+	slices.SortFunc(all, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.sum.Hi, b.sum.Hi), cmp.Compare(a.sum.Lo, b.sum.Lo)) })
+	for len(all) > 0 {
+		v := &reservation{sum: all[0].sum}
+		for ; len(all) > 0 && all[0].sum == v.sum; all = all[1:] {
+			v.rows = append(v.rows, all[0].row)
+		}
+		if i := slices.IndexFunc(v.rows, (*Row).needsCheck); i >= 0 {
+			v.owner = v.rows[i]
+			homes[v.owner.From.Home()] = append(homes[v.owner.From.Home()], v)
 		}
 	}
-	return all
+	return homes
 }
 
-// reserve refuses the New rows that another run has reserved. If take is set, it reserves the others
-// for this run. Every run goes through outposts and periods in the same order, and stops at the first
-// that it can't have, so one run gets them all.
-func (r *Run) reserve(ctx context.Context, all []*reservation, take bool) (stuck error) {
-	for _, v := range all {
-		switch ours, err := r.reserveAt(ctx, v, take); {
-		case err != nil:
-			settleAll(having(New, v.rows), Unsettled, "", "")
-			stuck = fmt.Errorf("%s: %w", r.Network.Name(v.payer.Home()), err)
-		case !ours:
-			settleAll(toCheck(v.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to pay the same rows")
-			return stuck
-		}
-	}
-	return stuck
-}
-
-func (r *Run) reserveAt(ctx context.Context, v *reservation, take bool) (ours bool, _ error) {
-	status, err := retryRateLimited(ctx, v.outpost.GetStatus, &api.GetStatusRequest{})
-	if err != nil {
-		return false, err
-	}
-	now := status.GetClock().GetSeconds() / int64(reservationPeriod/time.Second)
-	for period, turn := now, 0; period <= now+1; {
-		key := fmt.Sprintf("sheet.%016x.%d.%d", v.payments, period, turn)
-		if take {
-			if err := r.useUp(ctx, v, key); err != nil {
-				return false, err
+// reserve refuses New rows that another run has reserved. If take is set, it reserves the others for this run.
+func (r *Run) reserve(ctx context.Context, rows []*Row, take bool) (all []*reservation, _ error) {
+	for home, some := range reservations(rows) {
+		for batch := range slices.Chunk(some, api.MaxBatch) {
+			all = append(all, batch...)
+			if err := r.reserveBatch(ctx, batch, take); err != nil {
+				return all, fmt.Errorf("%s: %w", r.Network.Name(entry.Outpost(home)), err)
 			}
-		}
-		payer := r.Network.FormatAccount(v.payer)
-		response, err := retryRateLimited(ctx, v.outpost.LookUpKeys, &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: payer, Key: key}, {Payer: payer, Key: key + releaseSuffix}}})
-		switch results := response.GetResults(); {
-		case err != nil:
-			return false, err
-		case len(results) != 2 || take && results[0].Outcome == "":
-			return false, errShort
-		case results[1].Outcome != "":
-			turn++
-		case results[0].Outcome != "" && results[0].Fingerprint != v.marker().fingerprint():
-			return false, nil
-		default:
-			v.held = append(v.held, key)
-			period, turn = period+1, 0
-		}
-	}
-	return true, nil
-}
-
-const releaseSuffix = ".released"
-
-// release gives up the reservations of rows that were all refused, so that another run may pay them.
-// The others need no release: their payments stop a second run for longer than they do.
-func (r *Run) release(ctx context.Context, all []*reservation) {
-	for _, v := range all {
-		if slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" }) {
-			continue
-		}
-		for _, key := range v.held {
-			if err := r.useUp(ctx, v, key+releaseSuffix); err != nil {
-				r.warn("for a few days, these rows can be paid only under this run's name, as %s did not answer", r.Network.Name(v.payer.Home()))
-				break
+			if slices.ContainsFunc(batch, (*reservation).lost) {
+				return all, nil
 			}
 		}
 	}
+	return all, nil
 }
 
-// marker is the payment that is recorded under a reservation's keys.
-func (v *reservation) marker() *Row {
-	return &Row{Payment: unpayable(v.payer, fmt.Sprintf("%016x", v.chains))}
+func (v *reservation) lost() bool { return v.owner.Stops() }
+
+// turn is a reservation's place in one period's chain of keys.
+type turn struct {
+	*reservation
+	marker *Row
+}
+
+func markers(turns []turn) []*Row {
+	rows := make([]*Row, len(turns))
+	for i, t := range turns {
+		rows[i] = t.marker
+	}
+	return rows
+}
+
+func firstTurns(batch []*reservation, period int64) []turn {
+	turns := make([]turn, len(batch))
+	for i, v := range batch {
+		sum := v.sum.Bytes()
+		turns[i] = turn{v, marker(v.owner)}
+		turns[i].marker.chain = xxh3.Hash128Seed(sum[:], uint64(period)).Bytes()
+	}
+	return turns
+}
+
+// marker is the payment that a row records under a reservation's keys.
+func marker(row *Row) *Row {
+	return &Row{Payment: unpayable(row.From, hex.EncodeToString(row.chain[:8]))}
 }
 
 // unpayable is a payment that uses a key up and moves no money: nobody has that much.
@@ -139,12 +126,126 @@ func unpayable(payer entry.Account, memo string) sheet.Payment {
 	return sheet.Payment{From: payer, To: payer, Amount: math.MaxInt64, Memo: memo}
 }
 
-// useUp records the reservation's marker under a key, unless the key has an answer.
-func (r *Run) useUp(ctx context.Context, v *reservation, key string) error {
-	marker, payer := v.marker(), r.Network.FormatAccount(v.payer)
-	_, err := retryRateLimited(ctx, v.outpost.Pay, &api.Payment{Key: key, From: payer, To: payer, AmountMinor: int64(marker.Amount), Memo: marker.Memo})
-	if client.Reason(err) == api.ReasonKeyReused {
-		return nil
+func (r *Run) reserveBatch(ctx context.Context, batch []*reservation, take bool) error {
+	status, err := retryRateLimited(ctx, r.Outposts[batch[0].owner.From.Home()].GetStatus, &api.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	now := status.GetClock().GetSeconds() / int64(reservationPeriod/time.Second)
+	others := slices.Concat(firstTurns(batch, now-1), firstTurns(batch, now+1))
+	if take {
+		err = r.takeTurns(ctx, firstTurns(batch, now))
+	} else {
+		others = append(others, firstTurns(batch, now)...)
+	}
+	if err == nil {
+		_, err = r.freeTurns(ctx, others)
 	}
 	return err
+}
+
+// takeTurns uses up each chain's first free turn, unless a run holds an earlier one.
+func (r *Run) takeTurns(ctx context.Context, turns []turn) error {
+	for len(turns) > 0 {
+		answers, err := r.useUp(ctx, markers(turns))
+		if err != nil {
+			return err
+		}
+		var used []turn
+		for i, t := range turns {
+			if answers[i].Outcome == api.OutcomeRefused && !answers[i].Replayed {
+				t.held = append(t.held, heldKey{t.marker.chain, t.marker.attempt, true})
+			} else {
+				used = append(used, t)
+			}
+		}
+		if turns, err = r.freeTurns(ctx, used); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// freeTurns follows each chain past the turns that were given up, and gives those that end in a free one.
+// The others are held: by this run from before, or else by another, which stops their rows.
+func (r *Run) freeTurns(ctx context.Context, turns []turn) (free []turn, _ error) {
+	for len(turns) > 0 {
+		taken, err := r.lookUp(ctx, markers(turns), 0)
+		if err != nil {
+			return nil, err
+		}
+		var used []turn
+		var fingerprints []uint64
+		for i, t := range turns {
+			if taken[i].Outcome == "" {
+				free = append(free, t)
+			} else {
+				used, fingerprints = append(used, t), append(fingerprints, taken[i].Fingerprint)
+			}
+		}
+		released, err := r.lookUp(ctx, markers(used), 1)
+		if err != nil {
+			return nil, err
+		}
+		turns = nil
+		for i, t := range used {
+			switch {
+			case released[i].Outcome != "":
+				t.marker.attempt += 2
+				turns = append(turns, t)
+			case slices.ContainsFunc(t.rows, func(row *Row) bool { return marker(row).fingerprint() == fingerprints[i] }):
+				t.held = append(t.held, heldKey{chain: t.marker.chain, attempt: t.marker.attempt})
+			default:
+				settleAll(toCheck(t.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to make the same payment")
+			}
+		}
+	}
+	return free, nil
+}
+
+// release gives up the reservations of payments that were refused, so that another run may make them.
+// The others need no release: a payment stops a second run for longer than its reservation does.
+func (r *Run) release(ctx context.Context, all []*reservation) {
+	var releases []*Row
+	for _, v := range all {
+		if slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" }) {
+			continue
+		}
+		for _, key := range v.held {
+			if key.fresh || v.owner.Reason != ReasonRunStopped && !v.lost() {
+				release := marker(v.owner)
+				release.chain, release.attempt = key.chain, key.attempt+1
+				releases = append(releases, release)
+			}
+		}
+	}
+	if err := r.byOutpost(releases, func(batch []*Row) error { _, err := r.useUp(ctx, batch); return err }); err != nil {
+		r.warn("for a few days, the refused rows can be paid only under this run's name (%v)", err)
+	}
+}
+
+// useUp records markers under their keys, unless those have answers. The markers are of one outpost.
+func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ error) {
+	for size := len(rows); len(rows) > 0; {
+		some := rows[:min(size, len(rows))]
+		response, err := r.Outposts[rows[0].From.Home()].PayBatch(ctx, (&sender{Run: r}).request(some))
+		switch {
+		case client.RetryAfter(err) > longestShareWait && len(some) > 1:
+			size = len(some) / 2
+			continue
+		case waitForShare(ctx, err):
+			continue
+		case err != nil:
+			return nil, err
+		case len(response.Answers) != len(some):
+			return nil, errShort
+		}
+		for _, a := range response.Answers {
+			if a.Outcome != api.OutcomeRefused && a.Reason != api.ReasonKeyReused {
+				return nil, fmt.Errorf("a payment could not be reserved: %s: %s", a.Reason, a.Message)
+			}
+		}
+		answers, rows = append(answers, response.Answers...), rows[len(some):]
+	}
+	return answers, nil
 }

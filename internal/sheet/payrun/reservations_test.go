@@ -33,13 +33,8 @@ func (w waiter) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.St
 	return w.Outpost.GetStatus(ctx, r)
 }
 
-func TestOfRunsThatPassTheSearchTogetherOnePays(t *testing.T) {
-	d := newDesk(t)
-	sheets := map[string][]string{
-		"march":   {"r,a:1,a:9,1.00,Salary", "s,a:2,a:9,2.00,Salary", "t,b:1,a:9,3.00,Salary"},
-		"2027-03": {"t,b:1,a:9,3.00,Salary", "s,a:2,a:9,2.00,SALARY", "r,a:1,a:9,1.00,Salary"},
-		"March":   {"1,a:1,a:9,1.00,Salary", "2,a:2,a:9,2.00,Salary", "3,b:1,a:9,3.00,Salary"},
-	}
+// race runs sheets that all search before any reserves, and gives each one's sorted outcomes, sorted.
+func (d *desk) race(sheets map[string][]string) (got []string) {
 	var searched, running sync.WaitGroup
 	searched.Add(len(sheets))
 	outcomes := make(chan string, len(sheets))
@@ -54,13 +49,59 @@ func TestOfRunsThatPassTheSearchTogetherOnePays(t *testing.T) {
 		})
 	}
 	running.Wait()
+	for range sheets {
+		// A call that the client had to repeat is answered as a replay.
+		got = append(got, strings.ReplaceAll(<-outcomes, "replayed", "new"))
+	}
+	slices.Sort(got)
+	return got
+}
+
+func TestOfRunsThatPassTheSearchTogetherOnePays(t *testing.T) {
+	got := newDesk(t).race(map[string][]string{
+		"march":   {"r,a:1,a:9,1.00,Salary", "s,a:2,a:9,2.00,Salary", "t,b:1,a:9,3.00,Salary"},
+		"2027-03": {"t,b:1,a:9,3.00,Salary", "s,a:2,a:9,2.00,SALARY", "r,a:1,a:9,1.00,Salary"},
+		"March":   {"1,a:1,a:9,1.00,Salary", "2,a:2,a:9,2.00,Salary", "3,b:1,a:9,3.00,Salary"},
+	})
 	const stopped = "possible_duplicate possible_duplicate run_stopped"
-	// A call that the client had to repeat is answered as a replay.
-	paid := strings.NewReplacer("replayed", "new").Replace
-	got := []string{paid(<-outcomes), paid(<-outcomes), paid(<-outcomes)}
-	if slices.Sort(got); !slices.Equal(got, []string{"new new new", stopped, stopped}) {
+	if !slices.Equal(got, []string{"new new new", stopped, stopped}) {
 		t.Errorf("the runs gave %q", got)
 	}
+}
+
+func TestOfSheetsThatShareOneRowOnePays(t *testing.T) {
+	d := newDesk(t)
+	const shared, ann, bob = "r,a:2,a:9,1.00,Salary", "s,a:1,a:9,2.00,Salary", "t,a:3,a:9,3.00,Salary"
+	got := d.race(map[string][]string{"ann": {shared, ann}, "bob": {shared, bob}, "cy": {"r,a:2,a:9,4.00,Salary"}})
+	if !slices.Equal(got, []string{"new", "new new", "possible_duplicate run_stopped"}) {
+		t.Errorf("the runs gave %q", got)
+	}
+	// The run that was stopped has let go of its other row.
+	if got := d.pay("later", ann) + " " + d.pay("later", bob); got != "new possible_duplicate" && got != "possible_duplicate new" {
+		t.Errorf("the rows that were not shared gave %s", got)
+	}
+}
+
+func TestARetryReservesOnlyWhatItPays(t *testing.T) {
+	d := newDesk(t)
+	rows := []string{"r,a:1,a:9,1.00,Wage", "s,a:1,a:999,1.00,Wage"}
+	after := func(days time.Duration) *desk {
+		later := d.through(meddler{clockAhead: days * 24 * time.Hour})
+		later.outposts[0] = forgetful{later.outposts[0]}
+		return later
+	}
+	d.expect("new unknown_payee", "week 10", rows...)
+	retry := after(6)
+	retry.retry = true
+	retry.expect("replayed unknown_payee", "week 10", rows...)
+	after(7).expect("new unknown_payee", "week 11", rows...)
+}
+
+// forgetful is an outpost whose payments are all too old for a search.
+type forgetful struct{ Outpost }
+
+func (forgetful) FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	return &api.FoundPayments{}, nil
 }
 
 func TestAnInterruptedRunKeepsItsRowsForAFewDays(t *testing.T) {

@@ -11,7 +11,8 @@
 //
 // Keys can't tell that a run was renamed or its references were. So nothing is
 // sent until every row has been looked up, and compared with recent payments.
-// One row that conflicts with its run, or may be a duplicate, stops them all.
+// One row that conflicts with its run, or may be a duplicate, stops them all,
+// and so does a check that doesn't finish.
 // Two runs could pass that check at the same moment, so each then reserves its rows.
 //
 // The caller's duty is to give every run of one name the same Payers.
@@ -38,7 +39,6 @@ import (
 
 // Outpost is the part of a client that a run needs.
 type Outpost interface {
-	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
 	LookUpKeys(context.Context, *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error)
 	FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error)
@@ -181,7 +181,7 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
 			slab[i].memo = slab[i-1].memo
 		} else {
-			slab[i].memo = sheet.Identity(p.Memo)
+			slab[i].memo = comparedMemo(p.Memo)
 		}
 	}
 	return rows, cmp.Or(problems.Err(), r.allowDuplicates(rows))
@@ -198,20 +198,29 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
 	s, stuck := r.recallAndSearch(ctx, rows)
 	r.warnOfLostKeys(rows)
-	stuck = cmp.Or(stuck, r.findDuplicates(ctx, s, rows))
-	if !slices.ContainsFunc(rows, (*Row).Stops) {
-		reserved = r.reservations(rows)
-		stuck = cmp.Or(stuck, r.reserve(ctx, reserved, reserve))
+	if stuck == nil {
+		stuck = r.findDuplicates(ctx, s, rows)
 	}
+	if r.holdBack(rows, stuck); r.Atomic && !r.RetryRefused {
+		stuck = cmp.Or(stuck, r.recallBatch(ctx, having(New, rows)))
+	}
+	if stuck == nil {
+		reserved, stuck = r.reserve(ctx, rows, reserve)
+	}
+	r.holdBack(rows, stuck)
+	return reserved, stuck
+}
+
+// holdBack leaves no row New unless the whole sheet may be paid. Stuck is why a check didn't finish.
+func (r *Run) holdBack(rows []*Row, stuck error) {
 	switch {
 	case slices.ContainsFunc(rows, (*Row).Stops):
 		settleAll(having(New, rows), Refused, ReasonRunStopped, "it was not sent, since another row stopped the run")
-	case r.Atomic && stuck != nil:
+	case stuck != nil:
 		settleAll(having(New, rows), Unsettled, "", "")
 	case r.Atomic && len(having(Refused, rows)) > 0:
 		settleAll(having(New, rows), Refused, reasonBatchRefused, batchRefused)
 	}
-	return reserved, stuck
 }
 
 // firstRows is how many rows of a long sheet are looked up before its search starts.
@@ -219,26 +228,21 @@ const firstRows = api.MaxBatch
 
 // recallAndSearch looks every row up, and searches for recent payments like the New ones.
 func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuck error) {
-	advance, lookUps, rest := r.counter(Checking, len(rows)), ctx, rows
+	advance, rest := r.counter(Checking, len(rows)), rows
 	oneOutpost := !slices.ContainsFunc(rows, func(row *Row) bool { return row.From.Home() != rows[0].From.Home() })
-	if deadline, ok := ctx.Deadline(); ok && !oneOutpost {
-		// An outpost that is down must not use up the time that the others' rows need.
-		var cancel context.CancelFunc
-		lookUps, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
 	var searching sync.WaitGroup
 	defer searching.Wait()
 	if oneOutpost && len(rows) > firstRows {
 		// If a long sheet's first rows are all unpaid, the rest most likely are too, and the search need not wait for them.
-		stuck = r.recall(lookUps, rows[:firstRows], advance)
+		if stuck = r.recall(ctx, rows[:firstRows], advance); stuck != nil {
+			return nil, stuck
+		}
 		if rest = rows[firstRows:]; len(having(New, rows)) == firstRows {
 			s = newSearch(rows)
 			searching.Go(func() { s.run(ctx, r) })
 		}
 	}
-	stuck = cmp.Or(stuck, r.recall(lookUps, rest, advance))
-	if s == nil {
+	if stuck = r.recall(ctx, rest, advance); stuck == nil && s == nil {
 		s = newSearch(having(New, rows))
 		s.run(ctx, r)
 	}
@@ -247,18 +251,14 @@ func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuc
 
 // Pay settles the rows. Its error says why some are left Unsettled.
 func (r *Run) Pay(ctx context.Context, rows []*Row) error {
-	reserved, unchecked := r.check(ctx, rows, true)
+	reserved, stuck := r.check(ctx, rows, true)
 	defer r.release(ctx, reserved)
-	unpaid := having(New, rows)
-	settleAll(unpaid, Unsettled, "", "")
-	ready, stuck := r.claim(ctx, unpaid)
-	if r.Atomic && stuck != nil {
-		return stuck
+	if stuck == nil {
+		stuck = r.claim(ctx, having(New, rows))
+		r.holdBack(rows, stuck)
 	}
-	if r.Atomic && len(having(Refused, unpaid)) > 0 {
-		settleAll(ready, Refused, reasonBatchRefused, batchRefused)
-		return nil
-	}
+	ready := having(New, rows)
+	settleAll(ready, Unsettled, "", "")
 	r.Payers.set(slices.Concat(having(Replayed, rows), ready))
 	if err := r.Payers.save(); err != nil {
 		return err
@@ -266,7 +266,7 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	advance := r.counter(Paying, len(ready))
 	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
 		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance}).send(ctx, batch)
-	}), stuck, unchecked)
+	}), stuck)
 }
 
 func having(status Status, rows []*Row) (some []*Row) {
@@ -284,29 +284,25 @@ func settleAll(rows []*Row, status Status, reason, message string) {
 	}
 }
 
-// claim gives the rows that no other payer has paid, or ever will.
-func (r *Run) claim(ctx context.Context, rows []*Row) (ready []*Row, err error) {
+// claim leaves only those rows New that no other payer has paid, or ever will.
+func (r *Run) claim(ctx context.Context, rows []*Row) error {
 	closers := map[*Row]*Row{}
 	var closing []*Row
 	for _, row := range rows {
-		if old := r.earlierPayer(row); old != row.From && row.Status == Unsettled {
+		if old := r.earlierPayer(row); old != row.From && row.Status == New {
 			// An attempt by the old payer may still be on its way, so a look-up is not enough. This request uses
 			// up that attempt's key.
 			closers[row] = &Row{chain: row.chain, Payment: unpayable(old, "")}
 			closing = append(closing, closers[row])
 		}
 	}
-	err = r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
-	for _, row := range rows {
-		switch closer := closers[row]; {
-		case row.Status != Unsettled:
-		case closer == nil || closer.closed():
-			ready = append(ready, row)
-		default:
+	err := r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
+	for row, closer := range closers {
+		if !closer.closed() {
 			row.settle(closer.Status, closer.ID, closer.Reason, closer.Message)
 		}
 	}
-	return ready, err
+	return err
 }
 
 // closed reports whether the row's latest attempt is recorded as refused, for

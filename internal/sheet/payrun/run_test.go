@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,9 @@ type connection struct {
 }
 
 func (c connection) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	if reserves(r) {
+		return c.Client.PayBatch(ctx, r)
+	}
 	k := c.clerk
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -272,6 +276,20 @@ func TestAPreviewRetriesTheRowsThatTheRunWill(t *testing.T) {
 	}
 }
 
+func TestAPreviewKnowsThatABatchWasRefused(t *testing.T) {
+	k := office(t)(t, 0, 0)
+	k.freeze(k.accounts[1], true)
+	k.pay(true, false, false)
+	k.freeze(k.accounts[1], false)
+	for _, retry := range []bool{false, true} {
+		for _, dry := range []bool{true, false} {
+			if rows := k.pay(true, retry, dry); (len(having(New, rows)) == len(rows)) != retry {
+				t.Errorf("retry %v, dry %v: the first row is %v", retry, dry, rows[0].Status)
+			}
+		}
+	}
+}
+
 // A release that made other keys would pay every old sheet again.
 func TestKeysNeverChange(t *testing.T) {
 	run := &Run{Name: " Payroll  March", MayPay: func(entry.Account) error { return nil }}
@@ -297,5 +315,25 @@ func TestPayersAreLockedAndChecked(t *testing.T) {
 	}
 	if _, err := OpenPayers(dir, "net", "March"); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("a damaged record gave %v", err)
+	}
+}
+
+func TestARunIsAsOpenAsTheFolderOfRuns(t *testing.T) {
+	for _, mode := range []os.FileMode{0o770, 0o700} {
+		dir := t.TempDir()
+		if err := os.Chmod(dir, mode); err != nil {
+			t.Fatal(err)
+		}
+		p := rig.Must(OpenPayers(dir, "net", "March"))(t)
+		p.set([]*Row{{chain: chainID{1}, Payment: sheet.Payment{From: 7}}})
+		if err := p.save(); err != nil {
+			t.Fatal(err)
+		}
+		p.Close()
+		for name, want := range map[string]os.FileMode{".": mode, "lock": mode & 0o666, "payers": mode & 0o666} {
+			if got := rig.Must(os.Stat(filepath.Join(filepath.Dir(p.path), name)))(t).Mode().Perm(); got != want {
+				t.Errorf("in a folder of mode %o, %s has %o", mode, name, got)
+			}
+		}
 	}
 }

@@ -29,13 +29,31 @@ type likeness struct {
 
 func (r *Row) likeness() likeness { return likeness{r.From, r.To, r.Amount, r.memo} }
 
+func (l likeness) anyPayer() likeness { return likeness{0, l.to, l.amount, l.memo} }
+
+// comparedMemo is a memo without its letter case, its spaces and the leading zeros of its numbers.
+func comparedMemo(memo string) string {
+	text := sheet.Identity(memo)
+	isDigit := func(i int) bool { return i < len(text) && '0' <= text[i] && text[i] <= '9' }
+	kept := make([]byte, 0, len(text))
+	for i, inNumber := 0, false; i < len(text); i++ {
+		if text[i] == '0' && !inNumber && isDigit(i+1) {
+			continue
+		}
+		if inNumber = isDigit(i); text[i] != ' ' {
+			kept = append(kept, text[i])
+		}
+	}
+	return string(kept)
+}
+
 // recentPayment is one that a search found.
 type recentPayment struct {
 	id       string
 	accepted entry.Time
 }
 
-// search finds the recent payments that are like some rows, at their payers' homes.
+// search finds the recent payments that are like some rows, whoever paid them. It asks the rows' homes.
 type search [entry.MaxOutposts]outpostSearch
 
 type outpostSearch struct {
@@ -48,7 +66,7 @@ func newSearch(rows []*Row) *search {
 	var s search
 	for _, row := range rows {
 		if at := &s[row.From.Home()]; !row.allowed {
-			at.digests = append(at.digests, ledger.PaymentDigest(row.To, row.Amount, row.Memo))
+			at.digests = ledger.AppendDigests(at.digests, row.To, row.Amount, row.Memo)
 		}
 	}
 	return &s
@@ -68,9 +86,19 @@ func (s *search) run(ctx context.Context, r *Run) {
 
 func (s *outpostSearch) run(ctx context.Context, r *Run, home entry.Outpost) error {
 	slices.Sort(s.digests)
-	s.found = map[likeness][]recentPayment{}
-	request := &api.FindPaymentsRequest{Outpost: r.Network.Name(home), Within: durationpb.New(RecentDays * 24 * time.Hour)}
-	for request.Digests = range slices.Chunk(slices.Compact(s.digests), api.MaxDigests) {
+	s.digests, s.found = slices.Compact(s.digests), map[likeness][]recentPayment{}
+	// A row may have been paid from any outpost whose keys this run can look up.
+	for stream := range r.Outposts {
+		if err := s.inStream(ctx, r, home, stream); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry.Outpost) error {
+	request := &api.FindPaymentsRequest{Outpost: r.Network.Name(stream), Within: durationpb.New(RecentDays * 24 * time.Hour)}
+	for request.Digests = range slices.Chunk(s.digests, api.MaxDigests) {
 		for more := true; more; more = request.Page != "" {
 			page, err := retryRateLimited(ctx, r.Outposts[home].FindPayments, request)
 			if err != nil {
@@ -82,7 +110,7 @@ func (s *outpostSearch) run(ctx context.Context, r *Run, home entry.Outpost) err
 				if err := cmp.Or(badFrom, badTo); err != nil {
 					return err
 				}
-				like := likeness{from, to, entry.Amount(e.AmountMinor), sheet.Identity(e.Memo)}
+				like := likeness{from, to, entry.Amount(e.AmountMinor), comparedMemo(e.Memo)}
 				s.found[like] = append(s.found[like], recentPayment{e.Id, entry.TimeOf(e.AcceptedAt.AsTime())})
 			}
 			request.Page = page.NextPage

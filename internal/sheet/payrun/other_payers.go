@@ -1,0 +1,55 @@
+package payrun
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// maxOtherPayers bounds the look-ups under other payers, which number rows times payers if many pay
+// one payee the same sum with the same memo. A million take a few seconds.
+const maxOtherPayers = 1_000_000
+
+// findOtherPayers refuses the New rows that this run has paid from another account, although Payers doesn't
+// say so. It looks each row's keys up under every account that has lately made the row's payment.
+func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRows map[string]*Row) error {
+	var payers [entry.MaxOutposts]map[likeness][]entry.Account
+	for home := range r.Outposts {
+		payers[home] = map[likeness][]entry.Account{}
+		for like, payments := range s[home].found {
+			if r.MayPay(like.from) == nil && slices.ContainsFunc(payments, func(p recentPayment) bool { return ownRows[p.id] == nil }) {
+				payers[home][like.anyPayer()] = append(payers[home][like.anyPayer()], like.from)
+			}
+		}
+	}
+	var probes, probed []*Row
+	unchecked := 0
+	for _, row := range toCheck(rows) {
+		candidates := payers[row.From.Home()][row.likeness().anyPayer()]
+		if len(probes)+len(candidates) > maxOtherPayers {
+			unchecked++
+			continue
+		}
+		for _, payer := range candidates {
+			if payer != row.From {
+				probes, probed = append(probes, row.from(payer)), append(probed, row)
+			}
+		}
+	}
+	if unchecked > 0 {
+		r.warn("so many accounts have made the same payments that, for %d rows, a changed payer is noticed only through the record in --runs-dir", unchecked)
+	}
+	err := r.byOutpost(probes, func(batch []*Row) error { return r.follow(ctx, batch, true) })
+	for i, probe := range probes {
+		if probe.ID != "" {
+			r.paidFromAnother(probed[i], probe)
+		}
+	}
+	return err
+}
+
+func (r *Run) paidFromAnother(row, probe *Row) {
+	row.settle(Refused, probe.ID, api.ReasonKeyReused, conflictMessage(probe.ID, "from "+r.Network.FormatAccount(probe.From)))
+}
