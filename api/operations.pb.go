@@ -221,7 +221,7 @@ type FreezeRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	Memo    string                 `protobuf:"bytes,3,opt,name=memo,proto3" json:"memo,omitempty"`
-	// As in a Payment. A freeze never needs it.
+	// As in a Payment. A freeze of an account that is frozen already never needs it.
 	AllowDuplicate bool `protobuf:"varint,4,opt,name=allow_duplicate,json=allowDuplicate,proto3" json:"allow_duplicate,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -260,7 +260,7 @@ func (x *Answer) GetClearedThrough() *timestamppb.Timestamp {
 	return nil
 }
 
-// Matches is the entries of the last 60 days that have a request's fields, and whose keys were
+// Matches is the entries that have a request's fields, and whose keys were
 // lost in a restore. Nothing tells which of them the request made, if any.
 type Matches struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -874,7 +874,7 @@ type Restoration struct {
 	// What the backup held.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Entries after backup, up to this, came back from peers without their keys.
-	// For 60 days, a request that repeats one of them gets "possible_duplicate".
+	// A request that repeats one of them gets "possible_duplicate".
 	Recovered uint64 `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Entries after recovered, up to this, were acknowledged and are lost. So are
 	// any later ones, of which no peer had heard.

@@ -122,10 +122,15 @@ func (f *cashFlags) move(ctx context.Context, env *Env, done string, call func(*
 	})
 }
 
-func (f *accountFlags) toggle(ctx context.Context, env *Env, done string, allowDuplicate bool, call func(*client.Client, context.Context, *api.FreezeRequest) (*api.Answer, error)) error {
+type toggleFlags struct {
+	accountFlags
+	duplicateFlag
+}
+
+func (f *toggleFlags) toggle(ctx context.Context, env *Env, done string, call func(*client.Client, context.Context, *api.FreezeRequest) (*api.Answer, error)) error {
 	r := &receipt{}
 	return f.act(ctx, env, r, done, func(home *client.Client) (*api.Answer, error) {
-		return call(home, ctx, &api.FreezeRequest{Key: r.Key, Account: f.Account, Memo: f.Memo, AllowDuplicate: allowDuplicate})
+		return call(home, ctx, &api.FreezeRequest{Key: r.Key, Account: f.Account, Memo: f.Memo, AllowDuplicate: f.AllowDuplicate})
 	})
 }
 
@@ -153,7 +158,7 @@ func (c *withdrawCommand) Run(ctx context.Context, env *Env) error {
 	return c.move(ctx, env, "withdrawn from", (*client.Client).Withdraw)
 }
 
-type freezeCommand struct{ accountFlags }
+type freezeCommand struct{ toggleFlags }
 
 func (*freezeCommand) Help() string {
 	return `Example:
@@ -162,13 +167,10 @@ func (*freezeCommand) Help() string {
 }
 
 func (c *freezeCommand) Run(ctx context.Context, env *Env) error {
-	return c.toggle(ctx, env, "froze", false, (*client.Client).Freeze)
+	return c.toggle(ctx, env, "froze", (*client.Client).Freeze)
 }
 
-type unfreezeCommand struct {
-	accountFlags
-	duplicateFlag
-}
+type unfreezeCommand struct{ toggleFlags }
 
 func (*unfreezeCommand) Help() string {
 	return `Example:
@@ -177,5 +179,5 @@ func (*unfreezeCommand) Help() string {
 }
 
 func (c *unfreezeCommand) Run(ctx context.Context, env *Env) error {
-	return c.toggle(ctx, env, "unfroze", c.AllowDuplicate, (*client.Client).Unfreeze)
+	return c.toggle(ctx, env, "unfroze", (*client.Client).Unfreeze)
 }

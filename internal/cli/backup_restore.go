@@ -37,8 +37,8 @@ Examples:
 
 const restoreWarning = `This starts %s again from %s. Of what it did after that:
   - Entries that no other outpost received are lost, acknowledged or not.
-  - The others come back without their keys. For 60 days, a request that repeats
-    one is answered with possible_duplicate, and moves no money.
+  - The others come back without their keys. A request that repeats one, however
+    late, is answered with possible_duplicate, and moves no money.
   - Refusals are forgotten, so a retry of one is decided afresh.
   - Revocations are forgotten. So every token is ended, the admin folder's too,
     unless you give --keep-tokens. This writes a new one for the operator.

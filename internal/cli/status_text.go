@@ -170,7 +170,7 @@ func describeDisk(r *api.ReplicaStatus) string {
 func (r restorationReport) describe(outpost string) string {
 	text := fmt.Sprintf("%s recovered from a backup on %s.", outpost, r.EndedAt.Format(time.DateOnly))
 	if k := r.KeysLost; k != nil {
-		text += fmt.Sprintf(" Its entries %d to %d came back without their keys, so a retry within 60 days gets possible_duplicate.", k.First, k.Last)
+		text += fmt.Sprintf(" Its entries %d to %d came back without their keys, so a retry gets possible_duplicate.", k.First, k.Last)
 	}
 	anything := "Anything"
 	if m := r.Remade; m != nil {

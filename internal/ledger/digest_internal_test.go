@@ -117,7 +117,7 @@ func TestFormat2DigestsNeverChange(t *testing.T) {
 // These decide what a command does, so other values must wait for a new Format.
 func TestLimitsChangeOnlyWithTheFormat(t *testing.T) {
 	const day = 24 * time.Hour
-	got := []any{MaxBatch, MaxPlans, tokens.Max, order.MaxWaiting, MaxPromise, DuplicateWindow, network.MaxLead}
+	got := []any{MaxBatch, MaxPlans, tokens.Max, order.MaxWaiting, MaxPromise, guardWindow, network.MaxLead}
 	if want := []any{10_000, 16, 1_000_000, 32, 30 * day, 60 * day, day}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

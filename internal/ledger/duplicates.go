@@ -21,8 +21,13 @@ import (
 // is over, and all again under a new generation if the entries change. Before
 // Format3 only the rank 0 has a guard.
 
-// DuplicateWindow is how long after its acceptance an entry without its key is guarded.
-const DuplicateWindow = 60 * 24 * time.Hour
+// guardWindow is how long after its acceptance an entry was guarded before Format4.
+const guardWindow = 60 * 24 * time.Hour
+
+// guards reports whether an entry that was accepted at some time is still guarded.
+func (f Format) guards(accepted, now entry.Time) bool {
+	return f >= Format4 || now.Sub(accepted) < guardWindow
+}
 
 // ErrGuarding is the error of a batch that came before the guards were complete.
 var ErrGuarding = errors.New("this outpost is indexing the entries whose keys were lost in a restore, which takes a few seconds for each million")
@@ -82,11 +87,6 @@ func rangesUpTo(ranges []entry.Range, last entry.Number) (kept []entry.Range) {
 	return kept
 }
 
-// guarding reports whether any entry is young enough to be guarded.
-func (k *keyless) guarding(now entry.Time) bool {
-	return k.Newest != 0 && now.Sub(k.Newest) < DuplicateWindow
-}
-
 // guardedFields is the fingerprint of the fields that a request shares with its entry.
 func (r *Request) guardedFields() uint64 {
 	fields := Request{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
@@ -118,9 +118,7 @@ func (s guardSeries) key(rank int) keys.Key {
 func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format Format) []guardSeries {
 	r := Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}
 	switch {
-	case e.Kind == entry.Freeze: // a repeat does no harm that can't be undone, and an urgent one must never be held up
-		return dst
-	case e.Kind == entry.Unfreeze && format < Format3:
+	case e.Kind == entry.Freeze && format < Format4, e.Kind == entry.Unfreeze && format < Format3:
 		return dst
 	case e.Kind == entry.Open:
 		unnumbered := r
@@ -130,21 +128,26 @@ func (k *keyless) appendSeries(dst []guardSeries, e *entry.Entry, format Format)
 	return append(dst, k.seriesOf(&r))
 }
 
-// stillGuards reports whether a guard's entry is young enough. A guard holds the time of acceptance where a key holds a fingerprint.
-func stillGuards(guard keys.Record, now entry.Time) bool {
-	return now.Sub(entry.Time(guard.Fields)) < DuplicateWindow
+// stillGuards reports whether a guard holds. It has its entry's time of acceptance where a key has a fingerprint.
+func (ix *keyIndex) stillGuards(guard keys.Record, now entry.Time) bool {
+	return ix.format.get().guards(entry.Time(guard.Fields), now)
 }
 
 // checkDuplicate answers a request whose key is new if it matches a guard. Otherwise it gives the zero Answer.
 func (ix *keyIndex) checkDuplicate(r *Request) (Answer, error) {
-	if r.AllowDuplicate {
+	if r.AllowDuplicate || r.Kind == entry.Freeze && ix.frozen(r.From) { // such a freeze changes nothing
 		return Answer{}, nil
 	}
 	guard, found, err := ix.Get(new(ix.Keyless.seriesOf(r).key(0)))
-	if err != nil || !found || !stillGuards(guard, ix.stamps.Reading) {
+	if err != nil || !found || !ix.stillGuards(guard, ix.stamps.Reading) {
 		return Answer{}, err
 	}
 	return Answer{Outcome: Invalid, Reason: PossibleDuplicate, Number: entry.Number(guard.Number)}, nil
+}
+
+func (ix *keyIndex) frozen(id entry.Account) bool {
+	a := ix.accounts.Known(id)
+	return a != nil && a.Frozen
 }
 
 // checkDuplicateRows checks the unanswered rows of a new atomic batch.

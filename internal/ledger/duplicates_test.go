@@ -112,8 +112,10 @@ func TestAtomicBatchWithALostKey(t *testing.T) {
 	}
 }
 
-func TestGuardNamesTheNewestEntryAndEndsAfter60Days(t *testing.T) {
+// A replica of the third release may be applying the same log.
+func TestAGuardOfFormat3EndsAfter60Days(t *testing.T) {
 	lost := newOutpost(t, mars)
+	lost.format = ledger.Format3
 	fee := ledger.Request{From: account(mars, 1), To: account(mars, 2), Amount: 1}
 	lost.request(rent())
 	lost.request(fee)
@@ -122,7 +124,7 @@ func TestGuardNamesTheNewestEntryAndEndsAfter60Days(t *testing.T) {
 	o := restoredFrom(lost)
 	o.tick(31 * day)
 	want(t, "a repeat after 61 days", o.request(fee).Outcome, ledger.Accepted)
-	o.clock = accepted.Add(ledger.DuplicateWindow - time.Millisecond)
+	o.clock = accepted.Add(60*day - time.Millisecond)
 	want(t, "just inside the window", o.request(rent()), duplicateOf(newest))
 	o.tick(time.Millisecond)
 	want(t, "at its end", o.request(rent()).Outcome, ledger.Accepted)

@@ -53,8 +53,8 @@ func (l *Ledger) raiseFormat(to Format) error {
 		l.keys.adoptKeyless()
 		l.recoverer.restartV1Restore()
 	}
+	l.keys.completeGuards(to)
 	if l.format.get() < Format3 && to >= Format3 {
-		l.keys.completeGuards()
 		l.adviser.countAgain()
 	}
 	l.format.set(to)

@@ -24,10 +24,12 @@ func (ix *keyIndex) adoptKeyless() {
 	}
 }
 
-// completeGuards adds the guards that Format2 lacked. It keeps their generation, since a new one would put refusals in doubt.
-func (ix *keyIndex) completeGuards() {
-	if ix.guarding() {
+// completeGuards adds the guards that the current format lacks and a later one has. It keeps
+// their generation, since a new one would put refusals in doubt.
+func (ix *keyIndex) completeGuards(to Format) {
+	if from := ix.format.get(); from < Format4 && to >= Format4 || from < Format3 && to >= Format3 && ix.guarding() {
 		ix.Keyless.restart()
+		ix.nextRanks = nil
 	}
 }
 
@@ -57,7 +59,7 @@ func (ix *keyIndex) buildGuards() error {
 		done += len(entries)
 		*ix.work += requestWork * len(entries)
 		// No entry was accepted after its stamp, and earlier entries have lower stamps.
-		if k.Next = first - 1; k.Next < k.Ranges[0].First || ix.stamps.Reading.Sub(entry.Time(entries[0].Stamp)) >= DuplicateWindow {
+		if k.Next = first - 1; k.Next < k.Ranges[0].First || !ix.format.get().guards(entry.Time(entries[0].Stamp), ix.stamps.Reading) {
 			k.Next = 0
 		}
 	}

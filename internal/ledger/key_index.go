@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -14,6 +15,7 @@ type keyIndex struct {
 	home     entry.Outpost
 	format   *currentFormat
 	stamps   *order.Stamps
+	accounts *money.Accounts
 	streams  *streams
 	recovery *recoveryState
 	work     *int
@@ -33,7 +35,11 @@ type keyState struct {
 }
 
 // guarding reports whether new requests must be checked against the guards.
-func (ix *keyIndex) guarding() bool { return ix.Keyless.guarding(ix.stamps.Reading) }
+func (ix *keyIndex) guarding() bool { return ix.guardingAt(ix.stamps.Reading) }
+
+func (ix *keyIndex) guardingAt(now entry.Time) bool {
+	return ix.Keyless.Newest != 0 && ix.format.get().guards(ix.Keyless.Newest, now)
+}
 
 // prefetch fetches a batch's keys together, which is faster than one by one.
 func (ix *keyIndex) prefetch(b *loggedBatch) {

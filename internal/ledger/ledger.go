@@ -124,7 +124,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.streams.spare = l.spare
 	stamps := &l.order.Stamps
-	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, streams: l.streams, recovery: l.recovery, work: &l.work}
+	l.keys = &keyIndex{home: c.Home, format: format, stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery, work: &l.work}
 	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.batches = &batchApplier{

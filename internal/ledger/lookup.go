@@ -75,16 +75,17 @@ func (qs *Queries) Matches(r *Request) (Matches, error) {
 	now := qs.Summary().Reading
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
-	switch k := &qs.keys.Keyless; {
-	case k.Next != 0:
+	switch {
+	case qs.keys.Keyless.Next != 0:
 		return Matches{}, ErrGuarding
-	case !k.guarding(now):
+	case !qs.keys.guardingAt(now):
 		return Matches{}, nil
 	}
 	return qs.keys.matches(r, now)
 }
 
-// KeysLostUntil gives when the last entry that lacks its key was accepted, or 0 if every entry has its key.
+// KeysLostUntil gives a time after which no request has lost its key, or 0 if every entry has its key. That is
+// the end of the restore that lost the last one, since an entry's own date may be long before its request.
 func (qs *Queries) KeysLostUntil() (entry.Time, error) {
 	qs.mu.RLock()
 	at, last := qs.moment(), entry.Number(0)
@@ -97,10 +98,16 @@ func (qs *Queries) KeysLostUntil() (entry.Time, error) {
 			}
 		}
 	}
+	var ended entry.Time
+	for _, r := range qs.recovery.Restorations {
+		if r.Backup < last && last <= r.Recovered {
+			ended = r.Ended
+		}
+	}
 	qs.mu.RUnlock()
 	if last == 0 {
 		return 0, nil
 	}
 	e, _, err := at.view.Get(at.home, last)
-	return e.AcceptedAt, err
+	return max(e.AcceptedAt, ended), err
 }

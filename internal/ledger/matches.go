@@ -33,7 +33,7 @@ func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
 		if err != nil {
 			return m, err
 		}
-		if !found || !stillGuards(guard, now) {
+		if !found || !ix.stillGuards(guard, now) {
 			break
 		}
 		m.Newest = append(m.Newest, Match{ix.recovery.Lineage.Name(ix.home, entry.Number(guard.Number)), entry.Time(guard.Fields)})
@@ -42,7 +42,7 @@ func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
 		return m, nil
 	}
 	if m.Count = len(m.Newest); m.Count == MaxListedMatches {
-		m.Count, _, err = series.search(m.Count, ix.Lookup, func(guard keys.Record) bool { return stillGuards(guard, now) })
+		m.Count, _, err = series.search(m.Count, ix.Lookup, func(guard keys.Record) bool { return ix.stillGuards(guard, now) })
 	}
 	return m, err
 }

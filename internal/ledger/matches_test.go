@@ -41,6 +41,7 @@ func (o *outpost) repeat(r ledger.Request, times int) (paid []ledger.Match) {
 
 func TestAPossibleDuplicateCountsItsMatches(t *testing.T) {
 	lost, r := newOutpost(t, mars), ledger.Request{From: account(mars, 1), To: account(mars, 1), Amount: 1}
+	lost.format = ledger.Format3
 	var paid []ledger.Match
 	counts := []int{70_000, 37, 1, 9, 1} // the first is more than one command guards
 	for _, count := range counts {
@@ -52,10 +53,14 @@ func TestAPossibleDuplicateCountsItsMatches(t *testing.T) {
 	}
 	o := restoredFrom(lost)
 	o.tick(0)
+	young := paid
 	for _, count := range counts {
-		o.wantMatches(r, paid)
-		o.clock, paid = paid[0].AcceptedAt.Add(ledger.DuplicateWindow), paid[count:]
+		o.wantMatches(r, young)
+		o.clock, young = young[0].AcceptedAt.Add(60*day), young[count:]
 	}
+	o.format = ledger.Format4
+	o.tick(0)
+	o.wantMatches(r, paid)
 }
 
 func TestAnOldUnfreezeDoesNotUndoANewerFreeze(t *testing.T) {

@@ -32,7 +32,7 @@ func cashRequest(kind entry.Kind, in *api.CashRequest) ledger.Request {
 }
 
 func (s *service) Freeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {
-	return s.actOn(ctx, apiconnect.LedgerFreezeProcedure, in, ledger.Request{Kind: entry.Freeze, Key: in.Key, Memo: in.Memo})
+	return s.actOn(ctx, apiconnect.LedgerFreezeProcedure, in, ledger.Request{Kind: entry.Freeze, Key: in.Key, Memo: in.Memo, AllowDuplicate: in.AllowDuplicate})
 }
 
 func (s *service) Unfreeze(ctx context.Context, in *api.FreezeRequest) (*api.Answer, error) {

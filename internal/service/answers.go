@@ -53,7 +53,7 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 	switch out.Reason = a.Reason.String(); {
 	case a.Reason == ledger.PossibleDuplicate:
 		out.DuplicateOf, out.Matches = s.matches(receipt.Matches[0])
-		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done"
+		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done. If it is new, send it again with allow_duplicate"
 		receipt.Matches = receipt.Matches[1:]
 	case a.Reason != ledger.KeyReused:
 		out.Message = advice[a.Reason]

@@ -42,7 +42,7 @@ func (r *Row) repeatsLostKey(id string, matches *api.Matches) {
 // warnOfLostKeys tells of rows that this machine may have sent, and of which a restored outpost has no record.
 func (r *Run) warnOfLostKeys(rows []*Row) {
 	var unknown [entry.MaxOutposts]int
-	which := "was paid before the restore, and has been edited since or is over 60 days old, it"
+	which := "was paid before the restore, and has been edited since, it"
 	for _, row := range rows {
 		if row.Status == New && r.keysLost[row.From.Home()] && !r.Payers.get(row.chain).None() {
 			unknown[row.From.Home()]++
