@@ -321,7 +321,7 @@ type FirstAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "accepted" or "refused".
 	Outcome string `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// Set if it was accepted. For an atomic batch, this is the payer's first row.
+	// Set if it was accepted. For an atomic batch, this is the payer's first row, or else the batch's.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Set if it was refused.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -385,7 +385,8 @@ type PayBatchRequest struct {
 	Payments []*Payment             `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
 	// Accept all of the payments or none.
 	Atomic bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
-	// An atomic batch's key, which it uses up for every one of its payers.
+	// An atomic batch's key, which it uses up for every one of its payers. Gateways and operators
+	// use it up for each other too, whoever the payers are.
 	// Its payments have no keys, or all have one: those paid earlier are then not paid again.
 	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -450,7 +451,7 @@ type PayBatchResponse struct {
 	FinalPosition uint64    `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// An atomic batch's own outcome: "accepted" or "refused", which is recorded under its key and
 	// never changes, or "invalid". Go by this and not by the rows: a row with a key of its own
-	// gets that key's answer, so it can be "accepted" in a refused batch if it was paid apart from it.
+	// is "accepted" in a refused batch if it had been paid before.
 	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Why an atomic batch was not accepted: the reason of the row that was refused, "key_reused" or "invalid_batch".
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`

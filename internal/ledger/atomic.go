@@ -69,8 +69,11 @@ func (ba *batchApplier) recallBatch(b *loggedBatch, answers []Answer) (verdict A
 			return verdict, err
 		}
 	}
-	if verdict.Outcome == 0 {
+	switch {
+	case verdict.Outcome == 0:
 		return ba.claimKey(b)
+	case verdict.Outcome == Refused && b.rowKeys:
+		return verdict, ba.keys.dropLaterAnswers(b, answers)
 	}
 	return verdict, nil
 }

@@ -9,7 +9,10 @@ import (
 // however the batch is edited. The first payer's record answers a retry. The others'
 // records stop any other use of the key, and answer look-ups.
 //
-// Earlier formats recorded a batch with several payers in the outpost's scope alone.
+// From Format4 on, a sender that may pay from any account also uses the key up in an annex
+// of the outpost's scope, so that it pays once even if every payer is changed.
+//
+// Formats 1 and 2 recorded a batch with several payers in the outpost's scope alone.
 
 // batchKeys is the places of one atomic batch's key, beside the one that answers a retry.
 type batchKeys struct {
@@ -18,9 +21,12 @@ type batchKeys struct {
 	// unused is the keys of the other payers that have no record yet, and rows is those payers' first rows.
 	unused []keys.Key
 	rows   []int
-	// former is the entry that the key has in the outpost's scope, or 0.
-	former entry.Number
+	// former is the record of other fields that the key has in the outpost's scope, or nil.
+	former *keys.Record
 }
+
+// outpostAnnex is the annex that holds a batch's key in the outpost's scope, apart from the openings' keys.
+const outpostAnnex = 1
 
 // placeKey moves a batch's key to its first payer, unless an earlier format recorded this very batch.
 func (ba *batchApplier) placeKey(b *loggedBatch) error {
@@ -33,8 +39,8 @@ func (ba *batchApplier) placeKey(b *loggedBatch) error {
 	if err != nil || found && record.Fields == b.fields {
 		return err
 	}
-	if found && record.Code == 0 {
-		k.former = entry.Number(record.Number)
+	if found {
+		k.former = new(record)
 	}
 	b.key, k.payers = b.keyOf(b.rows[0].From), map[entry.Account]int{b.rows[0].From: 0}
 	return nil
@@ -54,6 +60,9 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 			}
 		}
 	}
+	if b.anyPayer {
+		k.unused, k.rows = append(k.unused, b.keyOf(entry.NewAccount(ba.keys.home, 0)).Annex(outpostAnnex)), append(k.rows, 0)
+	}
 	if len(k.unused) > 1 {
 		ba.keys.Prefetch(k.unused)
 	}
@@ -70,27 +79,46 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 		}
 	}
 	k.unused, k.rows = k.unused[:n], k.rows[:n]
-	return ba.formerUse()
+	if k.former == nil {
+		return Answer{}, nil
+	}
+	ba.own.flush()
+	if b.anyPayer {
+		return ba.formerBatch(b, *k.former)
+	}
+	return ba.formerUse(*k.former)
+}
+
+// formerBatch gives KeyReused unless a record in the outpost's scope is an opening's.
+func (ba *batchApplier) formerBatch(b *loggedBatch, former keys.Record) (Answer, error) {
+	switch Reason(former.Code) {
+	case AccountExists, DepositLimit, NoAccountNumbers:
+		return Answer{}, nil
+	case 0:
+		if e, _, err := ba.streams.view.Get(ba.streams.home, entry.Number(former.Number)); err != nil || e.Kind == entry.Open {
+			return Answer{}, err
+		}
+	}
+	return ba.keys.reused(b.rows[0].From, former)
 }
 
 // formerUse gives KeyReused if a batch of an earlier format may have paid from one of the payers under
 // the same key. Its record has only its first entry, but the rest follow that, with the same time of acceptance.
-func (ba *batchApplier) formerUse() (Answer, error) {
-	k := &ba.scratch.keys
-	if k.former == 0 {
+func (ba *batchApplier) formerUse(former keys.Record) (Answer, error) {
+	if former.Code != 0 {
 		return Answer{}, nil
 	}
-	ba.own.flush()
+	k, first := &ba.scratch.keys, entry.Number(former.Number)
 	var accepted entry.Time
-	for n := k.former; n < k.former+MaxBatch; {
+	for n := first; n < first+MaxBatch; {
 		entries, err := ba.streams.view.Read(ba.streams.home, n)
 		if err != nil || len(entries) == 0 {
 			return Answer{}, err
 		}
-		if n == k.former {
+		if n == first {
 			accepted = entries[0].AcceptedAt
 		}
-		for i := 0; i < len(entries) && n < k.former+MaxBatch; i, n = i+1, n+1 {
+		for i := 0; i < len(entries) && n < first+MaxBatch; i, n = i+1, n+1 {
 			e := &entries[i]
 			if e.Kind != entry.Payment || e.AcceptedAt != accepted {
 				return Answer{}, nil
@@ -107,6 +135,9 @@ func (ba *batchApplier) formerUse() (Answer, error) {
 func (ba *batchApplier) recordKey(b *loggedBatch, verdict Answer, answers []Answer) {
 	k := &ba.scratch.keys
 	ba.keys.record(&b.key, b.fields, b.rows, &verdict)
+	if verdict.Outcome == Refused && b.rowKeys && ba.format.get() >= Format4 {
+		ba.keys.recordAnswered(b, answers)
+	}
 	for i, row := range k.rows {
 		if verdict.Outcome == Accepted {
 			verdict.Number = answers[row].Number

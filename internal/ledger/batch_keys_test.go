@@ -144,7 +144,8 @@ func TestABatchsOwnAnswerNeverChanges(t *testing.T) {
 		want(t, "the row's key was unused", alone, ledger.Answer{Outcome: ledger.Accepted, Number: entry.Number(accountsEach + 2 + i)})
 		again := o.receipt(wages(rows...))
 		want(t, "the batch", again.Batch, refused)
-		want(t, "the row", again.Answers[i].Number, alone.Number)
+		want(t, "the first row", again.Answers[0], ledger.Answer{Outcome: ledger.Refused, Reason: ledger.BatchRefused, Replayed: true})
+		want(t, "the second", again.Answers[1], ledger.Answer{Outcome: ledger.Refused, Reason: ledger.InsufficientFunds, Replayed: true})
 	}
 	other := &ledger.Batch{Atomic: true, Key: "other", Requests: rows}
 	want(t, "under another key", o.receipt(other).Batch, ledger.BatchAnswer{Outcome: ledger.Accepted})
@@ -152,4 +153,75 @@ func TestABatchsOwnAnswerNeverChanges(t *testing.T) {
 	slices.Reverse(rows)
 	want(t, "in another order", o.receipt(other).Batch, ledger.BatchAnswer{Outcome: ledger.Invalid, Reason: ledger.KeyReused})
 	want(t, "with a flaw", o.receipt(wages(rowFrom(1, 0))).Batch, ledger.BatchAnswer{Outcome: ledger.Invalid, Reason: ledger.InvalidBatch})
+}
+
+func byGateway(b *ledger.Batch) *ledger.Batch {
+	b.AnyPayer = true
+	return b
+}
+
+func TestABatchsKeyPaysOnceWithNoPayerTheSame(t *testing.T) {
+	one, two := []ledger.Request{rowFrom(1, 10)}, []ledger.Request{rowFrom(1, 10), rowFrom(2, 20)}
+	for _, first := range [][]ledger.Request{one, two} {
+		o := newOutpost(t, earth)
+		paid := o.submit(byGateway(wages(first...)))
+		o.crash()
+		want(t, "from another payer", o.submit(byGateway(wages(rowFrom(3, 10))))[0], reusedAfter(paid[0].Number))
+		want(t, "from two others", o.submit(byGateway(wages(rowFrom(3, 10), rowFrom(4, 20))))[1], reusedAfter(paid[0].Number))
+		want(t, "the first batch", o.submit(byGateway(wages(first...)))[0].Replayed, true)
+		want(t, "another holder's own batch", o.submit(wages(rowFrom(3, 10)))[0].Outcome, ledger.Accepted)
+		want(t, "an opening", o.request(ledger.Request{Kind: entry.Open, To: account(earth, 0), Key: "wages"}).Outcome, ledger.Accepted)
+	}
+	o := newOutpost(t, earth)
+	o.submit(wages(rowFrom(1, 10)))
+	want(t, "a holder uses up no key of a gateway's", o.submit(byGateway(wages(rowFrom(2, 10))))[0].Outcome, ledger.Accepted)
+	o = newOutpost(t, earth)
+	o.format = ledger.Format3
+	o.submit(byGateway(wages(two...)))
+	want(t, "as the third release would answer", o.submit(byGateway(wages(rowFrom(3, 10))))[0].Outcome, ledger.Accepted)
+}
+
+func TestAKeyThatFormat2UsedUpStaysUsedUp(t *testing.T) {
+	o := newOutpost(t, earth)
+	o.format = ledger.Format2
+	rows := []ledger.Request{rowFrom(1, 10), rowFrom(2, 20), rowFrom(3, 30)}
+	for i := range rows {
+		rows[i].Key = fmt.Sprint("row-", i)
+	}
+	alone := o.request(rows[0])
+	o.tick(time.Second)
+	o.submit(wages(rows...))
+	rent := func(amount entry.Amount) *ledger.Batch {
+		return &ledger.Batch{AnyPayer: true, Atomic: true, Key: "rent", Requests: []ledger.Request{rowFrom(1, 1), rowFrom(4, amount)}}
+	}
+	o.submit(rent(2 * opening))
+	o.request(ledger.Request{Kind: entry.Open, To: account(earth, 1), Key: "refused opening"})
+
+	o.format = ledger.Format4
+	want(t, "without the row that was paid before", o.submit(byGateway(wages(rowFrom(2, 20), rowFrom(3, 30))))[0], reusedAfter(alone.Number))
+	want(t, "with one payer left", o.submit(byGateway(wages(rowFrom(3, 30))))[0], reusedAfter(alone.Number))
+	want(t, "after a refusal", o.submit(rent(5))[0], ledger.Answer{Outcome: ledger.Invalid, Reason: ledger.KeyReused, FirstRefusal: ledger.InsufficientFunds})
+	other := rent(5)
+	other.Key = "refused opening"
+	want(t, "under an opening's key", o.submit(other)[0].Outcome, ledger.Accepted)
+}
+
+func TestARefusedBatchReplaysEveryRowsFirstAnswer(t *testing.T) {
+	o := newOutpost(t, earth)
+	rows := slices.Repeat([]ledger.Request{rowFrom(1, 1)}, 130)
+	for i := range rows {
+		rows[i].Key = fmt.Sprint("row-", i)
+	}
+	rows[1].Amount, rows[100].Amount, rows[101].Amount = 2*opening, 2*opening, 2*opening
+	for _, i := range []int{0, 64, 100, 129} {
+		o.request(rows[i])
+	}
+	first := o.submit(wages(rows...))
+	want(t, "a row that was paid before", first[129].Outcome, ledger.Accepted)
+	o.submit(&ledger.Batch{Requests: rows})
+	o.crash()
+	for i, answer := range o.submit(wages(rows...)) {
+		first[i].Replayed = true
+		want(t, fmt.Sprint("row ", i), answer, first[i])
+	}
 }

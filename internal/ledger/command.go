@@ -35,6 +35,8 @@ type Proposal struct {
 	// flagsAt is where encoded has its flags. allowed lists the encoded rows that allow a duplicate.
 	flagsAt int
 	allowed []int
+	// anyPayer says that the batch has anyPayerFlag, in a format that knows it.
+	anyPayer bool
 	// named lists the encoded rows that have a payee name.
 	named []namedPayee
 }
@@ -82,7 +84,21 @@ const (
 	// allowedFlag, from Format2 on, says that the batch ends with the rows that allow
 	// a duplicate. They stand apart from the rows so as to change no fingerprint.
 	allowedFlag
+	// anyPayerFlag, from Format4 on, marks an atomic batch that has AnyPayer.
+	anyPayerFlag
 )
+
+// batchFlags is the flags that a batch may have.
+func (f Format) batchFlags() byte {
+	flags := byte(atomicFlag | rowKeysFlag)
+	if f >= Format2 {
+		flags |= allowedFlag
+	}
+	if f >= Format4 {
+		flags |= anyPayerFlag
+	}
+	return flags
+}
 
 func (p *Proposal) encode(b *Batch, valid int) {
 	var flags byte
@@ -114,7 +130,7 @@ func (p *Proposal) encode(b *Batch, valid int) {
 	if b.Atomic {
 		buf = keys.AppendText(buf, b.Key)
 	}
-	p.encoded = buf
+	p.encoded, p.anyPayer = buf, b.Atomic && b.AnyPayer
 }
 
 // append appends the batch as a command of that format has it.
@@ -122,6 +138,9 @@ func (p *Proposal) append(buf []byte, format Format) []byte {
 	flagsAt := len(buf) + p.flagsAt
 	if buf = append(buf, p.encoded...); format < Format2 {
 		return buf
+	}
+	if p.anyPayer {
+		buf[flagsAt] |= anyPayerFlag & format.batchFlags()
 	}
 	if buf = p.appendVerdicts(buf); len(p.allowed) == 0 {
 		return buf

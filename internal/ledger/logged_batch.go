@@ -21,6 +21,7 @@ type loggedRequest struct {
 type loggedBatch struct {
 	token           TokenID
 	atomic, rowKeys bool
+	anyPayer        bool
 	judged          bool // some row has a verdict
 	rows            []loggedRequest
 	keys            []keys.Key // one for each row, if rowKeys is set
@@ -65,10 +66,10 @@ func extend[T any](s *[]T, n int) []T {
 func (b *loggedBatch) read(r *wire.Reader, space *batchSpace, format Format, home entry.Outpost) error {
 	b.token = TokenID(r.Uint())
 	flags := r.Byte()
-	if flags&^(atomicFlag|rowKeysFlag|allowedFlag) != 0 || flags&allowedFlag != 0 && format < Format2 {
+	if flags&^format.batchFlags() != 0 {
 		return unknown("a batch with the flags %#x", flags)
 	}
-	b.atomic, b.rowKeys = flags&atomicFlag != 0, flags&rowKeysFlag != 0
+	b.atomic, b.rowKeys, b.anyPayer = flags&atomicFlag != 0, flags&rowKeysFlag != 0, flags&anyPayerFlag != 0
 	count := int(r.Below(MaxBatch + 1))
 	if b.rows = extend(&space.rows, count); b.rowKeys {
 		b.keys = extend(&space.keys, count)

@@ -42,6 +42,9 @@ type Batch struct {
 	Atomic   bool
 	Key      string
 	Requests []Request
+	// AnyPayer says that the sender may pay from every account of the outpost. It could send an atomic
+	// batch again with other payers, so from Format4 on the batch uses its key up for all such senders.
+	AnyPayer bool
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool
 }
@@ -120,8 +123,7 @@ type Answer struct {
 	Number       entry.Number  // an accepted entry's number in the outpost's stream
 }
 
-// BatchAnswer is the result of an atomic batch as a whole. It is that of the batch's
-// key, so unlike the answers of rows with keys it stays when such a row is paid alone.
+// BatchAnswer is the result of an atomic batch as a whole. A refused one may have accepted rows: those paid before it.
 type BatchAnswer struct {
 	Outcome  Outcome
 	Reason   Reason

@@ -94,7 +94,7 @@ var advice = map[ledger.Reason]string{
 	ledger.AccountExists:     "that account is open already",
 	ledger.DepositLimit:      "this would pass the limit on all deposits at this outpost",
 	ledger.NoAccountNumbers:  "this outpost has no account numbers left",
-	ledger.BatchRefused:      "another payment of the atomic batch was refused, which leaves this one's own key unused",
+	ledger.BatchRefused:      "another payment of the atomic batch was refused, so the batch did not pay this one, or use its own key",
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
 	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",

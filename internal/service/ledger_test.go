@@ -150,6 +150,15 @@ func TestWrites(t *testing.T) {
 		rig.Must(c.Pay(ctx, small))(t)
 		again := send("bonus", small, large)
 		equal(t, "the replay", fmt.Sprint(again.Outcome, ":", again.Reason, " ", again.Replayed), "refused:insufficient_funds true")
+		wantVerdicts(t, "refused:batch_refused:again refused:insufficient_funds:again", again.Answers...)
+	})
+	t.Run("a gateway's batch key is the whole outpost's, and a holder's is not", func(t *testing.T) {
+		send := func(c *client.Client, payer string) []*api.Answer {
+			return rig.Must(c.PayBatch(ctx, &api.PayBatchRequest{Atomic: true, Key: "dues", Payments: []*api.Payment{pay("", payer, "earth-1:8", 1)}}))(t).Answers
+		}
+		wantVerdicts(t, "accepted", send(c, "earth-1:7")...)
+		wantVerdicts(t, "invalid:key_reused", send(c, "earth-1:2")...)
+		wantVerdicts(t, "accepted", send(n.Client(0, 1, client.Config{Token: holderToken(n, 5), OnAttempt: watch}), "earth-1:5")...)
 	})
 	t.Run("the largest batch", func(t *testing.T) {
 		batch, text := &api.PayBatchRequest{}, strings.Repeat("𝄞", entry.MaxMemoRunes)

@@ -8,6 +8,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
@@ -35,7 +36,7 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	if err := who.takeRows(len(in.Payments)); err != nil {
 		return nil, err
 	}
-	batch := &ledger.Batch{Token: who.tokenID(), Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
+	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
 	for i, payment := range in.Payments {
 		// A flawed row goes to the ledger without its accounts. The ledger answers it

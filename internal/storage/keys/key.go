@@ -64,10 +64,17 @@ func Make(scope entry.Account, text string) Key {
 // Successor is another key of the same scope. Records never change, so a record that replaces
 // k's is put under k's successor. No two keys share a successor, and no client can choose one,
 // since its text is not printable.
-func (k Key) Successor() Key {
+func (k Key) Successor() Key { return k.Annex(0) }
+
+// Annex is one of 255 more keys like Successor, for records that belong with k's. Annex 0 is the successor.
+func (k Key) Annex(n uint8) Key {
 	text, _ := binary.Append([]byte{k.form}, binary.BigEndian, k.words) // has a fixed size
 	sum := sha256.Sum256(text)
-	return Make(k.scope, "\x00"+string(sum[:23]))
+	prefix := []byte{0, n}
+	if n == 0 {
+		prefix = prefix[:1]
+	}
+	return Make(k.scope, string(prefix)+string(sum[:23]))
 }
 
 // AppendText appends the compact form of a key's text: 17 bytes for a UUID,
