@@ -90,6 +90,7 @@ func (ba *batchApplier) deliver(p *Proposal) error {
 			continue
 		}
 		*answer = t.answers[row]
+		answer.Incarnation = ba.recovery.Lineage.Incarnation(ba.streams.home, answer.Number)
 		if t.batch.rows[row].Kind == entry.Open && answer.Outcome == Accepted {
 			ba.own.flush()
 			opening, _, err := ba.streams.view.Get(ba.streams.home, answer.Number)

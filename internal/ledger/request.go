@@ -121,6 +121,13 @@ type Answer struct {
 	FirstRefusal Reason
 	Account      entry.Account // the account that an accepted Open opened
 	Number       entry.Number  // an accepted entry's number in the outpost's stream
+	// Incarnation is that of Number. It is set in a Receipt, so that an answer names its entry wherever it is copied.
+	Incarnation entry.Incarnation
+}
+
+// ID names the entry that the answer is about. home is the outpost that gave it.
+func (a Answer) ID(home entry.Outpost) entry.ID {
+	return entry.ID{Stream: home, Number: a.Number, Incarnation: a.Incarnation}
 }
 
 // BatchAnswer is the result of an atomic batch as a whole. A refused one may have accepted rows: those paid before it.
@@ -140,7 +147,7 @@ type Receipt struct {
 	FinalPosition entry.Position
 	// Cleared is the latest advised time that a debit here has relied on, or 0 once that is final (R15).
 	Cleared entry.Stamp
-	// Lineage turns the answers' numbers into ids.
+	// Lineage is the restores that the outpost knew of as it answered.
 	Lineage closing.Lineage
 }
 

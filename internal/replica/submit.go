@@ -20,11 +20,23 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	case err != nil:
 		done(ledger.Receipt{}, err)
 	case proposal.Size() == 0:
-		proposal.Receipt.FinalPosition = r.announcer.summary().Final.Position
-		done(proposal.Receipt, nil)
+		r.answerByReading(proposal.Receipt, done)
 	default:
 		r.proposer.submit(proposal, b.Prompt, done)
 	}
+}
+
+// answerByReading completes the receipt of a batch that has nothing for the log. Its final
+// position is that of a read, since a leader that has been deposed may not know it yet (R8).
+func (r *Replica) answerByReading(receipt ledger.Receipt, done func(ledger.Receipt, error)) {
+	r.ReadAsync(func(l *ledger.Ledger, err error) {
+		if err != nil {
+			done(ledger.Receipt{}, err)
+			return
+		}
+		receipt.FinalPosition = l.Summary().Final.Position
+		r.ConfirmAsync(l, func(err error) { done(receipt, err) })
+	})
 }
 
 // admit says why a batch must be turned away, if it must.

@@ -28,7 +28,7 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 		out.Outcome, out.Replayed, out.FinalPosition = outcomes[a.Outcome], a.Replayed, uint64(receipt.FinalPosition)
 		if out.ClearedThrough = cleared; a.Outcome == ledger.Accepted {
 			start := ids.Len()
-			ids.Write(s.net.AppendID(id[:0], receipt.Lineage.Name(s.home, a.Number)))
+			ids.Write(s.net.AppendID(id[:0], a.ID(s.home)))
 			out.Id = ids.String()[start:]
 			if !a.Account.None() {
 				out.Account = s.net.FormatAccount(a.Account)
@@ -58,7 +58,7 @@ func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledge
 	case a.Reason != ledger.KeyReused:
 		out.Message = advice[a.Reason]
 	case a.Number != 0:
-		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: s.net.FormatID(receipt.Lineage.Name(s.home, a.Number))}
+		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeAccepted, Id: s.net.FormatID(a.ID(s.home))}
 		out.Message = fmt.Sprintf(reused+"its first request was accepted as %s, and a new key would carry this one out as well", out.FirstAnswer.Id)
 	case a.FirstRefusal != 0:
 		out.FirstAnswer = &api.FirstAnswer{Outcome: api.OutcomeRefused, Reason: a.FirstRefusal.String()}

@@ -56,20 +56,23 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		if len(flaws) == 0 {
 			in.Payments = nil
 		}
-		receipt, err := s.submit(ctx, batch)
+		parts, err := s.submit(ctx, batch)
 		if err != nil {
 			if in.Payments == nil && mayTryAgain(err) {
 				in.Payments = each(batch.Requests, s.requestedPayment)
 			}
 			return nil, err
 		}
-		answers := s.answers(receipt)
+		answers, last := s.answers(parts[0]), parts[len(parts)-1]
+		for _, part := range parts[1:] {
+			answers = append(answers, s.answers(part)...)
+		}
 		for i, problem := range flaws {
 			answers[i].Reason, answers[i].Message = problem.Reason, problem.Message
 		}
 		return &api.PayBatchResponse{
-			Answers: answers, FinalPosition: uint64(receipt.FinalPosition),
-			Outcome: outcomes[receipt.Batch.Outcome], Reason: receipt.Batch.Reason.String(), Replayed: receipt.Batch.Replayed,
+			Answers: answers, FinalPosition: uint64(last.FinalPosition),
+			Outcome: outcomes[last.Batch.Outcome], Reason: last.Batch.Reason.String(), Replayed: last.Batch.Replayed,
 		}, nil
 	})
 	who.waiveRecorded(response.GetAnswers()...)
@@ -107,14 +110,14 @@ func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
 	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
 		who := callerOf(ctx)
-		receipt, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
+		parts, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
 		if err != nil {
 			if request.Kind != entry.Payment {
 				s.audit(who, procedure, in, "error", err)
 			}
 			return nil, err
 		}
-		answer := s.answers(receipt)[0]
+		answer := s.answers(parts[0])[0]
 		if request.Kind != entry.Payment {
 			s.audit(who, procedure, in, "outcome", answer.Outcome, "reason", answer.Reason, "id", answer.Id, "replayed", answer.Replayed)
 		}

@@ -10,41 +10,45 @@ import (
 )
 
 // submit settles a batch, if the token's share has room for all of its answers. Only the leader can.
-func (s *service) submit(ctx context.Context, batch *ledger.Batch) (ledger.Receipt, error) {
+// It gives a receipt for each part. They are of different moments, so they are never merged.
+func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
 	who := callerOf(ctx)
 	sh, rows := who.share, len(batch.Requests)
 	if who.class == classUrgent {
-		return s.node.Submit(ctx, batch)
+		receipt, err := s.node.Submit(ctx, batch)
+		return []ledger.Receipt{receipt}, err
 	}
 	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
-		return ledger.Receipt{}, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
+		return nil, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
 	}
-	receipt, err := s.submitInParts(ctx, who, batch)
+	parts, err := s.submitInParts(ctx, who, batch)
 	if errors.Is(err, replica.ErrUnknown) {
-		return receipt, err // they may all have been recorded
+		return nil, err // they may all have been recorded
 	}
 	recorded, refused := 0, 0
-	for i := range receipt.Answers {
-		if a := &receipt.Answers[i]; a.Outcome != ledger.Invalid && !a.Replayed {
-			if recorded++; a.Outcome == ledger.Refused {
-				refused++
+	for _, part := range parts {
+		for i := range part.Answers {
+			if a := &part.Answers[i]; a.Outcome != ledger.Invalid && !a.Replayed {
+				if recorded++; a.Outcome == ledger.Refused {
+					refused++
+				}
 			}
 		}
 	}
 	s.shares.settleAnswers(sh, rows-recorded, refused)
-	return receipt, err
+	return parts, err
 }
 
 // submitInParts submits a batch a part at a time, unless it is atomic. Every payment
 // of the outpost waits behind the commands ahead of it, so none should be long.
 // Staff that are past their allowance or yielding get a holder's size of part.
 // Those past their allowance also get a holder's limit on parts in progress.
-func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (whole ledger.Receipt, _ error) {
+func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.Batch) (parts []ledger.Receipt, _ error) {
 	sh, limits := who.share, who.share.limits
 	if limits.public || who.indebted {
 		limits = holderLimits
 		if !acquire(ctx, sh.submissions) {
-			return whole, errBusy
+			return nil, errBusy
 		}
 		defer func() { <-sh.submissions }()
 	}
@@ -56,19 +60,15 @@ func (s *service) submitInParts(ctx context.Context, who *caller, batch *ledger.
 		}
 		part.Prompt = who.favoured
 		receipt, err := s.node.Submit(ctx, &part)
-		if len(part.Requests) == len(batch.Requests) {
-			return receipt, err
-		}
 		switch {
-		case err != nil && whole.Answers == nil:
-			return whole, err
+		case err != nil && parts == nil:
+			return nil, err
 		case err != nil: // it is not wrapped, since the call has had an effect whatever it says
-			return ledger.Receipt{}, partlySettled{err.Error()}
+			return nil, partlySettled{err.Error()}
 		}
-		receipt.Answers, receipt.Matches = append(whole.Answers, receipt.Answers...), append(whole.Matches, receipt.Matches...)
-		whole = receipt
+		parts = append(parts, receipt)
 	}
-	return whole, nil
+	return parts, nil
 }
 
 // partlySettled is a batch that failed after its first part. Like a lost leader, it leaves the call in doubt.

@@ -188,7 +188,7 @@ func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
 			receipt, err := w.offer(far, b)
 			w.must(err)
 			for i, a := range receipt.Answers {
-				id := receipt.Lineage.Name(far, a.Number)
+				id := a.ID(far)
 				w.require(a.Replayed && a.Number == first.Number+entry.Number(i) && (id.Incarnation == 0) == heard, "row %d gets %+v, as %v", i, a, id)
 			}
 			lostUntil, err := w.ledgerOf(w.leader(far)).KeysLostUntil()

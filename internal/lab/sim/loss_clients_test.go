@@ -74,7 +74,7 @@ func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt
 			Final: receipt.FinalPosition, Cleared: receipt.Cleared, Called: called, Returned: returned,
 		}
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
-			reply.ID = receipt.Lineage.Name(m.home, a.Number)
+			reply.ID = a.ID(m.home)
 			c.given[m.home] = append(c.given[m.home], reply.ID)
 		}
 		if a.Outcome == ledger.Accepted && !a.Replayed && b.Requests[i].Kind == entry.Open {
