@@ -16,10 +16,12 @@ import (
 
 const (
 	// An attempt that has lasted stallAfter makes the client ask the other
-	// replicas who leads, every stallCheck. After attemptLimit it is given up.
-	stallAfter   = 80 * time.Millisecond
-	stallCheck   = 40 * time.Millisecond
-	attemptLimit = 5 * time.Second
+	// replicas who leads, every stallCheck.
+	stallAfter = 80 * time.Millisecond
+	stallCheck = 40 * time.Millisecond
+	// An attempt in which no byte has moved for firstSilence is given up, if there is another address. The
+	// next may be silent for twice as long, since a slow upload or a long scan looks the same from here.
+	firstSilence = 5 * time.Second
 	// A call that asked to be held is expected to be slow, and is checked less often.
 	heldCheck = 500 * time.Millisecond
 
@@ -46,6 +48,9 @@ type call struct {
 	procedure string
 	writes    bool
 	request   proto.Message
+	// gathered is set if the request is made of several callers' payments.
+	gathered *gathered
+	failures failures
 }
 
 func (c *call) SendHeaders() error { return nil }
@@ -75,89 +80,97 @@ func (c *call) Receive(into any) error {
 	if !ok {
 		deadline = time.Now().Add(c.client.config.Timeout + hold)
 	}
-	failure, doubt, backoff := notSent(c.ctx), false, minBackoff
-	for n := 1; c.ctx.Err() == nil && c.client.ctx.Err() == nil; n++ {
+	failure, backoff, silence := notSent(c.ctx), minBackoff, firstSilence
+	for n := 1; c.ctx.Err() == nil && c.client.ctx.Err() == nil && c.gathered.beginAttempt(); n++ {
 		to, start := router.pick(), time.Now()
-		if failure = c.attempt(to, response, start, deadline, hold); failure == nil {
+		problem := c.attempt(to, response, start, deadline, hold, silence)
+		if problem == nil {
+			router.noteReached()
+			c.report(to, start, response, nil)
 			return nil
 		}
-		doubt = doubt || failure.Outcome == api.OutcomeUnknown
-		if failure.Outcome == api.OutcomeInvalid || c.ctx.Err() != nil {
+		own, last := errorOf(problem), false
+		if !c.writes && own.Outcome == api.OutcomeUnknown {
+			own.Outcome = api.OutcomeUnavailable
+		}
+		if failure, last = c.failures.add(router, to, own, misdirected(problem)); !last {
+			c.gathered.endAttempt(failure)
+		}
+		c.report(to, start, nil, own)
+		if c.ctx.Err() != nil || c.gathered.deserted() {
 			break
 		}
-		wait, took := backoff/2+rand.N(backoff/2), time.Since(start)
-		switch {
-		case failure.Reason == api.ReasonRateLimited:
-			wait += failure.RetryAfter
-			backoff = min(2*backoff, maxBackoff)
-		case failure.Reason != api.ReasonOverloaded && failure.Reason != api.ReasonDiskFull && router.leave(to) && n%router.size() != 0:
-			wait = 0 // another replica is worth trying at once
-		default:
+		moved := failsAlone(problem) && router.leave(to)
+		if last || n == c.client.config.MaxAttempts {
+			break
+		}
+		wait, took := problem.RetryAfter, time.Since(start)
+		if !moved || n%router.size() == 0 { // or else another replica is worth trying at once
+			wait += backoff/2 + rand.N(backoff/2)
 			backoff = min(2*backoff, maxBackoff)
 		}
-		if n == c.client.config.MaxAttempts {
-			break
+		if took >= silence+hold {
+			silence *= 2
 		}
 		// An attempt that the deadline cuts short would turn "unavailable" into "unknown".
 		needed := lastChance
-		switch failure.Reason {
+		switch problem.Reason {
 		case api.ReasonNoMajority, api.ReasonHalted, api.ReasonDiskFull, api.ReasonOverloaded:
 			needed += min(took, rpc.ElectionWait)
 		}
-		if time.Until(deadline) < wait+needed {
-			failure.cause = context.DeadlineExceeded
-			break
+		ends := time.Now().Add(wait + needed)
+		if deadline.Before(ends) {
+			return failure.endedBy(context.DeadlineExceeded)
 		}
+		c.gathered.dropDueBefore(ends, failure)
 		proto.Reset(response)
 		rpc.Pause(c.ctx, wait)
 	}
-	if c.ctx.Err() != nil {
-		failure.cause = c.ctx.Err()
-	}
-	// If the key belongs to other fields now, it did for the earlier attempts too.
-	// A possible duplicate names the only effect that they can have had.
-	if doubt && failure.Reason != api.ReasonKeyReused && failure.Reason != api.ReasonPossibleDuplicate {
-		failure.Outcome = api.OutcomeUnknown
-	}
-	return failure
+	return failure.endedBy(c.ctx.Err())
 }
 
-// attempt sends the call once, and gives up on it if another replica becomes the leader meanwhile.
-func (c *call) attempt(to *replica, response proto.Message, start, deadline time.Time, hold time.Duration) *Error {
-	router, config := c.client.router, &c.client.config
-	if limit := start.Add(attemptLimit + hold); limit.Before(deadline) && router.size() > 1 {
-		deadline = limit
-	}
-	patience := stallCheck
-	if hold > 0 {
-		patience = heldCheck
-	}
-	leader, problem := to.Do(c.ctx, &rpc.Call{
-		Procedure: c.procedure, Token: config.Token, Request: c.request, Response: response,
-		Deadline: deadline, Patience: patience,
-		Abandon: func() bool {
-			if time.Since(start) >= stallAfter {
+var (
+	errClosed   = errors.New("the client was closed")
+	errDeserted = errors.New("its callers have left")
+)
+
+// attempt sends the call once, and gives up on it if it would do better at another replica.
+func (c *call) attempt(to *replica, response proto.Message, start, deadline time.Time, hold, silence time.Duration) *rpc.Problem {
+	router := c.client.router
+	one := &rpc.Call{
+		Procedure: c.procedure, Token: c.client.config.Token, Request: c.request, Response: response,
+		Deadline: deadline, Patience: stallCheck,
+		Abandon: func() error {
+			switch {
+			case c.client.ctx.Err() != nil:
+				return errClosed
+			case c.gathered.deserted():
+				return errDeserted
+			case time.Since(start) >= stallAfter:
 				router.survey()
 			}
-			return router.outdated(to, start) || c.client.ctx.Err() != nil
+			return router.outdated(to, start)
 		},
-	})
+	}
+	if hold > 0 {
+		one.Patience = heldCheck
+	}
+	if router.size() > 1 {
+		one.Silence = silence + hold
+	}
+	leader, problem := to.Do(c.ctx, one)
 	if leader != "" {
 		router.follow(leader)
 	}
-	var err *Error
-	if problem != nil {
-		response, err = nil, errorOf(problem)
-		if !c.writes && err.Outcome == api.OutcomeUnknown {
-			err.Outcome = api.OutcomeUnavailable
-		}
-	}
-	if config.OnAttempt != nil {
+	return problem
+}
+
+func (c *call) report(to *replica, start time.Time, response proto.Message, err *Error) {
+	if tell := c.client.config.OnAttempt; tell != nil {
 		a := Attempt{Procedure: c.procedure, Address: to.Address, Start: start, End: time.Now(), Request: c.request, Response: response}
 		if err != nil {
 			a.Err = new(*err)
 		}
-		config.OnAttempt(a)
+		tell(a)
 	}
-	return err
 }

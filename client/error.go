@@ -51,6 +51,13 @@ func whyEnded(ctx context.Context) string {
 	return "the client was closed"
 }
 
+// endedBy gives a copy of e whose call was ended by cause, which may be nil.
+func (e *Error) endedBy(cause error) *Error {
+	ended := *e
+	ended.cause = cause
+	return &ended
+}
+
 func (e *Error) Error() string { return e.Reason + ": " + e.Message }
 
 // Unwrap gives the context's error, if that is what ended the call.

@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"sync/atomic"
-	"time"
+	"slices"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 )
 
 const (
@@ -16,18 +16,9 @@ const (
 	maxRowBytes = 1600
 )
 
-// pendingPayment is a call of Pay that is waiting for its batch.
-type pendingPayment struct {
-	payment  api.Payment // a copy, since the caller may leave early
-	deadline time.Time
-	claimed  atomic.Bool // by a sender, or by the caller leaving first
-	done     chan struct{}
-	answer   *api.Answer
-	err      error
-}
-
 // Pay makes one payment, and returns an answer that is "accepted" or "refused".
 // Any other outcome is an *Error. Concurrent calls share requests, unless NoBatching is set.
+// Once it has returned, the payment is not sent again.
 func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, error) {
 	if c.config.NoBatching || payment == nil || payment.SizeVT() > maxRowBytes {
 		return c.LedgerClient.Pay(ctx, payment)
@@ -37,11 +28,10 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 		ctx, cancel = context.WithTimeout(ctx, c.config.Timeout)
 		defer cancel()
 	}
-	p := &pendingPayment{done: make(chan struct{}), payment: api.Payment{
+	p := &pendingPayment{ctx: ctx, done: make(chan struct{}), payment: api.Payment{
 		Key: payment.Key, From: payment.From, To: payment.To,
 		AmountMinor: payment.AmountMinor, Memo: payment.Memo, PayeeName: payment.PayeeName, AllowDuplicate: payment.AllowDuplicate,
 	}}
-	p.deadline, _ = ctx.Deadline()
 	for queue := c.payments; ctx.Err() == nil && c.ctx.Err() == nil; {
 		select {
 		case queue <- p:
@@ -52,14 +42,11 @@ func (c *Client) Pay(ctx context.Context, payment *api.Payment) (*api.Answer, er
 		case <-c.ctx.Done():
 		}
 	}
-	if p.claimed.CompareAndSwap(false, true) {
-		return nil, notSent(ctx)
-	}
 	select {
 	case <-p.done:
 		return p.answer, p.err
 	default:
-		return nil, &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonUnknown, Message: whyEnded(ctx) + " before its answer came", cause: ctx.Err()}
+		return nil, p.leave()
 	}
 }
 
@@ -79,39 +66,26 @@ func (c *Client) startSenders() {
 	}
 }
 
-// gather claims p and the payments queued behind it.
+// gather takes p and the payments queued behind it.
 func (c *Client) gather(p *pendingPayment) (batch []*pendingPayment) {
-	for {
-		if p.claimed.CompareAndSwap(false, true) {
-			if batch = append(batch, p); len(batch) == api.MaxBatch {
-				return batch
-			}
-		}
+	for batch = append(batch, p); len(batch) < api.MaxBatch; batch = append(batch, p) {
 		select {
 		case p = <-c.payments:
 		default:
 			return batch
 		}
 	}
+	return batch
 }
 
 func (c *Client) send(batch []*pendingPayment) {
-	if len(batch) == 0 {
-		return
-	}
-	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(batch))}
-	var deadline time.Time
-	for i, p := range batch {
-		request.Payments[i] = &p.payment
-		if p.deadline.After(deadline) {
-			deadline = p.deadline
-		}
-	}
-	ctx, cancel := context.WithDeadline(c.ctx, deadline)
+	latest := slices.MaxFunc(batch, func(a, b *pendingPayment) int { return a.deadline().Compare(b.deadline()) })
+	ctx, cancel := context.WithDeadline(c.ctx, latest.deadline())
 	defer cancel()
-	response, err := c.PayBatch(ctx, request)
+	g, response := &gathered{waiting: batch}, &api.PayBatchResponse{}
+	err := (&call{client: c, ctx: ctx, procedure: apiconnect.LedgerPayBatchProcedure, writes: true, request: &g.request, gathered: g}).Receive(response)
 	// A proxy may take less than a replica does, and these callers didn't ask to be sent together.
-	if Reason(err) == api.ReasonTooLarge && !Unsettled(err) && len(batch) > 1 {
+	if batch = g.waiting; Reason(err) == api.ReasonTooLarge && !Unsettled(err) && len(batch) > 1 {
 		c.send(batch[:len(batch)/2])
 		c.send(batch[len(batch)/2:])
 		return
@@ -120,13 +94,15 @@ func (c *Client) send(batch []*pendingPayment) {
 		err = &Error{Outcome: api.OutcomeUnknown, Reason: api.ReasonInternal, Message: "the response lacks an answer for each payment"}
 	}
 	for i, p := range batch {
-		if err != nil {
-			p.err = err
-		} else if a := response.Answers[i]; a.Outcome == api.OutcomeInvalid {
-			p.err = &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, Matches: a.Matches, DuplicateOf: a.DuplicateOf, FirstAnswer: a.FirstAnswer}
-		} else {
-			p.answer = a
+		switch {
+		case err != nil && (ctx.Err() != nil || p.ctx.Err() != nil): // its caller is leaving, and knows why
+		case err != nil:
+			p.finish(nil, err)
+		case response.Answers[i].Outcome == api.OutcomeInvalid:
+			a := response.Answers[i]
+			p.finish(nil, &Error{Outcome: a.Outcome, Reason: a.Reason, Message: a.Message, Matches: a.Matches, DuplicateOf: a.DuplicateOf, FirstAnswer: a.FirstAnswer})
+		default:
+			p.finish(response.Answers[i], nil)
 		}
-		close(p.done)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,16 +29,25 @@ type replica struct {
 	*rpc.Peer
 	// prober has a connection of its own, so that a probe never waits behind calls.
 	prober *rpc.Peer
+	// learned says that another replica named it, and the caller didn't.
+	learned bool
 	// Guarded by router.mu.
 	failedAt time.Time
 	asking   bool
 	// The last probe was sent at askedAt, and the last that it answered at answeredAt. One was last given up at silentAt.
 	askedAt, answeredAt, silentAt time.Time
-	names                         string // the leader that it named
+	// silentFrom is when the first of the probes since its last answer was given up.
+	silentFrom time.Time
+	names      string // the leader that it named
 }
 
 // usable is false from when the replica fails until it answers a probe.
 func (p *replica) usable() bool { return !p.failedAt.After(p.answeredAt) }
+
+func (p *replica) close() {
+	p.Close()
+	p.prober.Close()
+}
 
 // router decides which replica gets the next attempt.
 type router struct {
@@ -49,6 +59,8 @@ type router struct {
 	current atomic.Pointer[replica]
 	count   atomic.Int32
 	located atomic.Bool
+	// reached says that a replica has taken this client's token, at any time.
+	reached atomic.Bool
 
 	mu         sync.Mutex
 	replicas   []*replica
@@ -91,7 +103,34 @@ func (r *router) learn(address string) *replica {
 	if p := r.find(address); p != nil || len(r.replicas) >= maxReplicas || r.onlyTLS && !e.TLS {
 		return p
 	}
-	return r.add(e)
+	p := r.add(e)
+	p.learned = true
+	return p
+}
+
+// forget drops the learned replicas that have failed and are no longer listed.
+func (r *router) forget(listed []string) {
+	r.replicas = slices.DeleteFunc(r.replicas, func(p *replica) bool {
+		gone := p.learned && !p.usable() && !slices.Contains(listed, p.Address)
+		if gone {
+			p.close()
+		}
+		return gone
+	})
+	r.count.Store(int32(len(r.replicas)))
+}
+
+func (r *router) noteReached() {
+	if !r.reached.Load() {
+		r.reached.Store(true)
+	}
+}
+
+// allAmong reports whether a set has every replica that is known.
+func (r *router) allAmong(set []*replica) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !slices.ContainsFunc(r.replicas, func(p *replica) bool { return !slices.Contains(set, p) })
 }
 
 func (r *router) size() int { return int(r.count.Load()) }
@@ -129,19 +168,23 @@ func (r *router) follow(address string) {
 	}
 }
 
-// outdated reports whether an attempt would do better at another replica, by what was learned since it began. That is so
-// if its target is silent while another replica answers, or if another has been named as leader. If the target
-// names that leader too, it is forwarding the call, and is left to finish.
-func (r *router) outdated(target *replica, began time.Time) bool {
+var errOthersAnswer = errors.New("it is silent, and another replica answers")
+
+// outdated says why an attempt would do better at another replica, by what was learned since it began. That is so
+// if its target has fallen silent and another replica has answered since, or if another has been named as leader.
+// If the target names that leader too, it is forwarding the call, and is left to finish.
+func (r *router) outdated(target *replica, began time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	answersSince := func(p *replica) bool { return p.answeredAt.After(target.silentFrom) && p.answeredAt.After(began) }
 	switch {
 	case r.leader == nil || !r.leaderAt.After(began):
-		return false
-	case target.silentAt.After(began) && !target.usable():
-		return true
+	case !target.silentFrom.IsZero() && target.silentAt.After(began) && slices.ContainsFunc(r.replicas, answersSince):
+		return errOthersAnswer
+	case r.leader != target && (target.names != r.leader.Address || r.leaderAt.Sub(target.answeredAt) > stallAfter):
+		return rpc.ErrOtherLeader
 	}
-	return r.leader != target && (target.names != r.leader.Address || r.leaderAt.Sub(target.answeredAt) > stallAfter)
+	return nil
 }
 
 // survey asks every replica who leads, and doesn't wait. A paused leader keeps
@@ -178,16 +221,20 @@ func (r *router) ask(p *replica, at time.Time) {
 	defer r.mu.Unlock()
 	p.asking = false
 	if problem != nil {
-		if problem.Reason == api.ReasonUnreachable || problem.Reason == api.ReasonUnknown {
+		if problem.Reason == api.ReasonUnreachable || problem.Reason == api.ReasonUnknown || misdirected(problem) {
 			p.silentAt = time.Now()
-			p.failedAt = p.silentAt
+			if p.failedAt = p.silentAt; p.silentFrom.IsZero() {
+				p.silentFrom = p.silentAt
+			}
 		}
 		return
 	}
 	r.located.Store(true)
-	p.names, p.answeredAt = location.Leader, at
+	r.noteReached()
+	p.names, p.answeredAt, p.silentFrom = location.Leader, at, time.Time{}
 	for _, site := range location.Outposts {
 		if site.Name == location.Outpost {
+			r.forget(site.Replicas)
 			for _, address := range site.Replicas {
 				r.learn(address)
 			}
@@ -205,7 +252,6 @@ func (r *router) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.replicas {
-		p.Close()
-		p.prober.Close()
+		p.close()
 	}
 }

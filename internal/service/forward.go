@@ -84,9 +84,11 @@ func (s *service) forward(ctx context.Context, leader int, procedure string, req
 		Procedure: procedure, Token: callerOf(ctx).secret, Forwarded: true, Request: request, Response: response,
 		Deadline: start.Add(forwardLimit), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, and about to answer.
-		Abandon: func() bool {
-			now := s.node.Leader()
-			return now != leader && (now >= 0 || time.Since(start) > rpc.ElectionWait)
+		Abandon: func() error {
+			if now := s.node.Leader(); now != leader && (now >= 0 || time.Since(start) > rpc.ElectionWait) {
+				return rpc.ErrOtherLeader
+			}
+			return nil
 		},
 	})
 	return problem

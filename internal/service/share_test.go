@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // A test that moves megabytes must not be parallel. All tests' replicas share one
@@ -206,19 +208,70 @@ func TestUnreadFeedsBlockOnlyTheirToken(t *testing.T) {
 	}
 }
 
+// keepFeedsOpen opens feeds, and each again if it ends as unavailable, as it may on a busy host. It counts those ends.
+func keepFeedsOpen(t *testing.T, n *rig.Network, secret, query string, feeds int) (ended *atomic.Int64) {
+	ended = new(atomic.Int64)
+	var keepers sync.WaitGroup
+	t.Cleanup(keepers.Wait)
+	follow := func() (string, error) {
+		body := append([]byte{0, 0, 0, 0, byte(len(query))}, query...)
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Address(0, 0)+apiconnect.LedgerFollowAccountProcedure, bytes.NewReader(body))
+		if err != nil {
+			return "", err
+		}
+		r.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {"application/connect+json"}}
+		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+		if err != nil {
+			return "", err
+		}
+		defer response.Body.Close()
+		all, err := io.ReadAll(response.Body)
+		return string(all), err
+	}
+	for range feeds {
+		keepers.Go(func() {
+			for text, err := follow(); t.Context().Err() == nil; text, err = follow() {
+				if ended.Add(1); !strings.Contains(text, `"code":"unavailable"`) {
+					t.Errorf("a feed ended with %q, %v", text, err)
+					return
+				}
+				rpc.Pause(t.Context(), 250*time.Millisecond)
+			}
+		})
+	}
+	return ended
+}
+
+// firstMessage reads the start of a Connect stream: a page, or the error that ends it.
+func (c rawCall) firstMessage() (http.Header, string) {
+	c.t.Helper()
+	_ = c.SetReadDeadline(time.Now().Add(2 * time.Minute))                // only ends a test that hangs
+	response := rig.Must(http.ReadResponse(bufio.NewReader(c), nil))(c.t) //nolint:bodyclose // closing would wait for the stream's end
+	var prefix [5]byte
+	rig.Must(io.ReadFull(response.Body, prefix[:]))(c.t)
+	message := make([]byte, binary.BigEndian.Uint32(prefix[1:]))
+	rig.Must(io.ReadFull(response.Body, message))(c.t)
+	return response.Header, string(message)
+}
+
 func TestAHolderHasSoManyFeeds(t *testing.T) {
 	t.Parallel()
 	const share = 128
 	n := rig.Start(t, rig.Options{Node: rig.Real})
 	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
 	secret := holderToken(n, 1)
-	for range share {
-		startFeed(t, n, secret, `{"account":"earth-1:1"}`)
-	}
-	awaitHeld(t, n, share)
-	extra := startFeed(t, n, secret, `{"account":"earth-1:1"}`)
-	if header, body := extra.answer(); !strings.Contains(body, api.ReasonRateLimited) || header.Get("Retry-After") != "1" {
-		t.Errorf("one more feed got %v %s", header, body)
+	const query = `{"account":"earth-1:1"}`
+	ended := keepFeedsOpen(t, n, secret, query, share)
+	for {
+		before := ended.Load()
+		awaitHeld(t, n, share)
+		extra := startFeed(t, n, secret, query)
+		header, body := extra.firstMessage()
+		if extra.Close(); strings.Contains(body, api.ReasonRateLimited) && strings.Contains(body, "as many calls in progress") {
+			equal(t, "Retry-After", header.Get("Retry-After"), "1")
+			break
+		}
+		eventually(t, "a feed to have ended, since one more got "+body, func() bool { return ended.Load() > before })
 	}
 
 	// Its payments have a share of their own, and others' feeds work.

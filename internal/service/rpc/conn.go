@@ -88,6 +88,8 @@ type socket struct {
 	call *Call       // nil outside a call
 	due  time.Time   // the call's next check
 	stop func() bool // ends the watch on ctx, if there is one
+	// moved says that bytes have passed since the last check.
+	moved bool
 }
 
 func (s *socket) arm() error {
@@ -103,7 +105,10 @@ func (s *socket) resume(err error) error {
 	if s.call == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
-	if !time.Now().Before(s.due) {
+	if now := time.Now(); !now.Before(s.due) {
+		if s.moved {
+			s.call.movedAt, s.moved = now, false
+		}
 		if err := s.call.ended(s.ctx); err != nil {
 			return err
 		}
@@ -130,6 +135,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	for {
 		n, err := s.TCPConn.Read(p)
 		if err == nil {
+			s.moved = true
 			return n, nil
 		}
 		if err = s.resume(err); err != nil {
@@ -141,6 +147,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (written int, err error) {
 	for {
 		n, err := s.TCPConn.Write(p[written:])
+		s.moved = s.moved || n > 0
 		if written += n; err == nil {
 			return written, nil
 		}

@@ -163,6 +163,7 @@ func (r *response) decode(msg proto.Message) *Problem {
 // A proxy refuses a request before passing it on, but can fail at any time.
 func (r *response) foreign() *Problem {
 	p := Problemf(api.ReasonUnknown, "the response is HTTP status %d %s, and not from a Meridian API", r.status, http.StatusText(r.status))
+	p.Foreign = true
 	switch r.status {
 	case http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong, http.StatusRequestHeaderFieldsTooLarge:
 		p.Reason, p.Message = api.ReasonTooLarge, p.Message+"; send less at a time, or raise the proxy's limit"

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -68,10 +69,16 @@ type Call struct {
 	Request, Response proto.Message
 	// Deadline ends the call, as the context does.
 	Deadline time.Time
-	// Abandon, if set, is asked every Patience while the call lasts, and can end it.
-	Abandon  func() bool
+	// Abandon, if set, is asked every Patience while the call lasts, and ends it by giving a reason.
+	Abandon  func() error
 	Patience time.Duration
+	// Silence, if set with Abandon, ends the call once no byte has been sent or received for that long.
+	Silence time.Duration
+	movedAt time.Time
 }
+
+// ErrOtherLeader is a reason to abandon a call.
+var ErrOtherLeader = errors.New("another replica has the lead")
 
 // ended reports why the call should not go on, if it shouldn't.
 func (call *Call) ended(ctx context.Context) error {
@@ -80,8 +87,10 @@ func (call *Call) ended(ctx context.Context) error {
 		return ctx.Err()
 	case !time.Now().Before(call.Deadline):
 		return context.DeadlineExceeded
-	case call.Abandon != nil && call.Abandon():
-		return errors.New("another replica has the lead")
+	case call.Silence > 0 && time.Since(call.movedAt) >= call.Silence:
+		return fmt.Errorf("nothing came or went for %v: %w", call.Silence, context.DeadlineExceeded)
+	case call.Abandon != nil:
+		return call.Abandon()
 	}
 	return nil
 }
@@ -102,6 +111,7 @@ func (p *Peer) Do(ctx context.Context, call *Call) (leader string, problem *Prob
 	if problem != nil {
 		return "", problem
 	}
+	call.movedAt = time.Now()
 	c, err := p.acquire(ctx, call)
 	if _, ok := errors.AsType[x509.HostnameError](err); ok {
 		return "", Problemf(ReasonUntrusted, "%s: %v; call the replica by its address in the network file", p.Address, err)

@@ -65,6 +65,8 @@ type Problem struct {
 	FirstAnswer *api.FirstAnswer
 	// KeyMayBeLost can come with api.ReasonNotFound.
 	KeyMayBeLost bool
+	// Foreign says that no replica wrote the response.
+	Foreign bool
 }
 
 // Problemf makes a Problem.

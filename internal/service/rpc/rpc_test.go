@@ -75,7 +75,7 @@ func FuzzReadResponse(f *testing.F) {
 func callTo(ctx context.Context, p *Peer, request *api.PayBatchRequest) *Problem {
 	_, problem := p.Do(ctx, &Call{
 		Procedure: apiconnect.LedgerPayBatchProcedure, Request: request, Response: &api.PayBatchResponse{},
-		Deadline: time.Now().Add(time.Hour), Patience: time.Millisecond, Abandon: func() bool { return false },
+		Deadline: time.Now().Add(time.Hour), Patience: time.Millisecond, Abandon: func() error { return nil },
 	})
 	return problem
 }
