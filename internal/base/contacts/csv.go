@@ -123,7 +123,7 @@ func (h *csvHeader) rows(f delimited.File) (rows []csvRow, _ error) {
 	for {
 		cells, err := r.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, atLine(h.line+bad.StartLine, errors.New(`a quote (") is out of place or never closed`))
+			return nil, atLine(h.line+f.Wraps+bad.StartLine, errors.New(`a quote (") is out of place or never closed`))
 		} else if errors.Is(err, io.EOF) {
 			return rows, nil
 		} else if err != nil {
@@ -133,7 +133,7 @@ func (h *csvHeader) rows(f delimited.File) (rows []csvRow, _ error) {
 			continue
 		}
 		line, _ := r.FieldPos(0)
-		row := csvRow{line: h.line + line}
+		row := csvRow{line: h.line + f.Wraps + line}
 		if err := h.pick(&row, cells); err != nil {
 			return nil, atLine(row.line, err)
 		}
@@ -178,6 +178,10 @@ func readCSV(text string, start entry.Time) (bookings []booking, notes []string,
 			style.learn(cell)
 		}
 	}
+	if r := findSerialDates(rows, style); r != nil {
+		return nil, nil, atLine(r.line, fmt.Errorf("%s: %.40s is ambiguous: it may be seconds, or a date that a spreadsheet saved as its number of days; write times such as 2028-03-01T06:00",
+			columns[startColumn].name, r.cells[startColumn]))
+	}
 	for i := range rows {
 		b, err := rows[i].booking(style, start)
 		if err != nil {
@@ -186,6 +190,37 @@ func readCSV(text string, start entry.Time) (bookings []booking, notes []string,
 		bookings = append(bookings, b)
 	}
 	return bookings, nil, nil
+}
+
+// A spreadsheet counts days from 1900, and these are the years 2000 and 2100. As seconds, they are 10 and 20 hours.
+const (
+	firstSerialDate, lastSerialDate = 36_526, 73_051
+	// longestSerialContact is in days, or in seconds too short to be all that a plan books.
+	longestSerialContact = 100
+)
+
+// findSerialDates gives a row whose times seem to be dates as a spreadsheet stores them. That takes a contact of
+// under a second at such a time, or else a plan whose contacts are all short and all at such times.
+func findSerialDates(rows []csvRow, style numberStyle) (found *csvRow) {
+	all := true
+	for i := range rows {
+		r := &rows[i]
+		start, badStart := style.read(r.cells[startColumn])
+		end, badEnd := style.read(r.cells[endColumn])
+		switch length := end - start; {
+		case badStart != nil:
+		case start < firstSerialDate || start > lastSerialDate || badEnd == nil && length > longestSerialContact:
+			all = false
+		case badEnd == nil && length > 0 && length < 1:
+			return r
+		case isDate(r.cells[endColumn]) || badEnd == nil && length > 0:
+			found = cmp.Or(found, r)
+		}
+	}
+	if !all {
+		return nil
+	}
+	return found
 }
 
 func (r *csvRow) booking(style numberStyle, origin entry.Time) (booking, error) {

@@ -202,3 +202,25 @@ func TestTheExampleFitsTheReferenceNetwork(t *testing.T) {
 		t.Errorf("got %d contacts, the notes %q and the error %v", p.Len(), notes, err)
 	}
 }
+
+func TestASpreadsheetsSerialDatesAreNotSeconds(t *testing.T) {
+	for times, refused := range map[string]bool{
+		"46395.25,46395.583333": true, "46395,46409": true, "0,600 46395.25,46395.5": true, "46395.25,2030-01-09T06:00": true,
+		"46395,47000": false, "0,600 46395,46409": false, "46395,-1": false,
+	} {
+		text := header
+		for contact := range strings.FieldsSeq(times) {
+			text += "dish,orbiter," + contact + ",1000000,1300\n"
+		}
+		if _, _, err := read(text, stations); (err != nil) != refused || refused && !strings.Contains(err.Error(), "its number of days") {
+			t.Errorf("%s: got %v", times, err)
+		}
+	}
+}
+
+func TestAWrappedHeadingKeepsTheLinesNumbers(t *testing.T) {
+	_, _, err := read("from,to,\"Contact\nstart\",end,rate,delay\ndish,orbiter,60,7200,1000000,1300\ndish,orbiter,x,7200,1000000,1300\n", stations)
+	if err == nil || !strings.Contains(err.Error(), "line 4") {
+		t.Errorf("got %v", err)
+	}
+}

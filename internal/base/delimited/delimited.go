@@ -42,6 +42,7 @@ func (e NotText) Error() string { return fmt.Sprintf("line %d is not UTF-8 text"
 type File struct {
 	Separator rune
 	Body      string // what follows the header
+	Wraps     int    // the line breaks inside the header's cells
 }
 
 var separatorLine = regexp.MustCompile(`^"?(?i:sep)=(.)"?$`)
@@ -51,18 +52,42 @@ func Open(text string, isHeader func(line int, cells []string) bool) (f File, fo
 	f.Body = text
 	separators := []rune{',', ';', '\t', '|'}
 	for number := 1; number <= MaxTitleRows && f.Body != ""; number++ {
+		rest := f.Body
 		var line string
-		line, f.Body, _ = strings.Cut(f.Body, "\n")
+		line, f.Body, _ = strings.Cut(rest, "\n")
 		if m := separatorLine.FindStringSubmatch(line); m != nil {
 			separators = append([]rune(m[1]), separators...)
 		}
 		for _, f.Separator = range separators {
+			if cells, size := f.wrapped(rest); size > len(line)+1 && isHeader(number, cells) {
+				f.Body, f.Wraps = rest[size:], strings.Count(strings.Join(cells, ""), "\n")
+				return f, true
+			}
 			if isHeader(number, f.LiteralCells(line)) {
 				return f, true
 			}
 		}
 	}
 	return f, false
+}
+
+// maxHeaderBytes keeps a quote that is never closed from making each try read the whole file.
+const maxHeaderBytes = 64 << 10
+
+// wrapped reads the row that starts a text, and gives its size, if it could be a header with line breaks in its cells.
+// It could not if a cell holds what may be rows, between two stray quotes.
+func (f File) wrapped(text string) (cells []string, size int) {
+	r := f.Reader(text[:min(len(text), maxHeaderBytes)])
+	cells, err := r.Read()
+	if size = int(r.InputOffset()); err != nil || text[0] == '\n' || size == maxHeaderBytes {
+		return nil, 0
+	}
+	for _, cell := range cells {
+		if _, below, _ := strings.Cut(cell, "\n"); strings.Count(below, string(f.Separator)) > 1 {
+			return nil, 0
+		}
+	}
+	return cells, size
 }
 
 // Reader reads rows of text with the file's separator. It reuses each row's slice.
