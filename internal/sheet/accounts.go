@@ -9,7 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, account: 0, amount: 2, name: 1}
+var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, accounts: []int{0}, account: 0, amount: 2, name: 1}
 
 // Accounts reads a sheet with the columns account, name and balance.
 func Accounts(source io.Reader, n *network.Network) (openings []network.Opening, _ error) {

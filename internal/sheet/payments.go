@@ -19,7 +19,7 @@ type Payment struct {
 	Memo, PayeeName     string
 }
 
-var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, account: 2, amount: 3, name: 5}
+var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, accounts: []int{1, 2}, account: 2, amount: 3, name: 5}
 
 // Payments reads a sheet with the columns reference, from, to and amount, and
 // perhaps memo and payee_name. Its notes say how any other columns and rows were taken.
@@ -34,6 +34,9 @@ func Payments(source io.Reader, worksheet string, n *network.Network) (payments 
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	if t.worksheet != "" {
+		notes = append(notes, fmt.Sprintf("Only the worksheet %q is read.", t.worksheet))
 	}
 	if t.spare > 0 {
 		notes = append(notes, fmt.Sprintf("Rows with no payee and no amount are left out: %d.", t.spare))

@@ -217,7 +217,7 @@ func TestMangledReferencesAreRefused(t *testing.T) {
 			t.Errorf("%s: got %v", r, err)
 		}
 	}
-	if err := sheetOf("0", "000123", "2027-03-001", "2027/17", "mar-27", "#41", "12e4f0", "請求-1", "4000123412341230", "4000123412341231"); err != nil {
+	if err := sheetOf("0", "000123", "2027-03-001", "2027/17", "mar-27", "no. #41", "12e4f0", "請求-1", "4000123412341230", "4000123412341231"); err != nil {
 		t.Error(err)
 	}
 }

@@ -21,10 +21,11 @@ import (
 // layout names a sheet's columns. Cells are handed on in this order.
 type layout struct {
 	columns  []string
-	required int // the first so many
-	account  int // a column that every row but a total fills with an account
-	amount   int // the column of money
-	name     int // of the account's holder
+	required int   // the first so many
+	accounts []int // the columns of accounts
+	account  int   // a column that every row but a total fills with an account
+	amount   int   // the column of money
+	name     int   // of the account's holder
 }
 
 // record is one row as the file has it, numbered as a spreadsheet shows it.
@@ -43,6 +44,8 @@ type table struct {
 	// expected is about how many records there are, or 0 if that isn't known.
 	expected int
 	spare    int // rows that have been passed over
+	// worksheet names the one that is read, if the workbook shows several.
+	worksheet string
 }
 
 // The first bytes of the files that are not text.
@@ -68,7 +71,8 @@ func openTable(source io.Reader, worksheet string, l layout) (*table, error) {
 // each calls take with the cells of every row that is not empty, spare or a total, and gathers the
 // problems. take returns the row's amount, which totals are checked against.
 func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *Problems {
-	var problems Problems
+	var problems, numbered Problems
+	taken := 0
 	var totals totals
 	cells := make([]string, len(t.columns))
 	for r := range t.records {
@@ -86,7 +90,12 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			err = totals.claim(r.row, cells[t.amount])
 		case saysOnlyTotal(cells[0]) && accountShape.MatchString(cells[t.account]):
 			err = errFilledTotal
+		case strings.HasPrefix(r.cells[0], "#") && !numberSign.MatchString(r.cells[0]):
+			err = errCommented
 		default:
+			if taken++; strings.HasPrefix(r.cells[0], "#") {
+				numbered.Add(r.row, errCommented)
+			}
 			var sum entry.Amount
 			sum, err = take(r.row, cells)
 			totals.add(sum)
@@ -95,11 +104,20 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			problems.Add(r.row, err)
 		}
 	}
+	if problems.Count == 0 && numbered.Count < taken {
+		problems = numbered
+	}
 	if problems.Count == 0 {
 		totals.check(&problems)
 	}
 	return &problems
 }
+
+// A row that starts with # may be meant as a comment, unless all rows start as #41 does.
+var (
+	errCommented = errors.New("it starts with #, so it is not clear whether it counts; delete the row if it doesn't, or else move another column to the front")
+	numberSign   = regexp.MustCompile(`^#\d`)
+)
 
 var (
 	// spreadsheetError matches the likes of #REF!, #N/A and ####, in any language.

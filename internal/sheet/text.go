@@ -1,14 +1,17 @@
 package sheet
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/delimited"
+	"meridian.example/meridian/internal/base/words"
 )
 
 // textTable is a table in a CSV file, whatever its separator.
@@ -65,7 +68,8 @@ func (t *textTable) records(yield func(record) bool) {
 			}
 		}
 		if delimited.Trim(cells) && next.err == nil {
-			next.cells, next.err = cells, t.splitAmount(cells, t.Body[start:r.InputOffset()])
+			text := t.Body[start:r.InputOffset()]
+			next.cells, next.err = cells, cmp.Or(t.splitAmount(cells, text), t.shiftedAmount(cells, text))
 		}
 		if !yield(next) {
 			return
@@ -95,6 +99,27 @@ func (t *textTable) splitAmount(cells []string, line string) error {
 		return nil
 	}
 	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
+}
+
+// shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00.
+// Text before an account can't do that unnoticed, since it would shift the account too.
+func (t *textTable) shiftedAmount(cells []string, line string) error {
+	place := t.places[t.amount]
+	if place == 0 || place+1 >= len(cells) || slices.ContainsFunc(t.accounts, func(column int) bool { return t.places[column] >= place-1 }) {
+		return nil
+	}
+	later := cells[place+1:]
+	if len(cells) == len(t.names) { // as in any file that a program saved, where only a whole number is in doubt
+		if later = later[:1]; t.Separator != ',' || !words.Digits(cells[place]) {
+			return nil
+		}
+	}
+	other := slices.IndexFunc(later, func(cell string) bool { _, err := amount(cell); return err == nil })
+	if other < 0 || strings.Contains(line, cells[place-1]+`"`+string(t.Separator)) {
+		return nil
+	}
+	return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if the cell before has a %q in it; put that cell in quotes, or write amounts with two decimals and give each row as many cells as the header",
+		cells[place], later[other], t.Separator)
 }
 
 // opensQuote reports whether any cell of a line starts with a quote.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
@@ -34,17 +35,20 @@ func openWorkbook(source io.Reader, wanted string, l layout) (*table, error) {
 		if names = append(names, sheet.Name); wanted != "" && !strings.EqualFold(strings.TrimSpace(sheet.Name), strings.TrimSpace(wanted)) {
 			continue
 		}
-		search := newHeaderSearch(l)
+		search, fits := newHeaderSearch(l), false
 		for r, err := range sheet.Texts() {
 			if err != nil {
 				return nil, err
 			}
-			if r.Number > delimited.MaxTitleRows || search.try(r.Number, r.Text) {
+			if r.Number <= delimited.MaxTitleRows && search.try(r.Number, r.Text) {
+				break
+			}
+			if fits = fits || l.wouldFit(r.Text); r.Number >= delimited.MaxTitleRows && (fits || wanted != "" || len(book.Visible) == 1) {
 				break
 			}
 		}
-		// Passing over April's worksheet for a slip in its header would pay March's in its place.
-		if search.found() || search.stray == 1 || search.stray > 0 && len(search.missing) == 1 {
+		// Passing over April's worksheet for the wording of its header would pay March's in its place.
+		if search.found() || fits || search.stray == 1 || search.stray > 0 && len(search.missing) == 1 {
 			candidates = append(candidates, sheet.Name)
 		}
 		if closest == nil || len(search.missing) < len(closest.missing) {
@@ -58,7 +62,24 @@ func openWorkbook(source io.Reader, wanted string, l layout) (*table, error) {
 		return nil, &WorksheetsError{candidates}
 	}
 	w.header, err = closest.result()
-	return &table{header: w.header, records: w.records}, err
+	t := &table{header: w.header, records: w.records}
+	if len(names) > 1 {
+		t.worksheet = w.Name
+	}
+	return t, err
+}
+
+// wouldFit reports whether a row has as many accounts as one of the table, and a number besides.
+func (l layout) wouldFit(cells []string) bool {
+	accounts, number := 0, false
+	for _, cell := range cells {
+		if accountShape.MatchString(cell) {
+			accounts++
+		} else {
+			number = number || strings.ContainsFunc(cell, unicode.IsDigit)
+		}
+	}
+	return number && accounts >= len(l.accounts)
 }
 
 // WorksheetsError means that more than one worksheet of a workbook could be the table.
@@ -73,10 +94,19 @@ func (w *worksheet) records(yield func(record) bool) {
 	for row, err := range w.Rows(w.places) {
 		r := record{row: row.Number, err: err}
 		for i, cell := range row.Cells {
+			switch {
+			case cell.Unclear == nil && cell.Date && w.columns[i] == "reference" && w.places[i] < len(row.Text):
+				r.unclear = errDateReference(strings.TrimSpace(row.Text[w.places[i]]))
+			case cell.Unclear == nil && i != w.amount:
+				cell.Unclear = cell.Restyled
+			case errors.Is(cell.Unclear, xlsx.ErrUncalculated) && w.places[0] < len(row.Text) && !isNothing(row.Text[w.places[0]]):
+				// The row is no spare one: a look-up that fails in the library may find its reference in a spreadsheet.
+				cell.Doubt = cmp.Or(cell.Doubt, cell.Unclear)
+			}
 			if cell.Doubt != nil && r.err == nil {
 				r.err = fmt.Errorf("%q %w", w.columns[i], cell.Doubt)
 			}
-			// White headings may have their background from a table's style, which is not read.
+			// White headings may have their background from a table's style, whose header is not looked at.
 			if cell.Unclear != nil && r.unclear == nil && (r.row > w.row || !errors.Is(cell.Unclear, xlsx.ErrFaint)) {
 				r.unclear = fmt.Errorf("%q %w", w.columns[i], cell.Unclear)
 			}

@@ -6,6 +6,7 @@
 package xlsx
 
 import (
+	"archive/zip"
 	"bytes"
 	"cmp"
 	"encoding/xml"
@@ -14,6 +15,7 @@ import (
 	"io"
 	"path"
 	"strings"
+	"sync"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -30,6 +32,9 @@ type Book struct {
 	styles styles
 	// stale says that the results of formulas were saved without being calculated.
 	stale bool
+	// calculable says whether the library can be trusted with the formulas of worksheetParts, which has the hidden ones too.
+	calculable     func() bool
+	worksheetParts []string
 }
 
 // Worksheet is one of a book's.
@@ -42,11 +47,19 @@ type Worksheet struct {
 
 // Open reads a workbook. It needs no closing, as nothing is unpacked to temporary files.
 func Open(source io.Reader) (*Book, error) {
-	file, err := excelize.OpenReader(source, excelize.Options{UnzipSizeLimit: maxBytes, UnzipXMLSizeLimit: maxBytes})
+	content, err := io.ReadAll(source)
+	if err == nil {
+		err = verify(content)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file, err := excelize.OpenReader(bytes.NewReader(content), excelize.Options{UnzipSizeLimit: maxBytes, UnzipXMLSizeLimit: maxBytes})
 	if err != nil {
 		return nil, err
 	}
 	b := &Book{file: file}
+	b.calculable = sync.OnceValue(b.hasOnlyPlainFormulas)
 	main, err := b.related("", "/officeDocument")
 	if err != nil || len(file.GetSheetList()) == 0 {
 		return nil, cmp.Or(err, errors.New("it has no worksheets"))
@@ -55,17 +68,21 @@ func Open(source io.Reader) (*Book, error) {
 		b.stale = *cmp.Or(calc.FullCalcOnLoad, new(false)) || calc.CalcMode == "manual"
 	}
 	for i, s := range file.WorkBook.Sheets.Sheet {
+		w := Worksheet{Name: s.Name, book: b, alias: s.Name}
+		w.part, err = b.related(main, s.ID)
+		if err == nil {
+			b.worksheetParts = append(b.worksheetParts, w.part)
+		}
 		if s.State != "" && s.State != "visible" {
 			continue
 		}
-		w := Worksheet{Name: s.Name, book: b, alias: s.Name}
+		if err != nil {
+			return nil, err
+		}
 		// The library refuses names that Excel wouldn't give, though other programs do.
 		if _, err = file.GetSheetIndex(s.Name); err != nil {
 			w.alias = fmt.Sprint("renamed to be read ", i)
 			err = file.SetSheetName(s.Name, w.alias)
-		}
-		if err == nil {
-			w.part, err = b.related(main, s.ID)
 		}
 		if err != nil {
 			return nil, err
@@ -73,6 +90,30 @@ func Open(source io.Reader) (*Book, error) {
 		b.Visible = append(b.Visible, w)
 	}
 	return b, b.readStyles()
+}
+
+// verify checks each part of a workbook against its checksum. The library drops the errors of unpacking.
+func verify(content []byte) error {
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	if err != nil {
+		return err
+	}
+	room := uint64(maxBytes)
+	for _, part := range archive.File {
+		if part.UncompressedSize64 > room {
+			return fmt.Errorf("it unpacks to over %d GiB", maxBytes>>30)
+		}
+		room -= part.UncompressedSize64
+		r, err := part.Open()
+		if err == nil {
+			_, err = io.CopyN(io.Discard, r, maxBytes+1)
+			r.Close()
+		}
+		if !errors.Is(err, io.EOF) {
+			return damaged(fmt.Errorf("%s: %w", part.Name, err))
+		}
+	}
+	return nil
 }
 
 func (b *Book) part(name string) []byte {

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/xuri/excelize/v2"
 )
 
 // Cell is what a cell's text doesn't tell. Its errors read on from the cell's name.
@@ -19,6 +17,14 @@ type Cell struct {
 	Doubt error
 	// Unclear says why it is not plainly visible or has no proper value, which is harmless if its row is to be left out.
 	Unclear error
+	// Restyled says why a number's text may differ from the one shown, though only in a way that leaves a sum of money the same.
+	Restyled error
+	Date     bool // the number is shown as a date or a time
+}
+
+func (c *Cell) value() float64 {
+	value, _ := strconv.ParseFloat(c.Number, 64) // a date in letters counts as 0
+	return value
 }
 
 // A smaller row or column shows no legible digit.
@@ -74,12 +80,12 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 			cell.Number = strings.TrimSpace(*c.Value)
 		}
 		calculated, blank := e.checkResult(r.Number, &c)
-		cell.Doubt = e.checkFormat(&c, cell.Number, shown)
-		switch unseen := e.checkLook(r.Number, &c, cmp.Or(c.Style, r.Style, e.columns[i].Style), shown != ""); {
+		e.checkFormat(&c, cell, shown)
+		switch unseen := e.checkLook(r.Number, &c, cell, cmp.Or(c.Style, r.Style, e.columns[i].Style), shown != ""); {
 		case !calculated && !blank:
-			cell.Doubt = errUncalculated
+			cell.Doubt = ErrUncalculated
 		case !calculated:
-			cell.Unclear = errUncalculated
+			cell.Unclear = ErrUncalculated
 		case c.Type == "e":
 			cell.Unclear = errors.New("holds an error; put it right")
 		case height < minRowPoints:
@@ -88,6 +94,8 @@ func (e *examiner) examine(r *storedRow, text []string) []Cell {
 			cell.Unclear = notSeen(errors.New("is in a hidden column"))
 		case unseen != nil:
 			cell.Unclear = notSeen(unseen)
+		case cell.Number != "" && cell.Unclear == nil && !e.fits(&c, cell, shown):
+			cell.Unclear = errors.New("is a number in a column that is too narrow for it, so it shows as #### or is rounded; widen the column")
 		}
 	}
 	return e.cells
@@ -97,43 +105,79 @@ func notSeen(how error) error {
 	return fmt.Errorf("%w, so it is not clear whether it counts; make it plainly visible, or delete it", how)
 }
 
-var errUncalculated = errors.New("has a formula that is not calculated; open the workbook in a spreadsheet, recalculate it and save it again")
-
-// checkResult says whether a cell's value was saved as calculated, or is what the library calculates. If not, it is blank if the library gives
-// nothing or zero. Calculating loads the whole worksheet, which a workbook that a spreadsheet has saved seldom needs.
-func (e *examiner) checkResult(row int, c *storedCell) (calculated, blank bool) {
-	saved := *cmp.Or(c.Value, new(""))
-	hasResult := saved != "" || c.Value != nil && c.Type == "str"
-	if c.Formula == nil || hasResult && !e.book.stale {
-		return true, false
+// checkFormat notes in a cell whether the library's text is sure to be what its format, and any conditional one, show.
+func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
+	if cell.Number == "" && c.Inline == nil && *cmp.Or(c.Value, new("")) == "" {
+		return
 	}
-	name, _ := excelize.CoordinatesToCellName(c.column, row) // both came from the worksheet
-	result, err := e.book.file.CalcCellValue(e.alias, name, excelize.Options{RawCellValue: true})
-	x, badResult := strconv.ParseFloat(result, 64)
-	y, badSaved := strconv.ParseFloat(saved, 64)
-	same := result == saved || cmp.Or(badResult, badSaved) == nil && math.Abs(x-y) < 1e-6
-	return err == nil && hasResult && same, err == nil && (result == "" || result == "0")
+	own := at(e.book.styles.looks, c.Style).format
+	if own == nil {
+		cell.Doubt = errors.New("has a style that the workbook lacks" + formatAdvice)
+		return
+	}
+	first := own.sectionsFor(cell)[0]
+	cell.Date = first.kind == dateSection || c.Type == "d"
+	switch {
+	case cell.Number == "" && !own.showsText(), shown == "" && cell.value() != 0:
+		cell.Doubt = errHidden
+	case first.kind == wordsSection && cell.value() != 0:
+		cell.Doubt = errHidden
+	case first.kind == unknownSection, cell.Date && shown == cell.Number:
+		cell.Unclear = fmt.Errorf("holds %s in a format that can't be read here, such as a date that each country shows its own way"+formatAdvice, cell.Number)
+	}
+	own.compare(cell, first)
+	for _, o := range e.current {
+		if o.change.format != nil && o.left <= c.column && c.column <= o.right {
+			o.change.format.compare(cell, first)
+		}
+	}
 }
 
-// checkFormat doubts a cell whose text the library could not make, or that shows nothing of what it holds.
-func (e *examiner) checkFormat(c *storedCell, number, shown string) error {
-	const advice = "; give it an ordinary format, or enter it as text"
-	if c.Style < 0 || c.Style >= len(e.book.styles.looks) {
+// fits reports whether a number has room in its column, which unlike text it can't overflow. Widths are in digits
+// of the workbook's first font. They include a padding of most of a digit, which allows for the error of this estimate.
+func (e *examiner) fits(c *storedCell, cell *Cell, shown string) bool {
+	own := at(e.book.styles.looks, c.Style)
+	// A spreadsheet widens a column for a number that is typed in. Only a program leaves it unsized, and knows what it wrote.
+	if own.shrinks || own.format == nil || e.column(c.column).unsized && c.Formula == nil {
+		return true
+	}
+	switch own.format.sectionsFor(cell)[0].kind {
+	case textSection:
+		return true
+	case generalSection: // it drops decimals to fit, and only the cents count
+		shown = strconv.FormatFloat(math.Round(cell.value()*100)/100, 'f', -1, 64)
+	}
+	needed, room := 0.0, *e.column(c.column).Width
+	for _, r := range shown {
+		if needed++; strings.ContainsRune(".,:/-'() \u00a0\u202f", r) {
+			needed -= 0.5
+		}
+	}
+	for _, o := range e.current {
+		for next := c.column + 1; o.merged && o.left == c.column && next <= o.right && room < needed*2; next++ {
+			room += *e.column(next).Width
+		}
+	}
+	return needed*own.Font.points()/e.book.styles.looks[0].Font.points() <= room
+}
+
+// checkInk says how a number format keeps a cell with some look from being plainly visible.
+func (e *examiner) checkInk(l look, f *format, cell *Cell) error {
+	if f == nil {
 		return nil
 	}
-	switch l := &e.book.styles.looks[c.Style]; {
-	case number == "" && !l.showsText && (c.Inline != nil || c.Value != nil && *c.Value != ""), shown == "" && strings.Trim(number, "0.") != "":
-		return errors.New("has a format that hides it" + advice)
-	case number != "" && shown == number && !l.showsDigits:
-		return fmt.Errorf("holds %s in a format that can't be read here, such as another language's date"+advice, number)
+	for _, s := range f.sectionsFor(cell) {
+		if s.ink != nil && e.book.check(l.under(look{Font: font{Color: s.ink}})) != nil {
+			return errFormatHides
+		}
 	}
 	return nil
 }
 
 // checkLook says how a cell's style, or what lies over it, keeps it from being plainly visible.
-func (e *examiner) checkLook(row int, c *storedCell, style int, filled bool) error {
+func (e *examiner) checkLook(row int, c *storedCell, cell *Cell, style int, filled bool) error {
 	own := at(e.book.styles.looks, style)
-	unseen := own.unseen
+	unseen := cmp.Or(own.unseen, e.checkInk(own, own.format, cell))
 	text := *cmp.Or(c.Inline, &richText{})
 	if c.Type == "s" && c.Value != nil {
 		index, _ := strconv.Atoi(strings.TrimSpace(*c.Value)) // the library reads the same string
@@ -150,8 +194,16 @@ func (e *examiner) checkLook(row int, c *storedCell, style int, filled bool) err
 		case o.merged || !filled:
 		case o.covers != nil:
 			return o.covers
-		case unseen == nil:
-			if err := e.book.check(own.under(o.change)); err != nil {
+		case unseen != nil:
+		case o.table:
+			if err := e.book.check(e.book.inTable(own, o.change)); err != nil {
+				return fmt.Errorf("is in a table in whose style it %w", err)
+			}
+		case o.change.format != nil && slices.ContainsFunc(o.change.format.sectionsFor(cell), func(s section) bool { return s.kind == wordsSection }):
+			return errRuleHides
+		default:
+			changed := own.under(o.change)
+			if err := cmp.Or(e.book.check(changed), e.checkInk(changed, cmp.Or(o.change.format, own.format), cell)); err != nil {
 				return fmt.Errorf("has a conditional format under which it %w", err)
 			}
 		}

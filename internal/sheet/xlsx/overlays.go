@@ -2,7 +2,6 @@ package xlsx
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +12,9 @@ import (
 // frame is a worksheet's XML without its rows.
 type frame struct {
 	Defaults struct {
-		Width  *float64 `xml:"defaultColWidth,attr"`
-		Height *float64 `xml:"defaultRowHeight,attr"`
+		Width     *float64 `xml:"defaultColWidth,attr"`
+		BaseWidth *float64 `xml:"baseColWidth,attr"` // without the padding
+		Height    *float64 `xml:"defaultRowHeight,attr"`
 	} `xml:"sheetFormatPr"`
 	Columns []column `xml:"cols>col"`
 	Merges  []struct {
@@ -24,6 +24,7 @@ type frame struct {
 	Extended   []conditions `xml:"extLst>ext>conditionalFormattings>conditionalFormatting"`
 	Drawing    reference    `xml:"drawing"`
 	Comments   reference    `xml:"legacyDrawing"`
+	Tables     []reference  `xml:"tableParts>tablePart"`
 }
 
 type reference struct {
@@ -36,12 +37,15 @@ type column struct {
 	Width  *float64 `xml:"width,attr"` // in characters
 	Hidden bool     `xml:"hidden,attr"`
 	Style  int      `xml:"style,attr"`
+
+	unsized bool // the worksheet gives it no width of its own
 }
 
 // column describes the column with a number, from 1.
 func (f *frame) column(number int) column {
 	c := at(f.Columns, slices.IndexFunc(f.Columns, func(c column) bool { return c.First <= number && number <= c.Last }))
-	c.Width = cmp.Or(c.Width, f.Defaults.Width, new(9.14))
+	c.unsized = c.Width == nil
+	c.Width = cmp.Or(c.Width, f.Defaults.Width, new(*cmp.Or(f.Defaults.BaseWidth, new(8.0))+1.14))
 	return c
 }
 
@@ -67,7 +71,8 @@ type overlay struct {
 	reach  float64
 	merged bool
 	covers error // if it hides all of its cells
-	change look  // otherwise, of a conditional format
+	change look  // otherwise, of a conditional format or a table's style
+	table  bool
 }
 
 func (o overlay) over(cells string) (overlay, error) {
@@ -85,9 +90,11 @@ func (o overlay) over(cells string) (overlay, error) {
 	return o, cmp.Or(badFirst, badLast)
 }
 
-// overlays gives the merged cells, conditional formats and drawings, from the top down.
+// overlays gives the merged cells, conditional formats, tables and drawings, from the top down.
 func (w Worksheet) overlays(f *frame) ([]overlay, error) {
 	all, err := w.drawings(f)
+	tables, badTable := w.tables(f)
+	all, err = append(all, tables...), cmp.Or(err, badTable)
 	add := func(o overlay, ranges string) {
 		for cells := range strings.FieldsSeq(ranges) {
 			placed, bad := o.over(cells)
@@ -103,12 +110,13 @@ func (w Worksheet) overlays(f *frame) ([]overlay, error) {
 			if rule.Style != nil {
 				o.change = at(w.book.styles.Conditional, *rule.Style)
 			}
-			hides := o.change.Format.Code != "" && !strings.ContainsAny(literals.ReplaceAllString(o.change.Format.Code, ""), "0#?@Gdmy")
-			for _, g := range rule.Graphics {
-				hides = hides || g.ShowValue != nil && !*g.ShowValue
+			if o.change.Format != nil {
+				o.change.format = new(o.change.Format.parse())
 			}
-			if hides {
-				o.covers = errors.New("has a conditional format that can hide it")
+			for _, g := range rule.Graphics {
+				if g.ShowValue != nil && !*g.ShowValue {
+					o.covers = errRuleHides
+				}
 			}
 			// Templates hide their zeros and errors, which pay nothing.
 			if (rule.Operator != "equal" || rule.Formula != "0") && rule.Type != "containsErrors" && rule.Type != "containsBlanks" {

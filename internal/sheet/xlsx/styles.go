@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,12 +25,16 @@ type styles struct {
 		} `xml:"diagonal"`
 	} `xml:"borders>border"`
 	Cells []struct {
-		Format int `xml:"numFmtId,attr"`
-		Font   int `xml:"fontId,attr"`
-		Fill   int `xml:"fillId,attr"`
-		Border int `xml:"borderId,attr"`
+		Format    int `xml:"numFmtId,attr"`
+		Font      int `xml:"fontId,attr"`
+		Fill      int `xml:"fillId,attr"`
+		Border    int `xml:"borderId,attr"`
+		Alignment struct {
+			Shrinks bool `xml:"shrinkToFit,attr"`
+		} `xml:"alignment"`
 	} `xml:"cellXfs>xf"`
-	Conditional []look `xml:"dxfs>dxf"`
+	Conditional []look       `xml:"dxfs>dxf"`
+	Tables      []tableStyle `xml:"tableStyles>tableStyle"`
 
 	Strings []richText `xml:"si"`
 	looks   []look     // of Cells
@@ -43,14 +46,14 @@ type richText struct {
 
 // look is how a cell is drawn, or what a conditional format changes about that.
 type look struct {
-	Font   font         `xml:"font"`
-	Fill   fill         `xml:"fill"`
-	Format numberFormat `xml:"numFmt"`
+	Font   font          `xml:"font"`
+	Fill   fill          `xml:"fill"`
+	Format *numberFormat `xml:"numFmt"`
 
-	crossed bool  // by a diagonal border
-	unseen  error // why it is not plainly visible
-	// For the cells' own looks: whether the format shows numbers as numbers, and text as it is.
-	showsDigits, showsText bool
+	crossed bool    // by a diagonal border
+	unseen  error   // why it is not plainly visible
+	shrinks bool    // to fit its column
+	format  *format // nil if a conditional format leaves it as it is
 }
 
 type numberFormat struct {
@@ -62,6 +65,13 @@ type font struct {
 	Strike *setting `xml:"strike"`
 	Size   *setting `xml:"sz"`
 	Color  *color   `xml:"color"`
+}
+
+func (f font) points() float64 {
+	if size, err := strconv.ParseFloat(cmp.Or(f.Size, &setting{}).Value, 64); err == nil {
+		return size
+	}
+	return 11
 }
 
 type setting struct {
@@ -92,13 +102,6 @@ func at[T any](list []T, i int) (element T) {
 	return element
 }
 
-var (
-	literals = regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]]*\]`)
-	// hidingFormat matches one that colors positive numbers or text in a way that may be white,
-	// or that shows no digits for some range of values.
-	hidingFormat = regexp.MustCompile(`(?i)^[^;]*\[(white|color ?\d+)\]|\[(white|color ?\d+)\][^;]*@|\[[<>][^]]*\]([^0#?;]*|.*;[^0#?@;]*)(;|$)`)
-)
-
 func (b *Book) readStyles() error {
 	s := &b.styles
 	for name, needle := range map[string]string{"xl/styles.xml": "cellXfs", "xl/sharedStrings.xml": "rPr"} {
@@ -111,16 +114,16 @@ func (b *Book) readStyles() error {
 	for _, xf := range s.Cells {
 		border := at(s.Borders, xf.Border)
 		l := look{Font: at(s.Fonts, xf.Font), Fill: at(s.Fills, xf.Fill), crossed: (border.Up || border.Down) && cmp.Or(border.Diagonal.Style, "none") != "none"}
-		// The other built-in formats are dates and times, or depend on the reader's language.
-		l.showsDigits, l.showsText = xf.Format < 14 || xf.Format >= 37 && xf.Format <= 44 || xf.Format == 48 || xf.Format == 49, true
-		if i := slices.IndexFunc(s.Formats, func(f numberFormat) bool { return f.ID == xf.Format }); i >= 0 {
-			l.Format = s.Formats[i]
-			sections := strings.Split(strings.ReplaceAll(strings.ToLower(literals.ReplaceAllString(l.Format.Code, "")), "general", "@"), ";")
-			l.showsDigits, l.showsText = l.Format.Code == "" || strings.ContainsAny(sections[0], "0#?@"), len(sections) < 4 || strings.Contains(sections[3], "@")
-		}
+		own := at(s.Formats, slices.IndexFunc(s.Formats, func(f numberFormat) bool { return f.ID == xf.Format }))
+		own.ID = xf.Format
+		l.format, l.shrinks = new(own.parse()), xf.Alignment.Shrinks
 		l.unseen = b.check(l)
 		s.looks = append(s.looks, l)
 	}
+	if s.looks == nil {
+		s.looks = []look{{format: new(numberFormat{}.parse())}}
+	}
+	s.looks[0].format.unapplied = true // the library takes the first style for none
 	return nil
 }
 
@@ -157,14 +160,11 @@ func (b *Book) check(l look) error {
 		}
 	}
 	ink := b.brightness(l.Font.Color, 0)
-	size, badSize := strconv.ParseFloat(cmp.Or(l.Font.Size, &setting{}).Value, 64)
 	switch strike := l.Font.Strike; {
 	case l.crossed || strike != nil && strike.Value != "0" && strike.Value != "false":
 		return errors.New("is struck through")
-	case badSize == nil && size < minFontPoints:
+	case l.Font.points() < minFontPoints:
 		return errors.New("is too small to read")
-	case hidingFormat.MatchString(strings.ReplaceAll(l.Format.Code, "General", "0")):
-		return errors.New("has a number format that can hide it")
 	case slices.ContainsFunc(backgrounds, func(paper float64) bool { return math.Abs(paper-ink) < minContrast }):
 		return ErrFaint
 	}
