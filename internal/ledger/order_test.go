@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 const (
@@ -166,22 +167,31 @@ func TestLeadChangesKeepStampsRising(t *testing.T) {
 }
 
 // The links send from the Summary as soon as a restored replica leads, which is before its first step.
-func TestRestoreAtOnceForgetsWhatLiesBehindAGap(t *testing.T) {
-	e, m := newOutpost(t, earth), newOutpost(t, mars)
-	payee := account(earth, 1)
-	m.pay(account(mars, 1), payee, 1)
-	behindTheGap := m.pay(account(mars, 1), payee, 2).Number
-	m.pay(account(mars, 1), payee, 3)
-	m.tick(time.Second)
-	e.step(m.entries(behindTheGap + 1))
-	step := m.entries(behindTheGap)
-	step.Limit = 700
-	e.commit(step.Command(e.format, e.clock), nil) // the backup ends with this step under way
-	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 1}}))
-	for _, then := range []func(){func() {}, e.crash, func() { e.tick(time.Second) }} {
-		then()
-		want(t, "ranges behind a gap", len(e.Summary().View.Ahead(mars)), 0)
-		want(t, "pending", e.balance(payee).PendingIn, entry.Total{})
+// What lies behind a gap may be the last copy, so it stays until a closing cuts it, unsent and unconfirmed.
+func TestARestoreKeepsWhatLiesBehindAGapUntilItIsCut(t *testing.T) {
+	for format, kept := range map[ledger.Format]int{ledger.Format3: 0, ledger.NewestFormat: 1} {
+		e, m := newOutpost(t, earth), newOutpost(t, mars)
+		e.format = format
+		payee := account(earth, 1)
+		m.pay(account(mars, 1), payee, 1)
+		behindTheGap := m.pay(account(mars, 1), payee, 2).Number
+		m.pay(account(mars, 1), payee, 3)
+		m.tick(time.Second)
+		e.step(m.entries(behindTheGap + 1))
+		step := m.entries(behindTheGap)
+		step.Limit = 700
+		e.commit(step.Command(e.format, e.clock), nil) // the backup ends with this step under way
+		must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 1}}))
+		for _, then := range []func(){func() {}, e.crash, func() { e.tick(time.Second) }} {
+			then()
+			want(t, "ranges behind a gap", len(e.Summary().View.Ahead(mars)), kept)
+			want(t, "pending", e.balance(payee).PendingIn, entry.Total{Lo: uint64(5 * kept)})
+			want(t, "whether the stream is withheld", e.Summary().Unchecked[mars], true)
+		}
+		earlier := &closing.Closing{ID: 1, Cuts: []closing.Cut{{Stream: mars, Count: behindTheGap - 1, Opens: 9, Floor: entry.Stamp(e.clock)}}, Needs: make([]closing.Prefix, 3)}
+		must(t, e.control(ledger.Control{Move: &closing.Move{Learn: earlier}}))
+		want(t, "ranges beyond the cut", len(e.Summary().View.Ahead(mars)), 0)
+		want(t, "pending beyond the cut", e.balance(payee).PendingIn, entry.Total{})
 	}
 }
 

@@ -69,8 +69,9 @@ func (rc *recoverer) restore(r *Restore) error {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
 	s := rc.state
-	for stream := range entry.Outpost(rc.outposts) { // peers send again whatever is sound
-		if err := rc.streams.store.DiscardParked(stream, rc.accounts.Unpend); err != nil {
+	// From Format4 on, what lies behind a gap stays, since it may be the last copy.
+	for stream := entry.Outpost(0); int(stream) < rc.outposts && rc.format.get() < Format4; stream++ {
+		if err := rc.streams.store.DiscardParked(stream, 0, rc.accounts.Unpend); err != nil {
 			return err
 		}
 	}
@@ -104,4 +105,12 @@ func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	}
 	rc.accounts.ForgetAdvices()
 	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
+}
+
+// cameBack gives their effect at home to own entries that are held again, and pending. It needs the lock.
+func (rc *recoverer) cameBack(first entry.Number, entries []entry.Entry) {
+	rc.keys.cameBack(first, len(entries))
+	for i := range entries {
+		rc.own.book(&entries[i])
+	}
 }

@@ -95,8 +95,8 @@ func (rc *recoverer) learn(c *closing.Closing) error {
 		if err := rc.closeOwn(cut); err != nil {
 			return err
 		}
-		if !s.Closing.Opens(c, rc.home) { // another life went on without the tail, and may have said that it is lost
-			s.Tail = nil
+		if !s.Closing.Opens(c, rc.home) {
+			rc.tailOutlives(cut)
 		}
 	}
 	if s.Closing.Opens(c, rc.home) {
@@ -142,6 +142,9 @@ func (rc *recoverer) answer() closing.Answer {
 	a := closing.Answer{
 		State: s.Closing, Halted: s.Halted,
 		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
+	}
+	if s.Tail != nil && s.Closing.Recovering {
+		a.Tail = s.Tail.Told
 	}
 	if !a.HasPromised() {
 		return a

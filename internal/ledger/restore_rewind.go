@@ -15,7 +15,7 @@ import (
 // rewindTo says how far to go back.
 type rewindTo struct {
 	// Keep is the most entries to keep of each stream, though the opening balances always
-	// stay. Unless it is closing.Uncut, what lies behind the stream's gaps goes too.
+	// stay. It holds for what lies behind a gap too.
 	Keep []entry.Number
 	// Latest is the highest stamp that may stay final.
 	Latest entry.Stamp
@@ -47,7 +47,11 @@ func (rc *recoverer) rewind(to rewindTo) error {
 		if to.Keep[s] == closing.Uncut {
 			continue
 		}
-		if err := rc.streams.store.DiscardParked(s, rc.accounts.Unpend); err != nil {
+		keep := to.Keep[s]
+		if rc.format.get() < Format4 {
+			keep = 0
+		}
+		if err := rc.streams.store.DiscardParked(s, keep, rc.accounts.Unpend); err != nil {
 			return err
 		}
 		if err := rc.drop(s, &r.suffixes[s]); err != nil {
@@ -85,6 +89,9 @@ func (rc *recoverer) distrust(keep []entry.Number) error {
 // checkArrivals follows up what a step brought to a recovering outpost, given the pieces that were refused.
 func (rc *recoverer) checkArrivals(conflicts []conflict) error {
 	if err := rc.doubtRefuted(conflicts); err != nil {
+		return err
+	}
+	if err := rc.followTail(); err != nil {
 		return err
 	}
 	// Entries may have come back that the backup's final history had passed over.

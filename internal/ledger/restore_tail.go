@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // The log of an outpost's last disk ends in commands that the disk doesn't know to be committed.
 // Their entries may have been acknowledged, so they must be kept. Or the other replicas may have given
 // the same ids to other payments, so they must not keep their ids. A restore therefore takes them out
-// of the stream, where no peer sees them. Those that the peers give back were committed after all.
-// The rest are made again, with their keys, as the first entries of the new incarnation (R14).
+// of the stream, where no peer sees them. Those that the peers give back were committed after all,
+// and so were those that the peers' later entries follow from. The rest are made again, with their
+// keys, as the first entries of the new incarnation (R14).
 
 // TailMark is the command that a restore puts before the first one that may not have been
 // committed. It has the oldest version, so that those after it are applied as they would have been.
@@ -30,7 +32,11 @@ type tail struct {
 	After   entry.Number
 	Entries []entry.Entry
 	Drops   drops
+	// Told is what the closer must know of it. It is zero before Format4.
+	Told closing.Tail `json:",omitzero"`
 }
+
+func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)) }
 
 // noteMade follows the making of own entry n.
 func (s *tailState) noteMade(n entry.Number) {
@@ -53,12 +59,84 @@ func (rc *recoverer) setTailAside() error {
 	if err != nil {
 		return err
 	}
+	if rc.format.get() >= Format4 {
+		t.Told = closing.Tail{Last: t.end(), Leads: t.end()}
+	}
 	rc.mu.Lock()
 	s.Tail = t
 	rc.mu.Unlock()
 	keep := rc.uncut()
 	keep[rc.home] = t.After
 	return rc.distrust(keep)
+}
+
+// tailOutlives follows a cut that opened another life than this one. That life may have come from
+// the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
+func (rc *recoverer) tailOutlives(cut closing.Cut) {
+	s := rc.state
+	s.Restorations[len(s.Restorations)-1].Remade = cut.Remade
+	if s.Tail != nil && (cut.Count < s.Tail.After || rc.format.get() < Format4) {
+		rc.log.Warn("the last disk's newest entries are dropped, since an earlier restore went on without them", "entries", len(s.Tail.Entries))
+		s.Tail = nil
+	}
+}
+
+// tailHeld counts the entries of the tail that the stream has again, be it under their own ids or as
+// an earlier life made them again. The rest can follow only if the stream ends with those.
+func (rc *recoverer) tailHeld(t *tail) (held int, ends bool, err error) {
+	ends = rc.streams.ownCount() >= t.After
+	n := t.After
+	err = rc.streams.view.Scan(rc.home, entry.Range{First: n + 1, Last: min(rc.streams.ownCount(), t.end())}, func(entries []entry.Entry) {
+		for _, e := range entries {
+			if n++; !ends {
+				return
+			}
+			want := t.Entries[held]
+			if rc.state.Lineage.BeginsWithTail(rc.home, n) {
+				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
+			}
+			if ends = e == want; ends {
+				held++
+			}
+		}
+	})
+	return held, ends && n == rc.streams.ownCount(), err
+}
+
+// followTail compares the tail with what has come back to a recovering outpost. If it leads up to
+// entries that have come back behind a gap, then it was committed, and returns to the stream.
+func (rc *recoverer) followTail() error {
+	if rc.state.Tail == nil || rc.format.get() < Format4 {
+		return nil
+	}
+	t, count := *rc.state.Tail, rc.streams.ownCount()
+	held, ends, err := rc.tailHeld(&t)
+	if err != nil {
+		return err
+	}
+	rest, proved := t.Entries[held:], false
+	if t.Told.Last = count + entry.Number(len(rest)); !ends || len(rest) == 0 {
+		t.Told.Last = 0
+	}
+	if ahead := rc.streams.view.Ahead(rc.home); len(ahead) > 0 && t.Told.Bridges(count, ahead[0].First) {
+		rest = rest[:ahead[0].First-1-count]
+		if proved, err = rc.streams.view.Bridges(rc.home, rest); err != nil {
+			return err
+		} else if !proved {
+			t.Told.Leads = ahead[0].First - 2
+		}
+	}
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	if rc.state.Tail = &t; proved {
+		rc.streams.store.Append(rc.home, rest)
+		rc.streams.view = rc.streams.store.View()
+		for i := range rest {
+			rc.accounts.Pend(&rest[i])
+		}
+		rc.cameBack(count+1, rest)
+	}
+	return nil
 }
 
 // endTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
@@ -68,15 +146,11 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
 		return nil
 	}
-	cut, end := rc.streams.ownCount(), t.After+entry.Number(len(t.Entries))
-	last := t.After
-	for ; last < min(cut, end); last++ {
-		if back, _, err := rc.streams.view.Get(rc.home, last+1); err != nil {
-			return err
-		} else if back != t.Entries[last-t.After] {
-			break
-		}
+	held, ends, err := rc.tailHeld(t)
+	if err != nil {
+		return err
 	}
+	cut, last := rc.streams.ownCount(), t.After+entry.Number(held)
 	s.Restorations = slices.Clone(s.Restorations)
 	r := &s.Restorations[len(s.Restorations)-1]
 	if last > t.After {
@@ -84,7 +158,7 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 		rc.keys.Keyless.rewind(t.After)
 		rc.keys.Keyless.add(last, cut)
 	}
-	for ; last == cut+r.Remade && last < end; last++ { // only if the stream ends with what the tail follows
+	for ; ends && last < t.end(); last++ {
 		e := &t.Entries[last-t.After]
 		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
 		if authorize(&request) != 0 { // it depends on an entry that another outpost lost
@@ -94,7 +168,7 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 		r.Remade++
 	}
 	if last > t.After {
-		rc.keys.Drops = t.Drops.with(last, end)
+		rc.keys.Drops = t.Drops.with(last, t.end())
 	}
 	rc.log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", last-t.After, "made_again", r.Remade)
 	s.Tail = nil

@@ -20,11 +20,11 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 		overtaken bool
 		remade    entry.Number
 	}{
-		"all of it is made again":        {remade: 3},
-		"the peers have its start":       {back: 1, remade: 2},
-		"the peers have all of it":       {back: 3},
-		"the credit is lost with Earth":  {creditLost: true, remade: 2},
-		"another life went on before it": {overtaken: true},
+		"all of it is made again":       {remade: 3},
+		"the peers have its start":      {back: 1, remade: 2},
+		"the peers have all of it":      {back: 3},
+		"the credit is lost with Earth": {creditLost: true, remade: 2},
+		"another life was opened first": {overtaken: true, remade: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, o := newOutpost(t, earth), newOutpost(t, mars)

@@ -126,7 +126,7 @@ func (rc *recoverer) clearStreams() error {
 			continue
 		}
 		e.Heard = rc.heard(stream, e.Heard)
-		if err := rc.streams.store.DiscardParked(stream, rc.accounts.Unpend); err != nil {
+		if err := rc.streams.store.DiscardParked(stream, 0, rc.accounts.Unpend); err != nil {
 			return err
 		}
 		rc.streams.view, e.Cleared = rc.streams.store.View(), true

@@ -155,12 +155,12 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 		l.accounts.Open(&in.openings[i])
 	}
 	for _, run := range in.Held {
-		l.recovery.setUnchecked(run.Stream, 0) // a piece that extends a backup's chain confirms it
-		if run.Stream == l.home {              // it has come back after a restore
-			l.keys.cameBack(run.First, run.Count)
-			for _, e := range run.Entries.Unpack(nil) {
-				l.own.book(&e)
-			}
+		// A piece that extends a backup's chain confirms it, unless it may come from that backup.
+		if !run.Parked || l.format.get() < Format4 {
+			l.recovery.setUnchecked(run.Stream, 0)
+		}
+		if run.Stream == l.home {
+			l.recoverer.cameBack(run.First, run.Entries.Unpack(nil))
 		}
 	}
 	l.streams.view, l.order.Heard = l.streams.store.View(), in.heard
@@ -178,7 +178,7 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 			l.recovery.blame(c)
 		}
 		if l.format.get() >= Format2 { // the wrong piece may be a parked one, which would stop the stream for good
-			if err := l.streams.store.DiscardParked(c.stream, l.accounts.Unpend); err != nil {
+			if err := l.streams.store.DiscardParked(c.stream, 0, l.accounts.Unpend); err != nil {
 				return err
 			}
 			l.streams.view = l.streams.store.View()

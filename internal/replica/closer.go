@@ -83,7 +83,7 @@ func (c *closer) idle(own *ledger.Summary) bool {
 
 // hear takes in a peer's status.
 func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
-	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2)}
+	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2), Before4: n.ReadsFormat < byte(ledger.Format4)}
 	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // a restore that began in format 1 must start again
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
@@ -129,7 +129,7 @@ func (c *closer) move() {
 		return
 	}
 	s := l.Summary()
-	peers[c.home] = &closing.Peer{Answer: s.Answer}
+	peers[c.home] = &closing.Peer{Answer: s.Answer, Before4: s.Format < ledger.Format4}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))
@@ -141,6 +141,9 @@ func (c *closer) move() {
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {
 		return
+	}
+	if move != nil && move.NeedsFormat4() && s.Format < ledger.Format4 { // every replica reads it, so the next step brings it
+		move = nil
 	}
 	c.mu.Lock()
 	c.wait, c.moving = wait, move != nil
@@ -163,7 +166,7 @@ const chooseASide = "; restore the side whose payments are to be given up again,
 
 var awaited = map[closing.Reason]string{
 	closing.Unheard:      "waiting to hear from %s",
-	closing.Outdated:     "waiting for every replica of %s to be upgraded, since a restore needs format 2 everywhere",
+	closing.Outdated:     "waiting for every replica of %s to be upgraded, since this restore needs a newer format everywhere",
 	closing.Halted:       "waiting for %s to be restored too",
 	closing.Unanswered:   "step 1 of 3, waiting for an answer from %s",
 	closing.Checking:     "step 2 of 3, waiting for %s to compare its backup with the other copies; see its alarm",

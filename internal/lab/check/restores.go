@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -36,6 +38,7 @@ type Life struct {
 	opened, overruled bool
 	backup            Backup
 	copies            []Copy // of its stream, as it ended
+	parts             []part // likewise
 	views             []View
 	replies           []*reply
 }
@@ -44,6 +47,20 @@ type Life struct {
 type Copy struct {
 	Holder *Life
 	Count  entry.Number
+}
+
+// part is some entries of a stream that another outpost holds, perhaps behind a gap.
+type part struct {
+	holder *Life
+	entry.Range
+}
+
+// HeldBy records entries of the stream, as the life ended, that another outpost holds or was restored with.
+func (l *Life) HeldBy(holder *Life, ranges ...entry.Range) {
+	for _, r := range ranges {
+		l.parts = append(l.parts, part{holder, r})
+	}
+	slices.SortFunc(l.parts, func(a, b part) int { return cmp.Compare(a.First, b.First) })
 }
 
 // Backup describes what a life was restored from. The zero Backup promises nothing.
@@ -190,22 +207,43 @@ func (r *Restores) salvagedAfter(l *Life) bool {
 	return false
 }
 
-// safe is how many entries had to outlast the end of l: those of a peer that
-// survived the recovery, and those in the backup of a restore that was not itself lost.
-func (r *Restores) safe(l *Life) (count entry.Number) {
+// safe is how many entries had to outlast the end of l: all that the copies have between them
+// without a gap. Those are the backup, and what the peers hold that survived the recovery.
+func (r *Restores) safe(l *Life) entry.Number {
 	if l.overruled {
 		return 0
 	}
-	if next := r.later(l)[0]; next.served != never && !next.overruled {
-		count = next.backup.Count
+	count := max(r.inEveryBackup(l), r.atSurvivors(l))
+	for _, p := range l.parts {
+		if p.First <= count+1 && r.outlasts(p.holder, l) {
+			count = max(count, p.Last)
+		}
 	}
-	return max(count, r.atSurvivors(l))
+	return count
+}
+
+// inEveryBackup is how many entries the outpost was restored with after l, however often that was started again.
+func (r *Restores) inEveryBackup(l *Life) entry.Number {
+	count := entry.Number(math.MaxUint64)
+	for _, next := range r.later(l) {
+		if count = min(count, next.backup.Count); next.overruled {
+			break
+		} else if next.served != never {
+			return count
+		}
+	}
+	return 0
+}
+
+// outlasts reports whether a peer survived the recovery that followed l.
+func (r *Restores) outlasts(peer, l *Life) bool {
+	return peer.ended >= r.recovered(l) && !peer.overruled
 }
 
 // atSurvivors is how many entries a peer held at the end of l, that survived the recovery.
 func (r *Restores) atSurvivors(l *Life) (count entry.Number) {
 	for _, c := range l.copies {
-		if c.Holder.ended >= r.recovered(l) && !c.Holder.overruled {
+		if r.outlasts(c.Holder, l) {
 			count = max(count, c.Count)
 		}
 	}

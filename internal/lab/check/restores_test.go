@@ -173,8 +173,19 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 		rule      Rule
 		text      string
 	}{
-		"an entry that a peer held":         {4, func(*lossRun) {}, RuleLoss, "first 4 entries were safe"},
-		"an entry in the backup":            {3, func(r *lossRun) { r.Life(0).RestoredFrom(Backup{Count: 4}) }, RuleLoss, "first 4 entries were safe"},
+		"an entry that a peer held": {4, func(*lossRun) {}, RuleLoss, "first 4 entries were safe"},
+		"an entry in the backup":    {3, func(r *lossRun) { r.Life(0).RestoredFrom(Backup{Count: 4}) }, RuleLoss, "first 4 entries were safe"},
+		"an entry behind a gap that the backup fills": {0, func(r *lossRun) {
+			r.Life(0).RestoredFrom(Backup{Count: 3})
+			r.before.HeldBy(r.Life(1), entry.Range{First: 4, Last: 4})
+		}, RuleLoss, "first 4 entries were safe"},
+		"an entry in the backup of a restore that was started again": {3, func(r *lossRun) {
+			r.Life(0).served = never
+			r.Life(0).RestoredFrom(Backup{Count: 4})
+			r.Lose(0, r.tick(), nil)
+			r.Life(0).RestoredFrom(Backup{Count: 4})
+			r.Life(0).Serves(r.tick())
+		}, RuleLoss, "first 4 entries were safe"},
 		"an entry of the new life":          {3, func(r *lossRun) { r.ask("new", Reply{ID: laterID(4), Final: 4}) }, RuleLoss, "never was"},
 		"a restore that a survivor knew of": {3, func(r *lossRun) { r.Life(0).Overruled() }, RuleLoss, "survived"},
 		"a branch, for another":             {3, func(r *lossRun) { r.givesWay(Branch{2}, Branch{3}) }, RuleLoss, "gave up the restores"},

@@ -293,3 +293,29 @@ func TestRestoresThatOutrankEachOther(t *testing.T) {
 	}
 	w.requireOneLedger()
 }
+
+// Near's backup has its backlog. Its next payment is only in the others' backups, behind the gap.
+func TestBackupsKeepWhatTheyHoldBehindAGap(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	w.converge()
+	w.blackout(near, true)
+	w.stall(far)
+	w.stall(third)
+	w.payUnchecked(near, w.bulk(near, 200))
+	older := w.backUp(near)
+	w.pass(3 * time.Minute)
+	w.blackout(near, false)
+	w.pass(2 * lightTime)
+	next := &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(near), w.richAccount(far), 77)}}
+	id := entry.ID{Stream: near, Number: w.payUnchecked(near, next).Number}
+	l := w.inspect(w.leader(far))
+	w.await(time.Minute, "it to overtake the backlog", func() bool { return len(l.Summary().View.Ahead(near)) > 0 })
+	backups := w.backUpAll()
+	w.require(w.heldAt(far, near) < id.Number-1, "the backlog has crossed")
+	backups[near] = older
+	w.restoreAll(backups)
+	clear(w.stalled)
+	w.carryOn()
+	w.requireNames(id, &next.Requests[0])
+}

@@ -20,6 +20,7 @@ func (w *world) salvageLastDisk(m *machine) *vfs.MemFS {
 		other.isolate(false)
 	}
 	copied := m.copyDisk()
+	w.must(copied.RemoveAll(backupDir)) // the one that it was restored from
 	_, err := raftgroup.Salvage(copied, dataDir, backupDir)
 	w.must(errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/")))
 	return copied
@@ -107,6 +108,83 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 			w.requireOneLedger()
 		})
 	}
+}
+
+// lastDiskWithTail has far acknowledge a batch whose commit one disk never learns of, and gives that disk's machine.
+func (w *world) lastDiskWithTail(b *ledger.Batch) (last *machine, first ledger.Answer) {
+	w.opened = nil
+	_, last, other := w.roles(far)
+	other.isolate(true)
+	first = w.payUnchecked(far, b)
+	last.cutPower()
+	other.isolate(false)
+	return last, first
+}
+
+// requireKeys requires that each row of a batch is replayed, from a number on.
+func (w *world) requireKeys(b *ledger.Batch, first entry.Number) ledger.Receipt {
+	w.t.Helper()
+	receipt, err := w.offer(far, b)
+	w.must(err)
+	for i, a := range receipt.Answers {
+		w.require(a.Outcome == ledger.Accepted && a.Replayed && a.Number == first+entry.Number(i), "row %d gets %+v", i, a)
+	}
+	return receipt
+}
+
+func TestATailOutlastsARestoreThatIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// reached is near's state when the first restore is lost.
+		reached func(s *ledger.Summary, last entry.Number) bool
+		ownData bool
+	}{
+		"once accepted":                    {reached: func(s *ledger.Summary, _ entry.Number) bool { return s.Answer.Accepted != nil }},
+		"once decided":                     {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }},
+		"once decided, from its own data":  {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }, ownData: true},
+		"once the remade entries are sent": {reached: func(s *ledger.Summary, last entry.Number) bool { return s.View.Count(far) == last }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.blackout(far, true)
+			b := w.bulk(far, 20)
+			last, first := w.lastDiskWithTail(b)
+			backup := w.salvageLastDisk(last)
+			w.destroy(far)
+			w.blackout(far, false)
+			w.restore(far, backup, ledger.Restore{})
+			l := w.inspect(w.leader(near))
+			w.await(time.Minute, "near to follow", func() bool { return c.reached(l.Summary(), first.Number+19) })
+			if c.ownData {
+				backup = w.salvageLastDisk(w.leader(far))
+			}
+			w.rebuildFar(backup)
+			w.requireKeys(b, first.Number)
+			w.requireOneLedger()
+		})
+	}
+}
+
+func TestATailFillsTheGapBeforeWhatPeersHold(t *testing.T) {
+	w := calmWorld(t)
+	w.converge()
+	w.blackout(far, true)
+	b := w.bulk(far, 5)
+	last, first := w.lastDiskWithTail(b)
+	w.sim.Run(time.Second)
+	w.blackout(far, false)
+	next := w.fromFar(77)
+	id := entry.ID{Stream: far, Number: w.payUnchecked(far, next).Number}
+	w.sim.Run(80 * ms) // too short to repair a gap
+	backup := w.salvageLastDisk(last)
+	w.sim.Run(time.Second)
+	w.require(len(w.ledgerOf(w.leader(near)).Summary().View.Ahead(far)) > 0, "near holds nothing behind a gap")
+
+	got := w.rebuildFar(backup)
+	w.require(got.Recovered == id.Number && got.Remade == 0, "it reports %+v, and had issued %d", got, id.Number)
+	w.require(w.requireKeys(b, first.Number).Lineage.Incarnation(far, first.Number) == 0, "the tail has new ids")
+	w.requireOneLedger()
+	w.requireNames(id, &next.Requests[0])
 }
 
 // replacedPayment cuts far's leader off with a payment that it can't commit, and has the other two acknowledge

@@ -55,6 +55,9 @@ type site struct {
 	lost *lostOutpost
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
 	frozen *machine
+	// source is what its current life was restored from, and sure how many own entries that has at least.
+	source *backup
+	sure   entry.Number
 }
 
 // lostOutpost is an outpost that has lost its disks and awaits a restore.
@@ -63,6 +66,9 @@ type lostOutpost struct {
 	life *check.Life
 	// disk is the backup of a disk that survived, or nil.
 	disk *backup
+	home entry.Outpost
+	// with has the outposts that were lost before this one was restored, and so take part in its closing with a later life.
+	with []*lostOutpost
 }
 
 type backup struct {
@@ -236,6 +242,18 @@ func (site *site) shared(stream entry.Outpost, state *ledger.Summary) entry.Numb
 	return n
 }
 
+// heldIn is shared, with the ranges that the state holds behind a gap.
+func (site *site) heldIn(stream entry.Outpost, state *ledger.Summary) []entry.Range {
+	if state == nil || state.Recovering {
+		return nil
+	}
+	held := []entry.Range{{First: 1, Last: site.shared(stream, state)}}
+	if state.Lineage.Current(stream) == site.lineage.Current(stream) {
+		held = append(held, state.View.Ahead(stream)...)
+	}
+	return held
+}
+
 // copyOut makes a backup of a machine, or gives nil if its disk holds no replica yet.
 func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
 	b := &backup{Backup: check.Backup{Of: s.users.lives[m], Salvaged: salvage}}
@@ -318,16 +336,23 @@ func (s *lossStorm) lose(m *machine) {
 	}
 	s.thaw(home)
 	s.observe()
-	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home)}
+	lost := &lostOutpost{site: *site, life: s.users.evidence.Life(home), home: home}
 	if s.rand.IntN(3) == 0 {
 		if lost.disk = s.copyOut(m, true); lost.disk != nil {
 			lost.disk.Count = s.answered[m]
+			if lost.disk.has != nil && lost.disk.has.Recovering && lost.disk.Count == 0 { // it still has what it was restored with
+				lost.disk.Count = site.sure
+			}
 		}
 	}
 	var copies []check.Copy
 	for peer, other := range s.sites {
 		if other != site {
 			copies = append(copies, check.Copy{Holder: s.users.evidence.Life(entry.Outpost(peer)), Count: site.shared(home, other.known)})
+			lost.life.HeldBy(s.users.evidence.Life(entry.Outpost(peer)), site.heldIn(home, other.known)...)
+		}
+		if other.lost != nil {
+			lost.with, other.lost.with = append(lost.with, other.lost), append(other.lost.with, lost)
 		}
 	}
 	s.users.evidence.Lose(home, s.tick(), copies)
@@ -407,7 +432,10 @@ func (s *lossStorm) thawAll() {
 func (s *lossStorm) bringBack(home entry.Outpost) {
 	site := s.sites[home]
 	lost := site.lost
-	from := lost.disk
+	from, again := lost.disk, false
+	if from == nil && !lost.open && site.source != nil && site.source.Salvaged { // the runbook's "start again"
+		from, again = site.source, true
+	}
 	if from == nil {
 		from = &backup{}
 		if n := len(site.backups); n > 0 && s.rand.IntN(5) > 0 {
@@ -419,7 +447,16 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 	if lost.open {
 		described.Count = max(described.Count, lost.shared(home, from.has))
 	}
+	if again {
+		described.Count = site.sure
+	}
+	site.source, site.sure = from, described.Count
 	s.users.evidence.Life(home).RestoredFrom(described)
+	for _, other := range lost.with {
+		if other.open {
+			other.life.HeldBy(s.users.evidence.Life(home), other.heldIn(other.home, from.has)...)
+		}
+	}
 	first := pick(s.sim, s.outposts[home]...)
 	if first == site.frozen {
 		first = s.outposts[home][(first.slot+1)%len(s.outposts[home])]

@@ -21,6 +21,8 @@ type Answer struct {
 	Halted bool
 	// Checking has a bit for each stream in which a recovering outpost has yet to check its backup.
 	Checking uint64
+	// Tail is that of the last disk that a recovering outpost was restored from.
+	Tail Tail
 
 	// The fields from Final to Relied are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
@@ -38,6 +40,19 @@ type Answer struct {
 	After   uint64
 	// Ranks is by outpost: the highest rank that it has heard of.
 	Ranks []uint64
+}
+
+// Tail describes entries that an outpost has set aside, since it doesn't know that they were committed.
+type Tail struct {
+	// Last is the number that they would take its stream to. It is 0 if none can follow what it holds.
+	Last entry.Number
+	// Leads is the highest number up to which they may be the ones that were committed.
+	Leads entry.Number
+}
+
+// Bridges reports whether the tail may fill a gap between a stream's count and its entry next.
+func (t Tail) Bridges(count, next entry.Number) bool {
+	return count+1 < next && next-1 <= min(t.Last, t.Leads)
 }
 
 // Append encodes the answer.
@@ -65,7 +80,38 @@ func (a *Answer) Append(dst []byte) []byte {
 	for _, rank := range a.Ranks {
 		dst = wire.Uint(dst, rank)
 	}
+	return a.appendFormat4(dst)
+}
+
+// appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
+func (a *Answer) appendFormat4(dst []byte) []byte {
+	dst = wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads)
+	for _, c := range a.closings() {
+		for _, cut := range c.Cuts {
+			dst = wire.Uint(dst, cut.Remade)
+		}
+	}
 	return dst
+}
+
+func (a *Answer) readFormat4(r *wire.Reader) {
+	a.Tail = Tail{Last: readCount(r), Leads: readCount(r)}
+	for _, c := range a.closings() {
+		for i := range c.Cuts {
+			c.Cuts[i].Remade = readCount(r)
+		}
+	}
+}
+
+// closings lists those that the answer carries, in the order of its encoding.
+func (a *Answer) closings() (all []*Closing) {
+	if a.HasPromised() && a.Accepted != nil {
+		all = append(all, &a.Accepted.Closing)
+	}
+	for i := range a.Teaches {
+		all = append(all, &a.Teaches[i])
+	}
+	return all
 }
 
 // ReadAnswer decodes an answer. The caller checks r for errors.
@@ -92,6 +138,9 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 	}
 	for range r.Below(uint64(outposts) + 1) {
 		a.Ranks = append(a.Ranks, r.Uint())
+	}
+	if len(r.Rest) > 0 {
+		a.readFormat4(r)
 	}
 	return a
 }

@@ -17,8 +17,8 @@ type Streams interface {
 // Peer is the newest information from an outpost.
 type Peer struct {
 	Answer
-	// Outdated means that it runs a release that knows no closings.
-	Outdated bool
+	// Outdated means that it runs a release that knows no closings, and Before4 that it doesn't read format 4.
+	Outdated, Before4 bool
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.
 	Prefixes []Evidence
 	Holds    [][]entry.Range
@@ -265,7 +265,3 @@ func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 }
 
 func (l *Leader) unchecked(s entry.Outpost) bool { return l.Unchecked != nil && l.Unchecked[s] }
-
-func holdsEntry(ranges []entry.Range, n entry.Number) bool {
-	return slices.ContainsFunc(ranges, func(r entry.Range) bool { return r.First <= n && n <= r.Last })
-}

@@ -191,7 +191,7 @@ func TestWhereTheCloserCuts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := promised(mars)
 			test.given(l)
-			c, want := propose(t, l), []Cut{{mars, test.count, marsLife, test.floor, test.issued}}
+			c, want := propose(t, l), []Cut{{Stream: mars, Count: test.count, Opens: marsLife, Floor: test.floor, Issued: test.issued}}
 			if !slices.Equal(c.Cuts, want) || c.Shown != 55 || c.Needs[mars] != (Prefix{test.count, [16]byte{byte(test.count)}}) {
 				t.Fatalf("it proposes %+v; want the cuts %+v", c, want)
 			}

@@ -21,6 +21,8 @@ type Cut struct {
 	Floor entry.Stamp
 	// Issued is the highest number that the old incarnation is known to have given out. It may have given out more.
 	Issued entry.Number
+	// Remade is how many entries of a last disk's tail the new incarnation is to make again. It is 0 before format 4.
+	Remade entry.Number `json:",omitempty"`
 }
 
 // Prefix names the start of a stream by its length and its chained hash.
@@ -112,4 +114,19 @@ func (l Lineage) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarna
 // Current gives the incarnation that a stream's next entries belong to.
 func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
 	return l.Incarnation(stream, math.MaxUint64)
+}
+
+// BeginsWithTail reports whether a stream's number n is one that its incarnation was to give to an entry of a tail.
+func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
+	for i := len(l) - 1; i >= 0; i-- {
+		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
+			return n <= cut.Count+cut.Remade
+		}
+	}
+	return false
+}
+
+// NeedsFormat4 reports whether c has a part that earlier formats lack.
+func (c *Closing) NeedsFormat4() bool {
+	return slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 })
 }

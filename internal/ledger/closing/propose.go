@@ -2,6 +2,7 @@ package closing
 
 import (
 	"math"
+	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
 )
@@ -26,6 +27,9 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	c, wait, err := l.choose()
 	if c == nil {
 		return nil, wait, err
+	}
+	if wait := l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Before4 && c.NeedsFormat4() }); wait.Reason != 0 {
+		return nil, wait, nil
 	}
 	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
 }
@@ -69,14 +73,16 @@ func (l *Leader) seen(s entry.Outpost) entry.Number {
 }
 
 // incomplete reports whether the closer must wait for more of a stream: because it needs more, or
-// because a peer holds the next entry of a lost stream.
+// because a peer holds the next entry of a lost stream, or one that the home's tail may lead up to.
 func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 	count := l.Streams.Count(s)
 	if l.unchecked(s) || !home.Recovering {
 		return l.unchecked(s) || count < l.seen(s)
 	}
 	for _, p := range l.Peers {
-		if p.Holds != nil && holdsEntry(p.Holds[s], count+1) {
+		if p.Holds != nil && slices.ContainsFunc(p.Holds[s], func(r entry.Range) bool {
+			return r.First <= count+1 && count < r.Last || home.Tail.Bridges(count, r.First)
+		}) {
 			return true
 		}
 	}
@@ -173,7 +179,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 }
 
 func (l *Leader) cut(s entry.Outpost, count entry.Number, last entry.Stamp) Cut {
-	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last, Issued: count}
+	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
 	for _, p := range l.Peers {
 		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
 	}

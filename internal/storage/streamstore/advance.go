@@ -196,6 +196,7 @@ func (o *streamOffer) accept(c *candidate) error {
 	}
 	reported := c.run.withoutLongMemos()
 	o.reportSeen(reported)
+	reported.Parked = c.from != nil
 	o.Held = append(o.Held, reported)
 
 	if o.beginBlock(block.FormatOf(c.Data)); c.run.Count == block.Size {

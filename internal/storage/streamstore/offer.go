@@ -36,6 +36,8 @@ type Run struct {
 	Entries entry.Packed
 	// Opens is false if no entry is an opening.
 	Opens bool
+	// Parked means that a held run came from a piece of an earlier Offer.
+	Parked bool
 }
 
 // part cuts the numbers r out of the run.
