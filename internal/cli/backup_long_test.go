@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
+	"meridian.example/meridian/internal/replica/folder"
 )
 
 // The second release marked no data, and named a backup after the folder around its source.
@@ -106,7 +106,7 @@ func TestUpgradeTakesYoungDataOnlyWithProof(t *testing.T) {
 	u.run("backup create young --replica mars/1", 0, "")
 	for _, name := range []string{"mars/1", "ceres/1"} {
 		u.run("fault stop "+name, 0, "")
-		u.check(witness.Forget(filepath.Join(u.folder(name), "data")))
+		u.check(folder.ForgetWitness(u.folder(name)))
 		u.requireUnproven(u.folder(name))
 		u.run("replica adopt --yes --json --replica "+name, 0, `"adopted":true`)
 		u.run("fault restart "+name, 0, "")
@@ -122,7 +122,7 @@ func TestUpgradeTakesYoungDataOnlyWithProof(t *testing.T) {
 	// Once it is marked, damage to the mark needs no operator, even with a reboot.
 	u.run("fault stop mars/1", 0, "")
 	u.check(os.Truncate(filepath.Join(u.folder("mars/1"), "data", "owner"), 9))
-	u.check(witness.Forget(filepath.Join(u.folder("mars/1"), "data")))
+	u.check(folder.ForgetWitness(u.folder("mars/1")))
 	u.run("fault restart mars/1", 0, "")
 	u.awaitVoters()
 

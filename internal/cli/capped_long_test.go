@@ -22,7 +22,6 @@ import (
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/lab/workload"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -79,7 +78,7 @@ func newCapped(o *operator, receiver bool, marsProgram string) *capped {
 		}
 		r := c.lab.Replica(home, slot)
 		o.check(folder.WriteNetwork(r.Dir, seen))
-		o.t.Cleanup(func() { _ = witness.Forget(r.DataDir()) }) // a file left behind fails no test
+		o.t.Cleanup(func() { _ = folder.ForgetWitness(r.Dir) }) // a file left behind fails no test
 		c.start(program, r.Dir, "node")
 	}
 	if receiver {

@@ -13,7 +13,6 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // With one replica down, the other two have their data replaced by a copy as they run, as when a volume is moved.
@@ -42,7 +41,7 @@ func TestProductionDataReplacedUnderRunningReplicas(t *testing.T) {
 	names := []string{"mars-1", "mars-2", "mars-3"}
 	for _, name := range names {
 		stops[name]()
-		o.check(witness.Forget(dataOf(name)))
+		o.check(folder.ForgetWitness(filepath.Dir(dataOf(name))))
 	}
 	for _, name := range names {
 		o.serve(name)

@@ -18,7 +18,6 @@ import (
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 const twoOutposts = `
@@ -301,7 +300,7 @@ func (o *operator) startMoved(command, name string) {
 	o.t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
-		if _ = witness.Forget(filepath.Join(dir, folder.DataFolder)); o.t.Failed() {
+		if _ = folder.ForgetWitness(dir); o.t.Failed() {
 			o.t.Logf("%s:\n%s", name, &log)
 		}
 	})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // confirmWait is how long a running replica gets to take up a change of faults.
@@ -28,7 +27,7 @@ func powerOff(r Replica) error {
 	if err := r.end(true); err != nil {
 		return err
 	}
-	return witness.Forget(r.DataDir())
+	return folder.ForgetWitness(r.Dir)
 }
 
 func restart(ctx context.Context, h hit) error {

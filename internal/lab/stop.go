@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/meridian/internal/replica/folder"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // stopWait is how long a process gets to stop by itself before it is killed.
@@ -50,7 +49,7 @@ func (l *Lab) Destroy() error {
 	var err error
 	for _, r := range l.Replicas() {
 		if r.Dir != "" {
-			err = errors.Join(err, witness.Forget(r.DataDir()))
+			err = errors.Join(err, folder.ForgetWitness(r.Dir))
 		}
 	}
 	for _, dir := range append(l.processDirs(), l.Admin.Dir, filepath.Join(l.root, stateFolder)) {

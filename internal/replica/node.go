@@ -18,7 +18,6 @@ import (
 	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // Node is a Replica running in a real process. It owns the threads, sockets and
@@ -51,7 +50,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if n.host, err = newHost(f, version); err != nil {
 		return nil, err
 	}
-	seen, err := witness.Open(f.Network.ID, f.DataDir)
+	seen, err := f.OpenWitness()
 	if err != nil {
 		return nil, err
 	}

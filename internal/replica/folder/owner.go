@@ -15,7 +15,6 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // ownerFiles each hold a data folder's mark. There are two because no peer can say whose a folder is, so damage
@@ -141,7 +140,7 @@ func (r *Replica) checkWitness() error {
 	} else if err != nil {
 		return err
 	}
-	w, err := witness.Open(r.Network.ID, r.DataDir)
+	w, err := r.OpenWitness()
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type cluster struct {
 	diskDelay time.Duration
 	// intercept, if set, may take a message off the network, and call arrive later or never.
 	intercept func(from, to *node, arrive func()) (taken bool)
+	// drop, if set, picks messages to lose.
+	drop func(from, to *node, msg []byte) bool
 
 	history      []uint64
 	acknowledged int // the length of the history that clients have been told of
@@ -186,7 +188,7 @@ type port struct {
 
 func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
 	c := p.c
-	if p.from.process != p.process || c.rand.Float64() < c.loss {
+	if p.from.process != p.process || c.rand.Float64() < c.loss || c.drop != nil && c.drop(p.from, c.nodes[to], msg) {
 		return
 	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }

@@ -91,8 +91,8 @@ type Transport interface {
 // Witness remembers the disk's latest state somewhere outside the disk, so that an old copy can be
 // recognized. Package witness has a real one and a simulated one.
 type Witness interface {
-	Last() (witness.DiskState, bool)
-	Record(witness.DiskState) error
+	Last() (witness.Record, bool)
+	Record(witness.Record) error
 }
 
 // Config is what a replica is made of.

@@ -41,6 +41,8 @@ func (g *Group) receive(from int, e envelope) error {
 		return nil
 	case e.kind == kindRaft:
 		return r.onMessage(from, e.body)
+	case e.kind == kindPlacedRaft:
+		return r.onPlacedMessage(from, e.body)
 	case e.kind == kindSynced:
 		return r.onSynced(e.body)
 	case e.kind == kindChunk && r.logPaused(g.config.Slot):

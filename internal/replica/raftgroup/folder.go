@@ -19,10 +19,11 @@ import (
 const (
 	folderVersion = 1
 
-	identityName = "identity"
-	snapshotName = "snapshot"
-	logName      = "log"
-	statePrefix  = "state-"
+	identityName   = "identity"
+	snapshotName   = "snapshot"
+	logName        = "log"
+	placementsName = "placements"
+	statePrefix    = "state-"
 	// A snapshot that is being fetched: its files, and its description.
 	incomingName = "incoming"
 	offeredName  = "offered"
@@ -233,5 +234,5 @@ func (f folder) clear() error {
 		}
 		err = errors.Join(err, f.fs.RemoveAll(path))
 	}
-	return errors.Join(err, f.fs.RemoveAll(f.path(logName)), disk.SyncDir(f.fs, f.dir))
+	return errors.Join(err, f.fs.RemoveAll(f.path(logName)), f.fs.RemoveAll(f.path(placementsName)), disk.SyncDir(f.fs, f.dir))
 }

@@ -13,7 +13,7 @@ import (
 
 // FuzzMessage checks that whatever decodes survives being encoded again.
 func FuzzMessage(f *testing.F) {
-	f.Add(encodeRaft(7, &pb.Message{Type: pb.MsgApp.Enum(), Index: new(uint64(4)), Entries: []*pb.Entry{{Data: []byte("entry")}, {}}}))
+	f.Add(encodeRaft(7, 0, &pb.Message{Type: pb.MsgApp.Enum(), Index: new(uint64(4)), Entries: []*pb.Entry{{Data: []byte("entry")}, {}}}))
 	f.Add((&hello{run: 1, term: 2, members: founders(3)}).append(newEnvelope(kindHello, 0, 0)))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		e, err := openEnvelope(msg)
@@ -21,13 +21,13 @@ func FuzzMessage(f *testing.F) {
 			return
 		}
 		if m, err := decodeRaft(e.body); err == nil {
-			encoded, _ := openEnvelope(encodeRaft(e.lineage, m))
+			encoded, _ := openEnvelope(encodeRaft(e.lineage, 0, m))
 			if again, err := decodeRaft(encoded.body); err != nil || !proto.Equal(m, again) {
 				t.Fatalf("%v became %v, %v", m, again, err)
 			}
 		}
 		if h, err := decodeHello(e.body); err == nil {
-			if again, err := decodeHello(h.append(nil)); err != nil || !reflect.DeepEqual(h, again) {
+			if again, err := decodeHello(h.appendPlacements(h.append(nil))); err != nil || !reflect.DeepEqual(h, again) {
 				t.Fatalf("%v became %v, %v", h, again, err)
 			}
 		}

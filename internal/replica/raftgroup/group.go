@@ -50,6 +50,7 @@ type Group struct {
 	rejoin       *rejoin
 	unreadable   error // while the folder is closed for it
 	trust        trust
+	placement    placement
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones
 	hellos       uint64

@@ -9,7 +9,7 @@ import (
 // parts: what the caller has to say (Config.About), a hello, and the replica's health.
 //
 // Releases up to format 2 take the first two as separate messages, and refuse a heartbeat. Their runs are odd, so
-// a process shows by an even run that it reads heartbeats.
+// a process shows by an even run that it reads heartbeats. Those of format 3 leave 2 when divided by 4, and later ones 0.
 const (
 	heartbeatTicks = int(health.Round / tick)
 	// aboutTicks is how often heartbeats carry the caller's part.
@@ -18,7 +18,9 @@ const (
 	AboutEvery = 2 * health.Round
 )
 
-func newRun(random uint64) uint64 { return random&^1 | 2 }
+func newRun(random uint64) uint64 { return random&^3 | 4 }
+
+func knowsPlacements(run uint64) bool { return run != 0 && run%4 == 0 }
 
 func (p *peer) readsHeartbeats() bool { return p.hello.run != 0 && p.hello.run%2 == 0 }
 
@@ -63,13 +65,17 @@ func (g *Group) sendHeartbeats(about []byte) {
 }
 
 func (g *Group) sendHeartbeat(slot int, about []byte) {
-	const size = 200
+	const size = 256
 	p := &g.peers[slot]
 	send := func(msg []byte) { g.config.Transport.Send(slot, LaneControl, msg) }
 	h, lineage, ok := g.helloTo(p)
 	if ok && p.readsHeartbeats() {
 		msg := wire.Bytes(newEnvelope(kindHeartbeat, lineage, size+len(about)), about)
-		send(h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg))))
+		msg = h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg)))
+		if knowsPlacements(p.hello.run) {
+			msg = h.appendPlacements(msg)
+		}
+		send(msg)
 		return
 	}
 	if about != nil {

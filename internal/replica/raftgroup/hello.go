@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 const (
@@ -22,7 +23,7 @@ type standing byte
 
 const (
 	standingEmpty   standing = iota // it has nothing that it trusts, and is rejoining
-	standingUnsure                  // it has no witness
+	standingUnsure                  // its disk may be an old copy
 	standingCurrent                 // it has every vote and entry that it ever acknowledged
 	standings
 )
@@ -45,6 +46,10 @@ type hello struct {
 
 	// A rejoining replica asks to replace the member whose id is replaces. See member.ticket.
 	ticket, replaces uint64
+
+	// placements are those that it keeps. informed says that it can't have lost one with an old disk.
+	placements witness.Placements
+	informed   bool
 }
 
 func (h *hello) numbers() []*uint64 {
@@ -58,6 +63,11 @@ func (h *hello) append(dst []byte) []byte {
 	return h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 }
 
+// appendPlacements follows append, for a receiver that knows them.
+func (h *hello) appendPlacements(dst []byte) []byte {
+	return appendPlacements(wire.Bool(dst, h.informed), h.placements)
+}
+
 func decodeHello(body []byte) (hello, error) {
 	var h hello
 	in := wire.Reader{Rest: body}
@@ -65,12 +75,16 @@ func decodeHello(body []byte) (hello, error) {
 		*v = in.Uint()
 	}
 	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
+	if len(in.Rest) > 0 {
+		h.informed, h.placements = in.Bool(), readPlacements(&in)
+	}
 	return h, in.Close()
 }
 
 // peer is what is known of the replica in another slot.
 type peer struct {
-	hello hello
+	hello   hello
+	lineage uint64
 	// since is the tick at which its current run was first heard. It counts as up until the tick
 	// upUntil.
 	since, upUntil int
@@ -97,6 +111,7 @@ func (g *Group) helloTo(p *peer) (h hello, lineage uint64, ok bool) {
 		}
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
+		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
 	case g.rejoin != nil:
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
 		if len(p.hello.members) > 0 {
@@ -128,7 +143,7 @@ func (g *Group) onHello(from int, e envelope) error {
 	if isNew {
 		p.since, p.figures = g.ticks, nil
 	}
-	p.hello, p.upUntil, p.refusal = h, g.ticks+upTicks, ""
+	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
 	switch {
 	case g.rejoin != nil:
 		if isNew {
@@ -138,7 +153,7 @@ func (g *Group) onHello(from int, e envelope) error {
 	case r == nil:
 	case h.members != nil && h.members[g.config.Slot].id > r.identity.id:
 		g.startRejoin(errors.New("its id has been removed from the group"))
-	default:
+	case r.learnPlacements(h.placements):
 		r.learnCommit(&h)
 		r.echo(from)
 		r.outdateOldCampaigns(from)

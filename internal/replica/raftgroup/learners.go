@@ -21,10 +21,11 @@ func (r *replica) admit(slot int, h *hello) {
 	}
 }
 
-// promote turns a learner into a voter once it has everything that was committed a tick ago.
+// promote turns a learner into a voter once it has everything that was committed a tick ago, and every placement.
 func (r *replica) promote(slot int, progress tracker.Progress) {
 	m, p := r.members()[slot], &r.g.peers[slot]
-	if m.learner && r.g.isUp(slot) && p.hello.id == m.id && progress.Match > 0 && progress.Match >= r.earlierCommit {
+	if m.learner && r.g.isUp(slot) && p.hello.id == m.id && progress.Match > 0 && progress.Match >= r.earlierCommit &&
+		(!knowsPlacements(p.hello.run) || p.hello.placements.Merge(r.placements.kept) == p.hello.placements) {
 		m.learner = false
 		r.proposeMember(m)
 	}

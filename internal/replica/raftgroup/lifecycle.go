@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // load opens the folder and checks it against the witness. No other replica may be open.
@@ -30,17 +31,24 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		return nil, nil, err
 	}
 	r := newReplica(g, id, log, stored)
-	r.witnessed, err = checkWitness(c.Witness, r.diskState())
+	saw, err := r.checkWitness()
+	if err == nil {
+		r.placements.kept, err = g.folder.readPlacements(id.lineage)
+	}
 	if err == nil {
 		err = g.folder.tidy(stored.generation)
 	}
 	if err == nil {
 		err = log.Continue(stored.point)
 	}
+	if err == nil && r.witnessed { // the disk may be a write or two ahead
+		err = c.Witness.Record(witness.Record{DiskState: r.diskState(), Placements: saw.Placements})
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	r.resume()
+	r.witnessPlacements = saw.Placements
 	g.held.Store(r)
 	return r, stored.forMachine(), nil
 }
@@ -48,7 +56,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 // begin puts a loaded replica to work.
 func (g *Group) begin(r *replica, snap *Snapshot) {
 	g.replica, g.rejoin = r, nil
-	g.trust.current = r.witnessed
+	r.resumePlacement()
 	dir, index := g.folder.state(r.generation), r.snapshot.Index
 	r.onMachine(func() error {
 		g.serving.Store(r)

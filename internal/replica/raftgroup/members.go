@@ -9,10 +9,11 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 const (
-	maxReplicas = 9
+	maxReplicas = witness.MaxSlots
 	// A Raft id is its slot plus one, plus idStep for each time the slot has rejoined.
 	idStep = 0x100
 	// nobody is an id of no slot.
@@ -22,6 +23,9 @@ const (
 )
 
 func slotOf(id uint64) int { return int(id%idStep) - 1 }
+
+// IsOfSlot reports whether a Raft id is one of a slot's.
+func IsOfSlot(id uint64, slot int) bool { return slotOf(id) == slot }
 
 func checkSlot(slot, replicas int) error {
 	if replicas < 1 || replicas > maxReplicas || slot < 0 || slot >= replicas {

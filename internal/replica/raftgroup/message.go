@@ -21,6 +21,7 @@ const (
 	kindDigest
 	kindHeartbeat
 	kindSynced
+	kindPlacedRaft
 	kinds
 )
 
@@ -48,12 +49,19 @@ func openEnvelope(msg []byte) (envelope, error) {
 
 // encodeRaft leaves out the fields that never cross the network. Unlike
 // protobuf, this encoding lets the receiver use entries without copying them.
-func encodeRaft(lineage uint64, m *pb.Message) []byte {
+// The sender's placement is 0 for a receiver that can't read one.
+func encodeRaft(lineage, placement uint64, m *pb.Message) []byte {
 	size := 64 + len(m.Context)
 	for _, e := range m.Entries {
 		size += 16 + len(e.Data)
 	}
-	msg := append(newEnvelope(kindRaft, lineage, size), byte(m.GetType()))
+	var msg []byte
+	if placement == 0 {
+		msg = newEnvelope(kindRaft, lineage, size)
+	} else {
+		msg = wire.Uint(newEnvelope(kindPlacedRaft, lineage, size), placement)
+	}
+	msg = append(msg, byte(m.GetType()))
 	for _, v := range [...]uint64{m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint()} {
 		msg = wire.Uint(msg, v)
 	}

@@ -50,6 +50,8 @@ type faultRun struct {
 	*cluster
 	calm   bool
 	copies map[int]*vfs.MemFS
+	// left has the machine that each replica has last moved from.
+	left map[int]place
 	// lost has the replicas whose disk has been harmed, with the length of the
 	// history at the time. A group survives only a minority of those at once.
 	lost map[*node]int
@@ -59,7 +61,7 @@ type faultRun struct {
 
 func runStorm(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
-	s := &faultRun{cluster: c, copies: map[int]*vfs.MemFS{}, lost: map[*node]int{}, latent: map[*node]bool{}}
+	s := &faultRun{cluster: c, copies: map[int]*vfs.MemFS{}, left: map[int]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
 	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
 	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
 	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
@@ -164,6 +166,7 @@ func (s *faultRun) strike(n *node) {
 		{"isolate one way", func() { n.deaf = s.rand.IntN(2) == 0; n.mute = !n.deaf }},
 		{"slow disk", func() { n.diskDelay = s.upTo(time.Second) }},
 		{"copy the disk", func() { s.copies[n.slot] = s.copyDisk(n) }},
+		{"move to another machine", func() { s.left[n.slot] = s.move(n); s.revive(n) }},
 		{"fail a write", func() { s.atWrite(n, func() {}) }},
 		{"kill in a write", func() { s.atWrite(n, func() { s.kill(n) }) }},
 		{"power loss in a write", func() { s.atWrite(n, func() { s.tearPower(n) }) }},
@@ -230,6 +233,10 @@ func (s *faultRun) diskFaults(n *node) []fault {
 	if old := s.copies[n.slot]; old != nil {
 		restore := fault{"restore an old copy", harm(func() { n.disk = old; s.copies[n.slot] = s.copyDisk(n) })}
 		faults = append(faults, restore, restore, restore)
+	}
+	if first, moved := s.left[n.slot]; moved {
+		back := fault{"move back", harm(func() { s.moveBack(n, first); delete(s.left, n.slot) })}
+		faults = append(faults, back, back, back)
 	}
 	return faults
 }

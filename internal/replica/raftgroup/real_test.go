@@ -74,7 +74,7 @@ func startCounters(tb testing.TB) *counters {
 		listeners = append(listeners, tcptest.Listen(tb))
 		cs.addresses, cs.dirs = append(cs.addresses, listeners[slot].Addr().String()), append(cs.dirs, tb.TempDir())
 		cs.must(raftgroup.Format(vfs.Default, cs.dirs[slot], 0, slot, size))
-		tb.Cleanup(func() { cs.must(witness.Forget(cs.dirs[slot])) })
+		tb.Cleanup(func() { cs.must(witness.Forget(witness.Name{Network: cs.dirs[slot]}, cs.dirs[slot])) })
 	}
 	for slot, listener := range listeners {
 		cs.start(slot, listener)
@@ -89,7 +89,7 @@ func (cs *counters) must(err error) {
 }
 
 func (cs *counters) start(slot int, listener net.Listener) {
-	w, err := witness.Open("test", cs.dirs[slot])
+	w, err := witness.Open(witness.Name{Network: cs.dirs[slot]})
 	cs.must(err)
 	c, runtime := &counter{}, loop.NewReal()
 	transport := tcp.New(tcp.Config{Slot: slot, Listener: listener, Addresses: cs.addresses, Credentials: cs.credentials[slot]})

@@ -17,7 +17,7 @@ type rejoin struct {
 func (g *Group) startRejoin(cause error) {
 	g.log.Warn("rejoining the group", "cause", cause)
 	g.unreadable = nil
-	g.rejoin, g.trust = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}
+	g.rejoin, g.trust, g.placement = &rejoin{cause: cause, ticket: g.config.Runtime.Uint64() | 1}, trust{}, placement{}
 	g.closeReplica(func() {})
 	g.sendHellos()
 }
@@ -25,13 +25,13 @@ func (g *Group) startRejoin(cause error) {
 // seekAdmission empties the folder and takes the new id, once a peer's committed members carry
 // this replica's ticket.
 func (g *Group) seekAdmission(lineage uint64, ms members) {
-	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket {
+	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
 		return
 	}
 	g.rejoin.admitted = true
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
 	g.log.Info("admitted as a learner", "id", id.id)
-	cause := g.rejoin.cause
+	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}
 	g.reopen(func() error {
 		if err := g.folder.setAside(cause); err != nil {
 			return err
@@ -39,7 +39,7 @@ func (g *Group) seekAdmission(lineage uint64, ms members) {
 		if err := g.folder.clear(); err != nil {
 			return err
 		}
-		if err := g.config.Witness.Record(witness.DiskState{Lineage: id.lineage, ID: id.id}); err != nil {
+		if err := g.config.Witness.Record(first); err != nil {
 			return err
 		}
 		return g.folder.format(id)

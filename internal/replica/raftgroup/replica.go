@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 const (
@@ -27,8 +28,9 @@ const (
 // snapshot and rejoining each end it and start another. Its fields belong to
 // the Raft loop unless they say otherwise.
 type replica struct {
-	g         *Group
-	identity  identity
+	g        *Group
+	identity identity
+	// witnessed says that the disk is as the witness last saw it, and that no later placement is known.
 	witnessed bool
 	log       *raftlog.Log
 	// stopped makes the tasks that it has queued on any loop do nothing.
@@ -46,6 +48,11 @@ type replica struct {
 	state     raftlog.State
 	soft      raft.SoftState
 	lastIndex uint64
+
+	// placements has those that the disk and the witness keep, and those that they will after the queued write.
+	placements struct{ kept, queued witness.Placements }
+	// witnessPlacements are those that the witness had when the folder was opened.
+	witnessPlacements witness.Placements
 
 	queued  write
 	writing bool
@@ -219,7 +226,11 @@ func (r *replica) send(m *pb.Message) {
 			m.Commit = nil
 		}
 	}
-	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, m))
+	to, placement := slotOf(m.GetTo()), uint64(0)
+	if knowsPlacements(r.g.peers[to].hello.run) {
+		placement = r.g.placement.own
+	}
+	r.g.config.Transport.Send(to, lane, encodeRaft(r.identity.lineage, placement, m))
 }
 
 // step gives Raft a message. It ignores the error, since Raft refuses only messages from removed

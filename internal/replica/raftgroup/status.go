@@ -120,6 +120,7 @@ func (r *replica) role() Role {
 }
 
 func (g *Group) why(s *Status) string {
+	const noMajority = "no majority; start or reconnect the other replicas"
 	const vouch = "if that peer is gone for good and this disk is no old copy, run `meridian replica vouch`"
 	switch r := g.replica; {
 	case g.rejoin != nil:
@@ -128,12 +129,14 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if all the other replicas are well", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
+	case r.node == nil && r.witnessed:
+		return noMajority
 	case r.node == nil:
 		var awaited []string
 		for _, slot := range g.unheard() {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
-		return fmt.Sprintf("this disk has not been seen since the machine booted, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+		return fmt.Sprintf("the machine has booted or the replica has moved since this disk was last known to be current, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
 	case s.LogPaused:
 		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
 	case r.fetching:
@@ -144,7 +147,7 @@ func (g *Group) why(s *Status) string {
 	case !r.members().durable():
 		return "waiting for more replicas to join; start them with empty data folders"
 	case !s.HasMajority:
-		return "no majority; start or reconnect the other replicas"
+		return noMajority
 	}
 	return ""
 }

@@ -10,9 +10,10 @@ import (
 
 // trust is what a replica knows about whether its disk is current (R10).
 //
-// If the witness has no record of the disk, as after a reboot, the disk may be an old copy that
+// A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go).
+// Any other, as after a reboot, may be an old copy that
 // has forgotten votes and acknowledgements. The replica then stays out of Raft until it has heard
-// from every peer, or until oldCampaignsLost holds. From then on it casts no vote in a term that
+// from every peer, or until oldCampaignsLost holds, and has a new placement. From then on it casts no vote in a term that
 // the peers had already reached, nor for a log that is behind theirs. Once its own log has caught
 // up with theirs, it is current. journal/current-disks.md has the argument.
 type trust struct {
@@ -55,18 +56,24 @@ func (t *trust) allows(last raftlog.Point) bool {
 	return t.current || !last.Less(floor)
 }
 
-// checkWitness reports whether the witness knows the disk to be current. If it knows the disk to
-// be old, the error wraps disk.ErrCorrupt.
-func checkWitness(w Witness, has witness.DiskState) (bool, error) {
-	saw, ok := w.Last()
+// checkWitness sets witnessed, and gives the witness's record if that is of this group. If the witness knows the disk
+// to be old, the error wraps disk.ErrCorrupt. Of a disk that has run on elsewhere it knows nothing.
+func (r *replica) checkWitness() (witness.Record, error) {
+	has := r.diskState()
+	saw, ok := r.g.config.Witness.Last()
 	if !ok || saw.Lineage != has.Lineage {
-		return false, nil
+		return witness.Record{}, nil
 	}
-	if has.ID != saw.ID || has.Seq < saw.Seq || has.Term < saw.Term || has.Seq == saw.Seq && has != saw {
-		return false, disk.Corruptf("the disk is not as this machine last saw it: it has id %d, term %d and entry %d, and had id %d, term %d and entry %d",
+	if r.witnessed = saw.Matches(has); !r.witnessed && !saw.Before(has) {
+		return saw, disk.Corruptf("the disk is not as this machine last saw it: it has id %d, term %d and entry %d, and had id %d, term %d and entry %d",
 			has.ID, has.Term, has.LastIndex, saw.ID, saw.Term, saw.LastIndex)
 	}
-	return true, nil
+	return saw, nil
+}
+
+// doubt forgets that the disk was current. It takes a new run, so that the peers show their disks afresh.
+func (g *Group) doubt() {
+	g.trust, g.placement, g.run = trust{}, placement{known: g.placement.known}, newRun(g.config.Runtime.Uint64())
 }
 
 // unheard lists the peers that have shown nothing yet.
@@ -123,10 +130,13 @@ func (g *Group) updateTrust() {
 	r, t := g.replica, &g.trust
 	term, floor := t.floor()
 	if r.node == nil {
-		if !t.current && len(g.unheard()) > 0 && !g.oldCampaignsLost() {
+		if !r.settlePlacement() {
 			return
 		}
-		if !r.witnessed {
+		if r.witnessed {
+			t.current = true
+			r.queued.then = append(r.queued.then, g.sendHellos)
+		} else {
 			r.spendVote(term)
 		}
 		r.startRaft()
@@ -159,7 +169,9 @@ func (g *Group) Vouch(done func(error)) {
 		}
 		if !g.trust.current {
 			g.log.Warn("an operator has vouched for the disk")
-			g.trust.current = true
+			g.drawPlacement(vouchedLeap)
+			g.trust.current, g.placement.settled = true, true
+			r.keepPlacements()
 			g.updateTrust()
 		}
 		r.queued.sync = true

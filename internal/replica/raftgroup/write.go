@@ -55,15 +55,20 @@ func (r *replica) startWrite() {
 	after := r.diskState()
 	after.Seq++
 	after.Term, after.Vote, after.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
-	current, began := r.g.trust.current, r.g.config.Runtime.Now()
+	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
+	placements := r.placements.queued
+	newPlacements := placements != r.placements.kept
 	r.writing = true
 	r.g.logLoop.Post(func() {
 		if r.stopped.Load() {
 			return
 		}
 		err := r.log.Write(record)
-		if err == nil && current {
-			err = r.g.config.Witness.Record(after)
+		if err == nil && newPlacements {
+			err = r.g.folder.writePlacements(r.identity.lineage, placements)
+		}
+		if err == nil && witnessed {
+			err = r.g.config.Witness.Record(witness.Record{DiskState: after, Placements: placements})
 		}
 		if err != nil {
 			r.g.logFailed(err)
@@ -73,7 +78,7 @@ func (r *replica) startWrite() {
 		r.g.runSoon(r.unlessStopped(func() {
 			r.log.Publish(record)
 			r.announceSynced()
-			r.writing = false
+			r.writing, r.placements.kept = false, placements
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.updateTrust()

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,37 +14,50 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 )
 
-const (
-	version   = 1
-	stateSize = 6 * 8
-)
+const version = 2
+
+// Name says whose witness it is. A replica has one on a machine, wherever its data lies.
+type Name struct {
+	Network, Outpost string
+	Slot             int
+}
+
+func (n Name) path() string { return pathOf(fmt.Sprintf("%q %q %d", n.Network, n.Outpost, n.Slot)) }
+
+// pathOf includes the user, since one user can't write another's file. To a replica, another user is another machine.
+func pathOf(name string) string {
+	home := "/dev/shm"
+	if _, err := os.Stat(home); err != nil {
+		home = "/tmp"
+	}
+	sum := sha256.Sum256([]byte(name))
+	return filepath.Join(home, fmt.Sprintf("meridian-witness-%d-%x", os.Geteuid(), sum[:12]))
+}
 
 // File is the witness of a real machine: a small file in memory-backed
 // storage, which outlives the process but not the boot.
 type File struct {
 	file *os.File
-	tag  []byte // the version, and a hash of the boot, network and folder
+	tag  []byte // the version, and a hash of the boot, network and path
 	buf  []byte
 }
 
-// Open opens the witness of the replica that keeps its data in dir. network
-// must differ between networks that use the same dir one after another. Open
-// fails while another process has the same witness open.
-func Open(network, dir string) (*File, error) {
+var errInUse = errors.New("another process on this machine is running this replica; stop it first")
+
+// Open opens a replica's witness. It fails while another process has it open.
+func Open(name Name) (*File, error) { return open(name.path(), os.O_CREATE, version, name.Network) }
+
+func open(path string, flags int, version byte, network string) (*File, error) {
 	boot, err := BootID()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	path, err := pathOf(dir)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|flags, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the witness: %w", err)
 	}
 	if err := claim(file); err != nil {
-		return nil, errors.Join(fmt.Errorf("witness of %s: %w", dir, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("open the witness: %w", err), file.Close())
 	}
 	tag := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", boot, network, path))
 	return &File{file: file, tag: append([]byte{version}, tag[:]...)}, nil
@@ -59,63 +73,46 @@ func claim(file *os.File) error {
 	}
 	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return errors.New("another process is running this replica; stop it first")
+		return errInUse
 	}
 	return err
 }
 
-// Forget removes the witness of a stopped replica, as a reboot would.
-func Forget(dir string) error {
-	path, err := pathOf(dir)
-	if err == nil {
-		err = os.Remove(path)
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-func pathOf(dir string) (string, error) {
-	dir, err := filepath.Abs(dir)
+// Forget removes the witness of a stopped replica whose data is in dir, as a reboot would.
+func Forget(name Name, dir string) error {
+	old, err := pathByFolder(dir)
 	if err != nil {
-		return "", err
+		return err
 	}
-	home := "/dev/shm"
-	if _, err := os.Stat(home); err != nil {
-		home = "/tmp"
+	for _, path := range []string{name.path(), old} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	sum := sha256.Sum256([]byte(resolve(dir)))
-	return filepath.Join(home, fmt.Sprintf("meridian-witness-%d-%x", os.Geteuid(), sum[:12])), nil
+	return nil
 }
 
-// resolve follows the symbolic links in as much of path as exists, so that a
-// folder has one witness however it is spelt, and keeps it when it is wiped.
-func resolve(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolve(parent), filepath.Base(path))
-	}
-	return path
+// Last gives the last record since the machine booted, if there is one.
+func (f *File) Last() (r Record, ok bool) {
+	ok = f.read(&r)
+	return r, ok
 }
 
-// Last gives the last state recorded since the machine booted, if there is one.
-// Anything unreadable counts as none, which only makes the replica more careful.
-func (f *File) Last() (DiskState, bool) {
-	var state DiskState
-	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+stateSize+disk.SumSize), 0)
+// read takes anything unreadable for no record, which only makes the replica more careful.
+func (f *File) read(record any) bool {
+	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+binary.Size(record)+disk.SumSize), 0)
 	if err != nil || !bytes.HasPrefix(content, f.tag) {
-		return state, false
+		return false
 	}
-	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, &state)
-	return state, err == nil
+	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, record)
+	return err == nil
 }
 
 // Record remembers the disk's state.
-func (f *File) Record(state DiskState) error {
-	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, &state)
+func (f *File) Record(r Record) error { return f.write(&r) }
+
+func (f *File) write(record any) error {
+	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, record)
 	if err != nil {
 		return err
 	}

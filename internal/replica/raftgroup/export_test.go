@@ -1,0 +1,7 @@
+package raftgroup
+
+// IsRaftMessage tells Raft's own messages from heartbeats and the rest.
+func IsRaftMessage(msg []byte) bool {
+	e, _ := openEnvelope(msg)
+	return e.kind == kindRaft || e.kind == kindPlacedRaft
+}
