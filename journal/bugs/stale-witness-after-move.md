@@ -42,3 +42,6 @@ hold the other rules. `TestRandomFaults` now moves replicas and moves them back,
 **Cost.** A restarted replica waits one round trip to a peer, and shows as `waiting` until a majority is up. After a reboot it waits for one more sync at itself and at each peer.
 Each Raft message is about 5 bytes longer, and each heartbeat about 20. A step back to the last release counts as a reboot. Two processes can no longer run one slot on one machine from different folders.
 See also [costs.md](costs.md).
+
+`TestQuickCommitsAreNotGathered` failed after this change, which shifts the simulator's random draws. It was wrong: its network lets one append overtake another, which no connection does, and
+it passed by the luck of its seed. Of 40 seeds, 3 fail it before the change and 4 after. `TestNoTimerHoldsUpAQuickCommit` has the same load and limit on 16 seeds, with appends in order, and replaces it.

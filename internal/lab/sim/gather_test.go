@@ -55,12 +55,6 @@ func (w *world) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 	return mean, longest, perCommand
 }
 
-func TestQuickCommitsAreNotGathered(t *testing.T) {
-	w := calmWorld(t)
-	_, longest, _ := w.pace(0, 150*time.Microsecond)
-	w.require(longest < ms/2, "a payment waited %v, and a commit takes a quarter of a millisecond", longest)
-}
-
 // A payment waits for the command before it and for its own, and for no timer: neither the proposer's nor a
 // spell of trailing. An append that overtakes another would cost a third round trip, so here none does.
 func TestNoTimerHoldsUpAQuickCommit(t *testing.T) {
