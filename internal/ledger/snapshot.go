@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
@@ -118,6 +120,12 @@ func (l *Ledger) verify(files []disk.File) error {
 }
 
 func (s *savedState) encode(format Format, accounts money.Copy, credits money.CreditsCopy, table *tokens.Table, drafts advising.Copy) ([]byte, error) {
+	if err := table.Verify(); err != nil {
+		return nil, err
+	}
+	if s.Contacts != nil && xxh3.Hash(s.Contacts) != s.State.ContactsVersion.Sum {
+		return nil, disk.Corruptf("the contact plan has changed in memory")
+	}
 	if format == Format1 {
 		s.State.Tokens = table
 	}
@@ -133,7 +141,9 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 		buf = table.Append(buf)
 	}
 	if format >= Format3 {
-		buf = credits.Append(drafts.Append(buf))
+		if buf, err = credits.Append(drafts.Append(buf)); err != nil {
+			return nil, err
+		}
 	}
 	return accounts.Append(buf)
 }

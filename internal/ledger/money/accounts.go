@@ -80,12 +80,15 @@ func (as *Accounts) Known(id entry.Account) *Account {
 }
 
 // Name gives the holder's name of a known account.
-func (as *Accounts) Name(a *Account) string { return as.names.at(a.name) }
+func (as *Accounts) Name(a *Account) string {
+	name, _ := as.names.at(a.name)
+	return name
+}
 
 // Open records an account's opening.
 func (as *Accounts) Open(e *entry.Entry) {
 	a := as.change(e.To)
-	a.Opened, a.name = e.Stamp, as.names.add(e.Memo)
+	a.Opened, a.name = e.Stamp, as.names.add(e.To, e.Memo)
 }
 
 // FinalBalances lists the final balances that aren't zero.
@@ -110,13 +113,15 @@ func (as *Accounts) Copy(lock sync.Locker) Copy { return Copy{as.table.Freeze(lo
 // CreditsCopy is to the final and the advised credits what Copy is to the accounts.
 type CreditsCopy struct {
 	count   int
+	sum     uint64
+	ids     []entry.Account
 	final   iter.Seq2[int, *entry.Total]
 	cleared iter.Seq2[entry.Account, *advised]
 }
 
 // CopyCredits has the terms of Copy.
 func (as *Accounts) CopyCredits(lock sync.Locker) CreditsCopy {
-	return CreditsCopy{as.credits.final.Len(), as.credits.final.Freeze(lock), as.cleared.table.Freeze(lock)}
+	return CreditsCopy{as.credits.final.Len(), as.CreditsHash(), as.table.Accounts(), as.credits.final.Freeze(lock), as.cleared.table.Freeze(lock)}
 }
 
 // OpenBalances lists the final balance that every known account has now, on the terms of Copy.

@@ -2,6 +2,7 @@ package money
 
 import (
 	"meridian.example/meridian/internal/base/advice"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -23,7 +24,11 @@ func (c Copy) Append(buf []byte) ([]byte, error) {
 		buf = wire.Bool(wire.Int(wire.Int(buf, a.Final), a.Available-a.Final), a.Frozen)
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint(buf, a.In.Hi), a.In.Lo), a.Out.Hi), a.Out.Lo)
 		if a.Opened != 0 {
-			buf = wire.Bytes(buf, c.names.at(a.name))
+			name, check := c.names.at(a.name)
+			if check != nameCheck(id, name) {
+				return nil, disk.Corruptf("the name of account %d of outpost %d has changed in memory", id.Number(), id.Home())
+			}
+			buf = wire.Bytes(buf, name)
 		}
 		previous.id, previous.opened = id, a.Opened
 	}
@@ -42,20 +47,22 @@ func (as *Accounts) Read(r *wire.Reader) {
 		a.Available, a.Frozen = a.Final+entry.Amount(r.Int()), r.Bool()
 		a.In, a.Out = entry.Total{Hi: r.Uint(), Lo: r.Uint()}, entry.Total{Hi: r.Uint(), Lo: r.Uint()}
 		if opened != 0 {
-			a.name = as.names.add(string(r.Bytes()))
+			a.name = as.names.add(id, string(r.Bytes()))
 		}
 	}
 }
 
-// Append encodes the final credits in the order of the accounts, and then the advised ones.
-func (c CreditsCopy) Append(buf []byte) []byte {
+// Append encodes the final credits in the order of the accounts, and then the advised ones. It fails if one is damaged.
+func (c CreditsCopy) Append(buf []byte) ([]byte, error) {
+	var sum uint64
 	part := wire.Uint(make([]byte, 0, 6*c.count), c.count)
-	for _, total := range c.final {
+	for i, total := range c.final {
+		sum += hashTotal(c.ids[i], *total)
 		part = wire.Uint(wire.Uint(part, total.Hi), total.Lo)
 	}
 	var last *advice.Header
 	for id, a := range c.cleared {
-		if a.advice == nil {
+		if sum += a.hash(id); a.advice == nil {
 			continue
 		}
 		part = wire.Bool(wire.Uint(wire.Uint(wire.Uint(part, id), a.total.Hi), a.total.Lo), a.withdrawn)
@@ -63,7 +70,10 @@ func (c CreditsCopy) Append(buf []byte) []byte {
 			part, last = a.advice.Append(part), a.advice
 		}
 	}
-	return wire.Bytes(buf, part)
+	if sum != c.sum {
+		return nil, disk.Corruptf("an account's credits have changed in memory")
+	}
+	return wire.Bytes(buf, part), nil
 }
 
 // ReadCredits reads the bytes that a CreditsCopy appended. It must follow Read.

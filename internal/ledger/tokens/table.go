@@ -5,19 +5,23 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/base/disk"
 )
 
 // bucket is the records whose ids start alike, in order. It never changes, and nil is empty.
 type bucket struct {
 	records []byte
 	count   int
+	// sum is the checksum of the records. It is wrong on purpose if they come from a damaged bucket.
+	sum uint32
 	// expires is the earliest expiry of a token that is not revoked. expiring says that there is such a token.
 	expires  time.Time
 	expiring bool
 }
 
 func newBucket(records []byte) *bucket {
-	b := &bucket{records: records}
+	b := &bucket{records: records, sum: disk.Sum(records)}
 	for r := range b.all {
 		if b.count++; !r.revoked() && (!b.expiring || r.expires().Before(b.expires)) {
 			b.expires, b.expiring = r.expires(), true
@@ -32,6 +36,8 @@ func (b *bucket) data() []byte {
 	}
 	return b.records
 }
+
+func (b *bucket) damaged() bool { return b != nil && b.sum != disk.Sum(b.records) }
 
 func (b *bucket) all(yield func(record) bool) {
 	for r, rest := cutToken(b.data()); r != nil; r, rest = cutToken(rest) {
@@ -103,6 +109,9 @@ func (ts *Table) put(t *Token) {
 
 func (ts *Table) replace(place *atomic.Pointer[bucket], records []byte) {
 	b := newBucket(records)
+	if place.Load().damaged() {
+		b.sum++
+	}
 	ts.count, ts.bytes = ts.count+b.count, ts.bytes+len(records)
 	if old := place.Swap(b); old != nil {
 		ts.count, ts.bytes = ts.count-old.count, ts.bytes-len(old.records)
@@ -143,6 +152,16 @@ func (ts *Table) After(id ID) iter.Seq[Token] {
 			}
 		}
 	}
+}
+
+// Verify finds a change that no command made, such as a flipped bit.
+func (ts *Table) Verify() error {
+	for i := range ts.buckets {
+		if ts.buckets[i].Load().damaged() {
+			return disk.Corruptf("a token's record has changed in memory")
+		}
+	}
+	return nil
 }
 
 // Clone copies the records for a snapshot.

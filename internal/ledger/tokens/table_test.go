@@ -89,3 +89,16 @@ func TestTokensAreBoundedByBytes(t *testing.T) {
 		t.Errorf("once they have expired, %d are left", s.count)
 	}
 }
+
+func TestDamageInMemoryOutlastsLaterChanges(t *testing.T) {
+	s := new(Table)
+	s.Revoke(1)
+	if err := s.Verify(); err != nil {
+		t.Fatal(err)
+	}
+	s.find(1)[8] ^= tokenRevoked
+	s.Revoke(2)
+	if s.Clone().Verify() == nil {
+		t.Error("a revocation vanished unnoticed")
+	}
+}

@@ -17,6 +17,7 @@ type builder struct {
 	last      Key
 	data      []byte
 	filter    filter
+	sum       uint64 // of the checks of all items that it has encoded
 }
 
 func (b *builder) count() int { return len(b.hashes) + len(b.page) }
@@ -33,11 +34,12 @@ func (b *builder) next() *item {
 }
 
 func (b *builder) endPage() {
-	for i := range b.page {
-		b.hashes = append(b.hashes, b.hasher.hash(&b.page[i].key))
-	}
 	from := len(b.data)
 	b.data = b.encoder.appendPage(b.data, b.page)
+	for i := range b.page {
+		hash := b.hasher.hash(&b.page[i].key)
+		b.hashes, b.sum = append(b.hashes, hash), b.sum+b.page[i].record.check(hash)
+	}
 	b.directory = append(b.directory, item{b.page[0].key, Record{Number: uint64(from), Fields: uint64(len(b.data) - from)}})
 	b.last, b.page = b.page[len(b.page)-1].key, b.page[:0]
 }

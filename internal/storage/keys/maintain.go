@@ -51,13 +51,16 @@ func (s *Store) oldestFrozen() *memtable {
 
 // flush writes the oldest frozen memtable.
 func (s *Store) flush() error {
-	m := s.oldestFrozen()
+	m, before := s.oldestFrozen(), s.builder.sum
 	for f := range families {
 		if order := s.sorter.sort(m, f); len(order) > 0 {
 			if err := s.flushFamily(m, f, order); err != nil {
 				return err
 			}
 		}
+	}
+	if s.builder.sum-before != m.sum || newHasher(s.options.Seed) != s.builder.hasher {
+		return changedInMemory("a recent key or its record")
 	}
 	if m.checkpoint != nil {
 		m.checkpoint.capture()

@@ -35,6 +35,7 @@ type memtable struct {
 	rows  []row
 	tails []uint64
 	slots []uint32 // linear probing, at most half full
+	sum   uint64   // of the rows' checks
 
 	// checkpoint, if set, covers this memtable and no later one.
 	checkpoint *Checkpoint
@@ -45,7 +46,7 @@ func (m *memtable) load() int { return len(m.rows) + len(m.tails)/wordsPerRow }
 
 func (m *memtable) reset() {
 	clear(m.slots)
-	m.rows, m.tails, m.checkpoint = m.rows[:0], m.tails[:0], nil
+	m.rows, m.tails, m.sum, m.checkpoint = m.rows[:0], m.tails[:0], 0, nil
 }
 
 func (m *memtable) tailOf(r *row) []uint64 {
@@ -85,6 +86,7 @@ func (m *memtable) put(k *Key, hash uint64, record Record) {
 	if n := wordsOf(k.form); n > len(r.head) {
 		m.tails = append(m.tails, k.words[len(r.head):n]...)
 	}
+	m.sum += record.check(hash)
 	m.place(r.hash, len(m.rows))
 }
 

@@ -101,6 +101,9 @@ func (m *merge) pop(r *reader, out *item) error {
 
 // openNext begins to read the first waiting section.
 func (m *merge) openNext(r *reader) error {
+	if err := m.waiting[0].verify(); err != nil {
+		return err
+	}
 	c, err := r.openCursor(m.waiting[0])
 	if err != nil {
 		return err

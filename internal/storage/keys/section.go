@@ -26,7 +26,9 @@ type section struct {
 
 	probes atomic.Uint32 // a sample of the look-ups since heat was updated
 	heat   float32       // a decaying sum of probes
-	_      [24]byte      // pads to 256 bytes, so that sections share no cache line
+	// listingSum is the checksum of its part of the table's contents.
+	listingSum uint32
+	_          [20]byte // pads to 256 bytes, so that sections share no cache line
 }
 
 func (c *section) filterOffset() int64 { return c.offset + int64(c.pagesSize+c.directorySize) }

@@ -63,6 +63,7 @@ func (t *table) add(c *section) {
 	if len(t.sections) == 0 || t.last.less(&c.last) {
 		t.last = c.last
 	}
+	c.listingSum = disk.Sum(c.appendListing(nil))
 	t.sections = append(t.sections, c)
 	t.keys += c.keys
 }
@@ -88,16 +89,24 @@ func (t *table) write(data []byte) error {
 func (t *table) writeContents() error {
 	data := []byte{version}
 	for _, c := range t.sections {
-		for _, v := range [...]int64{c.offset, int64(c.keys), int64(c.pagesSize), int64(c.directorySize)} {
-			data = wire.Uint(data, uint64(v))
+		if err := c.verify(); err != nil {
+			return err
 		}
-		data = appendKey(appendKey(data, &c.first), &c.last)
+		data = c.appendListing(data)
 	}
 	t.contentsSum = disk.Sum(data)
 	data = disk.Seal(data, 0)
 	t.contentsSize = len(data)
 	t.measureDepth()
 	return t.write(data)
+}
+
+// appendListing appends the section's part of its table's contents.
+func (c *section) appendListing(dst []byte) []byte {
+	for _, v := range [...]int64{c.offset, int64(c.keys), int64(c.pagesSize), int64(c.directorySize)} {
+		dst = wire.Uint(dst, uint64(v))
+	}
+	return appendKey(appendKey(dst, &c.first), &c.last)
 }
 
 func (t *table) measureDepth() {
