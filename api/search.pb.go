@@ -34,7 +34,9 @@ type FindPaymentsRequest struct {
 	// docs/formats/runs.md defines them.
 	Digests []uint32 `protobuf:"fixed32,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	// The last page's next_page. It is refused at another outpost, or if the rest of the request differs.
-	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// In place of digests: find the payments with this one's payer, payee and amount, whatever their memos.
+	Like          *FindPaymentsRequest_Like `protobuf:"bytes,5,opt,name=like,proto3" json:"like,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +97,13 @@ func (x *FindPaymentsRequest) GetPage() string {
 		return x.Page
 	}
 	return ""
+}
+
+func (x *FindPaymentsRequest) GetLike() *FindPaymentsRequest_Like {
+	if x != nil {
+		return x.Like
+	}
+	return nil
 }
 
 type FoundPayments struct {
@@ -159,16 +168,81 @@ func (x *FoundPayments) GetFinalPosition() uint64 {
 	return 0
 }
 
+type FindPaymentsRequest_Like struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	AmountMinor   int64                  `protobuf:"varint,3,opt,name=amount_minor,json=amountMinor,proto3" json:"amount_minor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindPaymentsRequest_Like) Reset() {
+	*x = FindPaymentsRequest_Like{}
+	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindPaymentsRequest_Like) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindPaymentsRequest_Like) ProtoMessage() {}
+
+func (x *FindPaymentsRequest_Like) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindPaymentsRequest_Like.ProtoReflect.Descriptor instead.
+func (*FindPaymentsRequest_Like) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_search_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *FindPaymentsRequest_Like) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FindPaymentsRequest_Like) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *FindPaymentsRequest_Like) GetAmountMinor() int64 {
+	if x != nil {
+		return x.AmountMinor
+	}
+	return 0
+}
+
 var File_meridian_v1_search_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_search_proto_rawDesc = "" +
 	"\n" +
-	"\x18meridian/v1/search.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17meridian/v1/reads.proto\"\x90\x01\n" +
+	"\x18meridian/v1/search.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17meridian/v1/reads.proto\"\x9a\x02\n" +
 	"\x13FindPaymentsRequest\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x121\n" +
 	"\x06within\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06within\x12\x18\n" +
 	"\adigests\x18\x03 \x03(\aR\adigests\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04page\"\x81\x01\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\x129\n" +
+	"\x04like\x18\x05 \x01(\v2%.meridian.v1.FindPaymentsRequest.LikeR\x04like\x1aM\n" +
+	"\x04Like\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12!\n" +
+	"\famount_minor\x18\x03 \x01(\x03R\vamountMinor\"\x81\x01\n" +
 	"\rFoundPayments\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +
@@ -186,21 +260,23 @@ func file_meridian_v1_search_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_search_proto_rawDescData
 }
 
-var file_meridian_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_meridian_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_meridian_v1_search_proto_goTypes = []any{
-	(*FindPaymentsRequest)(nil), // 0: meridian.v1.FindPaymentsRequest
-	(*FoundPayments)(nil),       // 1: meridian.v1.FoundPayments
-	(*durationpb.Duration)(nil), // 2: google.protobuf.Duration
-	(*Entry)(nil),               // 3: meridian.v1.Entry
+	(*FindPaymentsRequest)(nil),      // 0: meridian.v1.FindPaymentsRequest
+	(*FoundPayments)(nil),            // 1: meridian.v1.FoundPayments
+	(*FindPaymentsRequest_Like)(nil), // 2: meridian.v1.FindPaymentsRequest.Like
+	(*durationpb.Duration)(nil),      // 3: google.protobuf.Duration
+	(*Entry)(nil),                    // 4: meridian.v1.Entry
 }
 var file_meridian_v1_search_proto_depIdxs = []int32{
-	2, // 0: meridian.v1.FindPaymentsRequest.within:type_name -> google.protobuf.Duration
-	3, // 1: meridian.v1.FoundPayments.entries:type_name -> meridian.v1.Entry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: meridian.v1.FindPaymentsRequest.within:type_name -> google.protobuf.Duration
+	2, // 1: meridian.v1.FindPaymentsRequest.like:type_name -> meridian.v1.FindPaymentsRequest.Like
+	4, // 2: meridian.v1.FoundPayments.entries:type_name -> meridian.v1.Entry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_search_proto_init() }
@@ -215,7 +291,7 @@ func file_meridian_v1_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_search_proto_rawDesc), len(file_meridian_v1_search_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

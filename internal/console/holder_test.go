@@ -156,6 +156,6 @@ func TestAHolderPastTheirShareIsToldHowLongToWait(t *testing.T) {
 		if (!answer.ok) return answer;
 	}`)
 	h.payTen("")
-	h.await("#paid", "Not sent. This token has been used too much in a short time. It has room again in 1 s.")
+	h.await("#paid", "has not saved it so far. When it was last sent: This token has been used too much in a short time. It has room again in 1 s.")
 	h.paid(0)
 }

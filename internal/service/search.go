@@ -31,7 +31,14 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	// Packed digests are next to free to decode, and the scan is charged for filtering by them.
 	who.cost -= 4 * float64(len(in.Digests)) * (bodyByteCost - discardedByteCost)
 	who.waste.neededBytes += digestTextBytes * len(in.Digests)
-	asked := s.pageLabel(who.Account)
+	search := ledger.Search{Stream: stream, Digests: in.Digests, Sees: who.Reads, Only: who.Account}
+	if in.Like != nil {
+		if err := s.searchLike(ctx, in.Like, &search); err != nil {
+			return nil, err
+		}
+		in.Digests = search.Digests
+	}
+	asked := s.pageLabel(search.Only)
 	asked.search = searchHash(in, stream, who.Role)
 	at, err := resume(in.Page, asked)
 	if err != nil {
@@ -39,8 +46,8 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	}
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) {
-		since := s.node.Now().Add(-in.Within.AsDuration())
-		page, err := l.FindPayments(ledger.Search{Stream: stream, Since: since, Digests: in.Digests, Sees: who.Reads, Only: who.Account}, at.place, api.MaxPage)
+		search.Since = s.node.Now().Add(-in.Within.AsDuration())
+		page, err := l.FindPayments(search, at.place, api.MaxPage)
 		next = cursor{at.label, page.Next}.encode(l.Format())
 		return page, err
 	})
@@ -48,6 +55,23 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		return nil, err
 	}
 	return &api.FoundPayments{Entries: each(page.Rows, s.entry), NextPage: next, FinalPosition: uint64(page.FinalPosition)}, nil
+}
+
+// searchLike narrows a search to one payer, payee and amount. It is for callers that have no XXH3, such as a browser.
+func (s *service) searchLike(ctx context.Context, like *api.FindPaymentsRequest_Like, search *ledger.Search) error {
+	if len(search.Digests) > 0 {
+		return malformed("give digests or like, and not both")
+	}
+	from, err := s.readable(ctx, like.From)
+	if err != nil {
+		return err
+	}
+	to, problem := s.account(like.To)
+	if problem != nil {
+		return problem
+	}
+	search.Only, search.Digests = from, []uint32{ledger.AnyMemoDigest(to, entry.Amount(like.AmountMinor))}
+	return nil
 }
 
 // searchHash stands for a search's terms. The role is one, since it decides what may be found.

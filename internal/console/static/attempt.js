@@ -12,15 +12,15 @@
 //   paid       id, replayed
 //   refused    why
 //   unsent     why
-//   duplicate  matches: entries with the same payee and amount
-//   doubt      why
+//   duplicate  matches: entries with the same payee and amount, newest first, those of others included
+//   doubt      why, and turnedAway if that is the outpost's own reason
 
 import { explain } from "./problems.js";
 import { homeOf, instant } from "./words.js";
 
 // A like payment is asked about for this long, so that a weekly one goes through unasked.
 const RECENT_SECONDS = 6 * 86400;
-// How far back the statement is searched for like payments that were made by other means.
+// The statement's latest entries are all that most accounts have. A busier one's are searched.
 const RECENT_ENTRIES = 500;
 
 // The outpost's index stands for its name, which could make the key too long.
@@ -33,78 +33,103 @@ async function answerTo(session, payer, key) {
   return results[0];
 }
 
-// nextKey finds the first key with no answer, by doubling and then halving, and the last one's entry.
-async function nextKey(session, payment) {
-  let used = 0, free = Infinity, last;
+const numberOf = (key) => Number(key.split("-").at(-1));
+
+// nextKey finds the first key with no answer after the one numbered spent, by doubling and then halving, and the last entry on the way.
+async function nextKey(session, payment, spent) {
+  let used = spent, free = Infinity, last;
   while (free - used > 1) {
-    const n = free === Infinity ? 2 * used + 1 : Math.floor((used + free) / 2);
+    const n = free === Infinity ? 2 * used - spent + 1 : Math.floor((used + free) / 2);
     const answer = await answerTo(session, payment.from, keyOf(session, payment, n));
-    if (answer.outcome) [used, last] = [n, answer.entry];
+    if (answer.outcome) [used, last] = [n, answer.entry ?? last];
     else free = n;
   }
   return { key: keyOf(session, payment, free), last };
 }
 
+async function search(session, { from, to, amount_minor }) {
+  const request = { outpost: session.home, within: `${RECENT_SECONDS}s`, like: { from, to, amount_minor } }, found = [];
+  do {
+    const { entries, next_page } = await session.call("FindPayments", request);
+    found.push(...entries);
+    request.page = next_page;
+  } while (request.page);
+  return found;
+}
+
+const newestFirst = (entries) => [...new Map(entries.map((e) => [e.id, e])).values()].sort((a, b) => Number(b.number) - Number(a.number));
+
 // matchesOf gives the payments that this one may repeat: like ones of the last few days, and the
 // account's latest however old, since a doubt can last as long as an outage.
-async function matchesOf(session, { payment, others }, known) {
-  const { entries } = await session.call("GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
-  const paid = entries.filter((e) => e.kind === "payment" && e.from === payment.from);
-  if (known && !paid.some((e) => e.id === known.id)) paid.push(known);
-  return paid.filter((e, i) => e.to === payment.to && e.amount_minor === payment.amount_minor && !others.includes(e.id) &&
-    (i === 0 || session.now - instant(e.accepted_at) < RECENT_SECONDS));
+async function matchesOf(session, payment, known) {
+  const { entries, next_page } = await session.call("GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
+  const seen = [...entries, ...(next_page ? await search(session, payment) : []), ...(known ? [known] : [])];
+  return newestFirst(seen.filter((e) => e.kind === "payment" && e.from === payment.from))
+    .filter((e, i) => e.to === payment.to && e.amount_minor === payment.amount_minor && (i === 0 || session.now - instant(e.accepted_at) < RECENT_SECONDS));
+}
+
+const anyNew = (matches, others) => matches.some(({ id }) => !others.includes(id));
+
+// question is the verdict that asks about some entries, beside all other like ones.
+async function question(session, attempt, entries) {
+  return { ...attempt, stage: "duplicate", matches: newestFirst([...entries, ...await matchesOf(session, attempt.payment)]) };
 }
 
 // review finds out what became of an attempt in doubt, and sends nothing. It gives undefined if
 // the payment has not been saved so far.
-export async function review(session, attempt) {
-  const { payment, others } = attempt;
-  const { outcome, reason, entry } = await answerTo(session, payment.from, attempt.key);
+export async function review(session, { payment, others, key }) {
+  const { outcome, reason, entry } = await answerTo(session, payment.from, key);
   if (entry?.memo === payment.memo) return { payment, stage: "paid", id: entry.id, replayed: true };
   // The key went to the same payment with another memo, which another page sent.
-  if (entry) return { payment, others, stage: "duplicate", matches: [entry] };
-  const matches = await matchesOf(session, attempt);
-  if (matches.length) return { payment, others, key: outcome ? undefined : attempt.key, stage: "duplicate", matches };
+  if (entry) return question(session, { payment, others }, [entry]);
+  const matches = await matchesOf(session, payment);
+  if (anyNew(matches, others)) return { payment, others, key: outcome ? undefined : key, stage: "duplicate", matches };
   return outcome ? { payment, stage: "refused", why: explain({ reason }) } : undefined;
 }
 
 // send always gives a verdict. Before a request leaves it calls sending(attempt), which must store it.
-export async function send(session, attempt, sending) {
+// A new key is taken from those after the one numbered spent.
+export async function send(session, attempt, sending, spent = 0) {
   const { payment, others } = attempt;
   let { key } = attempt, inDoubt = Boolean(key);
-  const duplicate = (matches) => ({ payment, others, key: inDoubt ? key : undefined, stage: "duplicate", matches });
-  const entryOf = async (id) => (await session.call("GetPayment", { id })).entry;
+  const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
+    await Promise.all(ids.map(async (id) => (await session.call("GetPayment", { id })).entry)));
   const pay = (more) => session.call("Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
-  // Another page has just used the key, and this payment may be meant as a second one.
-  const lostRace = async () => {
+  // The key turns out to have an answer, which is not this payment's acceptance.
+  const taken = async () => {
     const verdict = await review(session, { payment, others, key });
-    return verdict.stage === "paid" && !inDoubt ? duplicate([await entryOf(verdict.id)]) : verdict;
+    // After a restore, a look-up doesn't show every old refusal. Its key is spent all the same.
+    if (!verdict) return send(session, { payment, others }, sending, numberOf(key));
+    // Another page has just used the key, and this payment may be meant as a second one.
+    return verdict.stage === "paid" && !inDoubt ? ask([verdict.id]) : verdict;
   };
   try {
     if (inDoubt) {
       const verdict = await review(session, attempt);
       if (verdict) return verdict;
     } else {
-      const next = await nextKey(session, payment), matches = await matchesOf(session, attempt, next.last);
-      if (matches.length) return duplicate(matches);
+      const next = await nextKey(session, payment, spent), matches = await matchesOf(session, payment, next.last);
+      if (anyNew(matches, others)) return { payment, others, stage: "duplicate", matches };
       key = next.key;
     }
     sending({ payment, others, key });
     let answer;
     try {
-      answer = await pay();
+      answer = await pay().catch((failure) => {
+        if (failure.reason !== "possible_duplicate" || anyNew(failure.matches, others)) throw failure;
+        return pay({ allow_duplicate: true });
+      });
     } catch (failure) {
-      if (failure.reason === "key_reused") return await lostRace();
-      if (failure.reason !== "possible_duplicate") throw failure;
-      const unseen = failure.matches.filter(({ id }) => !others.includes(id));
-      if (unseen.length) return duplicate(await Promise.all(unseen.map(({ id }) => entryOf(id))));
-      answer = await pay({ allow_duplicate: true });
+      if (failure.reason === "key_reused") return await taken();
+      if (failure.reason === "possible_duplicate") return await ask(failure.matches.map(({ id }) => id));
+      throw failure;
     }
-    if (answer.outcome !== "accepted") return { payment, stage: "refused", why: explain(answer) };
-    if (answer.replayed && !inDoubt) return await lostRace();
-    return { payment, stage: "paid", id: answer.id, replayed: answer.replayed };
+    // A replay may answer the browser's own second copy of the request, so it is no sign of another payment.
+    if (answer.outcome === "accepted") return { payment, stage: "paid", id: answer.id, replayed: answer.replayed };
+    return answer.replayed ? await taken() : { payment, stage: "refused", why: explain(answer) };
   } catch (failure) {
     // Even a clear error, such as an expired token, says nothing of the requests before it.
-    return inDoubt ? { payment, others, key, stage: "doubt", why: explain(failure) } : { payment, stage: "unsent", why: explain(failure) };
+    const why = explain(failure);
+    return inDoubt ? { payment, others, key, stage: "doubt", why, turnedAway: Boolean(failure.reason) } : { payment, stage: "unsent", why };
   }
 }

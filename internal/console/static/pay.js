@@ -20,6 +20,8 @@ const RELOADED = {
   sending: { stage: "doubt", why: "The page was reloaded before an answer came." },
 };
 
+const ago = (seconds) => seconds < 60 ? "under a minute ago" : `${span(seconds)} ago`;
+
 export class PayForm {
   #session;
   #onPaid;
@@ -105,7 +107,7 @@ export class PayForm {
     try {
       if (state.stage === "doubt") {
         verdict = await review(this.#session, state);
-        update = "The outpost is answering, and has not saved it so far.";
+        update = `The outpost is answering, and has not saved it so far.${state.turnedAway ? ` When it was last sent: ${state.why}` : ""}`;
       } else if (state.stage === "paid") {
         update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
@@ -131,7 +133,7 @@ export class PayForm {
         return note("", "Sending", `${what}…`);
       case "paid":
         return note("good", "Accepted.", `${what} is saved as `, html("button", { class: "link", "data-look-up": id }, id), ".",
-          replayed && " It had got through already, and it is paid only once.", " ", this.#update);
+          replayed && " It had got through already, from this page or another, and it is paid only once.", " ", this.#update);
       case "refused":
         return note("bad", "Refused.", `${why} No money moved.`);
       case "unsent":
@@ -151,7 +153,7 @@ export class PayForm {
         return [
           note("warn", "You may have paid this already.", `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(payment.amount_minor)} to ${payment.to}.`),
           html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
-            html("b", {}, `${date(e.accepted_at)} UTC`), `, ${span(Math.max(60, this.#session.now - instant(e.accepted_at)))} ago. `,
+            html("b", {}, `${date(e.accepted_at)} UTC`), `, ${ago(this.#session.now - instant(e.accepted_at))}. `,
             e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id)))),
           html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
           // This appears under the finger that tapped Pay, so no number of taps may be enough to confirm.

@@ -8,7 +8,8 @@ const STATUS_MS = 1500;
 const FAULT_MS = 60000;
 // The version of a token that is only the code of a sign-in link.
 const LINK_VERSION = 2;
-const UNAUTHENTICATED = 401, MISDIRECTED = 421, UNAVAILABLE = 503;
+const UNAUTHENTICATED = 401, MISDIRECTED = 421;
+const ABOUT_THE_REQUEST = [400, 403, 409];
 
 // A Failure's status is the HTTP status, or 0 if there was no answer. The API starts a message
 // with its reason, and gives the rest in a Problem.
@@ -28,9 +29,10 @@ export class Failure extends Error {
     return this.status === 0 || this.status >= 500;
   }
 
-  // doubtful says that the call may have taken effect.
+  // doubtful says that the call may have taken effect. A browser sends a request again by itself if its connection
+  // breaks, and shows only the last answer. So that proves nothing, unless every copy must have got the same.
   get doubtful() {
-    return this.transient && this.status !== UNAVAILABLE;
+    return !this.reason || !ABOUT_THE_REQUEST.includes(this.status);
   }
 }
 

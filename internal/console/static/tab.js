@@ -33,10 +33,11 @@ export function dropToken() {
 // Either lasts only while the tab stays at this address. Signing out at one replica's address can't
 // reach another's storage, so the Back button would otherwise sign the next person in as the last.
 export function credentials() {
-  // The event has an activation only if the next page is at the same address.
-  addEventListener("pageswap", ({ activation }) => activation || dropToken());
+  // An activation is known only between pages of one replica. Entering the same address again replaces the page, and any other adds one.
+  const inPlace = (activation) => Boolean(activation?.from) && ["reload", "replace"].includes(activation.navigationType);
+  addEventListener("pageswap", ({ activation }) => inPlace(activation) || dropToken());
   // Not every browser has that event, and a closed tab that is opened again has had none.
-  const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || window.navigation?.activation?.from || document.wasDiscarded;
+  const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || inPlace(window.navigation?.activation) || document.wasDiscarded;
   const left = sessionStorage.getItem(LEFT);
   if (!takeLink() && (!stayed || (left && Date.now() - left > RELOAD_MS))) dropToken();
   sessionStorage.removeItem(LEFT);
