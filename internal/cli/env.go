@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -68,6 +70,7 @@ func (env *Env) Print(result any, text func(w io.Writer)) error {
 
 // Logger returns the logger for long-running commands, such as node. From then on, nothing waits for stderr to be read.
 func (env *Env) Logger() (log *slog.Logger) {
+	signal.Ignore(syscall.SIGPIPE) // or the first line after the reader has gone would end the process
 	env.logQueue = logqueue.New(env.Stderr, func(lines int) { log.Warn("log lines were dropped, since stderr was not read", "lines", lines) })
 	env.Stderr = env.logQueue
 	if env.JSON {

@@ -37,18 +37,21 @@ func (q *Queue) Write(line []byte) (int, error) {
 	q.bytes += len(line)
 	kept := bytes.Clone(line)
 	q.add(func() {
-		_, _ = q.out.Write(kept) // there is nowhere to report that
-		if lines := q.written(len(kept)); lines > 0 {
+		_, err := q.out.Write(kept)
+		if lines := q.written(len(kept), err); lines > 0 {
 			q.lost(lines)
 		}
 	})
 	return len(line), nil
 }
 
-func (q *Queue) written(size int) (dropped int) {
+// written counts a line that failed as dropped. Only a line that got through shows that a report could.
+func (q *Queue) written(size int, err error) (dropped int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes -= size; q.bytes < maxBytes/2 {
+	if q.bytes -= size; err != nil {
+		q.dropped++
+	} else if q.bytes < maxBytes/2 {
 		dropped, q.dropped = q.dropped, 0
 	}
 	return dropped

@@ -29,3 +29,28 @@ func TestAnUnreadOutputCostsOnlyTheLinesThatDoNotFit(t *testing.T) {
 		t.Fatalf("%d lines were kept, and then came %q", kept, read.Text())
 	}
 }
+
+// flaky fails its first writes.
+type flaky struct {
+	failures int
+	io.Writer
+}
+
+func (f *flaky) Write(line []byte) (int, error) {
+	if f.failures--; f.failures >= 0 {
+		return 0, io.ErrClosedPipe
+	}
+	return f.Writer.Write(line)
+}
+
+func TestLinesThatCannotBeWrittenAreCounted(t *testing.T) {
+	lost := make(chan int, 1)
+	q := New(&flaky{3, io.Discard}, func(lines int) { lost <- lines })
+	for range 4 {
+		fmt.Fprintln(q, "a line")
+	}
+	q.Flush(time.Minute)
+	if len(lost) != 1 || <-lost != 3 {
+		t.Fatal("the three lines were not reported")
+	}
+}
