@@ -99,7 +99,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.replica }} is alive but makes others wait; `meridian status` says why"
+          summary: "{{ $labels.replica }} is alive but sick; `meridian status` says why"
 
       - alert: MeridianOutpostClock
         expr: max by (outpost) (meridian_alarm{kind="clock"}) == 1

@@ -10,7 +10,7 @@ damage on every replica at once.
 A restart needs `identity`, `snapshot`, the files that the snapshot lists, and the log. The snapshot already has a checksum
 for each of its files, so the scrub needs to know no format, and covers any file that the ledger adds later. The three
 walkers were deleted. What the ledger has written since the snapshot is not scrubbed, since a restart writes it again.
-Neither are `owner` and `clock`, which a start does without. The files beside `data/` are not either: no peer could repair them.
+Neither is `clock`, which a start does without. `owner` and the files beside `data/` have [a scrub of their own](bugs/n20-j27-scrub.md).
 
 The price is that damage shows at the end of its file, and not at its record.
 

@@ -32,6 +32,10 @@ func TestUpgradeChecksWhoseDataItFinds(t *testing.T) {
 		u.run("backup create mixed --replica mars/2", 0, "Backed mars up") // by the new program, from an old replica
 		u.runInstalled("down")
 
+		// Its content fits, as would that of a network founded in the same second. Elsewhere, no witness has seen it.
+		u.check(os.CopyFS(u.path("elsewhere"), os.DirFS(u.folder("mars/2"))))
+		u.requireUnproven("elsewhere")
+
 		u.check(os.CopyFS(u.path("rehearsed"), os.DirFS(rehearsal.path(".meridian/mars-1/data"))))
 		u.requireForeign("rehearsed", "another network's genesis")
 		u.requireForeign(".meridian/earth-1/data", "foreign data")
@@ -128,7 +132,7 @@ func TestUpgradeTakesYoungDataOnlyWithProof(t *testing.T) {
 
 	// A backup of such data can be restored, and says what it can't prove.
 	u.loseDisks("mars/1", "mars/2", "mars/3")
-	u.run("backup restore young --replica mars/1", 1, "too young to prove")
+	u.run("backup restore young --replica mars/1", 1, "nothing in it proves")
 	u.run("backup restore young --replica mars/1 --yes", 0, "Restored")
 	u.run("fault restart mars", 0, "")
 	u.run("fault restore mars", 0, "")

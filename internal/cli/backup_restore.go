@@ -86,7 +86,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		return fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, b.Outpost, r.Name())
 	}
 	if b.Unproven {
-		fmt.Fprintf(env.Stderr, "An earlier release wrote this data, and it is too young to prove that it is that of %s. Only the folder that it came from says so.\n", b.Outpost)
+		fmt.Fprintf(env.Stderr, "An earlier release wrote this data, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", b.Outpost)
 	}
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
 		return err

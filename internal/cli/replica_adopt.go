@@ -15,7 +15,7 @@ type adoptCommand struct {
 }
 
 func (*adoptCommand) Help() string {
-	return `Releases before format 3 didn't write down whose data a folder holds. A replica starts on such data only if its content proves that, or if this machine has seen the replica run on it since it booted. Otherwise it exits, and this is your word that the data is its own. Data that is seen to be another's is still refused.
+	return `Releases before format 3 didn't write down whose data a folder holds. A replica starts on such data only if this machine has seen the replica run on it since it booted. Otherwise it exits, and this is your word that the data is its own. Data that is seen to be another's is still refused.
 
 Run it on the replica's machine, while the replica is stopped.
 

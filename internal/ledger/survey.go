@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,20 +20,18 @@ import (
 var ErrForeign = errors.New("foreign data")
 
 // GenesisCheck compares stored data with a network's genesis, for data that doesn't name its owner.
-// It fails only on what the outpost's own data can't hold. A snapshot settles the question, since
-// it has the opening entries. A log has only what the links brought, which may settle nothing: see Proved.
+// It fails only on what the outpost's own data can't hold. Passing proves nothing: two networks that were
+// founded in the same second with the same accounts have one genesis.
 type GenesisCheck struct {
 	config Config
 	// genesis holds the opening entries, in memory.
 	genesis *streamstore.Store
-	// settled says that a snapshot has proved the data to be the outpost's own.
+	// settled says that a snapshot has shown the opening entries, so that the log can add nothing.
 	settled bool
 	// chained marks the streams of which a piece has been found to follow the openings.
 	chained [entry.MaxOutposts]bool
-	// rooted says that one of those streams has openings, so that its hash covers the genesis.
-	rooted bool
-	// heard has a bit for each stream of which the log has had a watermark.
-	heard uint64
+	// heard says that the log has had a watermark.
+	heard bool
 	// restored says that the log has had a Restore of format 1.
 	restored bool
 }
@@ -50,12 +47,6 @@ func NewGenesisCheck(c Config) (_ *GenesisCheck, err error) {
 		g.genesis.Append(s, entries)
 		return nil
 	})
-}
-
-// Proved reports whether the data so far can only be the outpost's own. A log must show both the
-// network, by a piece that follows from its genesis, and the outpost, by having heard all the others.
-func (g *GenesisCheck) Proved() bool {
-	return g.settled || g.rooted && !g.restored && bits.OnesCount64(g.heard) == len(g.config.Names)-1
 }
 
 func (g *GenesisCheck) storeOptions() streamstore.Options {
@@ -134,7 +125,7 @@ func (g *GenesisCheck) Command(data []byte) error {
 }
 
 func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
-	first := g.heard == 0
+	first := !g.heard
 	for _, m := range marks {
 		switch {
 		case m.Stream == g.config.Home && !g.restored: // only a restore of format 1 took in its own
@@ -142,7 +133,7 @@ func (g *GenesisCheck) watermarks(marks []StreamWatermark) error {
 		case first && m.Time != 0 && m.Time < entry.OpeningsEnd(g.config.Genesis):
 			return g.otherGenesis(m.Stream)
 		}
-		g.heard |= 1 << m.Stream
+		g.heard = true
 	}
 	return nil
 }
@@ -153,13 +144,11 @@ func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 		if int(p.Stream) >= len(g.config.Names) || g.chained[p.Stream] || p.First > g.genesis.View().Count(p.Stream)+1 {
 			continue
 		}
-		opened := g.genesis.View().Count(p.Stream) > 0
 		result, err := g.genesis.Offer([]block.Piece{p}, block.Size, 0)
 		if err != nil || len(result.Forks) > 0 {
 			return cmp.Or(err, g.otherGenesis(p.Stream))
 		}
 		g.chained[p.Stream] = len(result.Held) > 0
-		g.rooted = g.rooted || opened && g.chained[p.Stream]
 	}
 	return nil
 }

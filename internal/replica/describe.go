@@ -56,7 +56,7 @@ func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, wrongClock
 		Term: m.Term, Commit: m.Commit, Applied: m.Applied,
 		RssBytes: m.RSSBytes, HistoryBytes: m.HistoryBytes, KeyBytes: m.KeyBytes, DiskFreeBytes: m.DiskFreeBytes,
 		CertificatesExpireAt: entry.WallTimestamp(m.CertsExpire), Clock: entry.Timestamp(m.Wall),
-		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(v),
+		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(m, v),
 	}
 	if f := v.Figures; f != nil {
 		out.Stalled, out.Waits = durationpb.New(f.Stalled), map[string]*durationpb.Duration{}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,8 @@ type host struct {
 	faults  atomic.Pointer[folder.Faults]
 	socket  *udp.Socket
 	cpu     cpuMeter
+	// startTrouble is the error of the last scrub of the folder.
+	startTrouble atomic.Pointer[error]
 }
 
 func newHost(f *folder.Replica, version string) (*host, error) {
@@ -65,6 +68,9 @@ func (h *host) Describe(s *MemberStatus) {
 	if err != nil {
 		s.CertTrouble = err.Error()
 	}
+	if err := h.startTrouble.Load(); err != nil && *err != nil {
+		s.StartTrouble = (*err).Error()
+	}
 	s.ReceiverSilent, s.CPU = h.socket.ReceiverSilent(), h.cpu.read()
 	if self, err := procfs.Self(); err == nil { // on Linux only
 		if memory, err := self.Statm(); err == nil {
@@ -78,6 +84,16 @@ func (h *host) Describe(s *MemberStatus) {
 	s.DiskFreeBytes = int64(usage.AvailBytes)
 	if free := h.faults.Load().FreeDisk; free != nil {
 		s.DiskFreeBytes = *free
+	}
+}
+
+// scrubFolderEvery keeps the reading of a genesis of 6 million accounts near the pace of the data's scrub.
+const scrubFolderEvery = time.Minute
+
+func (h *host) scrubFolder(log *slog.Logger) {
+	err := h.folder.Scrub()
+	if was := h.startTrouble.Swap(&err); err != nil && (was == nil || *was == nil) {
+		log.Error("this replica could not start again", "err", err)
 	}
 }
 

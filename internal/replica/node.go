@@ -76,6 +76,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
+	loop.Every(n.runtime.NewLoop("folder"), scrubFolderEvery, func() { n.host.scrubFolder(log) })
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil

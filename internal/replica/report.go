@@ -110,8 +110,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
 	for slot, v := range r.verdicts(&g) {
-		if v.Sick() {
-			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), r.describeSickness(&v))
+		if sick := r.describeSickness(&replicas[slot], &v); sick != "" {
+			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), sick)
 		}
 	}
 	for _, replica := range replicas {

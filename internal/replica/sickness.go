@@ -45,19 +45,19 @@ var waitsFor = [health.Causes]string{
 }
 
 // describeSickness says what is wrong with a replica, or nothing if it is well.
-func (p place) describeSickness(v *health.Verdict) string {
-	if !v.Sick() {
-		return ""
-	}
+func (p place) describeSickness(m *MemberStatus, v *health.Verdict) string {
 	if v.Stuck() { // its other figures may only follow from that
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	var reasons []string
+	if m.StartTrouble != "" {
+		reasons = append(reasons, "it could not start again: "+m.StartTrouble)
+	}
 	for _, l := range p.net.Links {
 		if l.To == p.home && slices.Contains(v.Deaf, l.From) {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.Name(l.From))
 		}
-		if l.From == p.home && slices.Contains(v.Figures.Links.Unanswered, l.To) {
+		if l.From == p.home && v.Figures != nil && slices.Contains(v.Figures.Links.Unanswered, l.To) {
 			reasons = append(reasons, "unlike other replicas, it isn't heard by "+p.net.Name(l.To))
 		}
 	}

@@ -27,6 +27,8 @@ type MemberStatus struct {
 	ReadsFormat            byte
 	// CertTrouble says why the certificate file can't be used, if it can't.
 	CertTrouble string `json:",omitempty"`
+	// StartTrouble says why the replica could not start again from its folder, if it could not.
+	StartTrouble string `json:",omitempty"`
 	// ReceiverSilent says that the outpost has a receiver, and that this replica doesn't hear it.
 	ReceiverSilent bool `json:",omitempty"`
 	// FinalPosition and AppliedAt, the outpost's clock, are as of the last step that it applied.

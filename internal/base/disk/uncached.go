@@ -25,9 +25,13 @@ var alignedBuffers = sync.Pool{New: func() any {
 }}
 
 // CopyUncached copies the bytes [from, end) of a file as the disk has them, which is what a start
-// after a power cut would read. It leaves the page cache as it is. A file that is missing or too
-// short is damaged.
+// after a power cut would read. It passes the page cache by, or else evicts those bytes from it.
+// A file that is missing or too short is damaged.
 func CopyUncached(to io.Writer, fs vfs.FS, path string, from, end int64) error {
+	return copyUncached(to, fs, path, from, end, bypassCache)
+}
+
+func copyUncached(to io.Writer, fs vfs.FS, path string, from, end int64, bypass func(fd uintptr) error) error {
 	f, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return Corruptf("%s is missing", path)
@@ -40,8 +44,8 @@ func CopyUncached(to io.Writer, fs vfs.FS, path string, from, end int64) error {
 	} else if info.Size() < end {
 		return Corruptf("%s is cut short", path)
 	}
-	if fd := f.Fd(); fd != vfs.InvalidFd {
-		_ = bypassCache(fd) // a file system that refuses, such as tmpfs, has no other way to its bytes
+	if fd := f.Fd(); fd != vfs.InvalidFd && from < end && bypass(fd) != nil {
+		_ = evict(fd, from, end) // a file system that can do neither, such as tmpfs, has no other way to its bytes
 	}
 	buf := alignedBuffers.Get().(*[uncachedRead]byte)
 	defer alignedBuffers.Put(buf)

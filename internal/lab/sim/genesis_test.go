@@ -37,7 +37,7 @@ func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 		err = raftgroup.Scan(readOnly, dir,
 			func(dir string, s *raftgroup.Snapshot) error { return check.Snapshot(dir, (*ledger.Snapshot)(s)) },
 			func(_ uint64, command []byte) error { return check.Command(command) })
-		w.require(name == "" && err == nil && check.Proved() || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)
+		w.require(name == "" && err == nil || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)
 	}
 }
 

@@ -162,9 +162,8 @@ func (r *Replica) CheckOwner(dir string, b *Backup) error {
 }
 
 func (r *Replica) checkContent(b *Backup) error {
-	proved, err := r.checkGenesis(b.Data)
-	b.Unproven = !proved
-	return err
+	b.Unproven = true
+	return r.checkGenesis(b.Data)
 }
 
 // CheckOwner fails unless the backup in dir, which VerifyBackup has described, is of the outpost that

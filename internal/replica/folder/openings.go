@@ -61,11 +61,15 @@ func readOpenings(dir string) network.Openings {
 	return func(yield func(network.Opening, error) bool) {
 		data, err := disk.ReadFile(vfs.Default, filepath.Join(dir, openingsFile), version)
 		if err != nil {
-			yield(network.Opening{}, fmt.Errorf("%w; the file %q is the same in every folder of a network, so copy it from another", err, openingsFile))
+			yield(network.Opening{}, explainOpenings(err))
 			return
 		}
 		decodeOpenings(data)(yield)
 	}
+}
+
+func explainOpenings(err error) error {
+	return fmt.Errorf("%w; the file %q is the same in every folder of a network, so copy it from another", err, openingsFile)
 }
 
 func decodeOpenings(data []byte) network.Openings {

@@ -28,9 +28,13 @@ func ownerOf(n *network.Network, home entry.Outpost) owner { return owner{identi
 
 func (r *Replica) owner() owner { return ownerOf(r.Network, r.Home) }
 
+func (o owner) write(path string) error {
+	return disk.WriteFile(vfs.Default, path, version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost))
+}
+
 func (o owner) mark(data string) error {
 	for _, name := range ownerFiles {
-		if err := disk.WriteFile(vfs.Default, filepath.Join(data, name), version, wire.Bytes(wire.Bytes(nil, o.network), o.outpost)); err != nil {
+		if err := o.write(filepath.Join(data, name)); err != nil {
 			return err
 		}
 	}
@@ -50,9 +54,13 @@ func (r *Replica) owns(what string, o owner) error {
 
 // checkMark fails if a data folder is marked as another's. It counts the copies of the mark that are intact.
 func (r *Replica) checkMark(data string) (marks int, err error) {
+	return r.checkMarkOn(vfs.Default, data)
+}
+
+func (r *Replica) checkMarkOn(fs vfs.FS, data string) (marks int, err error) {
 	for _, name := range ownerFiles {
-		content, err := disk.ReadFile(vfs.Default, filepath.Join(data, name), version)
-		if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		content, err := disk.ReadFile(fs, filepath.Join(data, name), version)
+		if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) || raftgroup.UnreadableFile(err) != "" {
 			continue
 		}
 		if in := (wire.Reader{Rest: content}); err == nil {
@@ -66,17 +74,17 @@ func (r *Replica) checkMark(data string) (marks int, err error) {
 	return marks, nil
 }
 
-// checkGenesis fails if the content of a data folder shows that it is another's. It reports
-// whether the content proves it to be this outpost's, which that of a young folder may not.
-func (r *Replica) checkGenesis(data string) (proved bool, err error) {
+// checkGenesis fails if the content of a data folder shows that it is another's. Passing proves
+// nothing, since another network may have been founded in the same second with the same accounts.
+func (r *Replica) checkGenesis(data string) error {
 	check, err := ledger.NewGenesisCheck(r.LedgerConfig())
 	if err == nil {
 		err = survey(data, check)
 	}
 	if err != nil {
-		return false, fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
+		return fmt.Errorf("check that %s is the data of %s: %w", data, r.Network.Name(r.Home), err)
 	}
-	return check.Proved(), nil
+	return nil
 }
 
 // LedgerConfig has what the folder says of the replica's ledger.
@@ -100,19 +108,18 @@ func survey(data string, by surveyor) error {
 var ErrUnproven = errors.New("nothing proves whose data this is")
 
 // ClaimData must come before the replica starts, since its first hello can make its peers give up
-// their data. It marks a data folder that has no mark, if the folder's content or its witness proves
+// their data. It marks a data folder that has no mark, if its witness proves
 // it to be the replica's own. Otherwise it fails, and changes nothing.
 func (r *Replica) ClaimData() error { return r.claim(r.checkWitness) }
 
 // AdoptData is ClaimData with an operator's word in place of the witness. The caller must hold the folder's lock.
 func (r *Replica) AdoptData() error { return r.claim(func() error { return nil }) }
 
-// claim calls unproven if the content neither proves nor disproves that the data is the replica's own.
+// claim calls unproven for unmarked data, unless its content shows that it is another's.
 func (r *Replica) claim(unproven func() error) error {
 	marks, err := r.checkMark(r.DataDir)
 	if err == nil && marks == 0 {
-		var proved bool
-		if proved, err = r.checkGenesis(r.DataDir); errors.Is(err, disk.ErrCorrupt) || err == nil && !proved {
+		if err = r.checkGenesis(r.DataDir); err == nil || errors.Is(err, disk.ErrCorrupt) {
 			err = unproven()
 		}
 	}
@@ -152,6 +159,6 @@ func (r *Replica) checkWitness() error {
 	if len(r.Peers()) == 1 {
 		otherwise = "restore the outpost"
 	}
-	return fmt.Errorf("%w: %s names no owner, holds too little to compare with the network's genesis, and is not as this machine saw %s leave it since it booted; "+
+	return fmt.Errorf("%w: %s names no owner, and is not as this machine saw %s leave it since it booted; "+
 		"if it is that replica's own, run `meridian replica adopt --dir %s`; if not, move it away and %s", ErrUnproven, r.DataDir, r.Name(), r.Dir, otherwise)
 }

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/network"
@@ -24,6 +26,21 @@ func TestEveryNewOutpostHasALineageOfItsOwn(t *testing.T) {
 	mars := lineage(a.load(network.Mars, 0))
 	if mars != lineage(a.load(network.Mars, 1)) || mars == lineage(a.load(network.Earth1, 0)) || mars == lineage(b.load(network.Mars, 0)) {
 		t.Error("a lineage must be shared by one outpost's replicas, and by no others")
+	}
+}
+
+func TestEitherMarkWillDoIfTheOtherCannotBeRead(t *testing.T) {
+	r := create(t).load(network.Mars, 0)
+	for _, name := range ownerFiles {
+		fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && filepath.Base(op.Path) == name {
+				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		if marks, err := r.checkMarkOn(fs, r.DataDir); marks != 1 || err != nil {
+			t.Errorf("with a bad sector in %s: %d marks and %v", name, marks, err)
+		}
 	}
 }
 

@@ -38,6 +38,22 @@ type replicaSecrets struct {
 
 // Load reads a replica's folder. It does not touch the data.
 func Load(dir string) (*Replica, error) {
+	r, err := loadSettings(dir)
+	if err != nil {
+		return nil, err
+	}
+	r.Openings = readOpenings(r.Dir)
+	for _, err := range r.Openings {
+		if err != nil {
+			return nil, err
+		}
+		break // the checksum covers the rest
+	}
+	return r, nil
+}
+
+// loadSettings is Load without the openings, which may be large.
+func loadSettings(dir string) (*Replica, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -56,13 +72,6 @@ func Load(dir string) (*Replica, error) {
 	}
 	if err := r.adopt(secrets); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, secretsFile), err)
-	}
-	r.Openings = readOpenings(dir)
-	for _, err := range r.Openings {
-		if err != nil {
-			return nil, err
-		}
-		break // the checksum covers the rest
 	}
 	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Network.Name(r.Home), len(r.Peers())); err != nil {
 		return nil, err

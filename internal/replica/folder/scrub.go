@@ -1,0 +1,73 @@
+package folder
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+// Scrub checks the files that a start needs and that no peer can repair, as they would be read after a power cut.
+// It mends the data's mark. Its error says why the replica could not start again.
+func (r *Replica) Scrub() error {
+	for _, name := range ownerFiles {
+		if path := filepath.Join(r.DataDir, name); hasData(r.DataDir) && checkSealed(path) != nil {
+			if err := r.remark(path); err != nil {
+				return err
+			}
+		}
+	}
+	if err := checkSealed(filepath.Join(r.Dir, openingsFile)); err != nil {
+		return explainOpenings(err)
+	}
+	for _, name := range []string{secretsFile, NetworkFile, CAFile, CertFile} {
+		if err := checkAsCached(filepath.Join(r.Dir, name)); err != nil {
+			return err
+		}
+	}
+	next, err := loadSettings(r.Dir)
+	if err != nil {
+		return err
+	}
+	if next.Name() != r.Name() || next.TokenKey != r.TokenKey || !reflect.DeepEqual(next.LinkKeys, r.LinkKeys) {
+		return fmt.Errorf("%s is not what the replica started with", filepath.Join(r.Dir, secretsFile))
+	}
+	return nil
+}
+
+// remark writes one copy of the mark again, unless another's data may have been put in the folder meanwhile.
+func (r *Replica) remark(path string) error {
+	if marks, err := r.checkMark(r.DataDir); err != nil {
+		return err
+	} else if marks == 0 {
+		return fmt.Errorf("%s names no owner; restart the replica before its machine next boots", r.DataDir)
+	}
+	return r.owner().write(path)
+}
+
+// checkSealed checks a file that disk.WriteFile wrote.
+func checkSealed(path string) error {
+	s := disk.Scrubber{FS: vfs.Default, Pace: 1, List: func() []disk.Written { return []disk.Written{disk.WrittenWhole(path)} }}
+	return s.Step()
+}
+
+// checkAsCached compares the disk's copy of a file that has no checksum with the page cache's.
+func checkAsCached(path string) error {
+	cached, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var stored bytes.Buffer
+	if err = disk.CopyUncached(&stored, vfs.Default, path, 0, int64(len(cached))); err == nil && !bytes.Equal(stored.Bytes(), cached) {
+		err = disk.Corruptf("the disk no longer holds what was written to %s", path)
+	}
+	if now, _ := os.ReadFile(path); err != nil && now != nil && !bytes.Equal(now, cached) {
+		return nil // it was being replaced, and the next scrub checks the new one
+	}
+	return err
+}
