@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"os"
@@ -10,9 +11,9 @@ import (
 )
 
 // accountsFile yields the rows of a sheet with the columns account, name and balance.
-func accountsFile(path string, n *network.Network) iter.Seq2[network.Opening, error] {
+func accountsFile(ctx context.Context, path string, n *network.Network) iter.Seq2[network.Opening, error] {
 	return func(yield func(network.Opening, error) bool) {
-		openings, err := readAccounts(path, n)
+		openings, err := whileWanted(ctx, func() ([]network.Opening, error) { return readAccounts(path, n) })
 		if err != nil {
 			yield(network.Opening{}, fmt.Errorf("accounts file %s: %w", path, err))
 			return

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -68,7 +69,7 @@ func (c *initCommand) network() (n *network.Network, err error) {
 	return n, lab.Place(n, c.BasePort)
 }
 
-func (c *initCommand) Run(env *Env) error {
+func (c *initCommand) Run(ctx context.Context, env *Env) error {
 	n, err := c.network()
 	if err != nil {
 		return err
@@ -76,7 +77,7 @@ func (c *initCommand) Run(env *Env) error {
 	// A production network must never get the workload's generated accounts and balances.
 	accounts := network.Listed(nil)
 	if c.Accounts != "" {
-		accounts = accountsFile(c.Accounts, n)
+		accounts = accountsFile(ctx, c.Accounts, n)
 	} else if n.Emulator != nil {
 		accounts = lab.DefaultOpenings(n)
 	}

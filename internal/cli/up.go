@@ -39,7 +39,7 @@ Examples:
 	meridian up --contacts planned.csv --actual-contacts actual.csv --map dish=earth-1,orbiter=mars`
 }
 
-func (c *upCommand) options(env *Env) (o lab.Options, n *network.Network, err error) {
+func (c *upCommand) options(ctx context.Context, env *Env) (o lab.Options, n *network.Network, err error) {
 	o = lab.Options{Dir: env.Dir, Leads: c.Leads, Detach: c.Detach}
 	n = network.Reference()
 	if existing, err := lab.Attach(env.Dir); err == nil {
@@ -63,13 +63,13 @@ func (c *upCommand) options(env *Env) (o lab.Options, n *network.Network, err er
 		o.Network = n
 	}
 	if c.Accounts != "" {
-		o.Openings = accountsFile(c.Accounts, n)
+		o.Openings = accountsFile(ctx, c.Accounts, n)
 	}
 	return o, n, nil
 }
 
 func (c *upCommand) Run(ctx context.Context, env *Env) error {
-	options, n, err := c.options(env)
+	options, n, err := c.options(ctx, env)
 	if err != nil {
 		return err
 	}
