@@ -88,7 +88,7 @@ The search and the payments are separate calls, so two runs could both search an
 | One key made from the sheet's payments | Keys are permanent, so next month's equal sheet would stop. Not built |
 | The same with the period in it, for this period and the next | Chosen. It needs no new call and no local state |
 
-It catches only sheets whose payments at an outpost are all the same. The key is used up by a payment that must be refused, and
+It caught only sheets whose payments at an outpost were all the same, so [each row now has a key](bugs/j8-overlapping-sheets.md) after all. The key is used up by a payment that must be refused, and
 the fingerprint of its memo says which run came first. Without a release, a sheet that was wholly refused couldn't be paid under another name for days.
 
 ## Do the tests notice?

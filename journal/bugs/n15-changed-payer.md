@@ -1,0 +1,35 @@
+# A row with a changed payer paid again on another machine
+
+Still open. The common case is fixed, and the rest can't be by the command alone.
+
+The manual admitted this, and a tester, a model, repeated it. A paid row was given another payer, and the run repeated where its record of payers was missing.
+
+## Cause
+
+The ledger scopes keys to the payer, and only the local record said under which payer to look.
+
+## What is fixed
+
+The search for duplicates already returns the payments of any payer that have a row's payee, amount and memo. The run now looks the row's own keys up under
+each such payer. An accepted one proves that this run paid the reference, so the sheet stops with `key_reused`, and nothing is guessed. The
+search covers the payments of every outpost that the token can ask, as far as they have reached the new payer's home.
+
+`payrun.TestAChangedPayerIsFoundWithNoRecord` fails without this. Colleagues can now also [share the record](shared-runs-dir-locks-colleague-out.md).
+
+## What is left
+
+With no record, a reference still pays again in these cases.
+
+| Case | Why |
+|---|---|
+| The token may not see the old payer | A holder must not learn what other accounts have paid, and a gateway's token is good at one outpost |
+| The old payment has not arrived, or is not yet made | Only a round trip to every outpost before each sheet could tell |
+| The payee, amount or memo changed too, or 5 days have passed | Nothing then names the old payer, and trying every account takes 60,000 look-ups a row |
+| Rows times look-alike payers exceed a million | The run warns that it did not check them |
+
+A new run name with a reworded memo, or after 5 days, is a new payment by definition: next month's wages look just the same.
+[Guessing at those](../sheets.md#guessing-at-duplicates-and-why-it-went) stopped honest sheets.
+
+## Cost
+
+A command that can call several outposts searches each one's payments, not only the payers' home's.
