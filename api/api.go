@@ -103,6 +103,8 @@ const (
 	ReasonPossibleDuplicate = "possible_duplicate"
 	// ReasonLost means that a restore ended that id. Only sending the request again with its key shows whether its payment was kept under another.
 	ReasonLost = "lost"
+	// ReasonHistoryChanged ends a reading of the history: a restore has changed entries that it gave.
+	ReasonHistoryChanged = "history_changed"
 )
 
 // AtPosition is a bound at a position of the final history.

@@ -1289,7 +1289,11 @@ type HistoryPage struct {
 	FinalPosition uint64 `protobuf:"varint,6,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// The first id after each restore of any outpost, oldest first, such as "mars-1201.7f3a9c01". A packed
 	// entry's id ends like the last of these that is of its outpost and has no higher number, if there is one.
-	Incarnations  []string `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []string `protobuf:"bytes,7,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// Marks of the history before the page and up to its end, the same at every outpost. If a page's mark_before is not
+	// the last page's mark_after, a restore has changed entries that were read. Both are 0 until the page's start is final.
+	MarkBefore    uint64 `protobuf:"fixed64,8,opt,name=mark_before,json=markBefore,proto3" json:"mark_before,omitempty"`
+	MarkAfter     uint64 `protobuf:"fixed64,9,opt,name=mark_after,json=markAfter,proto3" json:"mark_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1375,20 @@ func (x *HistoryPage) GetIncarnations() []string {
 		return x.Incarnations
 	}
 	return nil
+}
+
+func (x *HistoryPage) GetMarkBefore() uint64 {
+	if x != nil {
+		return x.MarkBefore
+	}
+	return 0
+}
+
+func (x *HistoryPage) GetMarkAfter() uint64 {
+	if x != nil {
+		return x.MarkAfter
+	}
+	return 0
 }
 
 type GetHashRequest struct {
@@ -1975,7 +1993,7 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12-\n" +
 	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x12\n" +
-	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xf5\x01\n" +
+	"\x04zstd\x18\x06 \x01(\bR\x04zstd\"\xb5\x02\n" +
 	"\vHistoryPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\fR\x06packed\x12\x14\n" +
@@ -1983,7 +2001,11 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12%\n" +
 	"\x0efinal_position\x18\x06 \x01(\x04R\rfinalPosition\x12\"\n" +
-	"\fincarnations\x18\a \x03(\tR\fincarnations\">\n" +
+	"\fincarnations\x18\a \x03(\tR\fincarnations\x12\x1f\n" +
+	"\vmark_before\x18\b \x01(\x06R\n" +
+	"markBefore\x12\x1d\n" +
+	"\n" +
+	"mark_after\x18\t \x01(\x06R\tmarkAfter\">\n" +
 	"\x0eGetHashRequest\x12\x1f\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x88\x01\x01B\v\n" +
 	"\t_position\"h\n" +

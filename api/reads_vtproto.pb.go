@@ -1347,6 +1347,18 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkAfter != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkAfter))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.MarkBefore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MarkBefore))
+		i--
+		dAtA[i] = 0x41
+	}
 	if len(m.Incarnations) > 0 {
 		for iNdEx := len(m.Incarnations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Incarnations[iNdEx])
@@ -2254,6 +2266,12 @@ func (m *HistoryPage) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MarkBefore != 0 {
+		n += 9
+	}
+	if m.MarkAfter != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6245,6 +6263,26 @@ func (m *HistoryPage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnations = append(m.Incarnations, stringValue)
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkBefore", wireType)
+			}
+			m.MarkBefore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkAfter", wireType)
+			}
+			m.MarkAfter = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkAfter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

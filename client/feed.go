@@ -16,7 +16,8 @@ import (
 const feedWait = 20 * time.Second
 
 // History yields the final history in pages, from request.Since up to
-// request.Until or to what is final now, whichever comes first.
+// request.Until or to what is final now, whichever comes first. It ends
+// with api.ReasonHistoryChanged if a restore changes entries that it has yielded.
 func (c *Client) History(ctx context.Context, request *api.HistoryRequest) iter.Seq2[*api.HistoryPage, error] {
 	return c.history(ctx, request, false)
 }
@@ -34,9 +35,13 @@ func (c *Client) history(ctx context.Context, request *api.HistoryRequest, follo
 			next.Wait = durationpb.New(feedWait)
 		}
 		var end uint64 // the final position at the first page
+		var place rpc.HistoryPlace
 		readAhead(ctx, c, follow, yield, func(ctx context.Context) (page *api.HistoryPage, show, last bool, err error) {
 			if page, err = c.GetHistory(ctx, next); err != nil {
 				return nil, false, false, err
+			}
+			if problem := place.Advance(page); problem != nil {
+				return nil, false, false, errorOf(problem)
 			}
 			if end == 0 {
 				end = page.FinalPosition

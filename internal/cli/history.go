@@ -59,8 +59,10 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	err = c.export(ctx, env, outpost, remote, out, summary)
 	if c.Follow && errors.Is(ctx.Err(), context.Canceled) {
 		err = nil // Ctrl-C is how a feed ends
+	} else if client.Reason(err) == api.ReasonHistoryChanged {
+		err = fmt.Errorf("the export no longer holds, so make it again: %w", err)
 	} else if err != nil && summary.LastPosition > 0 {
-		err = fmt.Errorf("the export is incomplete; get the rest with --since %d: %w", summary.LastPosition+1, err)
+		err = fmt.Errorf("the export is incomplete; get the rest with --since %d, or all of it again if %s has been restored from a backup meanwhile: %w", summary.LastPosition+1, at, err)
 	}
 	return out.end(summary, err)
 }

@@ -135,7 +135,7 @@ func (w *watcher) look(ctx context.Context) (*paymentReport, error) {
 			r.State = api.StateSpendable
 		}
 	case there.State != api.StateFinal:
-		r.State, r.ExpectedFinalAtPayee = there.State, optionalTime(there.ExpectedFinalAt)
+		r.State, r.FinalAtPayee, r.ExpectedFinalAtPayee = there.State, false, optionalTime(there.ExpectedFinalAt)
 		r.ExpectedSpendable = optionalTime(there.ExpectedSpendableAt)
 		r.Silent = slices.Compact(slices.Sorted(slices.Values(append(r.Silent, there.Silent...))))
 	case r.State != api.StateFinal:
@@ -186,7 +186,7 @@ func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) 
 	}
 	// The two intermediate states describe the payee's home. Being final here says nothing about them, so
 	// this uses that outpost's last announcement, which is a light time old.
-	if r.ClearedAtPayee {
+	if r.ClearedAtPayee || r.FinalAtPayee {
 		return true
 	}
 	status, err := w.client.GetStatus(ctx, &api.GetStatusRequest{})
@@ -194,9 +194,6 @@ func (w *watcher) reached(ctx context.Context, r *paymentReport, wanted string) 
 		return false
 	}
 	reported := status.Outposts[payee]
-	if r.Position > 0 && reported.FinalPosition >= r.Position {
-		return true
-	}
 	id, _ := w.net.ParseID(r.ID) // the outpost wrote it
 	holds := func(s *api.OutpostStatus_Stream) bool { return s.Name == w.home && s.Held >= uint64(id.Number) }
 	if wanted != api.StateIncoming || !slices.ContainsFunc(reported.Streams, holds) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/storage/block"
@@ -82,7 +84,7 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 	if err := r.follow(p); err != nil || r.merge == nil {
 		return r.page, err
 	}
-	r.page.First = r.position + 1
+	r.page.First, r.page.Before = r.position+1, r.mark()
 	last, ends := r.period.last()
 	frontier, end := history.Endless, p.tip.Position
 	if ends && last.Stamp != 0 {
@@ -99,10 +101,22 @@ func (r *HistoryReader) next(limit int, add func(frontier entry.Stamp, limit int
 			if ends {
 				r.page.Done, err = p.final(last)
 			}
+			r.page.After = r.mark()
 			return r.page, err
 		}
 		r.position += entry.Position(n)
 		r.page.Count += n
 	}
+	r.page.After = r.mark()
 	return r.page, nil
+}
+
+// mark stands for the history that has been merged. It hashes the last id of each stream, which names all
+// the entries before it (R14). The history's own hash would do, but takes a replay to find in the past.
+func (r *HistoryReader) mark() uint64 {
+	var ids []byte
+	for s, count := range r.merge.Counts() {
+		ids = appendWords(ids, uint64(count), uint64(r.page.Lineage.Incarnation(entry.Outpost(s), count)))
+	}
+	return xxh3.Hash(ids)
 }

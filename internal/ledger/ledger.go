@@ -105,7 +105,9 @@ type Ledger struct {
 	digest  uint64
 	// delivered belongs to the apply loop.
 	delivered deliveries
-	applying  atomic.Uint64
+	// reached is the last step's stamp up to which all is final, or 0. It is only announced, and belongs to the apply loop.
+	reached  entry.Stamp
+	applying atomic.Uint64
 	// work counts what a restart would have to do again.
 	work   int
 	saving atomic.Bool

@@ -130,6 +130,8 @@ type HistoryPage struct {
 	// but not done has caught up with FinalPosition.
 	Done          bool
 	FinalPosition entry.Position
+	// Before and After stand for all the history before the page, and up to its end. Both are 0 until the page's start is final.
+	Before, After uint64
 	// Lineage names the packed entries.
 	Lineage closing.Lineage
 }

@@ -143,6 +143,7 @@ func (l *Ledger) endStep() error {
 		return err
 	}
 	l.step.Store(nil)
+	l.reached = 0 // the command may move the history back
 	return nil
 }
 
@@ -167,6 +168,7 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 	l.streams.noteUnreadable(in.Unreadable)
 	l.streams.noteRefuted(&in.OfferResult)
 	l.settle(final.Step)
+	l.reached = final.reached
 	l.adviser.install(&final.summed, final.reached)
 	l.work += final.summed.Entries / summedPerWork
 	if final.reached >= l.recovery.Shown {

@@ -32,8 +32,10 @@ type Summary struct {
 	// Heard is by stream: what has been heard of its watermarks and its clock.
 	Heard []order.Heard
 	Final history.Point
-	Lead  time.Duration
-	Plans []Plan
+	// FinalThrough is a stamp up to which all is final. The Frontier is only what may become so.
+	FinalThrough entry.Stamp
+	Lead         time.Duration
+	Plans        []Plan
 	// Contacts is the newest contact plan that the outpost has, or nil.
 	Contacts *contacts.Plan
 	// Accounts counts the accounts of all outposts.
@@ -88,6 +90,9 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	for _, count := range st.Unchecked {
 		s.Unchecked = append(s.Unchecked, count > 0)
+	}
+	if !s.Recovering {
+		s.FinalThrough = max(l.reached, s.Final.Stamp-1, 0)
 	}
 	s.Frontier, s.HeldBackBy = st.frontier(l.order)
 	l.own.unpublished.Store(false)

@@ -111,6 +111,9 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 // encodeStatus gives the outpost's status, or nil if its streams can't be read.
 func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
 	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s)}
+	if s.CommonFormat < ledger.Format4 {
+		own.FinalThrough = 0
+	}
 	for stream, count := range own.Held {
 		chain, err := chainOf(s.View, entry.Outpost(stream), count)
 		if a.check(err) != nil {

@@ -62,7 +62,7 @@ type outlook struct {
 // the entries that sort before it.
 func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 	there := &o.statuses[at]
-	if at != o.home && there.Frontier >= row.Stamp {
+	if at != o.home && there.hasMadeFinal(&row) {
 		return Estimate{Final: true}
 	}
 	var silent []entry.Outpost
@@ -122,6 +122,12 @@ func (o *outlook) estimate(row ledger.Row, at entry.Outpost) Estimate {
 		}
 	}
 	return e
+}
+
+// hasMadeFinal reports whether the status shows that an entry is in its outpost's final history.
+func (o *OutpostStatus) hasMadeFinal(row *ledger.Row) bool {
+	otherHistory := func(a Alarm) bool { return a.Kind == AlarmFork || a.Kind == AlarmRecovering }
+	return o.FinalThrough >= row.Stamp || row.Position != 0 && o.FinalPosition >= row.Position && !slices.ContainsFunc(o.Alarms, otherHistory)
 }
 
 func holdsUpFinality(a Alarm) bool { return stopsFinality(a) || a.Kind == AlarmClosing }

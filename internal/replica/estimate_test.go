@@ -116,10 +116,23 @@ func TestWhenAPayeeBehindABacklogCanSpend(t *testing.T) {
 func TestOnlyAnAnnouncementSaysThatItIsFinalElsewhere(t *testing.T) {
 	net := network.Reference()
 	statuses := steady(net)
-	statuses[network.Mars].Frontier = entry.Stamp(noon.Add(-time.Hour))
+	statuses[network.Mars].Frontier, statuses[network.Mars].FinalThrough = entry.Stamp(noon), entry.Stamp(noon.Add(-time.Hour))
 	for age, want := range map[time.Duration]bool{time.Hour: true, time.Hour - 1: false} {
 		if got := estimateAt(net, statuses, age, network.Mars); got.Final != want || got.At != 0 {
 			t.Errorf("a payment that is %v old: %+v", age, got)
+		}
+	}
+}
+
+func TestAnEarlierReleaseSaysWhatIsFinalByItsPosition(t *testing.T) {
+	row := &ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon)}, Position: 7}
+	for status, want := range map[*OutpostStatus]bool{
+		{FinalPosition: 7}: true,
+		{FinalPosition: 6, Frontier: entry.Stamp(noon)}:        false,
+		{FinalPosition: 7, Alarms: []Alarm{{Kind: AlarmFork}}}: false,
+	} {
+		if status.hasMadeFinal(row) != want {
+			t.Errorf("%+v: want %v", status, want)
 		}
 	}
 }

@@ -16,7 +16,8 @@ import (
 const (
 	// A status has the second version only if it ends in a closing.Answer, so that releases of format 1 can read all the others.
 	// It has the third only if an advice is in force, which shows that every outpost reads format 3.
-	statusVersion, closingStatusVersion, advisedStatusVersion = 1, 2, 3
+	// It has the fourth if it has a FinalThrough, which waits for format 4.
+	statusVersion, closingStatusVersion, advisedStatusVersion, finalStatusVersion = 1, 2, 3, 4
 	// statusPlans is how many of the nearest plans a status carries.
 	statusPlans = 3
 )
@@ -68,8 +69,12 @@ func (o *peerStatus) encode() []byte {
 		}
 	}
 	buf = append(buf, o.ReadsFormat)
+	if o.FinalThrough != 0 {
+		buf[0] = finalStatusVersion
+		buf = wire.Bool(wire.Int(wire.Int(buf, o.Watermarks[o.HeldBackBy]-o.Frontier), o.Frontier-o.FinalThrough), o.Cleared != 0)
+	}
 	if o.Cleared != 0 {
-		buf[0] = advisedStatusVersion
+		buf[0] = max(buf[0], advisedStatusVersion)
 		since(entry.Time(o.Cleared))
 	}
 	if o.answer.Involved() {
@@ -91,7 +96,7 @@ func (p place) entrance(status []byte) link.Entrance {
 func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	r := wire.Reader{Rest: data}
 	version := r.Byte()
-	if err := disk.CheckVersion("an outpost's status", version, advisedStatusVersion); err != nil && version != statusVersion && version != closingStatusVersion {
+	if err := disk.CheckVersion("an outpost's status", version, finalStatusVersion); err != nil && (version < statusVersion || version > finalStatusVersion) {
 		return peerStatus{}, err
 	}
 	o := peerStatus{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
@@ -119,10 +124,14 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 		o.Plans = append(o.Plans, ledger.Plan{ID: r.Uint(), Promised: r.Bool(), PromiseAt: since(), Start: since(), End: since(), Until: since()})
 	}
 	o.ReadsFormat = r.Byte()
-	if version == advisedStatusVersion {
+	if version == finalStatusVersion {
+		o.Frontier -= entry.Stamp(r.Int())
+		o.FinalThrough = o.Frontier - entry.Stamp(r.Int())
+	}
+	if version == advisedStatusVersion || version == finalStatusVersion && r.Bool() {
 		o.Cleared = entry.Stamp(since())
 	}
-	if version == closingStatusVersion || version == advisedStatusVersion && len(r.Rest) > 0 { // what follows in version 1 is about that format's restores
+	if version == closingStatusVersion || version >= advisedStatusVersion && len(r.Rest) > 0 { // what follows in version 1 is about that format's restores
 		o.answer = closing.ReadAnswer(&r, outposts)
 	}
 	return o, r.Err()

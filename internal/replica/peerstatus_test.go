@@ -51,7 +51,10 @@ func TestPeerStatusRoundTrip(t *testing.T) {
 	advised.Cleared = entry.Stamp(noon) - 3
 	advisedOnly := advised
 	advisedOnly.answer = closing.Answer{}
-	for status, version := range map[*peerStatus]byte{&sampleStatus: 2, &advised: 3, &advisedOnly: 3} {
+	pinned, finalOnly := advised, advisedOnly
+	pinned.Frontier, pinned.FinalThrough = entry.Stamp(noon)-7, entry.Stamp(noon)-9
+	finalOnly.Cleared, finalOnly.FinalThrough = 0, finalOnly.Frontier
+	for status, version := range map[*peerStatus]byte{&sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
 		data := status.encode()
 		if got, err := decodePeerStatus(data, 2); err != nil || data[0] != version || !reflect.DeepEqual(&got, status) {
 			t.Errorf("version %d gave %+v, %v", data[0], got, err)

@@ -66,7 +66,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if s != nil {
 		o.FinalPosition, o.FinalHash, o.Frontier, o.HeldBackBy = s.Final.Position, s.Final.Hash(), s.Frontier, s.HeldBackBy
 		o.Watermarks, o.Lead, o.Plans = s.Usable, s.Lead, s.Plans
-		o.Cleared, o.Advices = s.Cleared, s.Advices
+		o.FinalThrough, o.Cleared, o.Advices = s.FinalThrough, s.Cleared, s.Advices
 		for stream := range s.Usable {
 			o.Held = append(o.Held, s.View.Count(entry.Outpost(stream)))
 		}

@@ -56,6 +56,8 @@ type OutpostStatus struct {
 	FinalPosition entry.Position
 	FinalHash     entry.Hash
 	Frontier      entry.Stamp
+	// FinalThrough is a stamp up to which all is final there, or 0. It crosses links from format 4 on.
+	FinalThrough entry.Stamp
 	// Cleared is a stamp up to which advices have made all its accounts' credits spendable, or 0 (R15).
 	Cleared entry.Stamp
 	// Advices is the newest that it has written for each outpost. It doesn't cross links.

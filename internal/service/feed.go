@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 const feedPage = 1000
@@ -136,15 +137,20 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	return &api.HistoryPage{
 		Entries: each(page.Rows, s.entry), Packed: page.Packed, Count: uint32(page.Count),
 		LastPosition: max(uint64(page.First)+uint64(page.Count), 1) - 1, Complete: page.Done, FinalPosition: uint64(page.FinalPosition),
+		MarkBefore: page.Before, MarkAfter: page.After,
 		Incarnations: each(page.Lineage.FirstIDs(), func(id *entry.ID) string { return s.net.FormatID(*id) }),
 	}, nil
 }
 
 func (s *service) FollowHistory(ctx context.Context, in *api.HistoryRequest, stream apiconnect.LedgerFollowHistoryServerStream) error {
+	var place rpc.HistoryPlace
 	for in.Wait = durationpb.New(api.MaxWait); !s.stopped(); {
 		page, err := s.GetHistory(ctx, in)
 		if err != nil {
 			return err
+		}
+		if problem := place.Advance(page); problem != nil {
+			return problem
 		}
 		if err := stream.Send(page); err != nil || page.Complete {
 			return err

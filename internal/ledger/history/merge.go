@@ -66,6 +66,15 @@ func (m *Merge) Follow(streams Streams) error {
 	return nil
 }
 
+// Counts gives how many entries of each stream have been merged.
+func (m *Merge) Counts() []entry.Number {
+	counts := make([]entry.Number, len(m.cursors))
+	for s := range counts {
+		counts[s] = m.cursors[s].count
+	}
+	return counts
+}
+
 // load moves a stream on to its next run.
 func (m *Merge) load(s int) (err error) {
 	c := &m.cursors[s]

@@ -48,6 +48,7 @@ var codes = map[string]connect.Code{
 	api.ReasonForbidden:    connect.CodePermissionDenied,
 
 	api.ReasonPossibleDuplicate: connect.CodeFailedPrecondition,
+	api.ReasonHistoryChanged:    connect.CodeFailedPrecondition,
 	api.ReasonLost:              connect.CodeNotFound,
 }
 

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+func TestAHistoryThatChangesUnderAReaderIsAnError(t *testing.T) {
+	first := &api.HistoryPage{Count: 3, LastPosition: 3, FinalPosition: 9, MarkBefore: 1, MarkAfter: 2}
+	for name, c := range map[string]struct {
+		second  *api.HistoryPage
+		changed bool
+	}{
+		"it goes on":                       {&api.HistoryPage{Count: 6, LastPosition: 9, FinalPosition: 9, MarkBefore: 2, Complete: true}, false},
+		"it goes on at an earlier release": {&api.HistoryPage{Count: 6, LastPosition: 9, FinalPosition: 9, Complete: true}, false},
+		"other entries have the positions": {&api.HistoryPage{Count: 6, LastPosition: 9, FinalPosition: 9, MarkBefore: 7, Complete: true}, true},
+		"it has become shorter":            {&api.HistoryPage{LastPosition: 3, FinalPosition: 2}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var calls atomic.Int64
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				page, _ := proto.Marshal([]*api.HistoryPage{first, c.second}[min(calls.Add(1)-1, 1)])
+				w.Header().Set("Content-Type", rpc.ContentType)
+				_, _ = w.Write(page)
+			}))
+			defer server.Close()
+			outpost := rig.Must(client.New(client.Config{Addresses: []string{server.URL}, Pinned: true}))(t)
+			defer outpost.Close()
+			var entries uint32
+			var failure error
+			for page, err := range outpost.History(rig.Context(t), &api.HistoryRequest{}) {
+				entries, failure = entries+page.GetCount(), err
+			}
+			if c.changed {
+				wantError(t, failure, api.OutcomeInvalid, api.ReasonHistoryChanged)
+			}
+			if want := map[bool]uint32{true: 3, false: 9}[c.changed]; entries != want {
+				t.Errorf("it gave %d entries and %v, want %d", entries, failure, want)
+			}
+		})
+	}
+}
