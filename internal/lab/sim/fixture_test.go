@@ -77,6 +77,10 @@ func fixtureKeyless() *ledger.Batch {
 func (w *world) answersTo(b *ledger.Batch) []ledger.Answer {
 	receipt, err := w.offer(near, b)
 	w.must(err)
+	for i, a := range receipt.Answers { // the stored facts have only numbers, so the incarnations are checked here
+		w.require(a.ID(near) == receipt.Lineage.Name(near, a.Number), "row %d has the id %v", i, a.ID(near))
+		receipt.Answers[i].Incarnation = 0
+	}
 	return receipt.Answers
 }
 
