@@ -1,19 +1,23 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"time"
 
-	"meridian.example/meridian/internal/base/network"
+	"google.golang.org/protobuf/proto"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 type backupCommand struct {
@@ -80,7 +84,7 @@ type createBackupCommand struct {
 }
 
 func (*createBackupCommand) Help() string {
-	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. It holds all that was acknowledged when the command began. A replica that doesn't have that within a few seconds, as when it is stopped or low on disk, is refused.
+	return `Copies the replica's data, and checks every byte on the way. Payments carry on meanwhile. The backup holds every stream and the outpost's keys, and no secrets. It holds all that was acknowledged when the command began. A replica that doesn't have that within a few seconds, as when it is stopped or low on disk, is refused. So is an outpost that is being restored or has halted.
 
 If the outpost has no majority, the replica need not run. The backup then holds all that reached this disk, acknowledged or not, and is dated by the last of it.
 
@@ -95,11 +99,14 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	serving, err := servingReplica(ctx, r)
+	if err != nil {
+		return err
+	}
 	var b folder.Backup
-	serving := servingReplica(ctx, r)
 	if serving == "" {
-		b, err = r.Salvage(c.To)
-	} else if b, err = c.backUp(ctx, env, r); errors.Is(err, folder.ErrBehind) {
+		b, err = r.Salvage(c.To, func(b folder.Backup) error { return checkRestoreEnded(ctx, r, b) })
+	} else if b, err = c.backUp(ctx, r); errors.Is(err, folder.ErrBehind) {
 		err = fmt.Errorf("%w; back up another replica, such as the leader", err)
 	}
 	if err != nil {
@@ -113,44 +120,61 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-// backUp learns what is committed from a linearizable read at the replica itself. Another replica's
-// index would not do, because this disk may be from before a restore, and count another log.
-func (c *createBackupCommand) backUp(ctx context.Context, env *Env, r *folder.Replica) (folder.Backup, error) {
+func (c *createBackupCommand) backUp(ctx context.Context, r *folder.Replica) (folder.Backup, error) {
 	began := time.Now()
-	config, err := directConfig(r, token.Auditor)
+	committed, err := committedAt(ctx, r)
 	if err != nil {
-		return folder.Backup{}, err
-	}
-	config.Addresses, config.Pinned, config.Timeout = []string{r.Self().API}, true, catchUpWait
-	self, err := env.Open(config)
-	if err != nil {
-		return folder.Backup{}, err
-	}
-	status, err := freshStatus(ctx, self)
-	if err != nil {
-		// The cause is not wrapped, as its exit code would have the caller try again.
-		return folder.Backup{}, cmp.Or(ctx.Err(), fmt.Errorf("back up %s: %w: it answers no read (%s)", r.Name(), folder.ErrBehind, err.Error()))
+		return folder.Backup{}, fmt.Errorf("back up %s: %w", r.Name(), err)
 	}
 	// An idle outpost writes its log once a mission second.
-	ctx, cancel := context.WithTimeout(ctx, catchUpWait+r.Network.Wall(time.Second))
+	waiting, cancel := context.WithTimeout(ctx, catchUpWait+r.Network.Wall(time.Second))
 	defer cancel()
-	return r.BackUp(ctx, c.To, began, status.Replica.Applied)
+	return r.BackUp(waiting, c.To, began, committed)
 }
 
-// servingReplica names a replica of r's outpost that is part of a majority, or returns "" if none answers.
-func servingReplica(ctx context.Context, r *folder.Replica) string {
-	for slot, peer := range r.Peers() {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, network.Origin(peer.API)+"/readyz", nil)
-		if err != nil {
-			continue
+// committedAt learns what is committed from a linearizable read at the replica itself. Another replica's
+// index would not do, because this disk may be from before a restore, and count another log.
+func committedAt(ctx context.Context, r *folder.Replica) (index uint64, err error) {
+	config, err := directConfig(r, token.Auditor)
+	if err != nil {
+		return 0, err
+	}
+	self := rpc.NewPeer(rpc.EndpointAt(r.Self().API), config.TLS)
+	defer self.Close()
+	deadline := time.Now().Add(catchUpWait)
+	ask := func(procedure string, request, response proto.Message) *rpc.Problem {
+		// A replica that is short of space has the leader answer its reads, unless they are marked as forwarded.
+		_, problem := self.Do(ctx, &rpc.Call{Procedure: procedure, Token: config.Token, Forwarded: true, Request: request, Response: response, Deadline: deadline})
+		return problem
+	}
+	for {
+		var status api.Status
+		problem := ask(apiconnect.LedgerGetHashProcedure, &api.GetHashRequest{}, &api.GetHashResponse{})
+		if problem == nil {
+			problem = ask(apiconnect.LedgerGetStatusProcedure, &api.GetStatusRequest{}, &status)
 		}
-		web := http.Client{Timeout: askTimeout, Transport: &http.Transport{TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
-		if response, err := web.Do(request); err == nil {
-			response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return r.Network.ReplicaName(r.Home, slot)
-			}
+		switch {
+		case problem == nil:
+			return status.Replica.Applied, nil
+		case problem.Reason == api.ReasonHalted:
+			return 0, errIncomplete
+		case !rpc.Pause(ctx, upkeepPoll):
+			return 0, ctx.Err()
+		case time.Now().After(deadline):
+			return 0, fmt.Errorf("%w: it answers no read (%s)", folder.ErrBehind, problem.Error())
 		}
 	}
-	return ""
+}
+
+var errIncomplete = errors.New("its outpost is being restored or has halted, so its data may lack payments that were acknowledged; " +
+	"keep the backups that you have, and make the next when `meridian status` shows no such alarm")
+
+// checkRestoreEnded fails if a copy is of an outpost that stopped in the middle of a restore.
+func checkRestoreEnded(ctx context.Context, r *folder.Replica, b folder.Backup) error {
+	return replica.Inspect(ctx, r, b, func(l *ledger.Ledger) error {
+		if s := l.Summary(); s.Recovering || s.CatchingUp {
+			return errIncomplete
+		}
+		return nil
+	})
 }

@@ -73,16 +73,21 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := folder.Lock(r.Dir)
+	if err != nil {
+		return fmt.Errorf("%w; stop every replica of %s first", err, r.Network.Name(r.Home))
+	}
+	defer unlock()
+	if err := r.FinishReplacing(); err != nil {
+		return err
+	}
 	b, source, err := c.source(r)
 	if err != nil {
 		return err
 	}
-	unlock, err := folder.Lock(r.Dir)
-	if err != nil {
-		return fmt.Errorf("%w; stop every replica of %s first", err, b.Outpost)
-	}
-	defer unlock()
-	if name := servingReplica(ctx, r); name != "" {
+	if name, err := servingReplica(ctx, r); err != nil {
+		return err
+	} else if name != "" {
 		return fmt.Errorf("%s is serving with a majority, so %s needs no restore; start %s with an empty data folder, and it rejoins by itself", name, b.Outpost, r.Name())
 	}
 	if b.Unproven {
@@ -91,7 +96,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
 		return err
 	}
-	aside, err := r.Restore(b, command)
+	aside, err := r.Restore(ctx, b, command)
 	if err != nil {
 		return err
 	}

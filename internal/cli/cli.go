@@ -17,6 +17,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -106,6 +107,8 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	// A write to a closed pipe then fails like any other, where it would end the process.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
@@ -138,6 +141,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		env.JSON = slices.Contains(args, "--json") // the parser may have stopped before it
 		return env.finish(usagef("%w\nSee `%s --help`.", err, commandPath(err)))
 	}
+	if err := checkPaths(parsed); err != nil {
+		return env.finish(err)
+	}
 	env.dirGiven = slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "dir" })
 	ctx, cancel := withTimeout(ctx, parsed)
 	defer cancel()
@@ -146,6 +152,18 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	err = parsed.Run(env)
 	env.close()
 	return env.finish(err)
+}
+
+// checkPaths refuses an empty name of a file or folder. It is most likely an unset shell variable, and would pass for no flag at all.
+func checkPaths(parsed *kong.Context) error {
+	for _, p := range parsed.Path {
+		if f := p.Flag; f != nil && (f.PlaceHolder == "FILE" || f.PlaceHolder == "DIR") {
+			if value := reflect.Indirect(f.Target); value.Kind() == reflect.String && value.String() == "" {
+				return usagef("--%s needs the name of a file or folder, and is empty", f.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // commandPath is the part of the command's name that was parsed successfully.
@@ -169,6 +187,10 @@ func (env *Env) finish(err error) int {
 		code = exitUnsettled
 	} else if badValue(client.Reason(err)) {
 		code = exitUsage
+	} else if errors.Is(env.Stdout.err, syscall.EPIPE) && errors.Is(err, env.Stdout.err) {
+		return code // the reader has had enough, as `head` does
+	} else if errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("interrupted before it had finished: %w", err)
 	}
 	if code == exitUnsettled {
 		err = fmt.Errorf("%w%s", err, env.stoppedAdvice())

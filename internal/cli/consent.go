@@ -13,10 +13,11 @@ type consent struct {
 	Yes bool `short:"y" help:"Don't ask to confirm."`
 }
 
-// confirm asks a question on the terminal, and fails unless the answer is yes.
+// confirm asks a question on the terminal, and fails unless the answer is yes. It also fails once ctx
+// has ended, since the checks that led to the question may have been cut short.
 func (c consent) confirm(ctx context.Context, env *Env, question string) error {
-	if c.Yes {
-		return nil
+	if c.Yes || ctx.Err() != nil {
+		return ctx.Err()
 	}
 	fmt.Fprintf(env.Stderr, "%s [y/N] ", question)
 	answers := make(chan string, 1)

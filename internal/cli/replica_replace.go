@@ -113,11 +113,11 @@ Replace %s anyway?`, voters, needed, old.Name)
 			return err
 		}
 	}
-	if l.Supervised() {
-		_, err := l.Fault(ctx, "stop", old.Name, "")
+	if err := ctx.Err(); err != nil || !l.Supervised() {
 		return err
 	}
-	return nil
+	_, err := l.Fault(ctx, "stop", old.Name, "")
+	return err
 }
 
 // shareNetwork writes the network file into the folders that are on this machine.

@@ -154,7 +154,11 @@ func (g *GenesisCheck) pieces(pieces []block.Piece) error {
 }
 
 // LastReading finds the outpost's clock at the last command of stored data.
-type LastReading struct{ entry.Time }
+type LastReading struct {
+	entry.Time
+	// Restored says that the data shows the start of a restore. Only applying the log shows whether that has ended.
+	Restored bool
+}
 
 // Snapshot takes in the snapshot's reading.
 func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
@@ -164,6 +168,7 @@ func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
 	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
 	if err == nil {
 		r.Time = max(r.Time, saved.State.Reading)
+		r.Restored = saved.State.Closing.Recovering || saved.State.catchingUp()
 	}
 	return err
 }
@@ -172,5 +177,10 @@ func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
 func (r *LastReading) Command(data []byte) error {
 	c, err := readHeader(data)
 	r.Time = max(r.Time, c.reading)
+	if err == nil && c.kind == controlCommand {
+		control, err := readControl(c.body, c.format)
+		r.Restored = r.Restored || err == nil && control.Restore != nil
+		return err
+	}
 	return err
 }

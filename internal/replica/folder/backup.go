@@ -1,13 +1,13 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -80,14 +80,17 @@ func (r *Replica) BackUp(ctx context.Context, to string, began time.Time, commit
 
 // Salvage is BackUp for an outpost with no majority. The disk may be the last one left, so the copy
 // also has the commands that it doesn't know to be committed. It is dated by the last of them.
-func (r *Replica) Salvage(to string) (Backup, error) {
+// A copy that shows the start of a restore is kept only if it passes checkEnded.
+func (r *Replica) Salvage(to string, checkEnded func(Backup) error) (Backup, error) {
 	return r.backUp(to, func(b *Backup) (err error) {
 		b.Made = time.Now()
 		if b.Index, err = raftgroup.Salvage(vfs.Default, r.DataDir, b.Data); err != nil {
 			return err
 		}
 		last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}
-		err = survey(b.Data, &last)
+		if err = survey(b.Data, &last); err == nil && last.Restored {
+			err = checkEnded(*b)
+		}
 		if wall := r.Anchor.wallAt(last.Time, r.Network.Speed); wall.Before(b.Made) {
 			b.Made = wall
 		}
@@ -97,7 +100,10 @@ func (r *Replica) Salvage(to string) (Backup, error) {
 
 // backUp has export fill the Data of a new backup, and set its Made and Index.
 func (r *Replica) backUp(to string, export func(*Backup) error) (b Backup, err error) {
-	if !hasData(r.DataDir) {
+	if err := checkNotReplacing(r.DataDir); err != nil {
+		return b, err
+	}
+	if !hasData(vfs.Default, r.DataDir) {
 		return b, fmt.Errorf("%s has no data in %s", r.Name(), r.DataDir)
 	}
 	marks, err := r.checkMark(r.DataDir)
@@ -187,11 +193,18 @@ func (r *Replica) ReadBackup(dir string) (Backup, error) {
 	}
 	// A data folder can't prove that it is whole, so it is taken only where a replica left it.
 	data, absErr := filepath.Abs(dir)
+	home := filepath.Dir(data)
+	if filepath.Base(home) == DataFolder && strings.HasPrefix(filepath.Base(data), asidePrefix) {
+		home = filepath.Dir(home)
+	}
 	var around replicaSecrets
-	if err := errors.Join(absErr, readOptional(filepath.Join(filepath.Dir(data), secretsFile), &around)); err != nil {
+	if err := errors.Join(absErr, readOptional(filepath.Join(home, secretsFile), &around)); err != nil {
 		return b, err
 	}
-	if around.Outpost == "" || !hasData(data) {
+	if err := checkNotReplacing(data); err != nil {
+		return b, err
+	}
+	if around.Outpost == "" || !hasData(vfs.Default, data) {
 		return b, fmt.Errorf("%w, nor a data folder within a replica's folder", err)
 	}
 	b = r.backupAt(data)
@@ -207,53 +220,15 @@ func (r *Replica) ReadBackup(dir string) (Backup, error) {
 
 // Restore makes the replica the first of a new Raft group, whose log is the backup's followed by
 // command. The zero Backup stands for the network's genesis. The caller must hold the folder's
-// lock. Existing data is set aside, but only once the backup has proved sound.
-func (r *Replica) Restore(from Backup, command []byte) (aside string, err error) {
-	partial := r.DataDir + ".restoring"
-	if err := os.RemoveAll(partial); err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(partial)
-	err = raftgroup.Restore(vfs.Default, partial, raftgroup.Restoration{
-		From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Mark: ledger.TailMark(), Entry: command,
-	})
-	if err == nil {
-		err = r.owner().mark(partial)
-	}
-	if err != nil {
-		return "", err
-	}
-	if aside, err = SetDataAside(r.Dir); err != nil {
-		return "", err
-	}
-	if err := os.Rename(partial, r.DataDir); err != nil {
-		return aside, err
-	}
-	return aside, disk.SyncDir(vfs.Default, r.Dir)
-}
-
-// hasData reports whether a data folder has anything but its mark.
-func hasData(dir string) bool {
-	files, _ := os.ReadDir(dir) // what can't be listed can't be used either
-	return slices.ContainsFunc(files, func(f os.DirEntry) bool { return !slices.Contains(ownerFiles, f.Name()) })
-}
-
-// SetDataAside renames the data in a stopped replica's folder, and gives its new
-// path, or "" if there was none. It may be the last copy of something, so
-// deleting it is left to the operator.
-func SetDataAside(dir string) (aside string, err error) {
-	data := filepath.Join(dir, DataFolder)
-	if !hasData(data) {
-		for _, name := range slices.Concat(ownerFiles, []string{""}) { // and then the folder itself
-			if err := os.Remove(filepath.Join(data, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
-				return "", err
-			}
+// lock. Existing data is set aside, but only once the backup has proved sound, and not if ctx has ended by then.
+func (r *Replica) Restore(ctx context.Context, from Backup, command []byte) (aside string, err error) {
+	return replaceData(vfs.Default, r.DataDir, func(dir string) error {
+		err := raftgroup.Restore(vfs.Default, dir, raftgroup.Restoration{
+			From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Mark: ledger.TailMark(), Entry: command,
+		})
+		if err != nil {
+			return err
 		}
-		return "", nil
-	}
-	aside = data + ".old-" + time.Now().UTC().Format("20060102T150405.000")
-	if err := os.Rename(data, aside); err != nil {
-		return "", err
-	}
-	return aside, disk.SyncDir(vfs.Default, dir)
+		return cmp.Or(r.owner().mark(dir), ctx.Err())
+	})
 }

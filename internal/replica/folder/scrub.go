@@ -16,7 +16,7 @@ import (
 // It mends the data's mark. Its error says why the replica could not start again.
 func (r *Replica) Scrub() error {
 	for _, name := range ownerFiles {
-		if path := filepath.Join(r.DataDir, name); hasData(r.DataDir) && checkSealed(path) != nil {
+		if path := filepath.Join(r.DataDir, name); hasData(vfs.Default, r.DataDir) && checkSealed(path) != nil {
 			if err := r.remark(path); err != nil {
 				return err
 			}

@@ -1,0 +1,81 @@
+package cli_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/cli"
+	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/folder"
+)
+
+// runInterrupted runs a command as if Ctrl-C had come before its first check. It must fail.
+func (o *operator) runInterrupted(line string) {
+	o.t.Helper()
+	ctx, interrupt := context.WithCancel(o.t.Context())
+	interrupt()
+	var out strings.Builder
+	if code := cli.Run(ctx, strings.Fields(line), nil, &out, &out); code != 1 || !strings.Contains(out.String(), "interrupted") {
+		o.t.Errorf("meridian %s exited %d after Ctrl-C:\n%s", line, code, &out)
+	}
+}
+
+func TestACommandWhoseCheckIsCutShortChangesNothing(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	o.awaitBackup("monday", "earth/3")
+	o.run("fault stop earth/3", 0, "")
+	before, dir := o.contentsOf(".meridian/earth-3/data"), " --dir "+o.path(".meridian")
+
+	o.runInterrupted("backup restore " + o.path("monday") + " --replica earth/3 --yes" + dir)
+	o.runInterrupted("replica replace earth/3 --yes" + dir)
+	o.runInterrupted("backup create " + o.path("tuesday") + " --replica earth/3" + dir)
+	o.requireUnchanged(".meridian/earth-3/data", before)
+	if _, err := os.Stat(o.path("tuesday")); err == nil {
+		t.Error("a backup was made of an outpost that was never asked")
+	}
+}
+
+func TestAReplicaThatCannotBeAskedIsNotTakenToBeDown(t *testing.T) {
+	o := newOperator(t)
+	// To the command, a certificate that it can't verify is the same as one that has expired.
+	stranger := httptest.NewTLSServer(http.NotFoundHandler())
+	defer stranger.Close()
+	o.write("network.toml", `[[outpost]]
+name = "earth"
+replica = [{ api = "`+stranger.Listener.Addr().String()+`", raft = "127.0.0.1:1", link = "127.0.0.1:2" }]
+`)
+	o.run("init --network network.toml", 0, "")
+	r, err := folder.Load(o.path(".meridian/earth-1"))
+	o.check(err)
+	before := o.contentsOf(".meridian/earth-1/data")
+	o.run("backup restore --from-peers --yes --dir "+r.Dir, 1, "can't be asked whether it is serving")
+	o.run("backup create monday --dir "+r.Dir, 1, "can't be asked whether it is serving")
+	o.requireUnchanged(".meridian/earth-1/data", before)
+}
+
+func TestNoBackupIsMadeDuringARestore(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("fault blackout mars", 0, "")
+	o.run("fault kill mars", 0, "")
+	o.run("backup restore --from-peers --replica mars/1 --yes", 0, "")
+	o.run("fault restart mars", 0, "")
+	labtest.Await(t, "the restore to begin", func() bool {
+		out, _ := o.command("status").CombinedOutput()
+		return strings.Contains(string(out), "payments and reads are turned away")
+	})
+	o.run("backup create during --replica mars/1", 1, "is being restored")
+	o.run("fault stop mars", 0, "")
+	o.run("backup create during --replica mars/1", 1, "is being restored")
+	o.run("fault restart mars", 0, "")
+	o.run("fault restore mars", 0, "")
+	o.awaitBackup("after", "mars/1")
+	o.run("fault stop mars", 0, "")
+	o.run("backup create stopped --replica mars/1", 0, "No majority")
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// servingReplica names a replica of r's outpost that is part of a majority. It returns "" only if
+// it has asked them all and found none. A majority that runs gets the time for an election.
+func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
+	for start := time.Now(); ; rpc.Pause(ctx, upkeepPoll) {
+		running := 0
+		for slot := range r.Peers() {
+			name := r.Network.ReplicaName(r.Home, slot)
+			switch ready, err := askReady(ctx, r, slot); {
+			case ctx.Err() != nil:
+				return "", ctx.Err()
+			case ready:
+				return name, nil
+			case err == nil:
+				running++
+			case !isSilence(err):
+				return "", fmt.Errorf("%s runs, and can't be asked whether it is serving: %w; mend that or stop it, and try again", name, err)
+			}
+		}
+		if running <= len(r.Peers())/2 || time.Since(start) > electionPatience {
+			return "", nil
+		}
+	}
+}
+
+func askReady(ctx context.Context, r *folder.Replica, slot int) (bool, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, network.Origin(r.Peers()[slot].API)+"/readyz", nil)
+	if err != nil {
+		return false, err
+	}
+	web := http.Client{Timeout: askTimeout, Transport: &http.Transport{TLSClientConfig: r.TLS.PeerClient(slot), DisableKeepAlives: true}}
+	response, err := web.Do(request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
+		return false, fmt.Errorf("it answers %s", response.Status)
+	}
+	return response.StatusCode == http.StatusOK, nil
+}
+
+// isSilence reports whether a request failed as it does when a process or its machine is down.
+func isSilence(err error) bool {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return true
+	}
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+}
