@@ -16,7 +16,7 @@ type heldClock struct {
 	Mission entry.Time `toml:"mission_ns"`
 }
 
-func (l *Lab) heldPath() string { return filepath.Join(l.root, stateFolder, "stopped.toml") }
+func (l *Lab) heldPath() string { return filepath.Join(folder.LabDir(l.root), "stopped.toml") }
 
 // holdClock stops mission time for a network that is not running, unless Stop
 // has done so. Every replica writes to its log about once a mission second, so

@@ -206,7 +206,7 @@ type hits struct {
 	Replicas map[string][]string `toml:"replicas"`
 }
 
-func hitsPath(root string) string { return filepath.Join(root, stateFolder, "hits.toml") }
+func hitsPath(root string) string { return filepath.Join(folder.LabDir(root), "hits.toml") }
 
 func (l *Lab) readHits() (hits, error) {
 	h := hits{Replicas: map[string][]string{}}

@@ -49,6 +49,7 @@ type Lab struct {
 	Stalled []error
 
 	root     string
+	madeRoot bool     // Start made it, so Destroy may remove it
 	lifeline *os.File // closing it stops the network; see Keep
 }
 

@@ -18,11 +18,8 @@ import (
 // for locks, so one of them always sees the other. A keeper process calls Stop if the caller of Start
 // dies.
 
-const (
-	stateFolder = "lab"
-	// runPoll is how soon a process notices that its run is over, or its folder gone.
-	runPoll = 250 * time.Millisecond
-)
+// runPoll is how soon a process notices that its run is over, or its folder gone.
+const runPoll = 250 * time.Millisecond
 
 // run is one stretch from Start to Stop.
 type run struct {
@@ -31,7 +28,7 @@ type run struct {
 	Env    []string `toml:"env"`
 }
 
-func runPath(root string) string { return filepath.Join(root, stateFolder, "run.toml") }
+func runPath(root string) string { return filepath.Join(folder.LabDir(root), "run.toml") }
 
 func readRun(root string) (run, error) {
 	var r run
@@ -73,7 +70,7 @@ func (l *Lab) startKeeper(current run) error {
 	}
 	defer read.Close()
 	l.lifeline = write
-	_, err = l.spawn(current, "the keeper", filepath.Join(l.root, stateFolder), read, "keeper")
+	_, err = l.spawn(current, "the keeper", folder.LabDir(l.root), read, "keeper")
 	return err
 }
 
@@ -110,7 +107,7 @@ func Keep(ctx context.Context, dir, id string, lifeline io.Reader) error {
 
 // lockLab excludes other callers, in any process, that would start or stop processes or inject faults into them.
 func lockLab(root string) (unlock func(), err error) {
-	dir := filepath.Join(root, stateFolder)
+	dir := folder.LabDir(root)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func Start(ctx context.Context, o Options) (*Lab, error) {
 	if admin, err := folder.LoadAdmin(o.Dir); err == nil {
 		o.Dir = admin.Root()
 	}
-	made := !exists(o.Dir)
+	madeRoot, madeLab := !exists(o.Dir), !exists(folder.LabDir(o.Dir))
 	unlock, err := lockLab(o.Dir)
 	if err != nil {
 		return nil, err
@@ -45,11 +45,15 @@ func Start(ctx context.Context, o Options) (*Lab, error) {
 	defer unlock()
 	l, err := prepare(o)
 	if err != nil {
-		if made && !exists(folder.AdminDir(o.Dir)) {
-			os.RemoveAll(o.Dir)
+		if madeLab && !exists(folder.AdminDir(o.Dir)) {
+			os.Remove(folder.LabDir(o.Dir))
+		}
+		if madeRoot {
+			os.Remove(o.Dir) // unless the network is in it
 		}
 		return nil, err
 	}
+	l.madeRoot = madeRoot
 	if err := l.launch(ctx, o); err != nil {
 		err = errors.Join(err, l.stop(false))
 		l.dropLifeline()
@@ -69,7 +73,7 @@ func (l *Lab) launch(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	// A keeper left from the last run could be waiting for the lock, and would then stop the new processes.
-	if err := endProcess(filepath.Join(l.root, stateFolder), true); err != nil {
+	if err := endProcess(folder.LabDir(l.root), true); err != nil {
 		return err
 	}
 	if err := errors.Join(l.clearFaults(), l.releaseClock(), folder.WriteTOML(runPath(l.root), current)); err != nil {

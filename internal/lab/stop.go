@@ -3,7 +3,6 @@ package lab
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -52,10 +51,12 @@ func (l *Lab) Destroy() error {
 			err = errors.Join(err, folder.ForgetWitness(r.Dir))
 		}
 	}
-	for _, dir := range append(l.processDirs(), l.Admin.Dir, filepath.Join(l.root, stateFolder)) {
+	for _, dir := range append(l.processDirs(), l.Admin.Dir, folder.LabDir(l.root)) {
 		err = errors.Join(err, os.RemoveAll(dir))
 	}
-	os.Remove(l.root) // unless it holds something that isn't ours
+	if l.madeRoot {
+		os.Remove(l.root) // unless it holds something that isn't ours
+	}
 	return err
 }
 
@@ -83,7 +84,7 @@ func (l *Lab) stop(kill bool) error {
 		stops.Go(func() error { return endProcess(dir, kill) })
 	}
 	// The keeper has nothing to save, and may be waiting for the lock that we hold.
-	if dir := filepath.Join(l.root, stateFolder); folder.Holder(dir) != os.Getpid() {
+	if dir := folder.LabDir(l.root); folder.Holder(dir) != os.Getpid() {
 		stops.Go(func() error { return endProcess(dir, true) })
 	}
 	if err := stops.Wait(); err != nil || !ours {

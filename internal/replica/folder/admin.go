@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -37,20 +39,21 @@ func LoadAdmin(dir string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, candidate := range []string{AdminDir(root), root} {
-		var secrets adminSecrets
-		if err := readOptional(filepath.Join(candidate, secretsFile), &secrets); err != nil {
-			return nil, err
-		}
-		if secrets.Seed != nil {
-			n, err := loadNetwork(candidate, secrets.Network)
-			if err != nil {
-				return nil, err
-			}
-			return &Admin{Dir: candidate, Network: n, seed: *secrets.Seed}, nil
-		}
+	if !present(vfs.Default, root, secretsFile) {
+		root = AdminDir(root)
 	}
-	return nil, fmt.Errorf("%w in %s", ErrNoNetwork, dir)
+	var secrets adminSecrets
+	if err := readOptional(filepath.Join(root, secretsFile), &secrets); err != nil {
+		return nil, err
+	}
+	if secrets.Seed == nil {
+		return nil, fmt.Errorf("%w in %s", ErrNoNetwork, dir)
+	}
+	n, err := loadNetwork(root, secrets.Network)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{Dir: root, Network: n, seed: *secrets.Seed}, nil
 }
 
 // Root is the folder that holds the admin folder, and the others until they are moved.

@@ -47,6 +47,13 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 			return nil, fmt.Errorf("%s exists already, and a network is never overwritten; choose another folder", dir)
 		}
 	}
+	if present(vfs.Default, root, secretsFile) {
+		return nil, fmt.Errorf("%s is one of a network's own folders, and no other network is made inside it; choose another folder", root)
+	}
+	// It may be there already, since it is what a start locks.
+	if files, err := os.ReadDir(LabDir(root)); len(files) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s exists already, and a network would take it over; choose another folder", LabDir(root))
+	}
 	// Founding twice from one file must give two networks that can't be mixed up.
 	n.ID = strings.ToLower(rand.Text()[:16])
 	n.Genesis = time.Now().UTC().Truncate(time.Second)

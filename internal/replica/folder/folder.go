@@ -39,6 +39,9 @@ const (
 // AdminDir is where Create puts the admin folder.
 func AdminDir(root string) string { return filepath.Join(root, "admin") }
 
+// LabDir is where an emulated network keeps the state of its run.
+func LabDir(root string) string { return filepath.Join(root, "lab") }
+
 // EmulatorDir is where Create puts the emulator's folder.
 func EmulatorDir(root string) string { return filepath.Join(root, "emulator") }
 
