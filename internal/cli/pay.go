@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"meridian.example/meridian/api"
@@ -67,6 +68,9 @@ func (c *payCommand) payOne(ctx context.Context, env *Env) error {
 		var seen *paymentReport
 		if seen, waitErr = c.await(ctx, env, "", &api.GetPaymentRequest{Id: r.ID}); seen != nil {
 			r.State, r.FinalPosition = seen.State, seen.FinalPosition
+		}
+		if _, explained := errors.AsType[*exitError](waitErr); waitErr != nil && !explained {
+			waitErr = r.acceptedBut(fmt.Errorf("the wait ended: %w", waitErr))
 		}
 	}
 	return cmp.Or(r.report(env, fmt.Sprintf("%s from %s to %s", words.Amount(amount), c.From, c.To)), waitErr)

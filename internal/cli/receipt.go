@@ -118,10 +118,9 @@ func (r *receipt) take(env *Env, answer *api.Answer, err error) error {
 
 // report prints the receipt, with what was done in words, and gives the command's error.
 func (r *receipt) report(env *Env, done string) error {
-	// With the output lost, exit code 1 would invite a second payment under a new key.
 	switch err := env.Print(r, func(w io.Writer) { r.write(w, done) }); {
 	case r.Outcome == api.OutcomeAccepted && err != nil:
-		return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, shellQuote(r.Key))}
+		return r.acceptedBut(err)
 	case r.Outcome == api.OutcomeAccepted:
 		return nil
 	case r.Reason == api.ReasonPossibleDuplicate:
@@ -133,6 +132,11 @@ func (r *receipt) report(env *Env, done string) error {
 	}
 	return &exitError{exitUnsettled, fmt.Errorf("%s: %s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
 		r.Outcome, r.Reason, r.Message, shellQuote(r.Key))}
+}
+
+// acceptedBut is the error of anything that fails once the request is accepted. Exit code 1 would invite a second payment under a new key.
+func (r *receipt) acceptedBut(err error) error {
+	return &exitError{exitUnsettled, fmt.Errorf("it was accepted as %s, but %w\nRun the same command with --key %s to get the answer again; that can't act twice", r.ID, err, shellQuote(r.Key))}
 }
 
 func (r *receipt) write(w io.Writer, done string) {
