@@ -1132,6 +1132,8 @@ type AccountFeedPage struct {
 	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	Cursor        string   `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FinalPosition uint64   `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// The cursor at which this page began, if the request had none. Save it before you handle the page.
+	StartCursor   string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,13 @@ func (x *AccountFeedPage) GetFinalPosition() uint64 {
 		return x.FinalPosition
 	}
 	return 0
+}
+
+func (x *AccountFeedPage) GetStartCursor() string {
+	if x != nil {
+		return x.StartCursor
+	}
+	return ""
 }
 
 type HistoryRequest struct {
@@ -1982,11 +1991,12 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
 	"\x05since\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"~\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xa1\x01\n" +
 	"\x0fAccountFeedPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
-	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\"\xd5\x01\n" +
+	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x12!\n" +
+	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\"\xd5\x01\n" +
 	"\x0eHistoryRequest\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +

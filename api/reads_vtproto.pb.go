@@ -1202,6 +1202,13 @@ func (m *AccountFeedPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StartCursor) > 0 {
+		i -= len(m.StartCursor)
+		copy(dAtA[i:], m.StartCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartCursor)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.FinalPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalPosition))
 		i--
@@ -2197,6 +2204,10 @@ func (m *AccountFeedPage) SizeVT() (n int) {
 	}
 	if m.FinalPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalPosition))
+	}
+	l = len(m.StartCursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5816,6 +5827,42 @@ func (m *AccountFeedPage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartCursor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StartCursor = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

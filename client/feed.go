@@ -56,13 +56,19 @@ func (c *Client) history(ctx context.Context, request *api.HistoryRequest, follo
 }
 
 // FollowAccount yields what happens to an account until ctx ends. It skips and
-// repeats nothing, and outlasts failovers and outages. The first page may be
-// empty. To resume in a later run, save each page's Cursor once it is handled.
+// repeats nothing, and outlasts failovers and outages. To resume in a later run, save each
+// page's Cursor once it is handled. Without a cursor, the first page is empty and marks the start.
 func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequest) iter.Seq2[*api.AccountFeedPage, error] {
 	return func(yield func(*api.AccountFeedPage, error) bool) {
 		next := proto.CloneOf(request)
 		next.Wait = nil // so that "now" is fixed by a cursor before any waiting
-		readAhead(ctx, c, true, yield, func(ctx context.Context) (page *api.AccountFeedPage, show, last bool, err error) {
+		startFirst := func(page *api.AccountFeedPage, err error) bool {
+			if page.GetStartCursor() != "" && len(page.Entries) > 0 && !yield(&api.AccountFeedPage{Cursor: page.StartCursor, FinalPosition: page.FinalPosition}, nil) {
+				return false
+			}
+			return yield(page, err)
+		}
+		readAhead(ctx, c, true, startFirst, func(ctx context.Context) (page *api.AccountFeedPage, show, last bool, err error) {
 			if page, err = c.GetAccountFeed(ctx, next); err != nil {
 				return nil, false, false, err
 			}

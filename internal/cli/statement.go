@@ -15,6 +15,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/sheet/export"
 )
 
@@ -65,8 +66,8 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	switch {
 	case c.Follow && (c.Until.bound != nil || c.Page != "" || c.Limit != nil || c.All):
 		return usagef("--follow has no end and no pages, so it can't go with --until, --page, --limit or --all")
-	case c.CursorFile != nil && (!c.Follow || *c.CursorFile == ""):
-		return usagef("--cursor-file needs the name of a file, and --follow")
+	case c.CursorFile != nil && !c.Follow:
+		return usagef("--cursor-file needs --follow")
 	case c.Limit != nil && (*c.Limit == 0 || c.All):
 		return usagef("give a --limit of at least 1, or else --all")
 	}
@@ -84,7 +85,7 @@ func (c *statementCommand) Run(ctx context.Context, env *Env) error {
 	out := &statementWriter{listing: env.newListing(export.Encoder{Network: n, Account: account}, c.Format, c.Follow)}
 	out.text = !env.JSON && !c.exporting()
 	if c.Follow {
-		if err := c.follow(ctx, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
+		if err := c.follow(ctx, env, outpost, out); !errors.Is(ctx.Err(), context.Canceled) {
 			return err
 		}
 		return nil // Ctrl-C is how a feed ends
@@ -183,7 +184,7 @@ func (c *statementCommand) noteCoverage(env *Env, summary *statementSummary, cov
 	}
 }
 
-func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, out *statementWriter) error {
+func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client.Client, out *statementWriter) error {
 	request := &api.AccountFeedRequest{Account: c.Account, Since: c.bound(c.Since), Limit: api.MaxPage}
 	if c.CursorFile != nil {
 		var err error
@@ -195,9 +196,8 @@ func (c *statementCommand) follow(ctx context.Context, outpost *client.Client, o
 		if err == nil {
 			err = out.write(page.Entries)
 		}
-		// The cursor is saved after the page is written, so a crash can repeat a page but never skip one.
 		if err == nil && c.CursorFile != nil {
-			err = c.saveCursor(page.Cursor)
+			err = c.saveCursor(env.Stdout, page.Cursor)
 		}
 		if err != nil {
 			return err
@@ -222,16 +222,12 @@ func (c *statementCommand) readCursor() (string, error) {
 	return cursor, nil
 }
 
-func (c *statementCommand) saveCursor(cursor string) error {
-	f, err := os.Create(*c.CursorFile + ".new")
-	if err != nil {
+// saveCursor syncs the output first, so that a crash or a power cut can repeat a page but never skip one.
+func (c *statementCommand) saveCursor(printed *output, cursor string) error {
+	if err := printed.sync(); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(f, c.Account, cursor)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), *c.CursorFile)
+	return folder.WriteFile(*c.CursorFile, fmt.Appendln(nil, c.Account, cursor))
 }
 
 // statementWriter adds a table for people to the formats of a listing.

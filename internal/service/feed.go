@@ -30,7 +30,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 		since.Position = 1 // position 0 is the very start, where no bound at all means now
 	}
 	var page ledger.Page
-	var next string
+	var start, next string
 	watch := balanceWatch{account: account}
 	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
 		page, err = scan(ctx, s, func(l *ledger.Ledger) (_ ledger.Page, err error) {
@@ -39,6 +39,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				if at.place, err = l.FeedCursor(since); err != nil {
 					return ledger.Page{}, err
 				}
+				start = at.encode(l.Format())
 			}
 			page, err := l.Feed(account, at.place, limit)
 			next = cursor{at.label, page.Next}.encode(l.Format())
@@ -50,7 +51,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: next, FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: next, StartCursor: start, FinalPosition: uint64(page.FinalPosition)}, nil
 }
 
 // balanceWatch tells whether an account probably has new entries, far more cheaply than polling its feed.

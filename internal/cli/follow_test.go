@@ -1,0 +1,80 @@
+package cli_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/cli"
+	"meridian.example/meridian/internal/lab/labtest"
+)
+
+// till is the file that a feed is written to. It is told of each write.
+type till struct {
+	*os.File
+	onWrite  func(text string) error
+	unsynced bool
+	onSync   func()
+}
+
+func (f *till) Write(p []byte) (int, error) {
+	f.unsynced = f.unsynced || len(p) > 0
+	return len(p), f.onWrite(string(p))
+}
+
+func (f *till) Sync() error {
+	f.onSync()
+	f.unsynced = false
+	return nil
+}
+
+func TestAFeedsCursorIsNeverAheadOfItsOutput(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("fault blackout mars", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	file, err := os.Create(o.path("credits.jsonl"))
+	o.check(err)
+	defer file.Close()
+	cursor := func() string {
+		text, _ := os.ReadFile(o.path("till.cursor"))
+		return string(text)
+	}
+	follow := func(ctx context.Context, out *till) {
+		cli.Run(ctx, strings.Fields("statement earth:1 --follow --json --timeout 1m --cursor-file "+o.path("till.cursor")+" --dir "+o.path(".meridian")), nil, out, io.Discard)
+	}
+
+	// The first run dies as it prints the pending payment, which then becomes final.
+	follow(t.Context(), &till{File: file, onSync: func() {}, onWrite: func(text string) error {
+		if strings.Contains(text, "earth-2") {
+			return errors.New("killed")
+		}
+		return nil
+	}})
+	start := cursor()
+	if start == "" {
+		t.Fatal("the start was not saved before the first page was printed")
+	}
+	o.run("fault restore mars", 0, "")
+	o.run("payment earth-2 --wait final --timeout 2m", 0, "")
+
+	ctx, stop := context.WithCancel(t.Context())
+	printed, out := "", &till{File: file}
+	out.onWrite = func(text string) error { printed += text; return nil }
+	out.onSync = func() {
+		if out.unsynced && cursor() != start {
+			t.Error("the cursor was saved before the output was synced")
+		}
+	}
+	done := make(chan struct{})
+	go func() { defer close(done); follow(ctx, out) }()
+	labtest.Await(t, "the cursor to move", func() bool { return cursor() != start })
+	stop()
+	<-done
+	if !strings.Contains(printed, `"id":"earth-2","state":"final"`) || out.unsynced {
+		t.Errorf("after a restart the feed gave %q, and left output unsynced: %t", printed, out.unsynced)
+	}
+}
