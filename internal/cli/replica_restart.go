@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,20 +12,22 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/lab"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
 type restartCommand struct {
 	Outpost string `arg:"" help:"Such as mars."`
 	With    string `placeholder:"COMMAND" help:"A shell command that restarts one replica. It is given MERIDIAN_HOST, MERIDIAN_OUTPOST and MERIDIAN_NUMBER (from 1)."`
-	Timeout span   `default:"10m" placeholder:"10m" help:"How long each replica gets to vote again, on your clock."`
+	Timeout span   `default:"10m" placeholder:"10m" help:"How long each replica gets to restart and vote again, on your clock."`
 }
 
 func (*restartCommand) Help() string {
-	return `Followers go first and the leader last. Each is restarted only while all the others vote, so the outpost never loses its majority. This is also how to upgrade: install the new program, then restart. A network that 'meridian up' runs needs no --with.
+	return `Followers go first and the leader last. Each is restarted only while all of them vote, have disk space and keep up, so payments go on. This is also how to upgrade: install the new program, then restart. A network that 'meridian up' runs needs no --with.
 
 Example:
 
@@ -47,24 +51,65 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 		Restarted []string `json:"restarted"`
 	}{}
 	for todo := slices.Clone(all); len(todo) > 0; {
-		answers := askVoters(ctx, all, len(all), func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })
-		for _, r := range all {
-			if answers[r.Slot] == nil {
-				return fmt.Errorf("%s is not voting, so restarting another could cost %s its majority; %d were restarted", r.Name, c.Outpost, len(result.Restarted))
-			}
+		answers, err := c.awaitSpare(ctx, all, func(r lab.Replica) *api.Status { return askReplica(ctx, l, r) })
+		if err != nil {
+			return fmt.Errorf("%w, so restarting another could stop the payments of %s; %d were restarted", err, c.Outpost, len(result.Restarted))
 		}
 		i := max(0, slices.IndexFunc(todo, func(r lab.Replica) bool { return answers[r.Slot].Replica.Role != roleLeader }))
 		r := todo[i]
 		fmt.Fprintf(env.Stderr, "Restarting %s...\n", r.Name)
-		if err := c.restart(ctx, env, l, r); err != nil {
-			return fmt.Errorf("restart %s: %w", r.Name, err)
-		}
-		if err := c.awaitReturn(ctx, l, r, answers[r.Slot].Replica); err != nil {
+		if err := c.cycle(ctx, env, l, r, answers[r.Slot].Replica); err != nil {
 			return err
 		}
 		todo, result.Restarted = slices.Delete(todo, i, i+1), append(result.Restarted, r.Name)
 	}
 	return env.Print(result, func(w io.Writer) { fmt.Fprintf(w, "Restarted %s.\n", strings.Join(result.Restarted, ", ")) })
+}
+
+// awaitSpare returns the replicas' statuses, by slot, once the outpost can do without any one of them: each votes,
+// has room, and has applied what was committed a moment before. One that is behind gets --timeout to catch up.
+func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab.Replica) *api.Status) (map[int]*api.Status, error) {
+	waiting, cancel := c.Timeout.limit(ctx)
+	defer cancel()
+	var committed uint64
+	for round := 0; ; round++ {
+		answers, behind := askVoters(ctx, all, len(all), ask), ""
+		for _, r := range all {
+			switch s := answers[r.Slot].GetReplica(); {
+			case ctx.Err() != nil:
+				return nil, ctx.Err()
+			case s == nil:
+				return nil, fmt.Errorf("%s is not voting", r.Name)
+			case len(all) > 1 && s.DiskFreeBytes < replica.DefaultLowDisk:
+				return nil, fmt.Errorf("%s is short of disk space", r.Name)
+			case round > 0 && s.Applied < committed:
+				behind = r.Name
+			}
+		}
+		if round > 0 && behind == "" {
+			return answers, nil
+		}
+		committed = 0
+		for _, s := range answers {
+			committed = max(committed, s.Replica.Commit)
+		}
+		if !rpc.Pause(waiting, levelWithin) {
+			return nil, fmt.Errorf("%s has not caught up (%w)", cmp.Or(behind, "a replica"), waiting.Err())
+		}
+	}
+}
+
+// levelWithin is how far a replica may trail. Payments wait that long for it, if another is restarted.
+const levelWithin = 250 * time.Millisecond
+
+// cycle restarts one replica and waits for it, both within --timeout.
+func (c *restartCommand) cycle(ctx context.Context, env *Env, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
+	ctx, cancel := c.Timeout.limit(ctx)
+	defer cancel()
+	if err := c.restart(ctx, env, l, r); err != nil {
+		return fmt.Errorf("restart %s: %w", r.Name, cmp.Or(ctx.Err(), err))
+	}
+	return awaitReturn(ctx, l, r, before)
 }
 
 func (c *restartCommand) restart(ctx context.Context, env *Env, l *lab.Lab, r lab.Replica) error {
@@ -79,15 +124,17 @@ func (c *restartCommand) restart(ctx context.Context, env *Env, l *lab.Lab, r la
 	cmd := exec.CommandContext(ctx, "sh", "-c", c.With)
 	cmd.Env = append(os.Environ(), "MERIDIAN_HOST="+host, "MERIDIAN_OUTPOST="+c.Outpost, "MERIDIAN_NUMBER="+strconv.Itoa(r.Slot+1))
 	cmd.Stdout, cmd.Stderr = env.Stderr, env.Stderr
-	return cmd.Run()
+	cmd.WaitDelay = time.Second // the shell's children may outlive it, and keep its output open
+	if err := cmd.Run(); !errors.Is(err, exec.ErrWaitDelay) {
+		return err
+	}
+	return nil
 }
 
 // awaitReturn waits for a new process that votes, and that has applied more than the old one had
 // committed. In a container every process has the same pid, so a replica that was seen to be down also
 // counts as new.
-func (c *restartCommand) awaitReturn(ctx context.Context, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
-	ctx, cancel := c.Timeout.limit(ctx)
-	defer cancel()
+func awaitReturn(ctx context.Context, l *lab.Lab, r lab.Replica, before *api.ReplicaStatus) error {
 	for restarted := false; ; {
 		s := askReplica(ctx, l, r)
 		restarted = restarted || !votes(s) || s.Replica.Pid != before.Pid
@@ -95,7 +142,7 @@ func (c *restartCommand) awaitReturn(ctx context.Context, l *lab.Lab, r lab.Repl
 			return nil
 		}
 		if !rpc.Pause(ctx, upkeepPoll) {
-			return fmt.Errorf("%s has not come back as a new process that votes, so no other was restarted after it; see `meridian status`", r.Name)
+			return fmt.Errorf("%s has not come back as a new process that votes, so no other was restarted after it; see `meridian status`: %w", r.Name, ctx.Err())
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +33,41 @@ func TestUpkeepWaitsOutAnElectionButNotAnOutage(t *testing.T) {
 			})
 			if len(voters) != c.voters || time.Since(start) != c.waits {
 				t.Errorf("%+v: got %d voters after %v", c, len(voters), time.Since(start))
+			}
+		})
+	}
+}
+
+func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
+	const room = 1 << 40
+	replicas := make([]lab.Replica, 3)
+	for slot := range replicas {
+		replicas[slot].Slot, replicas[slot].Name = slot, fmt.Sprint("mars/", slot+1)
+	}
+	for _, c := range []struct {
+		behindFor time.Duration
+		free      int64
+		want      string
+	}{
+		{0, room, ""},
+		{5 * time.Second, room, ""},
+		{time.Hour, room, "mars/3 has not caught up"},
+		{0, 1000, "mars/3 is short of disk space"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			_, err := (&restartCommand{Timeout: span(time.Minute)}).awaitSpare(t.Context(), replicas, func(r lab.Replica) *api.Status {
+				index := 1000 + uint64(time.Since(start).Milliseconds())
+				s := &api.ReplicaStatus{Role: "follower", Commit: index, Applied: index, DiskFreeBytes: room}
+				if r.Slot == 2 {
+					if s.DiskFreeBytes = c.free; time.Since(start) < c.behindFor {
+						s.Commit, s.Applied = index/2, index/2
+					}
+				}
+				return &api.Status{HasMajority: true, Replica: s}
+			})
+			if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) || err == nil && time.Since(start) < c.behindFor {
+				t.Errorf("%+v: got %v after %v", c, err, time.Since(start))
 			}
 		})
 	}

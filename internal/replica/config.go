@@ -50,6 +50,9 @@ type Config struct {
 	Options Options
 }
 
+// DefaultLowDisk is the LowDisk of every replica outside the simulator.
+const DefaultLowDisk = 1 << 30
+
 // Options sizes a replica. Zero values are the defaults.
 type Options struct {
 	// Below LowDisk free bytes a replica hands over leadership, and below half of that it pauses its log.

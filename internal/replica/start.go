@@ -20,7 +20,7 @@ const scrubEvery = time.Second
 func Start(c Config) (*Replica, error) { return start(c, newLatch()) }
 
 func start(c Config, givingUp *latch) (*Replica, error) {
-	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, 1<<30)
+	c.Options.LowDisk = cmp.Or(c.Options.LowDisk, DefaultLowDisk)
 	c.Options.StepLimit = cmp.Or(c.Options.StepLimit, 1<<18)
 	here := place{net: c.Network, home: c.Home, slot: c.Slot}
 	// The stepper is filled in last, but the parts that it uses must be able to wake it.
