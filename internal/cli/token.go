@@ -175,10 +175,13 @@ func (c *issueCommand) issueToFile(r *tokenReport, issue func() error) error {
 	if err != nil {
 		return err
 	}
-	if err = issue(); err == nil {
-		_, err = fmt.Fprintln(file, cmp.Or(r.Link, r.Secret))
+	if err = file.Close(); err == nil {
+		err = issue()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err == nil {
+		err = folder.WriteFile(c.Out, fmt.Appendln(nil, cmp.Or(r.Link, r.Secret)))
+	}
+	if err != nil {
 		return errors.Join(err, os.Remove(c.Out))
 	}
 	r.Secret, r.Link, r.File = "", "", c.Out
