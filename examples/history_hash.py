@@ -42,4 +42,6 @@ for position, line in enumerate(sys.stdin.buffer, start=1):
         account(entry["from"]), account(entry["to"]),
         OUTPOSTS.index(entry["outpost"]), KINDS.index(entry["kind"]), len(memo),
     ) + memo)
+if position == 0:
+    sys.exit("the export is empty, so there is nothing to check")
 print(f"{position}:{digest.hexdigest()}")

@@ -18,13 +18,13 @@ import (
 )
 
 type verifyCommand struct {
-	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Any of from, to and amount_minor are compared too."`
-	Checkpoint string  `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
+	Receipts   *string `placeholder:"FILE" help:"Payments that must be there: JSON objects as 'pay --json' prints them, or CSV with an id column. Their accounts, amounts, times and memos are compared too."`
+	Checkpoint *string `placeholder:"POSITION:HASH" help:"A hash saved earlier, which every history that long must still have."`
 	timeoutFlag
 }
 
 func (*verifyCommand) Help() string {
-	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. An outpost that can't be reached is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if no outpost could be reached.
+	return `Replays each outpost's final history from the start, with code that the ledger doesn't share: order, hashes, no negative balance, money conserved, and each a prefix of the longest. An outpost for which it has no token is "not checked". After a restore it lists the entries that repeat one whose key was lost, since they may be retries that were paid twice. It exits with 1 if a rule is broken or the token is turned down, and with 3 if it could not finish: an outpost did not answer, or a receipt or the checkpoint is ahead of all that did.
 
 Examples:
 
@@ -35,8 +35,8 @@ Examples:
 
 func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 	var a audit.Audit
-	if c.Checkpoint != "" {
-		digits, text, _ := strings.Cut(c.Checkpoint, ":")
+	if c.Checkpoint != nil {
+		digits, text, _ := strings.Cut(*c.Checkpoint, ":")
 		position, badPosition := strconv.ParseUint(digits, 10, 64)
 		hash, badHash := audit.ParseHash(text)
 		if badPosition != nil || badHash != nil {
@@ -80,25 +80,22 @@ func (c *verifyCommand) Run(ctx context.Context, env *Env) (err error) {
 			return fmt.Errorf("%s could not be checked: %w", o.Name, o.Err)
 		}
 	}
-	return &exitError{exitUnsettled, errors.New("no outpost could be checked")}
+	return &exitError{exitUnsettled, errors.New("the check is not finished: " + strings.Join(result.Unfinished, "; "))}
 }
 
 // readReceipts rejects a file with no receipts, since every history would pass that check.
-func readReceipts(path string, n *network.Network) ([]audit.Receipt, error) {
-	if path == "" { // an unset shell variable
-		return nil, usagef("--receipts needs the name of a file")
-	}
+func readReceipts(path string, n *network.Network) (none audit.Receipts, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer file.Close()
 	receipts, err := audit.ReadReceipts(file, n)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%s: %w", path, err)
-	case len(receipts) == 0:
-		return nil, fmt.Errorf("%s has no receipts: it lists no accepted payment, so nothing was verified. For a sheet, give the --results of a run that paid, not of a dry run", path)
+		return none, fmt.Errorf("%s: %w", path, err)
+	case len(receipts.Payments) == 0:
+		return none, fmt.Errorf("%s has no receipts: it lists no accepted payment, so nothing was verified. For a sheet, give the --results of a run that paid, not of a dry run", path)
 	}
 	return receipts, nil
 }
@@ -115,6 +112,12 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 	rows.Flush()
 	if c.Receipts != nil {
 		fmt.Fprintf(w, "\nReceipts: %d are final, and %d are not final yet.\n", result.ReceiptsFinal, result.ReceiptsPending)
+		if result.ReceiptsLeftOut > 0 {
+			fmt.Fprintf(w, "%d other rows are not accepted payments, and were left out.\n", result.ReceiptsLeftOut)
+		}
+	}
+	if result.CheckpointCompared != "" {
+		fmt.Fprintf(w, "\nThe checkpoint %s was compared.\n", result.CheckpointCompared)
 	}
 	for i := range result.Restores {
 		writeRestore(w, &result.Restores[i])

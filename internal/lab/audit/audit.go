@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -25,7 +26,7 @@ func (c Checkpoint) String() string { return fmt.Sprintf("%d:%v", c.Position, c.
 type Audit struct {
 	Network    *network.Network
 	Clients    []*client.Client // by outpost; nil where there is no way to call it
-	Receipts   []Receipt
+	Receipts   Receipts
 	Checkpoint *Checkpoint
 }
 
@@ -35,12 +36,19 @@ type Result struct {
 	Findings []check.Finding `json:"findings"`
 	// Checkpoint is the end of the longest history, to give to a later audit.
 	Checkpoint string `json:"checkpoint,omitempty"`
-	// ReceiptsPending counts those that no checked history has reached, and that are not known to be lost.
-	ReceiptsFinal   int `json:"receipts_final"`
-	ReceiptsPending int `json:"receipts_pending"`
+	// CheckpointCompared is the checkpoint that was given, if a history reaches it.
+	CheckpointCompared string `json:"checkpoint_compared,omitempty"`
+	// ReceiptsPending counts those that were compared with an entry which is not final yet, and
+	// ReceiptsNotChecked those that no outpost could show.
+	ReceiptsFinal      int `json:"receipts_final"`
+	ReceiptsPending    int `json:"receipts_pending"`
+	ReceiptsNotChecked int `json:"receipts_not_checked"`
+	ReceiptsLeftOut    int `json:"receipts_left_out"`
+	// Unfinished says what was asked for and could not be checked.
+	Unfinished []string `json:"unfinished"`
 	// Complete says that every outpost was checked.
 	Complete bool `json:"complete"`
-	// Verified says that some history was checked, and that none breaks a rule.
+	// Verified says that all that was asked for was checked, and that nothing breaks a rule.
 	// It doesn't say that nothing was lost or paid twice around the Restores.
 	Verified bool `json:"verified"`
 	// Restores are those of the outposts that were checked.
@@ -66,19 +74,16 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	if a.Checkpoint != nil {
 		checker.SawHash("the checkpoint", a.Checkpoint.Position, a.Checkpoint.Hash)
 	}
-	result := &Result{Outposts: make([]Outpost, len(a.Clients)), Restores: []Restore{}}
+	result := &Result{Outposts: make([]Outpost, len(a.Clients)), Restores: []Restore{}, Unfinished: []string{}, ReceiptsLeftOut: a.Receipts.LeftOut}
 	histories := a.reach(ctx, checker, result)
-	for _, r := range a.Receipts {
+	for _, r := range a.Receipts.Payments {
 		if checker.Lineage.Lost(r.ID) {
 			checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and that id was lost when %s was restored", a.Network.FormatID(r.ID), a.Network.Name(r.ID.Stream))
-		} else if checker.Lineage.Name(r.ID.Stream, r.Number) == r.ID {
-			checker.Holds(r.ID.Stream, r.Receipt)
+		} else if checker.Lineage.Name(r.ID.Stream, r.ID.Number) == r.ID {
+			checker.Holds(r.ID.Stream, r.ID.Number, func(e entry.Entry) string { return r.differs(a.Network, e) })
 		}
 	}
 	summaries, _ := checker.Histories(ctx, histories) // each summary has its own error
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
 	var longest *check.Summary
 	checked := 0
 	for i, s := range summaries {
@@ -99,17 +104,36 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		}
 	}
 	result.Complete = checked == len(a.Clients)
+	for _, o := range result.Outposts {
+		if o.Err != nil {
+			result.Unfinished = append(result.Unfinished, o.Name+" could not be checked")
+		}
+	}
 	if longest != nil {
 		result.Checkpoint = Checkpoint{longest.Length, longest.Hash}.String()
-		if a.Checkpoint != nil && a.Checkpoint.Position > longest.Length {
-			checker.Fail(check.RuleGrowth, "the checkpoint is at position %d, and the longest history checked ends at %d", a.Checkpoint.Position, longest.Length)
-		}
+		a.reachCheckpoint(checker, longest.Length, result)
 		result.ReceiptsFinal = longest.Receipts
-		result.ReceiptsPending = a.lookUpPending(ctx, checker, longest, result)
+		a.lookUpPending(ctx, checker, longest, result)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	result.Findings = checker.Findings()
-	result.Verified = checked > 0 && len(result.Findings) == 0
+	result.Verified = checked > 0 && len(result.Findings) == 0 && len(result.Unfinished) == 0
 	return result, nil
+}
+
+// reachCheckpoint judges a checkpoint by the length of the longest history. It may come from an outpost that is further on.
+func (a *Audit) reachCheckpoint(checker *check.Checker, longest entry.Position, result *Result) {
+	switch c := a.Checkpoint; {
+	case c == nil:
+	case c.Position <= longest:
+		result.CheckpointCompared = c.String()
+	case result.Complete:
+		checker.Fail(check.RuleGrowth, "the checkpoint is at position %d, and the longest history ends at %d", c.Position, longest)
+	default:
+		result.Unfinished = append(result.Unfinished, fmt.Sprintf("no history that was checked has reached the checkpoint's position %d; try later, or at the outpost that it came from", c.Position))
+	}
 }
 
 func (a *Audit) reach(ctx context.Context, checker *check.Checker, result *Result) (histories []check.History) {
@@ -156,31 +180,62 @@ func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage,
 	return closing.FromFirstIDs(firsts), err
 }
 
-// lookUpPending asks for the receipts that are not final yet at their homes,
-// since an id that was never given would otherwise pass as pending for ever.
-func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, longest *check.Summary, result *Result) (pending int) {
-	asking := true
-	for _, r := range a.Receipts {
+// lookUpPending compares the receipts that are not final yet with their pending entries. It asks a
+// receipt's home if it can, since only that knows an id which was never given from one that is on its way.
+func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, longest *check.Summary, result *Result) {
+	var first string // of those not checked
+	failed := make([]bool, len(a.Clients))
+	usable := func(o entry.Outpost) bool { return result.Outposts[o].Checked && !failed[o] }
+	for _, r := range a.Receipts.Payments {
 		home, id := r.ID.Stream, a.Network.FormatID(r.ID)
-		if checker.Lineage.Lost(r.ID) || r.Number <= longest.Counts[home] && checker.Lineage.Name(home, r.Number) == r.ID {
+		if checker.Lineage.Lost(r.ID) {
 			continue
 		}
-		pending++
-		if !result.Outposts[home].Checked || !asking {
+		if r.ID.Number <= longest.Counts[home] {
+			if final := checker.Lineage.Name(home, r.ID.Number); final != r.ID {
+				checker.Fail(check.RuleRead, "no entry has the id %s: the one with that number is %s", id, a.Network.FormatID(final))
+			}
 			continue
 		}
-		response, err := a.Clients[home].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
-		switch reason := client.Reason(err); {
-		case reason == api.ReasonNotFound, reason == api.ReasonLost:
-			pending--
-			checker.Fail(check.RuleRead, "%s was acknowledged, and a later read at its home did not find it", id)
-		case err == nil:
-			checker.Read(home, r.Receipt, new(Fields(a.Network, response.Entry)))
-		default:
-			asking = false
+		at := home
+		for o := range entry.Outpost(len(a.Clients)) {
+			if !usable(at) {
+				at = o
+			}
 		}
+		if usable(at) {
+			response, err := a.Clients[at].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
+			switch reason := client.Reason(err); {
+			case err == nil:
+				result.ReceiptsPending++
+				if how := r.differs(a.Network, entryOf(a.Network, response.Entry)); how != "" {
+					checker.Fail(check.RuleRead, "%s is unlike its receipt: %s", id, how)
+				}
+				continue
+			case reason == api.ReasonLost, reason == api.ReasonNotFound && at == home:
+				checker.Fail(check.RuleRead, "%s was acknowledged, and %s does not have it", id, a.Network.Name(at))
+				continue
+			case reason != api.ReasonNotFound:
+				failed[at] = true
+			}
+		}
+		result.ReceiptsNotChecked++
+		first = cmp.Or(first, id)
 	}
-	return pending
+	if result.ReceiptsNotChecked > 0 {
+		result.Unfinished = append(result.Unfinished, fmt.Sprintf("no outpost that answered has %d of the receipts, such as %s; try later, or at their payers' outposts", result.ReceiptsNotChecked, first))
+	}
+}
+
+func entryOf(n *network.Network, e *api.Entry) entry.Entry {
+	f := Fields(n, e)
+	for f.Kind.Valid() && f.Kind.String() != e.Kind {
+		f.Kind++
+	}
+	return entry.Entry{
+		Kind: f.Kind, From: f.From, To: f.To, Amount: f.Amount, Memo: f.Memo,
+		Stamp: entry.Stamp(entry.TimeOf(e.Stamp.AsTime())), AcceptedAt: entry.TimeOf(e.AcceptedAt.AsTime()),
+	}
 }
 
 // Fields puts a payment that the API showed in the checker's terms. An account

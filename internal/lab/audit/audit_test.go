@@ -47,9 +47,9 @@ func TestAudit(t *testing.T) {
 		return result
 	}
 
-	good := run(`{"outcome":"accepted","id":"`+answer.Id+`","amount_minor":"1250"} {"outcome":"refused"} {"id":"earth-2-99999"}`, nil)
+	good := run(`{"outcome":"accepted","id":"`+answer.Id+`","amount_minor":"1250"} {"outcome":"refused"}`, nil)
 	first := good.Outposts[0]
-	if !good.Verified || good.Complete || good.Outposts[1].Checked || good.ReceiptsFinal != 1 || good.ReceiptsPending != 1 ||
+	if !good.Verified || good.Complete || good.Outposts[1].Checked || good.ReceiptsFinal != 1 || good.ReceiptsLeftOut != 1 ||
 		first.FinalPosition != 2*accounts+1 || first.Payments != 1 || first.Money != 2*accounts*labtest.Balance {
 		t.Fatalf("got %+v", good)
 	}
@@ -62,11 +62,27 @@ func TestAudit(t *testing.T) {
 		check.RuleExactlyOnce: run("id,amount_minor\n"+answer.Id+",1251\n", nil),
 		check.RuleRead:        run("id\nearth-1-99999\n", nil),
 		check.RulePrefix:      run("", &Checkpoint{first.FinalPosition - 1, hash}),
-		check.RuleGrowth:      run("", &Checkpoint{first.FinalPosition + 1, hash}),
 	} {
 		if result.Verified || result.Findings[0].Rule != rule {
 			t.Errorf("want %s to be broken, got %+v", rule, result)
 		}
+	}
+
+	// Only the outpost that was not asked could tell these from what is still on its way.
+	ahead := &Checkpoint{first.FinalPosition + 1, hash}
+	for _, result := range []*Result{run("id\nearth-2-99999\n", nil), run("", ahead)} {
+		if result.Verified || len(result.Findings) > 0 || len(result.Unfinished) != 1 {
+			t.Errorf("want a check that is not finished, got %+v", result)
+		}
+	}
+	other, err := l.Client(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	everywhere := Audit{Network: l.Network, Clients: []*client.Client{c, other}, Checkpoint: ahead}
+	if result, err := everywhere.Run(t.Context()); err != nil || result.Verified || result.Findings[0].Rule != check.RuleGrowth {
+		t.Errorf("a checkpoint beyond every history gave %+v, %v", result, err)
 	}
 
 	compressed := export(t.Context(), c, uint64(first.FinalPosition), true)
@@ -92,7 +108,7 @@ func TestOnlyAcceptedPaymentsAreReceipts(t *testing.T) {
 		"a statement":        "id,kind,from,to,amount_minor\nmars-2,freeze,mars:6,,0\nmars-3,payment,mars:6,mars:7,100\n",
 	} {
 		got, err := ReadReceipts(strings.NewReader(text), network.Reference())
-		if err != nil || len(got) != 1 || got[0].Number != 3 || got[0].Amount != 100 {
+		if err != nil || len(got.Payments) != 1 || got.Payments[0].ID.Number != 3 || got.Payments[0].Amount != 100 {
 			t.Errorf("%s gave %+v, %v", name, got, err)
 		}
 	}
@@ -117,8 +133,8 @@ func FuzzReadReceipts(f *testing.F) {
 	n := network.Reference()
 	f.Fuzz(func(t *testing.T, text []byte) {
 		receipts, _ := ReadReceipts(bytes.NewReader(text), n)
-		for _, r := range receipts {
-			if r.Number == 0 || r.ID.Stream >= entry.Outpost(len(n.Outposts)) || r.Amount < 0 {
+		for _, r := range receipts.Payments {
+			if r.ID.Number == 0 || r.ID.Stream >= entry.Outpost(len(n.Outposts)) || r.Amount < 0 {
 				t.Errorf("read %+v", r)
 			}
 		}

@@ -61,7 +61,7 @@ type outpost struct {
 	tally    []bucket
 	// acceptedBy maps a Reach to the highest number that had been accepted within it.
 	acceptedBy map[Reach]entry.Number
-	receipts   []Receipt
+	receipts   []held
 }
 
 // SoleClient declares that from the number first on, home's stream must hold
@@ -99,13 +99,19 @@ func (c *Checker) Acknowledged(home entry.Outpost, reach Reach, receipts ...Rece
 	o.acceptedBy[reach] = max(o.acceptedBy[reach], highest)
 }
 
-// Holds records a receipt for an entry of a stream that others write to as well.
-// Summary.Receipts counts how many of them a history has reached.
-func (c *Checker) Holds(home entry.Outpost, r Receipt) {
+// held is a receipt that was given to Holds.
+type held struct {
+	number  entry.Number
+	differs func(entry.Entry) string
+}
+
+// Holds records a receipt for an entry of a stream that others write to as well. differs says how the entry
+// is unlike it, or "". Summary.Receipts counts how many of them a history has reached.
+func (c *Checker) Holds(home entry.Outpost, number entry.Number, differs func(entry.Entry) string) {
 	o := &c.outposts[home]
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.receipts = append(o.receipts, r)
+	o.receipts = append(o.receipts, held{number, differs})
 }
 
 // Retried compares two answers to one key. The second request began after the
@@ -173,7 +179,7 @@ func (c *Checker) saw(s sighting) {
 func (c *Checker) sortEvidence() {
 	slices.SortFunc(c.sightings, func(a, b sighting) int { return cmp.Compare(a.position, b.position) })
 	for i := range c.outposts {
-		slices.SortFunc(c.outposts[i].receipts, func(a, b Receipt) int { return cmp.Compare(a.Number, b.Number) })
+		slices.SortFunc(c.outposts[i].receipts, func(a, b held) int { return cmp.Compare(a.number, b.number) })
 	}
 }
 

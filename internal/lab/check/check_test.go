@@ -112,12 +112,34 @@ func wantFinding(t *testing.T, c *Checker, rule Rule, text string) {
 	}
 }
 
+func wantAmount(amount entry.Amount) func(entry.Entry) string {
+	return func(e entry.Entry) string {
+		if e.Amount != amount {
+			return "another amount"
+		}
+		return ""
+	}
+}
+
+func TestAPaymentMayExceedWhatOneOutpostDeposits(t *testing.T) {
+	rows := []row{
+		{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: entry.MaxAmount}},
+		{1, entry.Entry{Stamp: 2, Kind: entry.Open, To: cy, Amount: 1}},
+		{1, entry.Entry{Stamp: 3, From: cy, To: ann, Amount: 1}},
+		{0, entry.Entry{Stamp: 4, From: ann, To: cy, Amount: entry.MaxAmount + 1}},
+	}
+	c := New(network.Reference())
+	if _, err := c.Histories(t.Context(), []History{historyOf(0, len(rows), pack(rows))}); err != nil || len(c.Findings()) > 0 {
+		t.Errorf("got %v, %v", c.Findings(), err)
+	}
+}
+
 func TestCorrectRunPasses(t *testing.T) {
 	r := goodRun()
 	r.SawHash("a replica", 4, sha256.Sum256(pack(r.rows[:4])))
 	r.SawBalance(0, 5, bob, 80)
-	r.Holds(1, Receipt{2, Fields{Amount: 50}})
-	r.Holds(1, Receipt{Number: 3})
+	r.Holds(1, 2, wantAmount(50))
+	r.Holds(1, 3, func(entry.Entry) string { return "" })
 	r.Reflected(0, r.Floor(0), 6)
 	r.Retried("a", r.attempts[0].Answer, r.attempts[1].Answer)
 	r.Read(0, Receipt{3, r.attempts[0].Fields}, &r.attempts[0].Fields)
@@ -215,7 +237,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			r.attempts[0].Number, r.attempts[1].Number, r.attempts[4].Number = 4, 4, 3
 		}},
 		{"old id", RuleExactlyOnce, "can't be new", func(r *run) { r.attempts[2].Number = 1 }},
-		{"wrong receipt", RuleExactlyOnce, "its receipt", func(r *run) { r.Holds(1, Receipt{2, Fields{Amount: 5}}) }},
+		{"wrong receipt", RuleExactlyOnce, "its receipt", func(r *run) { r.Holds(1, 2, wantAmount(5)) }},
 		{"retry gets another id", RuleRetry, "number 5", func(r *run) { r.attempts[1].Number = 5 }},
 		{"retry is not replayed", RuleRetry, "false", func(r *run) { r.attempts[1].Replayed = false }},
 		{"reused key is taken", RuleRetry, "both", func(r *run) { r.attempts[5].Answer = r.attempts[1].Answer }},

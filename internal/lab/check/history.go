@@ -72,7 +72,7 @@ type streamReplay struct {
 	count     entry.Number
 	firstOwn  entry.Number
 	held      bucket
-	unreached []Receipt
+	unreached []held
 }
 
 func (c *Checker) newReplay(h History) *replay {
@@ -114,7 +114,7 @@ func (r *replay) run(ctx context.Context) error {
 		if err := r.reader.next(&e); err != nil {
 			return r.finish(err)
 		}
-		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.amount > entry.MaxAmount {
+		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.from.None() && e.amount > entry.MaxAmount {
 			r.fail(RuleFormat, "a %s comes from %s", r.describe(e.fields()), r.network.Name(e.stream))
 			continue
 		}
@@ -149,9 +149,9 @@ func (r *replay) matchAnswers(e *record) {
 			r.closeBucket(e.stream, bucketOf(s.count))
 		}
 	}
-	for len(s.unreached) > 0 && s.unreached[0].Number == s.count {
-		if want, got := s.unreached[0].Fields, e.fields(); !want.admits(got) {
-			r.fail(RuleExactlyOnce, "%s is a %s, but its receipt has a %s", r.id(e), r.describe(got), r.describe(want))
+	for len(s.unreached) > 0 && s.unreached[0].number == s.count {
+		if how := s.unreached[0].differs(e.entry()); how != "" {
+			r.fail(RuleExactlyOnce, "%s is unlike its receipt: %s", r.id(e), how)
 		}
 		s.unreached = s.unreached[1:]
 		r.summary.Receipts++

@@ -28,6 +28,7 @@ var errCutShort = errors.New("the history ends inside an entry")
 // record is one entry of a history. Its memo is valid until the next is read.
 type record struct {
 	stamp    entry.Stamp
+	accepted entry.Time
 	amount   entry.Amount
 	from, to entry.Account
 	stream   entry.Outpost
@@ -37,6 +38,10 @@ type record struct {
 
 func (r *record) fields() Fields {
 	return Fields{Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo)}
+}
+
+func (r *record) entry() entry.Entry {
+	return entry.Entry{Stamp: r.stamp, AcceptedAt: r.accepted, Kind: r.kind, From: r.from, To: r.to, Amount: r.amount, Memo: string(r.memo)}
 }
 
 // packedReader parses a packed history, and hashes each buffer while it parses the next.
@@ -60,6 +65,7 @@ func (p *packedReader) next(r *record) error {
 		if b := p.buffer[p.parsed:p.ended]; len(b) >= recordHeader {
 			if size := recordHeader + int(binary.LittleEndian.Uint16(b[34:])); len(b) >= size {
 				r.stamp = entry.Stamp(binary.LittleEndian.Uint64(b))
+				r.accepted = entry.Time(binary.LittleEndian.Uint64(b[8:]))
 				r.amount = entry.Amount(binary.LittleEndian.Uint64(b[16:]))
 				r.from = entry.Account(binary.LittleEndian.Uint32(b[24:]))
 				r.to = entry.Account(binary.LittleEndian.Uint32(b[28:]))
