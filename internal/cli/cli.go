@@ -179,17 +179,18 @@ func (env *Env) finish(err error) int {
 		return exitDone
 	}
 	code := exitFailed
-	if exit, ok := errors.AsType[*exitError](err); ok {
+	switch exit, own := errors.AsType[*exitError](err); {
+	case own:
 		if code = exit.code; exit.err == nil {
 			return code
 		}
-	} else if client.Unsettled(err) || errors.Is(err, context.DeadlineExceeded) {
+	case client.Unsettled(err) || errors.Is(err, context.DeadlineExceeded):
 		code = exitUnsettled
-	} else if badValue(client.Reason(err)) {
+	case badValue(client.Reason(err)):
 		code = exitUsage
-	} else if errors.Is(env.Stdout.err, syscall.EPIPE) && errors.Is(err, env.Stdout.err) {
+	case errors.Is(env.Stdout.err, syscall.EPIPE) && errors.Is(err, env.Stdout.err):
 		return code // the reader has had enough, as `head` does
-	} else if errors.Is(err, context.Canceled) {
+	case errors.Is(err, context.Canceled):
 		err = fmt.Errorf("interrupted before it had finished: %w", err)
 	}
 	if code == exitUnsettled {

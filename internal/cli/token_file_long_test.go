@@ -18,7 +18,7 @@ func TestATokensFileIsSyncedBeforeItIsReported(t *testing.T) {
 	traced.Dir = o.dir
 	calls, err := traced.CombinedOutput()
 	dir := regexp.QuoteMeta(o.dir)
-	if err != nil || !regexp.MustCompile(`(?s)fsync\(\d+<`+dir+`/.*fsync\(\d+<`+dir+`>.*write\(1<`).Match(calls) {
+	if err != nil || !regexp.MustCompile(`(?s)fsync\(\d+<`+dir+`/.*fsync\(\d+<`+dir+`>.*Issued`).Match(calls) {
 		t.Errorf("the file and its folder were not synced before the report: %v\n%s", err, calls)
 	}
 	o.run("balance earth:1 --token-file holder.token", 0, "Depot")
