@@ -35,8 +35,10 @@ type LoadContactsRequest struct {
 	Favor *Favor `protobuf:"bytes,4,opt,name=favor,proto3" json:"favor,omitempty"`
 	// The furthest ahead that the favor may promise: at most 30 days, and 2 days by default. A plan that needs more is refused.
 	LongestPromise *durationpb.Duration `protobuf:"bytes,5,opt,name=longest_promise,json=longestPromise,proto3" json:"longest_promise,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in SetLeadRequest.
+	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadContactsRequest) Reset() {
@@ -102,6 +104,13 @@ func (x *LoadContactsRequest) GetLongestPromise() *durationpb.Duration {
 		return x.LongestPromise
 	}
 	return nil
+}
+
+func (x *LoadContactsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Favor keeps one outpost finalizing through the others' planned gaps. Each of them leads by its delay to
@@ -294,7 +303,9 @@ func (x *PlannedPromise) GetUntil() *timestamppb.Timestamp {
 }
 
 type ClearContactsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SetLeadRequest.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +338,13 @@ func (x *ClearContactsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClearContactsRequest.ProtoReflect.Descriptor instead.
 func (*ClearContactsRequest) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_contacts_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClearContactsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type GetContactsRequest struct {
@@ -659,13 +677,14 @@ var File_meridian_v1_contacts_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\n" +
-	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x02\n" +
+	"\x1ameridian/v1/contacts.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x02\n" +
 	"\x13LoadContactsRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12;\n" +
 	"\x03map\x18\x02 \x03(\v2).meridian.v1.LoadContactsRequest.MapEntryR\x03map\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12(\n" +
 	"\x05favor\x18\x04 \x01(\v2\x12.meridian.v1.FavorR\x05favor\x12B\n" +
-	"\x0flongest_promise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0elongestPromise\x1a6\n" +
+	"\x0flongest_promise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0elongestPromise\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x1a6\n" +
 	"\bMapEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
@@ -681,8 +700,9 @@ const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x129\n" +
 	"\n" +
 	"promise_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tpromiseAt\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x16\n" +
-	"\x14ClearContactsRequest\"0\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"(\n" +
+	"\x14ClearContactsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"0\n" +
 	"\x12GetContactsRequest\x12\x1a\n" +
 	"\bupcoming\x18\x01 \x01(\rR\bupcoming\"\xa3\x03\n" +
 	"\vContactPlan\x127\n" +

@@ -948,7 +948,9 @@ type PlanConjunctionRequest struct {
 	// Time for the promise to leave before the links go dark. 10 minutes by default.
 	Notice *durationpb.Duration `protobuf:"bytes,3,opt,name=notice,proto3" json:"notice,omitempty"`
 	// Time for the backlog to arrive afterwards. 4 hours by default.
-	Drain         *durationpb.Duration `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	Drain *durationpb.Duration `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	// As in SetLeadRequest.
+	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,13 @@ func (x *PlanConjunctionRequest) GetDrain() *durationpb.Duration {
 		return x.Drain
 	}
 	return nil
+}
+
+func (x *PlanConjunctionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type ListConjunctionsRequest struct {
@@ -1100,8 +1109,10 @@ func (x *ListConjunctionsResponse) GetFinalPosition() uint64 {
 }
 
 type CancelConjunctionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in SetLeadRequest.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,9 +1154,19 @@ func (x *CancelConjunctionRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *CancelConjunctionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type SetLeadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lead          *durationpb.Duration   `protobuf:"bytes,1,opt,name=lead,proto3" json:"lead,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lead  *durationpb.Duration   `protobuf:"bytes,1,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Makes the change take effect once, however often and however late it arrives. The Go client fills it in.
+	// With no key, a call that repeats an earlier one is rejected if that could undo a later change.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,8 +1208,17 @@ func (x *SetLeadRequest) GetLead() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetLeadRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type AcceptClockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SetLeadRequest.
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1251,13 @@ func (x *AcceptClockRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AcceptClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptClockRequest) Descriptor() ([]byte, []int) {
 	return file_meridian_v1_operations_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AcceptClockRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type AcceptClockResponse struct {
@@ -1374,21 +1411,25 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\n" +
 	"promise_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tpromiseAt\x120\n" +
 	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
-	"\bpromised\x18\x06 \x01(\bR\bpromised\"\xe5\x01\n" +
+	"\bpromised\x18\x06 \x01(\bR\bpromised\"\xf7\x01\n" +
 	"\x16PlanConjunctionRequest\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x121\n" +
 	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12/\n" +
-	"\x05drain\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"\x19\n" +
+	"\x05drain\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05drain\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"\x19\n" +
 	"\x17ListConjunctionsRequest\"j\n" +
 	"\x18ListConjunctionsResponse\x12'\n" +
 	"\x05plans\x18\x01 \x03(\v2\x11.meridian.v1.PlanR\x05plans\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"*\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"<\n" +
 	"\x18CancelConjunctionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"Q\n" +
 	"\x0eSetLeadRequest\x12-\n" +
-	"\x04lead\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04lead\"\x14\n" +
-	"\x12AcceptClockRequest\"G\n" +
+	"\x04lead\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x04lead\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"&\n" +
+	"\x12AcceptClockRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"G\n" +
 	"\x13AcceptClockResponse\x120\n" +
 	"\x05clock\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\"\x0e\n" +
 	"\fVouchRequestB\x1fZ\x1dmeridian.example/meridian/apib\x06proto3"

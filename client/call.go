@@ -58,7 +58,7 @@ func (c *call) CloseSend() error   { return nil }
 func (c *call) Close() error       { return nil }
 
 func (c *call) Send(request any) error {
-	c.request = request.(proto.Message)
+	c.request = withKey(request.(proto.Message))
 	return nil
 }
 

@@ -116,14 +116,5 @@ func (c *Client) Close() {
 	c.router.close()
 }
 
-// IssueToken gives the request a key if it has none, so that retries make only one token.
-func (c *Client) IssueToken(ctx context.Context, request *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
-	if request != nil && request.Key == "" {
-		request = proto.CloneOf(request)
-		request.Key = NewKey()
-	}
-	return c.LedgerClient.IssueToken(ctx, request)
-}
-
 // NewKey makes a key for a payment. Its keys rise with time, which outposts store fastest.
 func NewKey() string { return uuid.Must(uuid.NewV7()).String() }

@@ -2,14 +2,12 @@ package lab
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -100,7 +98,7 @@ func (l *Lab) loadPlanned(ctx context.Context, path string, options contacts.Opt
 		if err != nil {
 			return nil, err
 		}
-		loaded, err := loadOnceReady(ctx, c, &api.LoadContactsRequest{File: file, Map: options.Map, Start: timestamppb.New(options.Start.UTC())})
+		loaded, err := c.LoadContacts(ctx, &api.LoadContactsRequest{File: file, Map: options.Map, Start: timestamppb.New(options.Start.UTC())})
 		c.Close()
 		if err != nil {
 			return nil, fmt.Errorf("load %s at %s: %w", path, l.Network.Name(home), err)
@@ -117,15 +115,4 @@ func (l *Lab) ActualContacts(ctx context.Context) (*contacts.Plan, error) {
 		return nil, err
 	}
 	return control.ActualContacts(ctx)
-}
-
-// loadOnceReady repeats a load that is rejected. A new outpost rejects plans until all its replicas
-// have heard from each other, and on a busy machine the last may start well after a majority serves.
-func loadOnceReady(ctx context.Context, c *client.Client, request *api.LoadContactsRequest) (loaded *api.LoadContactsResponse, err error) {
-	within(serveWait, func() bool {
-		loaded, err = c.LoadContacts(ctx, request)
-		problem, ok := errors.AsType[*client.Error](err)
-		return !ok || problem.Reason != api.ReasonRejected
-	})
-	return loaded, err
 }

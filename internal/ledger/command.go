@@ -210,6 +210,11 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
+	if format < Format4 {
+		old := *c
+		old.Call, old.Accepted = nil, 0
+		c, reading = &old, max(reading, c.Accepted)
+	}
 	body, err := json.Marshal(c)
 	if err == nil && format.checkControl(body) != nil {
 		return nil, ErrOldFormat

@@ -12,10 +12,11 @@ import (
 // ErrControl is the error of an operator's command that the ledger turned down.
 var ErrControl = errors.New("refused")
 
-// Control is an operator's command. Exactly one field besides By is set.
-// Repeating one is harmless.
+// Control is an operator's command. Exactly one field besides By, Call and Accepted is set.
 type Control struct {
-	By          TokenID        `json:",omitempty"`
+	By TokenID `json:",omitempty"`
+	// Call makes a command take effect once, from Format4 on. Any that could undo a later one needs it.
+	Call        *Call          `json:",omitempty"`
 	IssueToken  *Token         `json:",omitempty"`
 	RevokeToken TokenID        `json:",omitempty"`
 	Plan        *Plan          `json:",omitempty"`
@@ -24,8 +25,9 @@ type Control struct {
 	// LoadContacts is an encoded contact plan from an operator, and AdoptContacts one from another outpost.
 	LoadContacts  []byte `json:",omitempty"`
 	AdoptContacts []byte `json:",omitempty"`
-	// AcceptClock commits the command's reading, which an operator has vouched for.
-	AcceptClock bool `json:",omitempty"`
+	// AcceptClock moves the clock to Accepted, which an operator has vouched for. Before Format4 that is the command's reading.
+	AcceptClock bool       `json:",omitempty"`
+	Accepted    entry.Time `json:",omitempty"`
 	// Fork records what the leader found by comparing its state with a peer's status.
 	Fork *Fork `json:",omitempty"`
 	// Restore begins a recovery, and Move is a step of a closing (R14).
@@ -57,9 +59,11 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error { return l.recoverer.move(c.Move) })
 	}
-	answer = l.control(c)
+	l.mu.Lock()
+	answer, err = l.controlOnce(c)
+	l.mu.Unlock()
 	l.publishSettings(index)
-	return answer, nil
+	return answer, err
 }
 
 // betweenSteps makes a change that needs the streams and the history to stand still, and publishes it at once.
@@ -75,10 +79,8 @@ func (l *Ledger) betweenSteps(index uint64, change func() error) error {
 	return nil
 }
 
-// control applies any command but a Restore or a Move. Its error is an answer to the operator, not a failure.
+// control applies any command but a Restore or a Move. Its error is an answer to the operator, not a failure. It needs the lock.
 func (l *Ledger) control(c *Control) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	var refusal error
 	switch {
 	case c.V1Update != nil:
@@ -104,7 +106,9 @@ func (l *Ledger) control(c *Control) error {
 		refusal = l.adoptContacts(c.AdoptContacts)
 	case c.Fork != nil:
 		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
-	case !c.AcceptClock:
+	case c.AcceptClock:
+		l.order.Observe(c.Accepted)
+	default:
 		refusal = errors.New("the command is empty")
 	}
 	if refusal != nil {

@@ -16,7 +16,7 @@ import (
 // wait for the format that brings the change.
 type Format uint8
 
-// The formats. An outpost begins at Format1, since its first commands may come from any release.
+// The formats. A ledger begins at Format1, since its first commands may come from any release.
 const (
 	Format1 Format = iota + 1
 	Format2

@@ -26,12 +26,13 @@ type keyIndex struct {
 	nextRanks map[guardSeries]int
 }
 
-// keyState is what restores have done to the match between keys and entries.
+// keyState is what restores have done to the match between keys and entries, and what calls need beside their keys.
 type keyState struct {
 	// Drops tells which keys have lost their entries.
 	Drops drops `json:",omitempty"`
 	// Keyless tells which entries have lost their keys.
-	Keyless keyless `json:",omitzero"`
+	Keyless  keyless  `json:",omitzero"`
+	LastLoad lastLoad `json:",omitzero"`
 }
 
 // guarding reports whether new requests must be checked against the guards.

@@ -21,7 +21,9 @@ type Summary struct {
 	// CommonFormat is the newest format that every outpost is known to read. It only rises, and is 0 before Format3.
 	CommonFormat Format
 	Reading      entry.Time
-	View         *streamstore.View
+	// ControlReading is the reading after an operator's change that came later, or 0.
+	ControlReading entry.Time
+	View           *streamstore.View
 	// Watermark is the outpost's own. Promise is zero unless one is out.
 	Watermark, Promise entry.Watermark
 	// Usable is the usable watermark of each stream, and Frontier the lowest,
@@ -105,5 +107,6 @@ func (l *Ledger) publish(index uint64) *Summary {
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
 	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.CurrentLead(), l.order.Plans, l.contacts
+	s.ControlReading = l.order.Reading
 	l.summary.Store(&s)
 }

@@ -141,11 +141,22 @@ func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
 
 // readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.
 func (g *gossip) readFormat() ledger.Format {
+	return g.formatOf(func(*MemberStatus) bool { return true })
+}
+
+// heardFormat is like readFormat, but leaves out the replicas that were never heard.
+func (g *gossip) heardFormat() ledger.Format {
+	return g.formatOf(func(s *MemberStatus) bool { return s.Role != "" })
+}
+
+func (g *gossip) formatOf(counts func(*MemberStatus) bool) ledger.Format {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	format := ledger.NewestFormat
-	for _, s := range g.latest {
-		format = min(format, max(ledger.Format(s.ReadsFormat), ledger.Format1))
+	for i := range g.latest {
+		if s := &g.latest[i]; counts(s) {
+			format = min(format, max(ledger.Format(s.ReadsFormat), ledger.Format1))
+		}
 	}
 	return format
 }

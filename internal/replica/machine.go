@@ -159,7 +159,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 	if s == m.announcer.summary() {
 		return
 	}
-	m.clock.reach(s.Reading)
+	m.clock.reach(max(s.Reading, s.ControlReading))
 	if m.publishing != nil {
 		return
 	}

@@ -225,6 +225,6 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 func (n *Node) Vouch(ctx context.Context) error { return awaitError(ctx, n, n.Group().Vouch) }
 
 // AcceptClock is AcceptClockAsync, blocking.
-func (n *Node) AcceptClock(ctx context.Context) (entry.Time, error) {
-	return await(ctx, n, ErrUnknown, n.AcceptClockAsync)
+func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, error) {
+	return await(ctx, n, ErrUnknown, func(done func(entry.Time, error)) { n.AcceptClockAsync(by, done) })
 }

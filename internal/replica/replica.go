@@ -95,18 +95,20 @@ func (r *Replica) ControlAsync(c ledger.Control, done func(error)) {
 
 // AcceptClockAsync is how an operator declares that the replicas' wall clocks are
 // right. It moves the outpost's clock forward to them, however far, and gives the time.
-func (r *Replica) AcceptClockAsync(done func(entry.Time, error)) {
+// No clock moves until the command is applied. by has only By and Call.
+func (r *Replica) AcceptClockAsync(by ledger.Control, done func(entry.Time, error)) {
 	if _, err := r.controller.mayPropose(); err != nil {
 		done(0, err)
 		return
 	}
-	switch wall, was := r.time.accept(); {
+	switch wall, was := r.time.toAccept(); {
 	case wall == 0:
 		done(0, ErrNoMajority)
 	case was.Sub(wall) > clock.Bound:
 		done(0, fmt.Errorf("%w: accepting only moves a clock forward, and %s", ledger.ErrControl, explainAhead(was.Sub(wall))))
 	default:
-		r.ControlAsync(ledger.Control{AcceptClock: true}, func(err error) { done(r.Now(), err) })
+		by.AcceptClock, by.Accepted = true, wall
+		r.ControlAsync(by, func(err error) { done(r.Now(), err) })
 	}
 }
 

@@ -24,14 +24,20 @@ type state struct {
 	// ledger is nil while the Raft group replaces it.
 	ledger  atomic.Pointer[ledger.Ledger]
 	leading atomic.Bool
+	// heardFormat is the newest format that the replicas which have been heard all read.
+	heardFormat func() ledger.Format
 }
 
 // format is the format in which to write a command. A stale answer is harmless, since the ledger reads older formats.
 func (s *state) format() ledger.Format {
-	if l := s.ledger.Load(); l != nil {
-		return l.Format()
+	l := s.ledger.Load()
+	switch {
+	case l == nil:
+		return ledger.Format1
+	case l.Summary().Reading == 0: // a new outpost has no release to stay with, so it waits for no replica
+		return max(l.Format(), s.heardFormat())
 	}
-	return ledger.Format1
+	return l.Format()
 }
 
 // proposeFunc is raftgroup.Group.Propose.

@@ -43,6 +43,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
 		groupStatus: group.status, onWall: r.time.heard, onReplicas: r.space.update,
 	})
+	state.heardFormat = r.gossip.heardFormat
 	r.digests = &digests{
 		place: here, leading: state.leading.Load, log: c.Log,
 		leader: group.leader, sendTo: group.sendDigest, rebuild: group.rebuild, onMayStep: wakeStepper, onQuickest: group.setQuickest,

@@ -140,7 +140,7 @@ func (s *stepper) step() {
 	}
 	step := s.gather(l, now)
 	s.last = now
-	format := max(l.Format(), s.readFormat()) // a step in a newer format raises the outpost's
+	format := max(s.state.format(), s.readFormat()) // a step in a newer format raises the outpost's
 	s.send(step.Command(format, s.clock.reading()), &s.inFlight)
 }
 

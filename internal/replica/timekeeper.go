@@ -150,13 +150,10 @@ func explainAhead(ahead time.Duration) string {
 		"if they are right, it has followed wall clocks that were ahead, here or at another outpost, so set any that still are; %s", ahead.Round(time.Second), outlook)
 }
 
-// accept moves the clock forward to the majority's wall time. It gives that time, and what the clock showed before.
-func (t *timekeeper) accept() (wall, was entry.Time) {
-	t.update(func(c *clock.Clock, uptime time.Duration) {
-		wall, was = c.Wall(uptime), c.Now(uptime)
-		c.Reach(wall, uptime)
-	})
-	return wall, was
+// toAccept gives the majority's wall time as a reading, or 0 if it is unknown, and what the clock shows.
+func (t *timekeeper) toAccept() (wall, now entry.Time) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { wall, now = c.Wall(uptime), c.Now(uptime) })
+	return network.OnTick(wall, t.tick, 0), max(now, entry.TimeOf(t.net.Genesis))
 }
 
 // recall reads the clock file in dir, and keeps it there from now on. An empty dir stops that.

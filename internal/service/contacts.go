@@ -31,16 +31,13 @@ func (s *service) PreviewContacts(_ context.Context, in *api.LoadContactsRequest
 
 func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	const procedure = apiconnect.LedgerLoadContactsProcedure
-	if in.Start == nil {
-		in.Start = stamp(s.node.Now())
-	}
 	plan, out, err := s.readContacts(in) // before it goes to the leader, which may be of an earlier release
 	if err != nil {
 		return nil, err
 	}
-	return write(ctx, s, procedure, in, func() (*api.LoadContactsResponse, error) {
-		logged := &api.LoadContactsRequest{Start: in.Start, Favor: in.Favor, LongestPromise: in.LongestPromise} // the file is too large for the log
-		if err := s.control(ctx, procedure, logged, ledger.Control{LoadContacts: plan.Encoded()}); err != nil {
+	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.LoadContactsResponse, error) {
+		logged := &api.LoadContactsRequest{Key: in.Key, Start: cmp.Or(in.Start, stamp(s.node.Now())), Favor: in.Favor, LongestPromise: in.LongestPromise} // the file is too large for the log
+		if err := s.control(ctx, procedure, logged, ledger.Control{Call: call, LoadContacts: plan.Encoded()}); err != nil {
 			return nil, err
 		}
 		l, err := s.readBack(ctx)
@@ -82,7 +79,7 @@ func (s *service) ClearContacts(ctx context.Context, in *api.ClearContactsReques
 	if err != nil {
 		return nil, err
 	}
-	return s.command(ctx, apiconnect.LedgerClearContactsProcedure, in, ledger.Control{LoadContacts: empty.Encoded()})
+	return s.change(ctx, apiconnect.LedgerClearContactsProcedure, in, ledger.Control{LoadContacts: empty.Encoded()})
 }
 
 func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {

@@ -7,6 +7,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/meridian/api"
@@ -21,8 +22,8 @@ func (s *service) audit(who *caller, procedure string, request any, result ...an
 	s.log.Info("operator call", append([]any{"call", path.Base(procedure), "token", who.ID.String(), "request", fmt.Sprint(request)}, result...)...)
 }
 
-// formatWait is how long a command that needs a newer format waits for it. A new outpost's format
-// rises moments after it begins to serve, once its replicas have heard from each other.
+// formatWait is how long a command that needs a newer format waits for it. In an upgrade the format
+// rises moments after the last replica is back.
 const formatWait = 2 * time.Second
 
 // control commits an operator's command here. Only the leader can.
@@ -38,6 +39,26 @@ func (s *service) control(ctx context.Context, procedure string, in proto.Messag
 	return err
 }
 
+// keyedRequest is an operator's change that takes effect once.
+type keyedRequest interface {
+	proto.Message
+	GetKey() string
+}
+
+// once is write for such a change. local must put the call in its command.
+func once[Response any](ctx context.Context, s *service, procedure string, in keyedRequest, local func(*ledger.Call) (*Response, error)) (*Response, error) {
+	if in.GetKey() != "" && !ledger.ValidKey(in.GetKey()) {
+		return nil, rpc.Problemf(ledger.InvalidKey.String(), "%s", advice[ledger.InvalidKey])
+	}
+	return write(ctx, s, procedure, in, func() (*Response, error) {
+		fields, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte(procedure), in)
+		if err != nil {
+			return nil, err
+		}
+		return local(&ledger.Call{Key: in.GetKey(), Fields: xxh3.Hash(fields)})
+	})
+}
+
 // readBack gives the ledger after a command has committed. The command has had its effect, so a failure here must not be "unavailable".
 func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
 	l, err := s.node.Inspect(ctx)
@@ -47,9 +68,12 @@ func (s *service) readBack(ctx context.Context) (*ledger.Ledger, error) {
 	return l, nil
 }
 
-// command has the leader commit an operator's command that has no result.
-func (s *service) command(ctx context.Context, procedure string, in proto.Message, c ledger.Control) (*api.Done, error) {
-	return write(ctx, s, procedure, in, func() (*api.Done, error) { return &api.Done{}, s.control(ctx, procedure, in, c) })
+// change has the leader commit an operator's change that has no result.
+func (s *service) change(ctx context.Context, procedure string, in keyedRequest, c ledger.Control) (*api.Done, error) {
+	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Done, error) {
+		c.Call = call
+		return &api.Done{}, s.control(ctx, procedure, in, c)
+	})
 }
 
 func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRequest) (*api.Plan, error) {
@@ -59,8 +83,8 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 	plan := ledger.NewPlan(missionTime(in.Start), in.Duration.AsDuration(),
 		durationOr(in.Notice, ledger.DefaultNotice), durationOr(in.Drain, ledger.DefaultDrain))
 	const procedure = apiconnect.LedgerPlanConjunctionProcedure
-	return write(ctx, s, procedure, in, func() (*api.Plan, error) {
-		if err := s.control(ctx, procedure, in, ledger.Control{Plan: &plan}); err != nil {
+	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.Plan, error) {
+		if err := s.control(ctx, procedure, in, ledger.Control{Call: call, Plan: &plan}); err != nil {
 			return nil, err
 		}
 		l, err := s.readBack(ctx)
@@ -86,20 +110,20 @@ func (s *service) CancelConjunction(ctx context.Context, in *api.CancelConjuncti
 	if in.Id == 0 {
 		return nil, malformed("give the id of the plan, as ListConjunctions shows it")
 	}
-	return s.command(ctx, apiconnect.LedgerCancelConjunctionProcedure, in, ledger.Control{CancelPlan: in.Id})
+	return s.change(ctx, apiconnect.LedgerCancelConjunctionProcedure, in, ledger.Control{CancelPlan: in.Id})
 }
 
 func (s *service) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Done, error) {
 	if in.Lead == nil {
 		return nil, malformed(`give the lead, such as "1320s", or "0s" for none`)
 	}
-	return s.command(ctx, apiconnect.LedgerSetLeadProcedure, in, ledger.Control{Lead: new(in.Lead.AsDuration())})
+	return s.change(ctx, apiconnect.LedgerSetLeadProcedure, in, ledger.Control{Lead: new(in.Lead.AsDuration())})
 }
 
 func (s *service) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
 	const procedure = apiconnect.LedgerAcceptClockProcedure
-	return write(ctx, s, procedure, in, func() (*api.AcceptClockResponse, error) {
-		now, err := s.node.AcceptClock(ctx)
+	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.AcceptClockResponse, error) {
+		now, err := s.node.AcceptClock(ctx, ledger.Control{By: callerOf(ctx).tokenID(), Call: call})
 		s.audit(callerOf(ctx), procedure, in, "error", err)
 		return &api.AcceptClockResponse{Clock: stamp(now)}, err
 	})

@@ -33,6 +33,7 @@ var reasons = []struct {
 	{ledger.ErrBackwards, api.ReasonMalformed},
 	{ledger.ErrNotFound, api.ReasonNotFound},
 	{ledger.ErrNotFinal, api.ReasonNotFinal},
+	{ledger.ErrKeyReused, api.ReasonKeyReused},
 	{ledger.ErrControl, api.ReasonRejected},
 }
 

@@ -45,7 +45,7 @@ import (
 type Node interface {
 	Submit(context.Context, *ledger.Batch) (ledger.Receipt, error)
 	Control(context.Context, ledger.Control) error
-	AcceptClock(context.Context) (entry.Time, error)
+	AcceptClock(context.Context, ledger.Control) (entry.Time, error)
 	Vouch(context.Context) error
 	Read(context.Context) (*ledger.Ledger, error)
 	Inspect(context.Context) (*ledger.Ledger, error)

@@ -191,5 +191,8 @@ func (s *service) RevokeToken(ctx context.Context, in *api.RevokeTokenRequest) (
 	if err != nil {
 		return nil, malformed("%v", err)
 	}
-	return s.command(ctx, apiconnect.LedgerRevokeTokenProcedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)})
+	const procedure = apiconnect.LedgerRevokeTokenProcedure
+	return write(ctx, s, procedure, in, func() (*api.Done, error) {
+		return &api.Done{}, s.control(ctx, procedure, in, ledger.Control{RevokeToken: ledger.TokenID(id)})
+	})
 }

@@ -23,6 +23,10 @@ func (n *Network) Tick() time.Duration {
 }
 
 // OnTick rounds t down to a multiple of tick, but not to before the genesis, when the first entries were accepted.
+// An earlier time gives the genesis too, except 0, which means unknown.
 func OnTick(t entry.Time, tick time.Duration, genesis entry.Time) entry.Time {
-	return max(t-t%entry.Time(tick), min(t, genesis).Reading())
+	if t == 0 {
+		return 0
+	}
+	return max(t-t%entry.Time(tick), genesis.Reading())
 }

@@ -21,7 +21,7 @@ func TestTheTickIsBelowTheShortestDelay(t *testing.T) {
 func TestRoundingNeverCrossesTheGenesis(t *testing.T) {
 	const ms = entry.Time(time.Millisecond)
 	genesis := 1100*ms + 7
-	for in, want := range map[entry.Time]entry.Time{0: 0, genesis: 1100 * ms, 1249 * ms: 1100 * ms, 1250 * ms: 1250 * ms, 1999 * ms: 1750 * ms} {
+	for in, want := range map[entry.Time]entry.Time{0: 0, 900 * ms: 1100 * ms, genesis: 1100 * ms, 1249 * ms: 1100 * ms, 1250 * ms: 1250 * ms, 1999 * ms: 1750 * ms} {
 		if got := OnTick(in, LongestTick, genesis); got != want {
 			t.Errorf("%d rounds to %d, want %d", in, got, want)
 		}

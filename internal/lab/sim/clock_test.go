@@ -129,10 +129,31 @@ func TestOperatorAcceptsALeap(t *testing.T) {
 	leader, _, _ := w.roles(far)
 	leader.everywhere(func(m *machine) { m.clockOffset = 48 * time.Hour })()
 	w.await(2*time.Second, "the alarm", func() bool { return leader.alarmed(replica.AlarmClock) })
-	leader.replica.AcceptClockAsync(func(_ entry.Time, err error) { w.must(err) })
+	leader.replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.must(err) })
 	w.await(2*time.Second, "the alarm to end", func() bool { return !leader.alarmed(replica.AlarmClock) })
 	w.await(5*time.Second, "the others to follow", func() bool { return w.leader(near).replica.Now().Sub(w.missionTime()) > 47*time.Hour })
 	w.payEverywhere()
+	w.finish()
+}
+
+func TestALeapThatWasNotCommittedMovesNoClock(t *testing.T) {
+	w := calmWorld(t)
+	w.watch()
+	leader, _, _ := w.roles(far)
+	leader.everywhere(func(m *machine) { m.clockOffset = 48 * time.Hour })()
+	w.await(2*time.Second, "the alarm", func() bool { return leader.alarmed(replica.AlarmClock) })
+	leader.isolate(true)
+	var failure error
+	leader.replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { failure = err })
+	w.await(10*time.Second, "the call to fail", func() bool { return failure != nil })
+	leader.everywhere(func(m *machine) { m.clockOffset = 0 })()
+	w.sim.Run(3 * time.Second)
+	leader.isolate(false)
+	w.payEverywhere()
+	for _, m := range w.machines() {
+		ahead := m.replica.Now().Sub(w.missionTime())
+		w.require(ahead < time.Second, "the clock of %v is %v ahead", m, ahead)
+	}
 	w.finish()
 }
 

@@ -128,7 +128,7 @@ func TestOperatorAcceptsTheFirstClock(t *testing.T) {
 		l.Weather.Dark = true
 	}
 	w.payLocally(far)
-	w.leader(far).replica.AcceptClockAsync(func(_ entry.Time, err error) { w.must(err) })
+	w.leader(far).replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.must(err) })
 	off := w.payLocally(far).AcceptedAt.Sub(w.missionTime()) - quarter
 	w.require(off.Abs() < time.Minute, "its payment is off by %v", off)
 	w.finish()
@@ -152,5 +152,41 @@ func TestRestoreFromPeersWithWrongClocks(t *testing.T) {
 			w.requireTime(quarter)
 			w.finish()
 		})
+	}
+}
+
+func TestNothingIsDatedBeforeTheGenesis(t *testing.T) {
+	w := startWithClocks(t, 0, -30*time.Minute, 0)
+	w.blackout(far, true)
+	early := entry.TimeOf(w.net.Genesis).Sub(w.payLocally(far).AcceptedAt)
+	w.require(early <= 0, "a payment is dated %v before the genesis", early)
+	w.blackout(far, false)
+	w.sim.Run(3 * time.Second)
+	w.requireTime(0)
+	w.finish()
+}
+
+func TestANewOutpostsFirstPaymentHasTheNewestFormat(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := newWorld(t, loop.NewSim(seed), smallNetwork(2, 3, func() time.Duration { return lightTime }))
+		for _, m := range w.machines() {
+			m.start()
+		}
+		first := w.payment(w.richAccount(far), w.richAccount(far), 1)
+		edited := first
+		edited.Amount++
+		var answers []ledger.Answer
+		for ; answers == nil; w.sim.Run(100 * time.Microsecond) {
+			w.require(w.sim.Now() < 10*time.Second, "no payment was answered")
+			if m := w.leader(far); m != nil {
+				m.replica.SubmitAsync(&ledger.Batch{Requests: []ledger.Request{first, edited}}, func(r ledger.Receipt, err error) {
+					if err == nil && answers == nil {
+						answers = r.Answers
+					}
+				})
+			}
+		}
+		w.require(answers[1].Number == answers[0].Number, "key_reused names no first answer, as before format 3: %+v", answers)
 	}
 }

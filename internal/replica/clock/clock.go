@@ -61,7 +61,7 @@ func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
 }
 
 // Reach moves the clock forward to t, even by more than Bound. It is for committed readings,
-// another outpost's reading as it was sent, and a time that an operator has accepted. The genesis
+// and for another outpost's reading as it was sent. The genesis
 // itself doesn't set a clock, because that is what an unset clock reads.
 func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 	if c.now != 0 {
