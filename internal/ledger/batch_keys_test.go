@@ -225,3 +225,23 @@ func TestARefusedBatchReplaysEveryRowsFirstAnswer(t *testing.T) {
 		want(t, fmt.Sprint("row ", i), answer, first[i])
 	}
 }
+
+func TestEveryPayerFindsTheKeyOfAFormat2Batch(t *testing.T) {
+	o := newOutpost(t, earth)
+	o.format = ledger.Format2
+	neighbour := rowFrom(4, 9)
+	neighbour.Key = "neighbour"
+	paid := o.submit(wages(rowFrom(2, 1), rowFrom(2, 2), rowFrom(1, 3), rowFrom(3, 5), rowFrom(1, 6)), &ledger.Batch{Requests: []ledger.Request{neighbour}})
+	o.request(ledger.Request{Kind: entry.Open, To: account(earth, 0), Key: "opening"})
+	o.format = ledger.Format4
+	o.tick(time.Second)
+	for payer, row := range map[uint32]int{2: 0, 1: 2, 3: 3} {
+		found, err := o.PaymentByKey(account(earth, payer), "wages")
+		must(t, err)
+		want(t, "the payer's first row", found.Row.Number, paid[row].Number)
+	}
+	for _, key := range []string{"wages", "opening"} {
+		_, err := o.PaymentByKey(account(earth, 4), key)
+		want(t, "an account that paid just after the batch", errors.Is(err, ledger.ErrNotFound), true)
+	}
+}

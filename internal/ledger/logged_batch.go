@@ -31,6 +31,9 @@ type loggedBatch struct {
 	fields  uint64
 }
 
+// batchSeed seeds an atomic batch's fingerprint, which keeps a batch of one from passing for the same single payment.
+const batchSeed = 1
+
 // keyOf is an atomic batch's key in some scope.
 func (b *loggedBatch) keyOf(scope entry.Account) (key keys.Key) {
 	readKey(&key, &wire.Reader{Rest: b.keyText}, scope)
@@ -93,8 +96,7 @@ func (b *loggedBatch) read(r *wire.Reader, space *batchSpace, format Format, hom
 				scope = entry.NewAccount(home, 0)
 			}
 		}
-		// The seed keeps a batch of one from passing for the same single payment.
-		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], 1)
+		b.fields = xxh3.HashSeed(start[:len(start)-len(r.Rest)], batchSeed)
 		b.keyText = r.Rest
 		readKey(&b.key, r, scope)
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/keys"
@@ -63,11 +65,48 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 			record = keys.Record{}
 		}
 	}
-	qs.mu.RUnlock()
+	var former keys.Record
 	if err == nil && !found {
-		err = ErrNotFound
+		former, _, err = qs.keys.Drops.find(new(keys.Make(entry.NewAccount(qs.home, 0), key)), qs.keys.Lookup)
+	}
+	qs.mu.RUnlock()
+	if former.Code == 0 && former.Number != 0 && err == nil {
+		var row entry.Number
+		row, err = at.rowInFormerBatch(payer, former)
+		record, found = keys.Record{Fields: former.Fields, Number: uint64(row)}, row != 0
+	}
+	if err == nil && !found {
+		record, err = keys.Record{}, ErrNotFound
 	}
 	return Found{Refusal: Reason(record.Code), Fingerprint: record.Fields, FinalPosition: at.tip.Position}, entry.Number(record.Number), at, err
+}
+
+// rowInFormerBatch gives a payer's first row in a batch that Format2 recorded in the outpost's scope, or 0 if it is
+// not known to have one. The record names only the first row. The entries after it are the batch's if they have its fingerprint.
+func (m moment) rowInFormerBatch(payer entry.Account, batch keys.Record) (row entry.Number, err error) {
+	first, hash := entry.Number(batch.Number), xxh3.NewSeed(batchSeed)
+	var accepted entry.Time
+	var fields []byte
+	for n := first; n < first+MaxBatch; {
+		entries, err := m.view.Read(m.home, n)
+		if err != nil || len(entries) == 0 {
+			return 0, err
+		}
+		for _, e := range entries {
+			if accepted = cmp.Or(accepted, e.AcceptedAt); e.Kind != entry.Payment || e.AcceptedAt != accepted {
+				return 0, nil
+			}
+			if e.From == payer && row == 0 {
+				row = n
+			}
+			fields = (&Request{From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}).appendFields(fields[:0])
+			if _, _ = hash.Write(fields); row == first || hash.Sum64() == batch.Fields {
+				return row, nil
+			}
+			n++
+		}
+	}
+	return 0, nil
 }
 
 // Matches gives the entries for which r would get PossibleDuplicate if its key were new.

@@ -1,20 +1,67 @@
 package ledger
 
 import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/money"
 )
 
-// numbersSkipped is how many lost openings a restore allows for.
-const numbersSkipped = 1_000_000
+// A restore may have lost openings unheard, whose numbers payers still have. It may even
+// follow a restore that nobody remembers, so no count of restores says how far to skip. From
+// Format4 on, automatic numbering therefore goes on at a place drawn from the new incarnation,
+// clear of every place where it is known to have stood.
 
-// skipLostNumbers moves automatic numbering past the openings that a restore may
-// have lost unheard, whose numbers payers still have. An earlier restore's skip
-// may have left no trace in the stream, so it skips once for each restore so far.
+const (
+	// numbersSkipped is how many lost openings a restore allows for.
+	numbersSkipped = 1_000_000
+	// lowestDrawn keeps clear of the numbers of an outpost that was never restored, and of those that people choose.
+	lowestDrawn = 10_000_000
+	// maxDraws ends the search when so many restores have been that no place is clear.
+	maxDraws = 64
+)
+
+// drawNumber gives an incarnation's nth choice of a place.
+func drawNumber(life entry.Incarnation, n uint64) uint32 {
+	return lowestDrawn + uint32(xxh3.Hash(appendWords(nil, uint64(life), n))%(entry.MaxAccountNumber-numbersSkipped-lowestDrawn))
+}
+
+// skipLostNumbers moves automatic numbering on, as the outpost's current life opens its incarnation.
 func (s *recoveryState) skipLostNumbers(highest uint32) {
-	s.SkippedTo = uint32(min(uint64(highest)+numbersSkipped*uint64(len(s.Restorations)), entry.MaxAccountNumber))
+	// Earlier formats skipped from the highest number, once for each restore so far.
+	skippedTo := uint32(min(uint64(highest)+numbersSkipped*uint64(len(s.Restorations)), entry.MaxAccountNumber))
+	if s.format.get() < Format4 {
+		s.SkippedTo = skippedTo
+		return
+	}
+	stood := []uint32{s.NumberedTo}
+	for at := highest; at <= skippedTo; at += numbersSkipped {
+		stood = append(stood, at)
+	}
+	for i := range s.Lineage {
+		if cut, ok := s.Lineage[i].Cut(s.home); ok {
+			stood = append(stood, drawNumber(cut.Opens, 0))
+		}
+	}
+	for n := range uint64(maxDraws) {
+		s.NumberedTo = drawNumber(s.Closing.Life, n)
+		if !slices.ContainsFunc(stood, func(at uint32) bool { return max(at, s.NumberedTo)-min(at, s.NumberedTo) < numbersSkipped }) {
+			return
+		}
+	}
+}
+
+// numberAccount chooses the number of an account whose opening is authorized.
+func (s *recoveryState) numberAccount(accounts *money.Accounts) entry.Account {
+	id := accounts.NextAccount(s.numbering())
+	if s.NumberedTo != 0 {
+		s.NumberedTo = id.Number()
+	}
+	return id
 }
 
 func (s *recoveryState) numbering() money.Numbering {
-	return money.Numbering{SkippedTo: s.SkippedTo, FillGaps: s.format.get() >= Format2}
+	return money.Numbering{After: s.NumberedTo, SkippedTo: s.SkippedTo, FillGaps: s.format.get() >= Format2}
 }

@@ -27,7 +27,7 @@ func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
 	e.Stamp, e.AcceptedAt = own.stamps.NextStamp(), own.stamps.Reading
 	e.Kind, e.From, e.To, e.Amount, e.Memo = r.Kind, r.From, r.To, r.Amount, r.Memo
 	if e.Kind == entry.Open && e.To.None() {
-		e.To = own.accounts.NextAccount(own.recovery.numbering())
+		e.To = own.recovery.numberAccount(own.accounts)
 	}
 	own.accounts.PendAndBook(e)
 	own.follow(e)

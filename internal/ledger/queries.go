@@ -37,6 +37,8 @@ type moment struct {
 	tip     history.Tip
 	archive *history.Archive
 	lineage closing.Lineage
+	// format is set in a moment for a read.
+	format Format
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -54,7 +56,11 @@ func (qs *Queries) Closed() bool { return qs.closed.Load() }
 func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 
 // moment needs the lock.
-func (qs *Queries) moment() moment { return qs.streams.moment(qs.recovery.Lineage) }
+func (qs *Queries) moment() moment {
+	m := qs.streams.moment(qs.recovery.Lineage)
+	m.format = qs.format.get()
+	return m
+}
 
 func (qs *Queries) current() moment {
 	qs.mu.RLock()

@@ -30,6 +30,8 @@ type recoveryState struct {
 	// KeysUpTo is the length of the own stream in the backup last restored.
 	KeysUpTo     entry.Number  `json:",omitempty"`
 	Restorations []Restoration `json:",omitempty"`
+	// NumberedTo is where automatic numbering stands, or 0 if no restore since Format4 has moved it.
+	NumberedTo uint32 `json:",omitempty"`
 	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
 	Reopened []entry.Account `json:",omitempty"`
 	tailState
@@ -50,7 +52,7 @@ type lifeState struct {
 	Doubts    int            `json:",omitempty"`
 	// Suspects has a bit for each outpost that is blamed for a fork.
 	Suspects uint64 `json:",omitempty"`
-	// SkippedTo is the highest account number that a lost opening is taken to have had.
+	// SkippedTo is the highest account number that a lost opening is taken to have had, before Format4.
 	SkippedTo uint32 `json:",omitempty"`
 }
 

@@ -186,7 +186,7 @@ func (r *Request) flaw(home entry.Outpost, outposts int) Reason {
 		return WrongOutpost
 	case !amountOK:
 		return InvalidAmount
-	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName):
+	case !entry.ValidText(r.Memo) || !entry.ValidText(r.PayeeName) || r.Kind == entry.Open && r.Memo == entry.UnclaimedName:
 		return InvalidMemo
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // A cut can drop an account's opening after a survivor has paid that account.
@@ -31,9 +32,17 @@ func (s *recoveryState) noteReopened(opening *entry.Entry) {
 // unclaimed lists the reopened accounts that still have money.
 func (rc *recoverer) unclaimed() (ids []entry.Account) {
 	for _, id := range rc.state.Reopened {
-		if a := rc.accounts.Known(id); a != nil && a.HasMoney() && rc.accounts.Name(a) == entry.UnclaimedName {
+		if a := rc.accounts.Known(id); a != nil && a.HasMoney() && rc.accounts.Name(a) == entry.UnclaimedName && rc.state.madeSinceARestore(a.Opened) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// madeSinceARestore reports whether an own entry follows a cut. An account that doesn't had its name from an operator, as earlier releases allowed.
+func (s *recoveryState) madeSinceARestore(stamp entry.Stamp) bool {
+	return slices.ContainsFunc(s.Lineage, func(c closing.Closing) bool {
+		cut, ok := c.Cut(s.home)
+		return ok && stamp > cut.Floor
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -99,7 +100,7 @@ var advice = map[ledger.Reason]string{
 	ledger.WrongOutpost:      "the account's home is another outpost; send the request there",
 	ledger.InvalidKey:        "a key is 1 to 64 printable ASCII characters",
 	ledger.InvalidAmount:     "an amount is a positive whole number of minor units",
-	ledger.InvalidMemo:       "a memo or name is up to 140 characters of valid UTF-8",
+	ledger.InvalidMemo:       `a memo or name is up to 140 characters of valid UTF-8, and only a restore may name an account "` + entry.UnclaimedName + `"`,
 	ledger.InvalidAccount:    "an account is <outpost>:<number>",
 	ledger.InvalidBatch:      "another payment of the atomic batch is invalid",
 }

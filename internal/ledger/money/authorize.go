@@ -79,6 +79,8 @@ func (as *Accounts) AuthorizeDeposit(amount entry.Amount) Refusal {
 
 // Numbering says how accounts are numbered when a request leaves that to the ledger.
 type Numbering struct {
+	// After, unless it is 0, makes the next number the first above it that no entry has named. The other fields then don't apply.
+	After uint32
 	// SkippedTo is the highest number that an opening lost in a restore may have had.
 	SkippedTo uint32
 	// FillGaps allows unused lower numbers once the last number of all is taken.
@@ -88,6 +90,14 @@ type Numbering struct {
 // NextAccount gives the account after the highest that was used or skipped, or
 // else the lowest that no entry has ever named. It gives none if no number is left.
 func (as *Accounts) NextAccount(n Numbering) entry.Account {
+	if n.After != 0 {
+		for number := n.After + 1; number <= entry.MaxAccountNumber; number++ {
+			if id := entry.NewAccount(as.home, number); as.table.Find(id) == nil {
+				return id
+			}
+		}
+		return entry.NewAccount(as.home, 0)
+	}
 	if highest := max(as.HighestAccount, n.SkippedTo); highest < entry.MaxAccountNumber {
 		return entry.NewAccount(as.home, highest+1)
 	}

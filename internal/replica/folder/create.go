@@ -35,6 +35,11 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	if err != nil {
 		return nil, err
 	}
+	for _, o := range openings { // CollectOpenings also reads the genesis of earlier releases, which took the name
+		if o.Name == entry.UnclaimedName {
+			return nil, fmt.Errorf("%s needs another name, since only a restore may name an account %q", n.FormatAccount(o.Account), o.Name)
+		}
+	}
 	dirs := []string{AdminDir(root), EmulatorDir(root)}
 	for home, slot := range n.Slots() {
 		dirs = append(dirs, ReplicaDir(root, n, home, slot))

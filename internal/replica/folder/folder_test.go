@@ -193,6 +193,7 @@ func TestCreateRefusesBadAccountsAndOverwritesNothing(t *testing.T) {
 		"negative":               {Account: good.Account + 1, Balance: -1},
 		"add up to more":         {Account: good.Account + 1, Balance: entry.MaxAmount},
 		"not in this network":    {Account: entry.NewAccount(9, 1)},
+		"needs another name":     {Account: good.Account + 1, Name: entry.UnclaimedName},
 		"must be UTF-8":          {Account: good.Account + 1, Name: "\xff"},
 	} {
 		root := t.TempDir()
