@@ -266,7 +266,7 @@ type Matches struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many there are. It is 0, for not known, while a replica of the outpost is yet to be upgraded.
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	// Up to 10 of them, newest first.
+	// Up to 10 of them, newest first. After a batch's first 16 such rows, there may be only the newest.
 	Newest        []*Matches_Match `protobuf:"bytes,2,rep,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -8,8 +8,11 @@ import (
 	"net/http"
 	"slices"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/service"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 const maxFaultBytes = 1 << 10
@@ -52,6 +55,7 @@ func (s *switches) list(w http.ResponseWriter, r *http.Request) {
 
 var (
 	errNoSuchButton = errors.New("the console's actions are blackout, restore, kill and restart")
+	errUnconfirmed  = errors.New("no majority of this outpost can say whether the token has been revoked, so only restore and restart work")
 	errSelf         = errors.New("a replica doesn't kill itself, and no other replica of this outpost answers")
 )
 
@@ -69,6 +73,17 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		fail(w, http.StatusBadRequest, err.Error())
 		return
+	}
+	// An outage needs the buttons that end it. The others need a token that is known to be good.
+	if request.Action == "blackout" || request.Action == "kill" {
+		err := service.ConfirmToken(r)
+		if problem, ok := errors.AsType[*rpc.Problem](err); ok && problem.Outcome() == api.OutcomeInvalid {
+			fail(w, http.StatusUnauthorized, err.Error())
+			return
+		} else if err != nil {
+			fail(w, http.StatusMisdirectedRequest, errUnconfirmed.Error())
+			return
+		}
 	}
 	// A closed tab must not abandon a restart half way.
 	ctx, target := context.WithoutCancel(r.Context()), request.Outpost

@@ -100,7 +100,11 @@ func (ba *batchApplier) deliver(p *Proposal) error {
 			answer.Account = opening.To
 		}
 		if answer.Reason == PossibleDuplicate {
-			matches, err := ba.keys.matches(&t.batch.rows[row].Request, ba.stamps.Reading)
+			most := MaxListedMatches
+			if len(p.Receipt.Matches) >= FullyListedRows {
+				most = 1
+			}
+			matches, err := ba.keys.matches(&t.batch.rows[row].Request, ba.stamps.Reading, most)
 			if err != nil {
 				return err
 			}

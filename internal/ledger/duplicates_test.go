@@ -180,12 +180,13 @@ func TestRisingFormatGuardsEarlierRestores(t *testing.T) {
 	want(t, "in the command that raises the format", o.request(rent()), duplicateOf(old))
 }
 
+func numbered(i int) ledger.Request {
+	return ledger.Request{From: account(mars, 1), To: account(mars, 1), Amount: 1, Key: fmt.Sprint(i), Memo: fmt.Sprint(i)}
+}
+
 // More entries than one command guards, so that the work spans a snapshot and a crash.
 func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 	lost := newOutpost(t, mars)
-	numbered := func(i int) ledger.Request {
-		return ledger.Request{From: account(mars, 1), To: account(mars, 1), Amount: 1, Key: fmt.Sprint(i), Memo: fmt.Sprint(i)}
-	}
 	const count = 140_000
 	rows := make([]ledger.Request, count)
 	for i := range rows {
@@ -215,6 +216,34 @@ func TestNothingIsPaidUntilTheGuardsAreComplete(t *testing.T) {
 	found, err := o.Matches(&rows[count-1])
 	must(t, err)
 	want(t, "a look-up", found.Newest[0].ID, entry.ID{Stream: mars, Number: accountsEach + count})
+}
+
+func TestOnlyABatchsFirstDuplicatesListEveryMatch(t *testing.T) {
+	const weeks, rows = 3, ledger.FullyListedRows + 4
+	lost := newOutpost(t, mars)
+	wages := func(week int) *ledger.Batch {
+		b := &ledger.Batch{}
+		for i := range rows {
+			r := numbered(i)
+			r.Key = fmt.Sprint(week, "-", i)
+			b.Requests = append(b.Requests, r)
+		}
+		return b
+	}
+	for week := range weeks {
+		lost.submit(wages(week))
+	}
+	o := restoredFrom(lost)
+	o.submit(&ledger.Batch{Requests: []ledger.Request{numbered(rows)}})
+	p, err := ledger.Prepare(wages(weeks-1), mars, 3)
+	must(t, err)
+	p.Done = func() {}
+	o.commit(ledger.Proposals{p}.Command(o.format, o.clock), ledger.Proposals{p})
+	want(t, "possible duplicates", len(p.Receipt.Matches), rows)
+	for i, m := range p.Receipt.Matches {
+		want(t, "the count", m.Count, weeks)
+		want(t, "those listed", len(m.Newest), map[bool]int{true: weeks, false: 1}[i < ledger.FullyListedRows])
+	}
 }
 
 // A leader that was cut off refuses a request in a command that is never committed, while the

@@ -120,7 +120,7 @@ func (qs *Queries) Matches(r *Request) (Matches, error) {
 	case !qs.keys.guardingAt(now):
 		return Matches{}, nil
 	}
-	return qs.keys.matches(r, now)
+	return qs.keys.matches(r, now, MaxListedMatches)
 }
 
 // KeysLostUntil gives a time after which no request has lost its key, or 0 if every entry has its key. That is

@@ -10,6 +10,10 @@ import (
 // MaxListedMatches is how many of a request's matches are listed. All are counted.
 const MaxListedMatches = 10
 
+// FullyListedRows is how many possible duplicates of one batch have that many listed. The
+// rest list only the newest, or a full batch's answer would be twenty times its request.
+const FullyListedRows = 16
+
 // Matches is the guarded entries that have a request's fields. Nothing tells which of
 // them the request made, if any.
 type Matches struct {
@@ -25,10 +29,10 @@ type Match struct {
 	AcceptedAt entry.Time
 }
 
-// matches gives the entries for which r is a possible duplicate. It needs the read lock.
-func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
+// matches gives the entries for which r is a possible duplicate, and lists up to most. It needs the read lock.
+func (ix *keyIndex) matches(r *Request, now entry.Time, most int) (m Matches, err error) {
 	series := ix.Keyless.seriesOf(r)
-	for rank := range MaxListedMatches {
+	for rank := range most {
 		guard, found, err := ix.Lookup(new(series.key(rank)))
 		if err != nil {
 			return m, err
@@ -41,7 +45,7 @@ func (ix *keyIndex) matches(r *Request, now entry.Time) (m Matches, err error) {
 	if ix.format.get() < Format3 {
 		return m, nil
 	}
-	if m.Count = len(m.Newest); m.Count == MaxListedMatches {
+	if m.Count = len(m.Newest); m.Count == most {
 		m.Count, _, err = series.search(m.Count, ix.Lookup, func(guard keys.Record) bool { return ix.stillGuards(guard, now) })
 	}
 	return m, err

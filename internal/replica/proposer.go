@@ -40,12 +40,12 @@ const (
 // proposer gathers batches into commands.
 type proposer struct {
 	// loop sends the commands, and chores resubmits a batch whose verdicts went stale.
-	loop, chores   loop.Loop
-	now            func() time.Duration
-	state          *state
-	mayPropose     func() (entry.Time, error)
-	propose        proposeFunc
-	confirmOutcome func(outcome error, done func(error))
+	loop, chores           loop.Loop
+	now                    func() time.Duration
+	state                  *state
+	mayPropose             func() (entry.Time, error)
+	propose, proposeUrgent proposeFunc
+	confirmOutcome         func(outcome error, done func(error))
 
 	flush func()
 	// rows and batches count what is queued or in flight.
@@ -80,7 +80,8 @@ func (p *proposer) full() bool {
 func (p *proposer) busy() bool { return p.batches.Load() > 0 }
 
 // submit queues a batch, and calls done with its confirmed outcome.
-func (p *proposer) submit(proposal *ledger.Proposal, prompt bool, done func(ledger.Receipt, error)) {
+// An urgent one is a command of its own at once, since it must not share a large batch's wait or its refusal.
+func (p *proposer) submit(proposal *ledger.Proposal, prompt, urgent bool, done func(ledger.Receipt, error)) {
 	if l := p.state.ledger.Load(); l != nil {
 		l.JudgeNames(proposal)
 	}
@@ -94,12 +95,16 @@ func (p *proposer) submit(proposal *ledger.Proposal, prompt bool, done func(ledg
 		case err == nil:
 			done(proposal.Receipt, nil)
 		case errors.Is(err, ledger.ErrStaleVerdict):
-			p.chores.Post(func() { p.submit(proposal, prompt, done) })
+			p.chores.Post(func() { p.submit(proposal, prompt, urgent, done) })
 		default:
 			done(ledger.Receipt{}, err)
 		}
 	}
 	proposal.Err, proposal.Done = nil, func() { p.confirmOutcome(proposal.Err, answer) }
+	if urgent {
+		p.loop.Post(func() { p.command(ledger.Proposals{proposal}, p.proposeUrgent) })
+		return
+	}
 	p.mu.Lock()
 	p.queue = append(p.queue, proposal)
 	p.crowded, p.prompt = p.crowded || !alone, p.prompt || prompt
@@ -175,10 +180,14 @@ func (p *proposer) send() {
 			}
 			done()
 		}
-		if now, err := p.mayPropose(); err != nil {
-			proposals.Fail(err)
-		} else {
-			p.propose(proposals.Command(p.state.format(), now), proposals, proposals.Fail)
-		}
+		p.command(proposals, p.propose)
+	}
+}
+
+func (p *proposer) command(proposals ledger.Proposals, propose proposeFunc) {
+	if now, err := p.mayPropose(); err != nil {
+		proposals.Fail(err)
+	} else {
+		propose(proposals.Command(p.state.format(), now), proposals, proposals.Fail)
 	}
 }

@@ -66,6 +66,10 @@ func (g *groupRef) propose(command []byte, tag any, failed func(error)) {
 	g.Load().Propose(command, tag, failed)
 }
 
+func (g *groupRef) proposeUrgent(command []byte, tag any, failed func(error)) {
+	g.Load().ProposeUrgent(command, tag, failed)
+}
+
 func (g *groupRef) saveSnapshot(s raftgroup.Snapshot, done func(error)) {
 	g.Load().SaveSnapshot(s, done)
 }

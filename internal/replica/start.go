@@ -50,11 +50,11 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	r.controller = &controller{
 		slot: c.Slot, state: state, digests: r.digests, reading: r.time.reading,
-		leader: group.leader, propose: group.propose,
+		leader: group.leader, propose: group.proposeUrgent,
 	}
 	r.proposer = newProposer(&proposer{
 		loop: proposing, chores: chores, now: now, state: state,
-		mayPropose: r.controller.mayPropose, propose: group.propose, confirmOutcome: r.controller.confirmOutcome,
+		mayPropose: r.controller.mayPropose, propose: group.propose, proposeUrgent: group.proposeUrgent, confirmOutcome: r.controller.confirmOutcome,
 	})
 	r.closer = newCloser(closings, &closer{
 		place: here, state: state, random: c.Runtime.Uint64, wall: r.time.wall,

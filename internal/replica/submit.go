@@ -22,7 +22,7 @@ func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error))
 	case proposal.Size() == 0:
 		r.answerByReading(proposal.Receipt, done)
 	default:
-		r.proposer.submit(proposal, b.Prompt, done)
+		r.proposer.submit(proposal, b.Prompt, isUrgent(b), done)
 	}
 }
 

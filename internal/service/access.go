@@ -192,6 +192,17 @@ func (s *service) recheck(ctx context.Context, who *caller) error {
 	return nil
 }
 
+// ConfirmToken is for a console's handler that is about to do harm. Admission goes by what this replica knows,
+// which may lack a revocation. This asks a majority, and fails if the token has ended or none answers.
+func ConfirmToken(r *http.Request) error {
+	who := callerOf(r.Context())
+	if who.Direct {
+		return nil
+	}
+	_, err := who.service.ledgerFrom(r.Context(), who.service.node.Inspect)
+	return err
+}
+
 // readable parses an account that the caller must be allowed to see.
 func (s *service) readable(ctx context.Context, text string) (entry.Account, error) {
 	account, problem := s.account(text)

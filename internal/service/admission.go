@@ -38,15 +38,16 @@ type admission struct {
 	timer    func() prometheus.Observer
 	next     http.Handler
 	watching bool
+	looks    bool
 }
 
 func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
-	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern)}
+	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), looks: onlyLooks(pattern, a)}
 }
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	who := &caller{response: w.Header(), writer: w, class: g.class, watching: g.watching, service: g.s, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
@@ -65,8 +66,14 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = g.s.errors.Write(response, r, problem.Wire()) // a caller that has gone needs no answer
 		return
 	}
-	if g.class == classStream {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // at worst the stream ends early, and is resumed
+	if g.looks {
+		g.s.auditUse(who, g.pattern)
+	}
+	if large := r.ContentLength < 0 || r.ContentLength > api.MaxRequestBytes; large || g.class == classStream {
+		liftWriteDeadline(w)
+		if large {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // likewise
+		}
 	}
 	metered := r.WithContext(context.WithValue(ctx, callerKey{}, who))
 	meterBody(metered, wire, g.pattern)
@@ -77,8 +84,20 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// liftWriteDeadline lets a response take as long as it keeps moving. If that fails, the connection has closed already.
+func liftWriteDeadline(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
+}
+
+var errConnectionEnded = rpc.Problemf(api.ReasonOverloaded, "this connection was being closed; send the call again, with the same key")
+
 func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
 	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
+	case ctx.Err() != nil: // net/http ends a connection's context for good if one of its reads is interrupted
+		who.response.Set("Connection", "close")
+		return errConnectionEnded
+	case r.Method != http.MethodPost && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName): // Connect would take a GET's request from its URL, unmetered
+		return malformed("every call is a POST, with its request as the body")
 	case who.Link && !signsIn:
 		return errOnlyALink
 	case signsIn && !who.Link:
@@ -89,7 +108,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 		return rpc.TooLarge(g.pattern)
 	case r.Header.Get("Content-Type") == curlDefault && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName):
 		return malformed(`add the header "Content-Type: application/json"`)
-	case g.class == classPayment && g.s.node.Overloaded():
+	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}
 	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
@@ -98,7 +117,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	if problem := who.awaitAdmission(ctx); problem != nil {
 		return problem
 	}
-	if (g.class != classUrgent || !who.Operates()) && who.mustYield(turnCallCost) {
+	if !who.privileged() && who.mustYield(turnCallCost) {
 		who.queue(ctx, turnCallCost)
 	}
 	return who.ended.Load()

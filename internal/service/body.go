@@ -112,6 +112,9 @@ const downloadChunk = 64 << 10
 
 func (d *download) Write(p []byte) (written int, err error) {
 	defer d.who.download.end()
+	if len(p) > downloadChunk {
+		liftWriteDeadline(d.ResponseWriter)
+	}
 	for chunk := range slices.Chunk(p, downloadChunk) {
 		d.who.download.begin()
 		n, err := d.ResponseWriter.Write(chunk)

@@ -21,6 +21,7 @@ type caller struct {
 	early     bool // the token was checked before the replica was known to have applied its log
 	response  http.Header
 
+	service    *service
 	shares     *shares
 	share      *share
 	connection *connection
@@ -33,6 +34,8 @@ type caller struct {
 	// operators) are charged only for waste.
 	cost  float64
 	waste waste
+	// unwelcome says that the call would keep a connection that must stay free for others.
+	unwelcome bool
 	// indebted says that the token was past its allowance when the call began.
 	indebted bool
 	// watching says that the call asks about the replica, and not about money. Heavy tokens
@@ -68,6 +71,9 @@ func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*cal
 
 func (c *caller) tokenID() ledger.TokenID { return ledger.TokenID(c.ID) }
 
+// privileged reports whether the call is an operator's urgent one, which other tokens' load never holds up.
+func (c *caller) privileged() bool { return c.class == classUrgent && c.Claims != nil && c.Operates() }
+
 // enter counts the call against its token, or against the anonymous share if it has none.
 func (c *caller) enter() {
 	ss, p := c.shares, c.class.pool()
@@ -81,7 +87,7 @@ func (c *caller) enter() {
 	}
 	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
-	c.connection.beginCall()
+	c.unwelcome = !ss.beginCall(c)
 	ss.mu.Unlock()
 	c.own.used, c.ownPage.used = &c.share.memory[p], &c.share.memory[poolPages]
 	c.common.used, c.commonPage.used = &ss.memory[p], &ss.memory[poolPages]
@@ -97,7 +103,7 @@ func (c *caller) leave() {
 	defer c.shares.mu.Unlock()
 	c.spend(now)
 	delete(c.share.calls, c)
-	c.connection.endCall(c.share)
+	c.shares.endCall(c)
 }
 
 func (c *caller) releaseMemory() {
@@ -145,7 +151,12 @@ func (c *caller) take(declared, arrived int64) *rpc.Problem {
 	if !c.own.raise(callBytes+max(declared, arrived), own) {
 		return c.overShare()
 	}
-	if c.class == classUrgent || c.own.used.Load() <= lightUse {
+	switch {
+	case c.privileged():
+		common = withReserve(common) + 2*urgentRoom
+	case c.class == classUrgent:
+		common = withReserve(common) + urgentRoom
+	case c.own.used.Load() <= lightUse:
 		common = withReserve(common)
 	}
 	if !c.common.raise(callBytes+arrived, common) {

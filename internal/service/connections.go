@@ -10,10 +10,15 @@ import (
 	"time"
 )
 
+// idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
+const idleGrace = 2 * time.Second
+
+// The most connections that calls may keep busy, in hundredths of all. Those that are left are idle, so a new
+// one can always take the place of one. An operator's urgent call needs no more than that.
 const (
-	maxConnections = 10_000
-	// idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
-	idleGrace = 2 * time.Second
+	busyWithOneKind = 75 // reads, or writes
+	busyWithBoth    = 92
+	busyWithLocate  = 95
 )
 
 // connection is a caller's socket. While no call is in progress on it, it counts
@@ -22,6 +27,8 @@ type connection struct {
 	socket net.Conn
 	calls  int
 	closed bool
+	// pool is that of the call that made it busy.
+	pool pool
 
 	owner     *share
 	place     *list.Element // in owner.idle, or nil
@@ -61,14 +68,16 @@ func (ss *shares) watchConnections(server *http.Server) {
 func (ss *shares) connect(c *connection) (evicted net.Conn) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	most := ss.of(nil)
-	c.becomeIdle(most)
-	if ss.connections++; ss.connections <= maxConnections {
+	anonymous := ss.of(nil)
+	c.becomeIdle(anonymous)
+	if ss.connections++; ss.connections <= ss.room.connections {
 		return nil
 	}
+	// New connections have yet to show their tokens, so a few of them don't count as one caller's.
+	most, highest := anonymous, max(anonymous.idle.Len()-ss.room.connections*(100-busyWithLocate)/100, 1)
 	for _, sh := range ss.byToken {
-		if sh.idle.Len() >= most.idle.Len() {
-			most = sh
+		if sh != anonymous && sh.idle.Len() >= highest {
+			most, highest = sh, sh.idle.Len()
 		}
 	}
 	return ss.drop(most.idle.Front().Value.(*connection))
@@ -96,14 +105,31 @@ func (ss *shares) drop(c *connection) net.Conn {
 	return c.socket
 }
 
-func (c *connection) beginCall() {
-	c.calls++
+// beginCall makes a call's connection busy, and reports whether it may stay so. The caller holds the lock.
+func (ss *shares) beginCall(who *caller) bool {
+	c := who.connection
+	if c.calls++; c.calls > 1 {
+		return true
+	}
 	c.leaveIdle()
+	c.pool = who.class.pool()
+	ss.busy[c.pool]++
+	within := func(busy, hundredths int) bool { return busy*100 <= ss.room.connections*hundredths }
+	all := ss.busy[poolReads] + ss.busy[poolWrites]
+	if who.class == classUrgent {
+		return who.privileged() || within(all, busyWithLocate)
+	}
+	return within(ss.busy[c.pool], busyWithOneKind) && within(all, busyWithBoth)
 }
 
-func (c *connection) endCall(sh *share) {
-	if c.calls--; c.calls == 0 && !c.closed {
-		c.becomeIdle(sh)
+// endCall undoes beginCall. The caller holds the lock.
+func (ss *shares) endCall(who *caller) {
+	c := who.connection
+	if c.calls--; c.calls > 0 {
+		return
+	}
+	if ss.busy[c.pool]--; !c.closed {
+		c.becomeIdle(who.share)
 	}
 }
 

@@ -82,25 +82,34 @@ func (s *service) ClearContacts(ctx context.Context, in *api.ClearContactsReques
 	return s.change(ctx, apiconnect.LedgerClearContactsProcedure, in, ledger.Control{LoadContacts: empty.Encoded()})
 }
 
+// contactList is a plan, and those of its contacts that a call asks for.
+type contactList struct {
+	plan     *contacts.Plan
+	contacts []contacts.Contact
+}
+
 func (s *service) GetContacts(ctx context.Context, in *api.GetContactsRequest) (*api.ContactPlan, error) {
-	plan, err := inspect(ctx, s, func(l *ledger.Ledger) (*contacts.Plan, error) { return l.Summary().Contacts, nil })
+	found, err := inspect(ctx, s, gated(ctx, s, func(l *ledger.Ledger) (contactList, error) {
+		plan := l.Summary().Contacts
+		var since entry.Time
+		if in.Upcoming > 0 {
+			since = s.node.Now()
+		}
+		var list []contacts.Contact
+		for _, id := range plan.Links() {
+			list = slices.AppendSeq(list, plan.Contacts(id, since))
+		}
+		slices.SortStableFunc(list, func(a, b contacts.Contact) int { return cmp.Compare(a.Start, b.Start) })
+		if in.Upcoming > 0 {
+			list = slices.Clone(list[:min(len(list), int(in.Upcoming))])
+		}
+		return contactList{plan, list}, nil
+	}))
 	if err != nil {
 		return nil, err
 	}
-	var since entry.Time
-	if in.Upcoming > 0 {
-		since = s.node.Now()
-	}
-	var list []contacts.Contact
-	for _, id := range plan.Links() {
-		list = slices.AppendSeq(list, plan.Contacts(id, since))
-	}
-	slices.SortStableFunc(list, func(a, b contacts.Contact) int { return cmp.Compare(a.Start, b.Start) })
-	if in.Upcoming > 0 {
-		list = list[:min(len(list), int(in.Upcoming))]
-	}
-	out := s.describeContacts(plan)
-	out.Contacts = each(list, s.contactMessage)
+	out := s.describeContacts(found.plan)
+	out.Contacts = each(found.contacts, s.contactMessage)
 	return out, nil
 }
 

@@ -78,10 +78,18 @@ func mayTryAgain(err error) bool {
 }
 
 func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {
+	who := callerOf(ctx)
+	if !s.forwards.take(ctx, who.share, who.privileged(), forwardLimit) {
+		return who.overShare()
+	}
+	defer s.forwards.release(who.share)
+	if s.node.Leader() != leader {
+		return errNoLeader
+	}
 	s.metrics.forwarded.Inc()
 	start := time.Now()
 	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
-		Procedure: procedure, Token: callerOf(ctx).secret, Forwarded: true, Request: request, Response: response,
+		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
 		Deadline: start.Add(forwardLimit), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, and about to answer.
 		Abandon: func() error {

@@ -50,7 +50,13 @@ type healthService struct {
 }
 
 func (s *service) healthHandler() (path string, _ http.Handler) {
-	return grpchealth.NewHandler(&healthService{s: s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
+	path, health := grpchealth.NewHandler(&healthService{s: s}, connect.WithReadMaxBytes(maxHealthRequest), connect.WithCompression("gzip", nil, nil))
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path+"Watch" {
+			liftWriteDeadline(w)
+		}
+		health.ServeHTTP(w, r)
+	})
 }
 
 func (h *healthService) Check(_ context.Context, in *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {

@@ -30,7 +30,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 	var found ledger.Found
 	visible := false
 	err = s.await(ctx, wait, nil, func() (done bool, err error) {
-		found, err = read(ctx, s, find)
+		found, err = scan(ctx, s, find)
 		if visible = err == nil; errors.Is(err, ledger.ErrNotFound) {
 			return false, nil
 		}
@@ -51,7 +51,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
 func (s *service) keyNotFound(ctx context.Context) error {
-	lostUntil, err := read(ctx, s, (*ledger.Ledger).KeysLostUntil)
+	lostUntil, err := scan(ctx, s, (*ledger.Ledger).KeysLostUntil)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ const (
 	rowBytes = 640
 	// pageRowBytes is a row of a page, as read, converted and encoded.
 	pageRowBytes = 1 << 10
+	// contactBytes is the same for a contact of a plan, or a flow of a settlement.
+	contactBytes = 640
 )
 
 // pool is a kind of memory that calls take. Each has its own limits, so that
@@ -32,8 +34,11 @@ var poolLimits = [pools]int64{poolWrites: 208 << 20, poolReads: 192 << 20, poolP
 // lightUse is a use of a pool so small that the token is let into the pool's reserve.
 const lightUse = 16 * callBytes
 
-// withReserve adds the room that only urgent calls and light users may take.
+// withReserve adds the room that only light users and urgent calls may take.
 func withReserve(limit int64) int64 { return limit + limit/4 }
+
+// urgentRoom lies beyond the reserve, which light readers can fill. Locate gets this much, and operators' urgent calls twice that.
+const urgentRoom = 8 << 20
 
 // usage is the bytes in use in each pool.
 type usage [pools]atomic.Int64

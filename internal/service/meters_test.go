@@ -8,7 +8,9 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
-func newShares() *shares { return &shares{byToken: map[token.ID]*share{}} }
+func newShares() *shares {
+	return &shares{room: room{connections: maxConnections}, byToken: map[token.ID]*share{}}
+}
 
 // enterAs starts a call on a connection that is not counted.
 func enterAs(ss *shares, id token.ID, role token.Role) *caller {

@@ -105,7 +105,7 @@ func (ss *shares) turn(sh *share, m *meter, cost float64, limit time.Duration) t
 // This is the only place where pacing turns a call away, and it takes no account of the call's own size.
 func (c *caller) awaitAdmission(ctx context.Context) *rpc.Problem {
 	sh := c.share
-	if !sh.limits.public && (!c.indebted || c.class == classUrgent && c.Operates()) {
+	if !sh.limits.public && (!c.indebted || c.privileged()) {
 		return nil
 	}
 	limit := maxHold

@@ -57,10 +57,14 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 			in.Payments = nil
 		}
 		parts, err := s.submit(ctx, batch)
+		s.auditPayments(who, apiconnect.LedgerPayBatchProcedure, batch, parts, err)
 		if err != nil {
 			if in.Payments == nil && mayTryAgain(err) {
 				in.Payments = each(batch.Requests, s.requestedPayment)
 			}
+			return nil, err
+		}
+		if err := who.awaitRoomToExplain(ctx, parts); err != nil {
 			return nil, err
 		}
 		answers, last := s.answers(parts[0]), parts[len(parts)-1]
@@ -110,7 +114,11 @@ func (s *service) requestedPayment(r *ledger.Request) *api.Payment {
 func (s *service) submitOne(ctx context.Context, procedure string, in proto.Message, request ledger.Request) (*api.Answer, error) {
 	return write(ctx, s, procedure, in, func() (*api.Answer, error) {
 		who := callerOf(ctx)
-		parts, err := s.submit(ctx, &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}})
+		batch := &ledger.Batch{Token: who.tokenID(), Requests: []ledger.Request{request}}
+		parts, err := s.submit(ctx, batch)
+		if request.Kind == entry.Payment {
+			s.auditPayments(who, procedure, batch, parts, err)
+		}
 		if err != nil {
 			if request.Kind != entry.Payment {
 				s.audit(who, procedure, in, "error", err)

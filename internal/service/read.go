@@ -5,11 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-// read runs f on a ledger that has all that the outpost has acknowledged (R8).
+// read runs f on a ledger that has all that the outpost has acknowledged (R8). It is only for what is
+// small and in memory, such as a balance. Whatever may decode a block, or build a page, goes through scan.
 func read[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (none T, _ error) {
 	l, err := s.ledgerFrom(ctx, s.node.Read)
 	if err != nil {
@@ -63,9 +65,14 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
 func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (T, error) {
+	return read(ctx, s, gated(ctx, s, f))
+}
+
+// gated makes f wait for its turn and for a slot, and charges the token for its time and for its result.
+func gated[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) func(*ledger.Ledger) (T, error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
-	return read(ctx, s, func(l *ledger.Ledger) (none T, _ error) {
+	return func(l *ledger.Ledger) (none T, _ error) {
 		queued := time.Now()
 		if !acquire(ctx, who.share.scans) {
 			return none, ctx.Err()
@@ -98,7 +105,7 @@ func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, err
 			return none, problem
 		}
 		return result, err
-	})
+	}
 }
 
 func acquire(ctx context.Context, slots chan<- struct{}) bool {
@@ -110,7 +117,7 @@ func acquire(ctx context.Context, slots chan<- struct{}) bool {
 	}
 }
 
-// measurePage gives the rows and memory of the result of a scan, if that is a page of entries.
+// measurePage gives the rows and memory of the result of a scan, if that is a page of entries, and the memory of any other that can be large.
 func measurePage(result any) (count int, bytes int64) {
 	const textCopies = 3
 	var rows []ledger.Row
@@ -120,6 +127,14 @@ func measurePage(result any) (count int, bytes int64) {
 		rows = page.Rows
 	case ledger.HistoryPage:
 		rows, text = page.Rows, len(page.Packed)
+	case contactList:
+		return 0, int64(len(page.contacts)) * contactBytes
+	case ledger.Settlement:
+		return 0, int64(len(page.Gross)*len(page.Gross)) * contactBytes
+	case *api.ListTokensResponse:
+		return 0, int64(len(page.GetTokens())) * pageRowBytes
+	case *api.LookUpKeysResponse:
+		return 0, int64(len(page.GetResults()))*pageRowBytes + textCopies*int64(page.SizeVT())
 	}
 	for i := range rows {
 		text += len(rows[i].Memo)

@@ -67,6 +67,10 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	if r.ProtoMajor > 1 {
 		r.Body.Close() // frees what has been buffered
 	}
+	if c.unwelcome { // holding it would keep the connection all the same
+		c.hangUp(unread)
+		return
+	}
 	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
 		size := int64(0)
 		if unread {
@@ -80,21 +84,21 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 			c.shares.releaseRejection(c.share)
 		}
 		if crowded || wait > maxHold && size > api.MaxRequestBytes {
-			c.hangUp(r)
+			c.hangUp(unread)
 			return
 		}
 	}
 	if unread {
 		if _, err := io.Copy(io.Discard, wire); err != nil {
-			c.hangUp(r)
+			c.hangUp(true)
 		}
 	}
 }
 
-// hangUp closes the connection after the answer, and reads no more of the request.
-func (c *caller) hangUp(r *http.Request) {
-	c.response.Set("Connection", "close")
-	if r.ProtoMajor == 1 {
+// hangUp reads no more of the request, and closes the connection after the answer unless that has been written.
+// Once a request has been read, net/http is itself reading, and would end the connection's context at a deadline.
+func (c *caller) hangUp(unread bool) {
+	if c.response.Set("Connection", "close"); unread {
 		_ = http.NewResponseController(c.writer).SetReadDeadline(longAgo) // fails only if it has closed already
 	}
 }

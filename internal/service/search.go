@@ -29,7 +29,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	}
 	who := callerOf(ctx)
 	// Packed digests are next to free to decode, and the scan is charged for filtering by them.
-	who.cost -= 4 * float64(len(in.Digests)) * (bodyByteCost - discardedByteCost)
+	who.cost -= float64(min(4*len(in.Digests), who.waste.bodyBytes)) * (bodyByteCost - discardedByteCost)
 	who.waste.neededBytes += digestTextBytes * len(in.Digests)
 	search := ledger.Search{Stream: stream, Digests: in.Digests, Sees: who.Reads, Only: who.Account}
 	if in.Like != nil {

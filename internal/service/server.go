@@ -94,7 +94,7 @@ const ConsoleSignedInPath = "/signed-in/"
 const (
 	headerTimeout = 10 * time.Second
 	readTimeout   = time.Minute
-	writeTimeout  = 2 * time.Minute // above api.MaxWait; streams have none
+	writeTimeout  = 2 * time.Minute // above api.MaxWait; streams and large calls have neither, and end if they stall
 	idleTimeout   = 2 * time.Minute
 	stopTimeout   = 2 * time.Second
 	maxHeader     = 16 << 10
@@ -120,6 +120,8 @@ type service struct {
 
 	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
 	shares   shares
+	forwards *forwards
+	uses     uses
 	scans    chan struct{} // a slot for each read that may go to disk at length
 	stopping <-chan struct{}
 }
@@ -183,15 +185,24 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
+	files, err := openFileLimit()
+	if err != nil {
+		return nil, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	room := roomFor(files, len(r.Peers()))
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
-		shares:   shares{byToken: map[token.ID]*share{}},
+		shares:   shares{room: room, byToken: map[token.ID]*share{}},
+		forwards: newForwards(room.forwards),
 		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
+	}
+	if room.connections < maxConnections {
+		s.log.Info("the limit on open files allows fewer connections than usual", "open_files", files, "connections", room.connections)
 	}
 	s.move(r.Network, r.TLS)
 	if config.Moves != nil {

@@ -42,11 +42,14 @@ type share struct {
 
 // shares is the use of this replica by every token that has called lately.
 type shares struct {
+	room   room
 	memory usage
 
-	mu          sync.Mutex
-	byToken     map[token.ID]*share
+	mu      sync.Mutex
+	byToken map[token.ID]*share
+	// connections counts those that are open, of at most room.connections. busy counts those with a call in progress, by the pool of the first.
 	connections int
+	busy        [pools]int
 	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
 	held, holding int
 	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.

@@ -7,6 +7,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // submit settles a batch, if the token's share has room for all of its answers. Only the leader can.
@@ -100,6 +101,28 @@ func (c *caller) takeRows(rows int) error {
 	c.waste.neededBytes += rows * rowTextBytes
 	if problem := c.take(0, int64(rows)*rowBytes); problem != nil {
 		return problem
+	}
+	return nil
+}
+
+// explainedRowBytes is what an answer takes beyond rowBytes if it has a message of its own, and names other entries.
+const explainedRowBytes = 3 << 10
+
+// awaitRoomToExplain charges for a batch's long answers before they are built, as for a page.
+// The batch has had its effect, so it waits for room and is not turned away.
+func (c *caller) awaitRoomToExplain(ctx context.Context, parts []ledger.Receipt) error {
+	var bytes int64
+	for _, part := range parts {
+		for _, a := range part.Answers {
+			if a.Reason == ledger.PossibleDuplicate || a.Reason == ledger.KeyReused {
+				bytes += explainedRowBytes
+			}
+		}
+	}
+	for bytes > callBytes && c.takePage(bytes) != nil {
+		if c.releasePage(); !rpc.Pause(ctx, sweepEvery) || c.ended.Load() != nil {
+			return partlySettled{"there was no room for its answer"}
+		}
 	}
 	return nil
 }

@@ -30,12 +30,21 @@ type proposal struct {
 // failed is called; never both. data must be 1 to MaxProposal bytes long, and
 // must not change until then.
 func (g *Group) Propose(data []byte, tag any, failed func(error)) {
+	g.proposeWithin(g.config.Options.PendingBytes, data, tag, failed)
+}
+
+// ProposeUrgent is Propose with room that the other proposals can't take, even when the last of them has overdrawn.
+func (g *Group) ProposeUrgent(data []byte, tag any, failed func(error)) {
+	g.proposeWithin(g.config.Options.PendingBytes+2*MaxProposal, data, tag, failed)
+}
+
+func (g *Group) proposeWithin(limit int64, data []byte, tag any, failed func(error)) {
 	if len(data) == 0 || len(data) > MaxProposal {
 		failed(fmt.Errorf("a proposal of %d bytes is not between 1 and %d", len(data), MaxProposal))
 		return
 	}
 	p := proposal{data: data, tag: tag, failed: failed, size: int64(len(data) + proposalOverhead)}
-	if before := g.proposed.Add(p.size) - p.size; before >= g.config.Options.PendingBytes {
+	if before := g.proposed.Add(p.size) - p.size; before >= limit {
 		g.refuse(p, ErrOverloaded)
 		return
 	}

@@ -1,0 +1,106 @@
+package service
+
+import (
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+// useLogEvery keeps a console that polls from filling the log.
+const useLogEvery = time.Minute
+
+// uses is the calls that each operator's token has been logged for, since the time that they were last forgotten.
+type uses struct {
+	mu     sync.Mutex
+	since  time.Time
+	logged map[use]bool
+}
+
+type use struct {
+	token   token.ID
+	pattern string
+}
+
+func (us *uses) first(u use) bool {
+	us.mu.Lock()
+	defer us.mu.Unlock()
+	if time.Since(us.since) > useLogEvery {
+		us.since, us.logged = time.Now(), map[use]bool{}
+	}
+	first := !us.logged[u]
+	us.logged[u] = true
+	return first
+}
+
+// onlyLooks reports whether calls to a pattern change nothing in the ledger, and show more than any token may see.
+// Each change logs itself, with its outcome.
+func onlyLooks(pattern string, a access) bool {
+	switch pattern {
+	case apiconnect.LedgerListTokensProcedure, apiconnect.LedgerPreviewContactsProcedure:
+		return true
+	case apiconnect.LedgerGetStatusProcedure, apiconnect.LedgerListConjunctionsProcedure, ConsoleSignedInPath:
+		return false
+	}
+	return a.class.reads()
+}
+
+// auditUse logs that an operator's token makes some call, about once a minute while it does.
+func (s *service) auditUse(who *caller, pattern string) {
+	if who.Operates() && s.uses.first(use{who.ID, pattern}) {
+		s.log.Info("operator call", "call", path.Base(pattern), "token", who.ID.String())
+	}
+}
+
+// auditPayments logs what an operator's token has paid, since no entry names its token.
+func (s *service) auditPayments(who *caller, procedure string, batch *ledger.Batch, parts []ledger.Receipt, err error) {
+	if !who.Operates() {
+		return
+	}
+	call := []any{"call", path.Base(procedure), "token", who.ID.String(), "rows", len(batch.Requests)}
+	switch {
+	case who.Direct: // it can't leak, and benchmarks pay with one
+		s.auditUse(who, procedure)
+	case err == nil:
+		s.log.Info("operator call", append(call, "paid", s.paidIDs(parts))...)
+	case errors.Is(err, replica.ErrUnknown):
+		payers := map[string]bool{}
+		for i := range batch.Requests {
+			if from := batch.Requests[i].From; !from.None() {
+				payers[s.net.FormatAccount(from)] = true
+			}
+		}
+		s.log.Info("operator call", append(call, "error", err, "may_have_paid_from", strings.Join(slices.Sorted(maps.Keys(payers)), " "))...)
+	}
+}
+
+// paidIDs lists the entries that a batch has made, with a run of them as "first..last".
+func (s *service) paidIDs(parts []ledger.Receipt) string {
+	var runs [][2]entry.ID
+	for _, part := range parts {
+		for _, a := range part.Answers {
+			switch id, last := a.ID(s.home), len(runs)-1; {
+			case a.Outcome != ledger.Accepted || a.Replayed:
+			case last >= 0 && runs[last][1].Number+1 == id.Number:
+				runs[last][1] = id
+			default:
+				runs = append(runs, [2]entry.ID{id, id})
+			}
+		}
+	}
+	return strings.Join(each(runs, func(run *[2]entry.ID) string {
+		if run[0] == run[1] {
+			return s.net.FormatID(run[0])
+		}
+		return s.net.FormatID(run[0]) + ".." + s.net.FormatID(run[1])
+	}), " ")
+}

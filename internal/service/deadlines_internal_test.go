@@ -1,0 +1,102 @@
+package service
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// A handler has answered, and only then is its token found to have too many rejections held.
+func TestHangingUpTooLateLeavesTheConnectionSound(t *testing.T) {
+	ss := newShares()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		who := enterAs(ss, 1, token.Holder)
+		defer who.leave()
+		who.writer, who.response = w, w.Header()
+		who.share.heldRejections = maxHeldRejections
+		who.share.rejections.charge(uptime(), 100)
+		wire := &upload{body: r.Body, who: who}
+		_, _ = io.Copy(io.Discard, wire)
+		w.WriteHeader(http.StatusServiceUnavailable)
+		who.beforeRejection(r, wire)
+		select {
+		case <-r.Context().Done():
+			t.Error("the connection stays open, and every later call on it would start as cancelled")
+		case <-time.After(200 * time.Millisecond):
+		}
+	}))
+	defer server.Close()
+	response, err := server.Client().Post(server.URL, "text/plain", strings.NewReader("request"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+}
+
+type healthyNode struct {
+	Node
+	stuck *atomic.Bool
+}
+
+func (healthyNode) Standing() raftgroup.Status {
+	return raftgroup.Status{HasMajority: true, Role: raftgroup.RoleLeader}
+}
+
+func (n healthyNode) Blocked() string {
+	if n.stuck.Load() {
+		return "apply"
+	}
+	return ""
+}
+
+func TestAHealthWatchOutlastsTheWriteTimeout(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	stuck := new(atomic.Bool)
+	path, handler := (&service{node: healthyNode{stuck: stuck}}).healthHandler()
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.WriteTimeout = timeout
+	server.Start()
+	defer server.Close()
+	response, err := server.Client().Post(server.URL+path+"Watch", "application/connect+json", bytes.NewReader([]byte("\x00\x00\x00\x00\x02{}")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	in := bufio.NewReader(response.Body)
+	for _, want := range []string{"SERVING", "NOT_SERVING"} {
+		if got, err := in.ReadString('}'); !strings.Contains(got, want) {
+			t.Fatalf("got %q, %v, want %s", got, err, want)
+		}
+		time.Sleep(2 * timeout)
+		stuck.Store(true)
+	}
+}
+
+func TestLightReadersLeaveMemoryForUrgentCalls(t *testing.T) {
+	ss := newShares()
+	enter := func(id token.ID, role token.Role, kind class) bool {
+		who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: &connection{closed: true}}
+		who.enter()
+		return who.take(0, 0) == nil
+	}
+	id := token.ID(1)
+	for ; enter(id, token.Holder, classStream); id++ {
+	}
+	if !enter(id, token.Holder, classUrgent) {
+		t.Error("feeds have left no room for Locate")
+	}
+	for id++; enter(id, token.Holder, classUrgent); id++ {
+	}
+	if !enter(id+1, token.Operator, classUrgent) {
+		t.Error("holders have left no room for an operator's command")
+	}
+}

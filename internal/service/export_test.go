@@ -1,0 +1,23 @@
+package service
+
+import (
+	"context"
+	"testing"
+)
+
+// FillPages makes the token of a call in progress look as if it had its share of pages unsent, until empty is called.
+func FillPages(ctx context.Context) (empty func()) {
+	pages := &callerOf(ctx).share.memory[poolPages]
+	pages.Add(1 << 30)
+	return func() { pages.Add(-1 << 30) }
+}
+
+// IsCall reports whether ctx is that of a call, and not of the server's own upkeep.
+func IsCall(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
+
+// LimitOpenFiles is the limit that servers see during a test, which must not be parallel.
+func LimitOpenFiles(t *testing.T, files uint64) {
+	was := openFileLimit
+	openFileLimit = func() (uint64, error) { return files, nil }
+	t.Cleanup(func() { openFileLimit = was })
+}
