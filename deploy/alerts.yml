@@ -25,8 +25,12 @@ groups:
         annotations:
           summary: "No replica of {{ or $labels.outpost \"any outpost\" }} answers, so it has no majority"
 
+      # Only the replica's own labels are kept, so the wait goes on while the reason changes.
       - alert: MeridianReplicaNotVoting
-        expr: up{job="meridian"} == 0 or meridian_role{role=~"waiting|rejoining|learner"} == 1
+        expr: |
+          group by (outpost, instance) (
+            up{job="meridian"} == 0 or meridian_has_majority == 0 or meridian_role{role!~"leader|follower"} == 1
+          )
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -3,6 +3,8 @@ package cli_test
 import (
 	"os"
 	"testing"
+
+	"meridian.example/meridian/internal/lab"
 )
 
 func TestANetworkTakesOverNoFolder(t *testing.T) {
@@ -23,4 +25,16 @@ func TestANetworkTakesOverNoFolder(t *testing.T) {
 	o.run("init --network network.toml --accounts accounts.csv --dir staging", 0, "")
 	o.check(os.Rename(o.path("staging/admin"), o.path("folders/admin/admin")))
 	o.run("down --json --dir folders/admin", 0, `/folders"`)
+}
+
+func TestAFolderWithOnlyACertificateIsNoReplicas(t *testing.T) {
+	o := newOperator(t)
+	o.run("init --network network.toml --accounts accounts.csv", 0, "")
+	o.check(os.Rename(o.path(".meridian/mars-1"), o.path("moved")))
+	o.run("certs renew", 0, "")
+	l, err := lab.Attach(o.path(".meridian"))
+	o.check(err)
+	if !l.Replica(0, 0).Here() || l.Replica(1, 0).Here() {
+		t.Error("a replica that was moved away is looked for beside the admin folder, where it would show as down")
+	}
 }

@@ -199,18 +199,21 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 	return report
 }
 
-// byAuthority ranks replicas by how well they can speak for their outpost.
+// byAuthority ranks replicas by how well they can speak for their outpost. A majority comes
+// before the term, since a machine from before a restore counts the terms of another group.
 func byAuthority(a, b *api.Status) int {
-	rank := func(s *api.Status) int {
-		switch {
-		case s.GetReplica().GetRole() == roleLeader:
-			return 2
-		case s.HasMajority:
-			return 1
+	rank := func(s *api.Status) (r [4]uint64) {
+		if s.HasMajority {
+			r[0] = 1
 		}
-		return 0
+		if s.GetReplica().GetRole() == roleLeader {
+			r[2] = 1
+		}
+		r[1], r[3] = s.GetReplica().GetTerm(), s.FinalPosition
+		return r
 	}
-	return cmp.Or(cmp.Compare(a.GetReplica().GetTerm(), b.GetReplica().GetTerm()), rank(a)-rank(b), cmp.Compare(a.FinalPosition, b.FinalPosition))
+	x, y := rank(a), rank(b)
+	return slices.Compare(x[:], y[:])
 }
 
 func (o *outpostReport) takeStatus(reported *api.OutpostStatus) {

@@ -45,3 +45,18 @@ func TestAnAlarmNamesAReplicaThatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldMachineDoesNotSpeakForAServingOutpost(t *testing.T) {
+	n := &network.Network{ID: "n", Outposts: []network.Outpost{{Name: "mars", Replicas: []network.Replica{{API: "a:1"}, {API: "a:2"}, {API: "a:3"}}}}}
+	answers := map[string]*replicaAnswer{}
+	for _, self := range []*api.ReplicaStatus{{Number: 1, Role: roleLeader, Term: 2}, {Number: 2, Role: "follower", Term: 2}, {Number: 3, Role: "candidate", Term: 9}} {
+		s := &api.Status{Location: &api.Location{Network: n.ID, Outpost: "mars"}, Replica: self, HasMajority: self.Number < 3, Outposts: []*api.OutpostStatus{{}}}
+		if !s.HasMajority {
+			s.Outposts[0].Alarms = []*api.OutpostStatus_Alarm{{Kind: "no_majority"}}
+		}
+		answers[fmt.Sprint("a:", self.Number)] = &replicaAnswer{status: s}
+	}
+	if o := newStatusReport(n, answers).Outposts[0]; o.Leader != 1 || len(o.Alarms) > 0 {
+		t.Errorf("the leader is %d, with the alarms %v", o.Leader, o.Alarms)
+	}
+}

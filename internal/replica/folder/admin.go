@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -39,7 +37,7 @@ func LoadAdmin(dir string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !present(vfs.Default, root, secretsFile) {
+	if !HasSecrets(root) {
 		root = AdminDir(root)
 	}
 	var secrets adminSecrets

@@ -52,7 +52,7 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 			return nil, fmt.Errorf("%s exists already, and a network is never overwritten; choose another folder", dir)
 		}
 	}
-	if present(vfs.Default, root, secretsFile) {
+	if HasSecrets(root) {
 		return nil, fmt.Errorf("%s is one of a network's own folders, and no other network is made inside it; choose another folder", root)
 	}
 	// It may be there already, since it is what a start locks.

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
@@ -55,6 +56,9 @@ func ReceiverDir(root string, o network.Outpost) string {
 	return filepath.Join(root, o.Name+"-receiver")
 }
 
+// HasSecrets reports whether dir is a replica's, the emulator's or the admin folder.
+func HasSecrets(dir string) bool { return present(vfs.Default, dir, secretsFile) }
+
 // key is a secret, kept in hex.
 type key [32]byte
 
@@ -69,7 +73,7 @@ func (k *key) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// WriteFile durably replaces a file that only its owner may read.
+// WriteFile durably replaces a file that only its owner may read. One that root replaces keeps its owner.
 func WriteFile(path string, data []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
 	if err != nil {
@@ -77,6 +81,9 @@ func WriteFile(path string, data []byte) error {
 	}
 	defer os.Remove(f.Name())
 	if _, err = f.Write(data); err == nil {
+		err = keepOwner(f, path)
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -86,6 +93,14 @@ func WriteFile(path string, data []byte) error {
 		return err
 	}
 	return disk.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+func keepOwner(f *os.File, replaced string) error {
+	var old syscall.Stat_t
+	if os.Geteuid() == 0 && syscall.Lstat(replaced, &old) == nil {
+		return f.Chown(int(old.Uid), int(old.Gid))
+	}
+	return nil
 }
 
 // WriteTOML replaces a small settings file, adding the version.
