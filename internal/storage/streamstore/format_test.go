@@ -88,4 +88,7 @@ func TestCapsChangeOnlyWithTheFormat(t *testing.T) {
 	if want := (caps{pieces: [parkedKinds]int{unseen: 131072, early: 16384}, payees: 524288, joinAt: 128}); productionCaps != want {
 		t.Fatalf("got %+v, want %+v; other caps must wait for a new ledger.Format", productionCaps, want)
 	}
+	if want := (caps{pieces: [parkedKinds]int{unseen: 131072, early: 131072}, joinAt: 128}); liftedCaps != want {
+		t.Fatalf("got %+v, want %+v; other caps must wait for a new ledger.Format", liftedCaps, want)
+	}
 }

@@ -18,6 +18,7 @@ const (
 	manifestVersion = 1
 	rewoundVersion  = 2 // a stream has been rewound
 	formatsVersion  = 3 // a stream has blocks of version 2
+	payeesVersion   = 4 // an early piece has its payees on disk
 )
 
 func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
@@ -27,6 +28,9 @@ func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 	}
 	if slices.ContainsFunc(v.streams, func(st *state) bool { return st.formats != formats{} }) {
 		out[0] = formatsVersion
+	}
+	if slices.ContainsFunc(v.streams, (*state).hasPayeesOnDisk) {
+		out[0] = payeesVersion
 	}
 	places := map[*record.File]int{}
 	for _, pf := range lists {
@@ -45,7 +49,7 @@ func (s *Store) manifest(v *View, lists [parkedKinds]parkedFileList) []byte {
 		}
 		out = st.appendUnsealed(st.sealed.append(out))
 		for _, list := range st.parked {
-			out = appendParked(out, list, places)
+			out = appendParked(out, out[0], list, places)
 		}
 	}
 	return disk.Seal(out, 0)
@@ -59,7 +63,7 @@ func (s *Store) load(manifest []byte) error {
 	}
 	r := &wire.Reader{Rest: body}
 	version := r.Byte()
-	if err := disk.CheckVersion("the store's manifest", version, formatsVersion); err != nil && version != manifestVersion && version != rewoundVersion {
+	if err := disk.CheckVersion("the store's manifest", version, payeesVersion); err != nil && (version < manifestVersion || version > payeesVersion) {
 		return err
 	}
 	if streams, home := r.Byte(), r.Byte(); int(streams) != len(s.streams) || entry.Outpost(home) != s.home {
@@ -92,7 +96,7 @@ func (s *Store) load(manifest []byte) error {
 		}
 		v.last = entry.Stamp(r.Int())
 		for kind, pf := range s.parkedFiles {
-			v.parked[kind] = readParked(r, pf.files)
+			v.parked[kind] = readParked(r, version, pf.files)
 		}
 	}
 	if r.Close() != nil {
@@ -241,24 +245,22 @@ func (v *state) indexOpenRun(s *sealed) error {
 	})
 }
 
-func appendParked(out []byte, list []parked, places map[*record.File]int) []byte {
+func appendParked(out []byte, version byte, list []parked, places map[*record.File]int) []byte {
 	out = wire.Uint(out, len(list))
 	before := new(parked)
 	for i := range list {
 		p := &list[i]
 		out = wire.Uint(wire.Int(out, int64(p.First-before.Last)), p.Last-p.First)
 		out = appendSpan(wire.Uint(out, places[p.file]), p.span, before.span.End())
-		out = wire.Uint(out, len(p.payees))
-		var last entry.Account
-		for _, a := range p.payees {
-			out, last = wire.Uint(out, a-last), a
+		if out = appendPayees(out, p.payees.inMemory); version >= payeesVersion {
+			out = wire.Uint(out, uint64(p.payees.onDisk))
 		}
 		before = p
 	}
 	return out
 }
 
-func readParked(r *wire.Reader, files []parkedFile) (list []parked) {
+func readParked(r *wire.Reader, version byte, files []parkedFile) (list []parked) {
 	var before parked
 	for range r.Count() {
 		var p parked
@@ -270,10 +272,8 @@ func readParked(r *wire.Reader, files []parkedFile) (list []parked) {
 			return nil
 		}
 		p.file, p.span = files[place].file, readSpan(r, before.span.End())
-		var last entry.Account
-		for range r.Count() {
-			last += entry.Account(r.Uint())
-			p.payees = append(p.payees, last)
+		if p.payees.inMemory = readPayees(nil, r); version >= payeesVersion {
+			p.payees.onDisk = int64(r.Below(math.MaxInt32))
 		}
 		list, before = append(list, p), p
 	}

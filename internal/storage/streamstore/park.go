@@ -32,7 +32,7 @@ func (o *streamOffer) park(p block.Piece) error {
 	if len(list) >= o.store.caps.pieces[unseen] {
 		return nil
 	}
-	placed, err := o.store.parkedFiles[unseen].put(p)
+	placed, err := o.store.parkedFiles[unseen].put(p, nil)
 	if err == nil {
 		o.replace(unseen, i, i, placed)
 	}
@@ -80,31 +80,36 @@ func (o *streamOffer) parkEarly(p block.Piece) (kept bool, err error) {
 }
 
 func (o *streamOffer) earlyFull() bool {
+	if len(o.parked[early]) >= o.store.caps.pieces[early] {
+		return true
+	}
+	if o.store.caps.payees == 0 {
+		return false
+	}
 	if o.payees == 0 {
 		o.payees = 1 // keeps 0 free to mean "not counted yet"
 		for _, p := range o.parked[early] {
-			o.payees += len(p.payees)
+			o.payees += len(p.payees.inMemory)
 		}
 	}
-	return len(o.parked[early]) >= o.store.caps.pieces[early] || o.payees > o.store.caps.payees
+	return o.payees > o.store.caps.payees
 }
 
 // putEarly writes an early piece and gives its index in the list. It replaces the early pieces
 // that it contains. No early piece may contain it.
 func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error) {
-	placed, err := o.store.parkedFiles[early].put(p)
+	var inMemory, onDisk index.Set
+	if o.store.caps.payees > 0 {
+		inMemory = payeesAt(o.store.home, entries)
+	} else {
+		onDisk = payeesAt(o.store.home, entries)
+	}
+	placed, err := o.store.parkedFiles[early].put(p, onDisk)
 	if err != nil {
 		return 0, err
 	}
-	var payees index.Set
-	for i := range entries {
-		if to := entries[i].To; to.Home() == o.store.home {
-			payees = append(payees, to)
-		}
-	}
-	slices.Sort(payees)
-	placed.payees = slices.Clone(slices.Compact(payees))
-	o.payees += len(placed.payees)
+	placed.payees.inMemory = inMemory
+	o.payees += len(inMemory)
 
 	list := o.parked[early]
 	i, end := overlapping(list, placed.Range)
@@ -113,7 +118,7 @@ func (o *streamOffer) putEarly(p block.Piece, entries []entry.Entry) (int, error
 	}
 	j := i
 	for ; j < end && list[j].Last <= p.Last(); j++ {
-		o.payees -= len(list[j].payees)
+		o.payees -= len(list[j].payees.inMemory)
 	}
 	o.replace(early, i, j, placed)
 	return i, nil

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/block"
-	"meridian.example/meridian/internal/storage/streamstore/index"
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
@@ -16,14 +15,14 @@ type parked struct {
 	entry.Range
 	file   *record.File
 	span   record.Span
-	payees index.Set // an early piece's payees at Home
+	payees payeeList // of an early piece
 }
 
 // caps bound the memory that one stream's parked pieces take. They are not Options, because
 // all replicas must drop the same pieces.
 type caps struct {
 	pieces [parkedKinds]int
-	payees int
+	payees int // in memory, or 0 if new lists go to disk
 	joinAt int // early pieces in a row that are rewritten as one
 }
 
@@ -32,6 +31,15 @@ var productionCaps = caps{
 	payees: 1 << 19,
 	joinAt: 128,
 }
+
+// liftedCaps let as many entries wait as early pieces as can wait in parked blocks. That is 15 days
+// of the whole network's peak.
+var liftedCaps = caps{pieces: [parkedKinds]int{unseen: 1 << 17, early: 1 << 17}, joinAt: 128}
+
+// LiftCaps has later Offers keep the payees of early pieces on disk, with no cap, and park more such
+// pieces. Earlier releases drop other pieces, and can't read the manifest, so all replicas must
+// make this call at the same point (R13). No Offer may be running, and no checkpoint keeps the setting.
+func (s *Store) LiftCaps() { s.caps = liftedCaps }
 
 // overlapping gives the part list[i:j] that has numbers in r.
 func overlapping(list []parked, r entry.Range) (i, j int) {

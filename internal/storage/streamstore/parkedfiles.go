@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/storage/block"
+	"meridian.example/meridian/internal/storage/streamstore/index"
 	"meridian.example/meridian/internal/storage/streamstore/record"
 )
 
@@ -39,8 +40,8 @@ type parkedFile struct {
 
 func (pf *parkedFiles) name(id uint64) string { return fmt.Sprintf("%s-%08d", pf.prefix, id) }
 
-// put writes a piece, and says where it lies.
-func (pf *parkedFiles) put(p block.Piece) (parked, error) {
+// put writes a piece, and then its payees if any are given. It says where they lie.
+func (pf *parkedFiles) put(p block.Piece, payees index.Set) (parked, error) {
 	s := getScratch()
 	defer s.release()
 	s.more = p.Append(s.more[:0])
@@ -57,12 +58,15 @@ func (pf *parkedFiles) put(p block.Piece) (parked, error) {
 	}
 	f := &pf.files[len(pf.files)-1]
 	batch := f.file.Batch(f.size, s.bytes)
-	span := batch.Add(s.more)
+	placed := parked{Range: p.Range(), file: f.file, span: batch.Add(s.more)}
+	if len(payees) > 0 {
+		placed.payees.onDisk = batch.Add(appendPayees(s.more[:0], payees)).Size
+	}
 	if err := batch.Write(); err != nil {
 		return parked{}, err
 	}
 	f.size, s.bytes = batch.End(), batch.Scratch()
-	return parked{Range: p.Range(), file: f.file, span: span}, nil
+	return placed, nil
 }
 
 // parkedFileList is a copy of a parkedFiles' list at one moment.

@@ -182,10 +182,16 @@ func (st *streamSearch) giveEarly(yield func(Posting, error) bool) bool {
 		if i > 0 {
 			own.First = max(own.First, list[i-1].Last+1)
 		}
-		if !p.payees.Has(st.account) || own.First > own.Last {
+		if own.First > own.Last || st.account.Home() != st.store.home {
 			continue
 		}
-		entries, _, err := st.earlyEntries(*p, space)
+		var entries []entry.Entry
+		pays, err := p.pays(st.account, space)
+		if pays {
+			entries, _, err = st.earlyEntries(*p, space)
+		} else if err == nil {
+			continue
+		}
 		if err != nil {
 			yield(Posting{}, err)
 			return false

@@ -42,6 +42,9 @@ func (m *machine) open(t *rapid.T) {
 		o.Parallel = atOnce
 	}
 	m.store = open(t, m.fs, o, m.manifest)
+	if rapid.Bool().Draw(t, "lifted") {
+		m.store.LiftCaps()
+	}
 	m.store.caps.joinAt = 3
 	m.pending, m.oldView = nil, nil
 	for _, call := range m.log {
