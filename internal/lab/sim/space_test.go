@@ -60,6 +60,7 @@ func TestMinorityOfFullDisksCostsNothing(t *testing.T) {
 			w.await(2*time.Second, "a commit", func() bool {
 				return w.leader(far) != nil && short.replica.Group().Status().Term > term && short.own().FinalPosition == w.total()
 			})
+			w.must(w.readOnce(w.leader(far))) // it answers once it has committed in its own term
 			w.stopsFraud(w.leader(far))
 			w.finish()
 		})
