@@ -25,7 +25,7 @@ func (r *Replica) Status() *api.Status {
 	members[r.slot] = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)
 	for slot := range members {
-		s.Replicas = append(s.Replicas, r.describeReplica(&members[slot], &verdicts[slot], wrongClocks[slot]))
+		s.Replicas = append(s.Replicas, r.describeReplica(&members[slot], &verdicts[slot], g.Apart[slot], wrongClocks[slot]))
 	}
 	s.Replica = s.Replicas[r.slot]
 	for i, silence := range gaps.Outposts {
@@ -50,13 +50,13 @@ func (r *Replica) Status() *api.Status {
 	return s
 }
 
-func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, wrongClock time.Duration) *api.ReplicaStatus {
+func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, apart uint64, wrongClock time.Duration) *api.ReplicaStatus {
 	out := &api.ReplicaStatus{
 		Number: uint32(m.Slot + 1), Pid: int32(m.PID), Role: m.Role, Why: m.Why, Version: m.Version,
 		Term: m.Term, Commit: m.Commit, Applied: m.Applied,
 		RssBytes: m.RSSBytes, HistoryBytes: m.HistoryBytes, KeyBytes: m.KeyBytes, DiskFreeBytes: m.DiskFreeBytes,
 		CertificatesExpireAt: entry.WallTimestamp(m.CertsExpire), Clock: entry.Timestamp(m.Wall),
-		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(m, v),
+		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(m, v, apart),
 	}
 	if f := v.Figures; f != nil {
 		out.Stalled, out.Waits = durationpb.New(f.Stalled), map[string]*durationpb.Duration{}

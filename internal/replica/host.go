@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
@@ -67,6 +68,9 @@ func (h *host) Describe(s *MemberStatus) {
 	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < certWarning
 	if err != nil {
 		s.CertTrouble = err.Error()
+	}
+	if time.Now().After(expires) {
+		s.Faults |= health.Uncertified
 	}
 	if err := h.startTrouble.Load(); err != nil && *err != nil {
 		s.StartTrouble = (*err).Error()

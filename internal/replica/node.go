@@ -17,7 +17,9 @@ import (
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
+	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/tcp"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // Node is a Replica running in a real process. It owns the threads, sockets and
@@ -50,11 +52,10 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if n.host, err = newHost(f, version); err != nil {
 		return nil, err
 	}
-	seen, err := f.OpenWitness()
+	seen, err := n.openWitness(f, log)
 	if err != nil {
 		return nil, err
 	}
-	n.resources = append(n.resources, seen)
 	listener, err := net.Listen("tcp", network.ListenAddress(f.Self().Raft))
 	if err != nil {
 		return nil, fmt.Errorf("listen for the outpost's other replicas: %w", err)
@@ -80,6 +81,25 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
+}
+
+// openWitness first makes sure that no other process uses the data. If one runs the same slot from other data, as one
+// that hangs on a dead disk may, this replica does without a witness, and starts as it would on another machine.
+func (n *Node) openWitness(f *folder.Replica, log *slog.Logger) (raftgroup.Witness, error) {
+	lock, err := f.LockData()
+	if err != nil {
+		return nil, err
+	}
+	n.resources = append(n.resources, lock)
+	seen, err := f.OpenWitness()
+	if errors.Is(err, witness.ErrInUse) {
+		log.Warn("this start and the next count as reboots", "cause", err)
+		return &witness.Memory{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	n.resources = append(n.resources, seen)
+	return seen, nil
 }
 
 // SetAddresses reaches other replicas at their addresses in moved from now on.

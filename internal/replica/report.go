@@ -110,7 +110,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}
 	for slot, v := range r.verdicts(&g) {
-		if sick := r.describeSickness(&replicas[slot], &v); sick != "" {
+		if sick := r.describeSickness(&replicas[slot], &v, g.Apart[slot]); sick != "" {
 			alarm(AlarmSlowReplica, "%s is sick: %s", r.net.ReplicaName(r.home, slot), sick)
 		}
 	}

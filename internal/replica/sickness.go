@@ -45,13 +45,24 @@ var waitsFor = [health.Causes]string{
 }
 
 // describeSickness says what is wrong with a replica, or nothing if it is well.
-func (p place) describeSickness(m *MemberStatus, v *health.Verdict) string {
+func (p place) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64) string {
 	if v.Stuck() { // its other figures may only follow from that
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	var reasons []string
 	if m.StartTrouble != "" {
 		reasons = append(reasons, "it could not start again: "+m.StartTrouble)
+	}
+	if v.Has(health.Uncertified) {
+		reasons = append(reasons, "its certificate has expired")
+	}
+	if v.Has(health.Undelivered) {
+		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
+	}
+	for slot := range p.replicas() {
+		if apart&(1<<slot) != 0 {
+			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.ReplicaName(p.home, slot))
+		}
 	}
 	for _, l := range p.net.Links {
 		if l.To == p.home && slices.Contains(v.Deaf, l.From) {

@@ -118,7 +118,10 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	apply.resume()
 
 	watch := linkWatch{place: here, links: r.links, at: now()}
-	loop.Every(chores, raftgroup.AboutEvery, func() { r.monitor.Observe(watch.look(now()), r.gossip.survey().CPU) })
+	loop.Every(chores, raftgroup.AboutEvery, func() {
+		self := r.gossip.survey()
+		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults)
+	})
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)

@@ -36,8 +36,9 @@ type MemberStatus struct {
 	AppliedAt     entry.Time
 	// Wall is the replica's own wall clock.
 	Wall entry.Time
-	// CPU reaches the others among the health figures.
-	CPU health.CPU `json:"-"`
+	// CPU and Faults reach the others among the health figures.
+	CPU    health.CPU    `json:"-"`
+	Faults health.Faults `json:"-"`
 	// wallAhead is how far Wall was ahead of this machine's clock when it was heard.
 	wallAhead time.Duration
 }

@@ -31,6 +31,9 @@ A replica with a witness votes only once k peers have answered this process and 
 | Put the placement in the log | An unsure replica could commit nothing after a power cut at every machine |
 | One witness for all users | A file that root has left can't be written or removed by the service's user |
 
+At first a second process of the same slot on one machine was refused. That stops a replacement beside a process that hangs on its dead disk, so it now does without a witness, and
+a lock on the data folder keeps two processes from one disk (`TestTwoFoldersCannotShareTheirData`).
+
 **What it can't do.** If a majority of the replicas all come back on old disks with their old witnesses, and had moved at the same time, no disk that is up knows of it.
 Nor does an outpost of one have anyone to ask. With five or more, a process that was copied while it ran is stopped by its first heartbeat from a peer that knows, or by a candidate
 that has had one. A candidate that has had votes but no heartbeat from any such peer would still count it.
@@ -40,7 +43,7 @@ fail with the checks taken out. `TestTwoStaleWitnessesDoNotVote`, `TestVouchEnds
 hold the other rules. `TestRandomFaults` now moves replicas and moves them back, and passed 1,500 seeds.
 
 **Cost.** A restarted replica waits one round trip to a peer, and shows as `waiting` until a majority is up. After a reboot it waits for one more sync at itself and at each peer.
-Each Raft message is about 5 bytes longer, and each heartbeat about 20. A step back to the last release counts as a reboot. Two processes can no longer run one slot on one machine from different folders.
+Each Raft message is about 5 bytes longer, and each heartbeat about 20. A step back to the last release counts as a reboot.
 See also [costs.md](costs.md).
 
 `TestQuickCommitsAreNotGathered` failed after this change, which shifts the simulator's random draws. It was wrong: its network lets one append overtake another, which no connection does, and

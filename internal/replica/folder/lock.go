@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -59,6 +60,21 @@ func Lock(dir string) (unlock func(), err error) {
 		delete(held.files, f)
 		f.Close()
 	}, nil
+}
+
+// LockData keeps a second process from the replica's data, which two folders can share by a link or a mount.
+func (r *Replica) LockData() (io.Closer, error) {
+	dir, err := os.Open(r.DataDir)
+	if errors.Is(err, os.ErrNotExist) { // the disk was too full to make it
+		return io.NopCloser(nil), nil
+	} else if err != nil {
+		return nil, err
+	}
+	// Any other error is that of a file system which can't lock a folder.
+	if errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another process is running a replica on %s; stop it first", r.DataDir), dir.Close())
+	}
+	return dir, nil
 }
 
 // BusyError says that another process runs from a folder.

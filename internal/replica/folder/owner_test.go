@@ -73,3 +73,15 @@ func TestClaimData(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoFoldersCannotShareTheirData(t *testing.T) {
+	r := create(t).load(network.Mars, 0)
+	other := &Replica{DataDir: filepath.Join(t.TempDir(), DataFolder)}
+	if err := os.Symlink(r.DataDir, other.DataDir); err != nil {
+		t.Fatal(err)
+	}
+	defer must(r.LockData()).Close()
+	if _, err := other.LockData(); err == nil {
+		t.Fatal("both have the lock")
+	}
+}

@@ -71,15 +71,30 @@ type Links struct {
 	Unanswered []entry.Outpost
 }
 
+// Faults is a set of things that are wrong with a replica.
+type Faults uint64
+
+// The faults.
+const (
+	// Blocking says that payments wait for the loop that is stuck.
+	Blocking Faults = 1 << iota
+	// Uncertified says that its certificate has expired, so that no caller can connect to it.
+	Uncertified
+	// Undelivered says that it has lately stepped down, because its entries reached no follower.
+	Undelivered
+)
+
 // Figures is what a replica says of its own health.
 type Figures struct {
-	// Stuck names a loop that has stopped making progress, if one has.
+	// Stuck names a loop that has stopped making progress, if one has. One that payments wait for comes first.
 	Stuck string
 	// Stalled is how long that loop has been at its task. If none is stuck, it is the longest such time of any loop.
 	Stalled time.Duration
 	Links   Links
 	Waits   Waits
 	CPU     CPU
+	// Faults are left out of the encoding, which earlier releases read.
+	Faults Faults
 }
 
 // Append encodes f.

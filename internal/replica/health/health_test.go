@@ -113,7 +113,7 @@ func TestWhenALoopIsStuck(t *testing.T) {
 		sim := loop.NewSim(1)
 		m := NewMonitor(sim.NewProcess())
 		m.Watch("apply", deadEnd{}, Applies)
-		m.Observe(Links{}, c.cpu)
+		m.Observe(Links{}, c.cpu, 0)
 		for m.Blocking() == "" && sim.Now() < time.Minute {
 			if sim.Run(Round); c.applies {
 				m.Applied()
@@ -152,7 +152,7 @@ func TestOnlyTheMachineThatLosesPacketsWaitsForThem(t *testing.T) {
 }
 
 func FuzzFigures(f *testing.F) {
-	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}}).Append(nil))
+	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}, 0}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.Reader{Rest: data}
 		figures := ReadFigures(&in)

@@ -46,6 +46,17 @@ type Verdict struct {
 // Stuck reports whether one of its loops is.
 func (v *Verdict) Stuck() bool { return v.Figures != nil && v.Figures.Stuck != "" }
 
+// Has reports whether it has any of the faults.
+func (v *Verdict) Has(faults Faults) bool { return v.Figures != nil && v.Figures.Faults&faults != 0 }
+
+// Blocked reports whether payments would wait in vain if it led.
+func (v *Verdict) Blocked() bool { return v.Has(Blocking | Uncertified) }
+
+// StopsWorkUnlike reports whether payments or finality stand still while it leads, and would not under a peer.
+func (v *Verdict) StopsWorkUnlike(peer *Verdict) bool {
+	return v.Blocked() && !peer.Blocked() || v.Stuck() && !peer.Stuck()
+}
+
 // outOfTouch counts the links that work for its peers and not for it.
 func (v *Verdict) outOfTouch() int {
 	if v.Figures == nil {
@@ -55,7 +66,7 @@ func (v *Verdict) outOfTouch() int {
 }
 
 // Sick reports whether anything is known to be wrong with it.
-func (v *Verdict) Sick() bool { return v.Stuck() || v.outOfTouch() > 0 || v.Slow }
+func (v *Verdict) Sick() bool { return v.Stuck() || v.Has(^Faults(0)) || v.outOfTouch() > 0 || v.Slow }
 
 // String gives the evidence, for the log.
 func (v *Verdict) String() string {
@@ -63,8 +74,8 @@ func (v *Verdict) String() string {
 		return "no figures"
 	}
 	f := v.Figures
-	return fmt.Sprintf("stuck %q, stalled %v, deaf to %v, unanswered by %v, waits %v, in slow rounds %v, usually %v, CPU %+v",
-		f.Stuck, f.Stalled, v.Deaf, f.Links.Unanswered, f.Waits, v.Waited, v.usual, f.CPU)
+	return fmt.Sprintf("stuck %q, stalled %v, faults %03b, deaf to %v, unanswered by %v, waits %v, in slow rounds %v, usually %v, CPU %+v",
+		f.Stuck, f.Stalled, f.Faults, v.Deaf, f.Links.Unanswered, f.Waits, v.Waited, v.usual, f.CPU)
 }
 
 // Cause is the root of a slow replica's waits. A process that doesn't run is late with everything else too, and
@@ -78,10 +89,11 @@ func (v *Verdict) Cause() Cause {
 	return Cause(slices.Index(v.Waited[:], longest))
 }
 
-// Compare ranks replicas, the healthiest first. Missing figures are worse than all but being stuck.
+// Compare ranks replicas, the healthiest first. Missing figures are worse than all but being blocked or stuck.
 func Compare(a, b *Verdict) int {
 	return cmp.Or(
-		compareFlaws(a.Stuck(), b.Stuck()), compareFlaws(a.Figures == nil, b.Figures == nil),
+		compareFlaws(a.Blocked(), b.Blocked()), compareFlaws(a.Stuck(), b.Stuck()),
+		compareFlaws(a.Has(Undelivered), b.Has(Undelivered)), compareFlaws(a.Figures == nil, b.Figures == nil),
 		cmp.Compare(a.outOfTouch(), b.outOfTouch()), compareFlaws(a.Slow, b.Slow),
 	)
 }
@@ -101,7 +113,7 @@ func (v *Verdict) YieldsTo(peer *Verdict) bool {
 	switch {
 	case !v.Sick() || Compare(peer, v) >= 0:
 		return false
-	case v.Stuck() && peer.Figures != nil:
+	case v.Stuck() && !v.Has(Uncertified) && !peer.Stuck() && peer.Figures != nil:
 		// When all are nearly stuck, they take turns to pass the limit.
 		return 2*max(peer.Figures.Stalled, peer.usual) < v.Figures.Stalled
 	}
@@ -215,7 +227,7 @@ func (j *Judge) compareWaits(r *record) {
 }
 
 func (r *record) slowerThan(other *record) bool {
-	if other.Figures == nil || other.Stuck() {
+	if other.Figures == nil || other.Blocked() {
 		return false
 	}
 	own := r.Figures

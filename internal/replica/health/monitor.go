@@ -38,10 +38,11 @@ type Monitor struct {
 	mu    sync.Mutex
 	loops []*watched
 	// ran is the sum of the monitor's own pauses. Unlike the time, it stands still while the whole process does.
-	ran   time.Duration
-	waits [Causes]window
-	links Links
-	cpu   CPU
+	ran    time.Duration
+	waits  [Causes]window
+	links  Links
+	cpu    CPU
+	faults Faults
 }
 
 type watched struct {
@@ -83,10 +84,10 @@ func (w watching) NewLoop(name string) loop.Loop {
 }
 
 // Observe takes the figures that the monitor can't measure itself. It keeps links.
-func (m *Monitor) Observe(links Links, cpu CPU) {
+func (m *Monitor) Observe(links Links, cpu CPU, faults Faults) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.links, m.cpu = links, cpu
+	m.links, m.cpu, m.faults = links, cpu, faults
 }
 
 // sleep is for a Round on average, and uneven so that it can't fall into step with a fault, as with a CPU quota's period.
@@ -161,15 +162,17 @@ const turnsPerPayment = 10
 func (m *Monitor) Figures() *Figures {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	f, now := &Figures{Links: m.links, CPU: m.cpu}, m.runtime.Now()
+	f, now := &Figures{Links: m.links, CPU: m.cpu, Faults: m.faults}, m.runtime.Now()
 	for c := range m.waits {
 		mean, _ := m.waits[c].mean(now)
 		f.Waits[c] = time.Duration(mean)
 	}
 	f.Waits[Unscheduled] += turnsPerPayment * m.cpu.Queued
 	for _, w := range m.loops {
-		switch stalled := m.stalled(w); {
-		case m.stuck(w) && (f.Stuck == "" || stalled > f.Stalled):
+		switch stalled, blocked := m.stalled(w), f.Faults&Blocking != 0; {
+		case m.stuck(w) && w.duty != Background && (!blocked || stalled > f.Stalled):
+			f.Stuck, f.Stalled, f.Faults = w.name, stalled, f.Faults|Blocking
+		case m.stuck(w) && !blocked && (f.Stuck == "" || stalled > f.Stalled):
 			f.Stuck, f.Stalled = w.name, stalled
 		case f.Stuck == "":
 			f.Stalled = max(f.Stalled, stalled)

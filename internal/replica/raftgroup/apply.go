@@ -106,7 +106,8 @@ func (r *replica) dispatch(committed []*pb.Entry, applied func()) error {
 			g.refuse(p, ErrUnknown)
 		}
 	})
-	if r.leading() && r.dispatched.Term == r.state.Term && r.members().durable() {
+	r.watchdog.stalled = r.watchdog.stalled && r.dispatched.Index < r.lastIndex
+	if r.leading() && r.dispatched.Term == r.state.Term && r.members().durable() && !r.watchdog.stalled {
 		r.setLeaderTerm(r.state.Term)
 	} else {
 		r.setLeaderTerm(0)

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/health"
 )
 
 // An I/O error on a read may be a bad sector, which only a rebuild mends. It may also pass, or come from storage that
 // all the replicas share. So the replica closes its folder and reads the file again and again. If that ever works, it
-// carries on. It gives up its data only after rereads failures in a row, during all of which the others were well.
+// carries on. It gives up its data only after rereads failures in a row, during all of which the others were well
+// or only waited to hear from it. Even then it goes on reading until they have admitted it afresh.
 const (
 	rereadEvery = time.Second
 	rereads     = 5
@@ -40,7 +42,7 @@ func (g *Group) ReadFailed(err error, machineStopped bool) {
 		r.onFiles(func() {
 			failed := !g.folder.readable(UnreadableFile(err))
 			r.post(func() {
-				if r.rereading.Store(false); failed && g.othersAreWell() {
+				if r.rereading.Store(false); failed && g.othersAreWell(standingCurrent) {
 					g.fail(err)
 				}
 			})
@@ -61,30 +63,33 @@ func (g *Group) reread(cause error, failures int) {
 		readable := g.folder.readable(path)
 		g.post(func() {
 			switch {
-			case g.unreadable == nil: // other damage has started a rebuild
+			case g.unreadable == nil: // it has been admitted, or other damage has started a rebuild
 			case readable:
-				g.unreadable = nil
+				g.unreadable, g.rejoin = nil, nil
 				g.reopen(func() error { return nil })
-			case !g.othersAreWell():
+			case g.rejoin != nil || !g.othersAreWell(standingUnsure):
 				g.reread(cause, 0)
 			case failures+1 < rereads:
 				g.reread(cause, failures+1)
 			default:
 				g.startRejoin(fmt.Errorf("a file stays unreadable: %w", cause))
+				g.unreadable = cause
+				g.reread(cause, 0)
 			}
 		})
 	})
 }
 
-// othersAreWell reports whether every other replica votes from a current disk, and is not stuck.
-func (g *Group) othersAreWell() bool {
+// othersAreWell reports whether a majority without this replica is of voters whose disks have at least that standing, and
+// that are not blocked. To ask that of all the others would have two replicas of five wait for each other.
+func (g *Group) othersAreWell(least standing) bool {
+	well := 0
 	for slot := range g.peers {
-		h := &g.peers[slot].hello
-		if g.isPeer(slot) && (!g.isUp(slot) || h.standing != standingCurrent || h.members[slot].learner || g.verdicts[slot].Stuck()) {
-			return false
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing >= least && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
+			well++
 		}
 	}
-	return len(g.peers) > 1
+	return well > len(g.peers)/2
 }
 
 // readable reports whether the disk gives all of a file without an I/O error.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -22,6 +24,8 @@ import (
 const (
 	dataDir = "/data"
 	ms      = time.Millisecond
+	// longMessage is what fits one packet.
+	longMessage = 500
 )
 
 // cluster is a simulated group, its network and its clients.
@@ -59,13 +63,26 @@ type node struct {
 	onWrite    func(errorfs.Op) error
 	deaf, mute bool
 	diskDelay  time.Duration
+	applyDelay time.Duration
+	// losesLong loses the long messages that it sends.
+	losesLong bool
+	// rate, if set, is the bytes a second that reach it on each connection for entries or snapshots.
+	rate int
+	// from has those connections, by slot and lane.
+	from [9][raftgroup.Lanes]connection
+	// badSector is a file that can't be read, until it is moved or replaced.
+	badSector string
 
+	monitor *health.Monitor
 	process *loop.Process // nil while it is down
 	paused  bool
 	group   *raftgroup.Group
 	machine *machine
 	fatal   error
 }
+
+// connection says until when it is busy, and until when with a long message.
+type connection struct{ busy, long time.Duration }
 
 type proposal struct {
 	value            uint64
@@ -83,6 +100,9 @@ func newCluster(t testing.TB, seed uint64, replicas int) *cluster {
 	c.sim.Delay = func(name string) time.Duration {
 		if slot, ok := strings.CutPrefix(name, "raft-log "); ok {
 			return c.upTo(ms) + c.diskDelay + c.nodes[slot[0]-'0'].diskDelay
+		}
+		if slot, ok := strings.CutPrefix(name, "apply "); ok {
+			return c.upTo(100*time.Microsecond) + c.nodes[slot[0]-'0'].applyDelay
 		}
 		return c.upTo(100 * time.Microsecond)
 	}
@@ -144,15 +164,22 @@ func (c *cluster) tryStart(n *node) error {
 		if started && n.process != process {
 			return errorfs.ErrInjected // the rest of the task in which it died
 		}
+		if op.Path == n.badSector && op.Kind == errorfs.OpFileReadAt {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		if op.Kind == errorfs.OpRename && (op.Path == n.badSector || op.Path == n.badSector+".tmp") {
+			n.badSector = ""
+		}
 		if n.onWrite == nil || op.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
 		return n.onWrite(op)
 	}))
 	m := &machine{c: c, n: n}
+	n.monitor = health.NewMonitor(runtime{process, n.slot})
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
-		Transport: port{c, n, process}, Witness: n.witness, Machine: m, ApplyLoop: process.NewLoop("apply"),
+		Transport: port{c, n, process}, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {
 			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)
@@ -186,16 +213,31 @@ type port struct {
 	process *loop.Process
 }
 
-func (p port) Send(to int, _ raftgroup.Lane, msg []byte) {
+func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	c := p.c
 	if p.from.process != p.process || c.rand.Float64() < c.loss || c.drop != nil && c.drop(p.from, c.nodes[to], msg) {
 		return
 	}
+	if p.from.losesLong && len(msg) > longMessage {
+		return
+	}
+	var queued time.Duration
+	if n, now := c.nodes[to], c.sim.Now(); n.rate > 0 && lane != raftgroup.LaneControl {
+		conn := &n.from[p.from.slot][lane]
+		conn.busy = max(conn.busy, now) + time.Duration(len(msg))*time.Second/time.Duration(n.rate)
+		if queued = conn.busy - now; len(msg) > longMessage {
+			conn.long = conn.busy
+		}
+	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
-	c.carry(p.from, c.nodes[to], 100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
+	c.carry(p.from, c.nodes[to], queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
 	if c.rand.Float64() < c.loss {
 		c.carry(p.from, c.nodes[to], c.upTo(time.Second), deliver)
 	}
+}
+
+func (p port) Arriving(from int, lane raftgroup.Lane) uint64 {
+	return uint64(min(p.c.sim.Now(), p.from.from[from][lane].long))
 }
 
 func (c *cluster) carry(from, to *node, delay time.Duration, arrive func(*raftgroup.Group)) {
@@ -251,12 +293,16 @@ func (n *node) pause(on bool) {
 }
 
 func (c *cluster) propose(n *node) *proposal {
+	if c.oneSize {
+		return c.proposePadded(n, 0)
+	}
+	return c.proposePadded(n, c.rand.IntN(4)*40)
+}
+
+func (c *cluster) proposePadded(n *node, padding int) *proposal {
 	p := &proposal{value: uint64(len(c.proposals)), on: n.process}
 	c.proposals = append(c.proposals, p)
-	data := binary.LittleEndian.AppendUint64(nil, p.value)
-	if !c.oneSize {
-		data = append(data, make([]byte, c.rand.IntN(4)*40)...)
-	}
+	data := append(binary.LittleEndian.AppendUint64(nil, p.value), make([]byte, padding)...)
 	n.group.Propose(data, p, func(err error) { c.settle(p, err) })
 	return p
 }

@@ -34,7 +34,9 @@ func (g *Group) receive(from int, e envelope) error {
 	case e.kind == kindHeartbeat:
 		return g.onHeartbeat(from, e)
 	case e.kind == kindAbout:
-		g.onAbout(from, e.body)
+		if !g.answers(from) || !g.peers[from].readsHeartbeats() { // or else it is a rival's
+			g.onAbout(from, e.body)
+		}
 	case e.kind == kindHello:
 		return g.onHello(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:

@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/meridian/internal/base/wire"
@@ -24,6 +26,8 @@ type earlyCommit struct {
 	told      [maxReplicas]raftlog.Point
 	// news has, by slot, the highest commit index that Raft has wanted to send.
 	news [maxReplicas]uint64
+	// probing says, by slot, that the next append may be a probe.
+	probing [maxReplicas]bool
 	// heard is the highest announcement of a leader. They may come out of order.
 	heard raftlog.Point
 }
@@ -56,13 +60,20 @@ func (r *replica) announceSynced() {
 	}
 }
 
+// noteAnswer sees each message before Raft does. Raft survives the loss of any append, as long as it can probe a follower
+// in answer to a heartbeat's response or a rejection. So the append that follows one of those is never dropped.
+func (c *earlyCommit) noteAnswer(from int, m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
+		c.probing[from] = true
+	}
+}
+
 // isOldNews reports whether an append only tells of a commit that its follower has found out by itself.
-// Raft also sends empty appends to probe a follower, and those pass, as they repeat a commit index.
 func (r *replica) isOldNews(m *pb.Message) bool {
 	c, slot := &r.early, slotOf(m.GetTo())
-	was := c.news[slot]
-	c.news[slot] = m.GetCommit()
-	return len(m.Entries) == 0 && m.GetCommit() > was && c.told[slot].Term == m.GetTerm() && c.told[slot].Index >= m.GetCommit()
+	was, probe := c.news[slot], c.probing[slot]
+	c.news[slot], c.probing[slot] = m.GetCommit(), false
+	return !probe && len(m.Entries) == 0 && m.GetCommit() > was && c.told[slot].Term == m.GetTerm() && c.told[slot].Index >= m.GetCommit()
 }
 
 func (r *replica) onSynced(body []byte) error {
@@ -84,10 +95,17 @@ func (r *replica) commitEarly() bool {
 	if both.Index <= r.state.Commit || both.Term != r.state.Term || !r.g.isPeer(slotOf(r.soft.Lead)) || r.isLearner() || !r.log.Has(both) {
 		return false
 	}
-	// Raft takes a commit index only from a message, so make up the append that would bring the news.
-	term, index := new(both.Term), new(both.Index)
-	r.step(&pb.Message{Type: pb.MsgApp.Enum(), From: new(r.soft.Lead), To: new(r.identity.id), Term: term, LogTerm: term, Index: index, Commit: index})
+	// Raft takes a commit index only from a message, so make up a heartbeat that brings the news.
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(r.soft.Lead), To: new(r.identity.id), Term: new(both.Term), Commit: new(both.Index), Context: madeUp})
 	return true
+}
+
+// madeUp is the context of such a heartbeat, which Raft repeats in its answer. A real one has eight bytes or none.
+var madeUp = []byte{0}
+
+// answersMadeUpCommit reports whether m answers a message that the leader never sent.
+func answersMadeUpCommit(m *pb.Message) bool {
+	return m.GetType() == pb.MsgHeartbeatResp && bytes.Equal(m.Context, madeUp)
 }
 
 // readIndex is what a read must wait for, given the commit index that Raft has confirmed.

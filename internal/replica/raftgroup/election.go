@@ -40,7 +40,7 @@ type election struct {
 	backoff  int
 	leader   int // the slot of the last leader
 	handOver []func()
-	// handOverUntil is the tick at which a hand-over is given up.
+	// handOverUntil is the tick at which a hand-over is given up, or a leader that has stepped down may campaign again.
 	handOverUntil int
 }
 
@@ -76,6 +76,7 @@ func (r *replica) awaitVotes() {
 func (r *replica) onRoleChange(wasLeading bool) {
 	e := &r.election
 	r.reader.sent = false
+	r.watchdog, r.rounds = watchdog{usual: r.watchdog.usual}, [maxReplicas]round{}
 	if wasLeading {
 		r.g.onDeposed()
 	}

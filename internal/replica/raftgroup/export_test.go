@@ -5,3 +5,9 @@ func IsRaftMessage(msg []byte) bool {
 	e, _ := openEnvelope(msg)
 	return e.kind == kindRaft || e.kind == kindPlacedRaft
 }
+
+// IsChunk reports whether a message is part of a snapshot.
+func IsChunk(msg []byte) bool {
+	e, _ := openEnvelope(msg)
+	return e.kind == kindChunk
+}

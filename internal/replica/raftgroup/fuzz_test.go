@@ -27,7 +27,7 @@ func FuzzMessage(f *testing.F) {
 			}
 		}
 		if h, err := decodeHello(e.body); err == nil {
-			if again, err := decodeHello(h.appendPlacements(h.append(nil))); err != nil || !reflect.DeepEqual(h, again) {
+			if again, err := decodeHello(h.appendFormat4(h.append(nil))); err != nil || !reflect.DeepEqual(h, again) {
 				t.Fatalf("%v became %v, %v", h, again, err)
 			}
 		}

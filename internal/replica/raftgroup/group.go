@@ -63,6 +63,8 @@ type Group struct {
 	verdicts []health.Verdict
 	judge    *health.Judge
 	yielding yielding
+	// undeliveredUntil is the tick until which it counts as sick for having stepped down.
+	undeliveredUntil int
 }
 
 // Start starts a replica. A folder that is missing, damaged or out of date is

@@ -25,17 +25,27 @@ type yielding struct {
 	lastAt, backoff int
 }
 
-// successor is the slot that is best placed to become the leader, or -1. It chooses among the voters whose disks are
-// current and that are not stuck: first by free space, then by health, then by the length of the log.
-func (r *replica) successor() int {
+// lagTicks is how far a replica may be behind the leader's commits, and still count as keeping up.
+const lagTicks = int(time.Second / tick)
+
+// successor is the slot that is best placed to become the leader, or -1.
+func (r *replica) successor() int { return r.successorWith(0) }
+
+// successorWith chooses among the voters that have the log up to index, whose disks are current and that can take payments:
+// first by free space, then by whether they are still replaying, then by health, then by the length of the log.
+func (r *replica) successorWith(index uint64) int {
 	g, best, progress := r.g, -1, r.progress()
+	applied := func(slot int) uint64 {
+		return min(g.peers[slot].hello.applied, r.commits[lagTicks-1], g.applied.Load())
+	}
 	for slot, m := range r.members() {
 		h := &g.peers[slot].hello
-		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != standingCurrent || g.verdicts[slot].Stuck() {
+		if !g.isUp(slot) || m.learner || h.id != m.id || h.standing != standingCurrent || g.verdicts[slot].Blocked() || progress[slot].Match < index {
 			continue
 		}
 		if best < 0 || cmp.Or(
-			cmp.Compare(g.space(slot), g.space(best)), health.Compare(&g.verdicts[slot], &g.verdicts[best]), cmp.Compare(progress[best].Match, progress[slot].Match),
+			cmp.Compare(g.space(slot), g.space(best)), cmp.Compare(applied(best), applied(slot)),
+			health.Compare(&g.verdicts[slot], &g.verdicts[best]), cmp.Compare(progress[best].Match, progress[slot].Match),
 		) < 0 {
 			best = slot
 		}
@@ -49,24 +59,27 @@ func (r *replica) transferLeadership(slot int) {
 	r.node.TransferLeader(r.members()[slot].id)
 }
 
-// readySuccessor is the successor if that has caught up and no hand-over is under way, or else -1.
+// readySuccessor is the best successor among those that have caught up, or -1 if there is none or a hand-over is under way.
 // Proposals wait during a hand-over, so handing over to a replica that is behind would stall the group.
 func (r *replica) readySuccessor() int {
-	if slot := r.successor(); slot >= 0 && r.g.ticks >= r.election.handOverUntil && r.progress()[slot].Match >= r.earlierCommit {
-		return slot
+	if r.g.ticks < r.election.handOverUntil {
+		return -1
 	}
-	return -1
+	return r.successorWith(r.commits[0])
 }
 
 // yieldIfSick hands over to a healthier replica (R19).
 func (r *replica) yieldIfSick() {
 	g, y := r.g, &r.g.yielding
 	own := &g.verdicts[g.config.Slot]
-	if !own.Sick() || !own.Stuck() && g.ticks < y.lastAt+y.backoff {
+	if !own.Sick() {
 		return
 	}
 	slot := r.readySuccessor()
-	if slot < 0 || !own.YieldsTo(&g.verdicts[slot]) || !own.Stuck() && g.space(slot) > g.space(g.config.Slot) {
+	if slot < 0 || !own.YieldsTo(&g.verdicts[slot]) {
+		return
+	}
+	if !own.StopsWorkUnlike(&g.verdicts[slot]) && (g.ticks < y.lastAt+y.backoff || g.space(slot) > g.space(g.config.Slot)) {
 		return
 	}
 	g.log.Warn("this replica is sick; handing over leadership", "to_slot", slot, "own", own.String(), "its", g.verdicts[slot].String())

@@ -20,7 +20,7 @@ const (
 
 func newRun(random uint64) uint64 { return random&^3 | 4 }
 
-func knowsPlacements(run uint64) bool { return run != 0 && run%4 == 0 }
+func readsFormat4(run uint64) bool { return run != 0 && run%4 == 0 }
 
 func (p *peer) readsHeartbeats() bool { return p.hello.run != 0 && p.hello.run%2 == 0 }
 
@@ -43,6 +43,10 @@ func (g *Group) beat() {
 	}
 	g.figures = g.config.Monitor.Figures()
 	g.figures.AddPaths(now, paths)
+	if g.ticks < g.undeliveredUntil {
+		g.figures.Faults |= health.Undelivered
+	}
+	g.findApart()
 	figures[g.config.Slot] = g.figures
 	g.verdicts = g.judge.Look(figures)
 
@@ -68,12 +72,12 @@ func (g *Group) sendHeartbeat(slot int, about []byte) {
 	const size = 256
 	p := &g.peers[slot]
 	send := func(msg []byte) { g.config.Transport.Send(slot, LaneControl, msg) }
-	h, lineage, ok := g.helloTo(p)
+	h, lineage, ok := g.helloTo(slot)
 	if ok && p.readsHeartbeats() {
 		msg := wire.Bytes(newEnvelope(kindHeartbeat, lineage, size+len(about)), about)
 		msg = h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg)))
-		if knowsPlacements(p.hello.run) {
-			msg = h.appendPlacements(msg)
+		if readsFormat4(p.hello.run) {
+			msg = h.appendFormat4(msg)
 		}
 		send(msg)
 		return
@@ -104,6 +108,9 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 	e.body = in.Rest
 	if err := g.onHello(from, e); err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
 		return err
+	}
+	if figures.Faults = p.hello.faults; !readsFormat4(p.hello.run) && figures.Stuck != "" {
+		figures.Faults = health.Blocking // it doesn't say who waits for that loop
 	}
 	if p.figures = figures; p.hello.echo == g.run {
 		p.path.Hear(g.config.Runtime.Now(), timing)

@@ -50,7 +50,21 @@ type hello struct {
 	// placements are those that it keeps. informed says that it can't have lost one with an old disk.
 	placements witness.Placements
 	informed   bool
+
+	// hears has a bit for each slot that it hears.
+	hears uint64
+	// arriving changes while a long append from the receiver comes in, and writing says that it waits for its disk.
+	arriving uint64
+	writing  bool
+	// stalled says that it leads, and commits nothing.
+	stalled bool
+	// faults belong with its health figures, which have no room for them.
+	faults health.Faults
 }
+
+// votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
+// are from before its admission, and have a voter of an earlier id in its slot.
+func (h *hello) votes(slot int) bool { return h.members[slot].id == h.id && !h.members[slot].learner }
 
 func (h *hello) numbers() []*uint64 {
 	return []*uint64{&h.run, &h.serial, &h.echo, &h.id, &h.term, &h.last.Term, &h.last.Index, &h.commit.Term, &h.commit.Index, &h.applied, &h.ticket, &h.replaces}
@@ -63,9 +77,10 @@ func (h *hello) append(dst []byte) []byte {
 	return h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 }
 
-// appendPlacements follows append, for a receiver that knows them.
-func (h *hello) appendPlacements(dst []byte) []byte {
-	return appendPlacements(wire.Bool(dst, h.informed), h.placements)
+// appendFormat4 follows append, for a receiver that reads it.
+func (h *hello) appendFormat4(dst []byte) []byte {
+	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
+	return wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults)
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -77,6 +92,7 @@ func decodeHello(body []byte) (hello, error) {
 	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
 	if len(in.Rest) > 0 {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
+		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
 	}
 	return h, in.Close()
 }
@@ -85,7 +101,7 @@ func decodeHello(body []byte) (hello, error) {
 type peer struct {
 	hello   hello
 	lineage uint64
-	// since is the tick at which its current run was first heard. It counts as up until the tick
+	// since is the tick at which its current run, or that run's request to rejoin, was first heard. It counts as up until the tick
 	// upUntil.
 	since, upUntil int
 	// echo is the run to repeat in hellos to the peer. See replica.echo.
@@ -95,14 +111,36 @@ type peer struct {
 	// figures is nil if its current run has sent none.
 	figures *health.Figures
 	path    health.Path
+	// misses has a bit for each replica that it doesn't hear and another does, since the tick missesSince.
+	misses      uint64
+	missesSince int
+	// rival is the last run that was ignored because another of the slot answers, and rivalHellos counts its hellos.
+	rival       uint64
+	rivalHellos int
 }
 
 func (g *Group) isUp(slot int) bool { return g.ticks < g.peers[slot].upUntil }
 
+// answers reports whether the slot's current run hears this process, as only the one at the slot's address can.
+func (g *Group) answers(slot int) bool { return g.isUp(slot) && g.peers[slot].hello.echo == g.run }
+
+// noteRival logs a second process of a slot once it has lasted, as on a machine that was replaced and has booted again.
+func (g *Group) noteRival(slot int, run uint64) {
+	const lasting = 30
+	p := &g.peers[slot]
+	if p.rival != run {
+		p.rival, p.rivalHellos = run, 0
+	}
+	if p.rivalHellos++; p.rivalHellos == lasting {
+		g.log.Warn("a second process speaks for a replica, and is ignored; stop the one that is not at the network file's address", "slot", slot)
+	}
+}
+
 // helloTo makes the next hello. There is none between two replicas, while the disk is neither open nor given up.
-func (g *Group) helloTo(p *peer) (h hello, lineage uint64, ok bool) {
+func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
+	p := &g.peers[slot]
 	g.hellos++
-	h = hello{run: g.run, serial: g.hellos, echo: p.echo}
+	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults}
 	switch r := g.replica; {
 	case r != nil:
 		h.standing = standingUnsure
@@ -112,6 +150,7 @@ func (g *Group) helloTo(p *peer) (h hello, lineage uint64, ok bool) {
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
 		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
+		h.writing, h.stalled = r.writing, r.watchdog.stalled
 	case g.rejoin != nil:
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
 		if len(p.hello.members) > 0 {
@@ -129,6 +168,9 @@ func (g *Group) onHello(from int, e envelope) error {
 	switch {
 	case err != nil:
 		return err
+	case h.run != p.hello.run && h.echo != g.run && g.answers(from):
+		g.noteRival(from, h.run)
+		return nil
 	case h.standing == standingEmpty:
 		h.members = nil
 	case len(h.members) != len(g.peers):
@@ -141,7 +183,10 @@ func (g *Group) onHello(from int, e envelope) error {
 	}
 	isNew := h.run != p.hello.run
 	if isNew {
-		p.since, p.figures = g.ticks, nil
+		p.figures = nil
+	}
+	if isNew || h.ticket != p.hello.ticket {
+		p.since = g.ticks
 	}
 	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
 	switch {

@@ -8,24 +8,64 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// admit replaces a slot's member with the learner that a rejoining peer asks to be.
+// admit replaces a slot's member with the one that a rejoining peer asks to be, which is a learner if a voter can be spared.
 func (r *replica) admit(slot int, h *hello) {
 	ms := r.members()
 	was := ms[slot]
 	if h.replaces != was.id || h.ticket == was.ticket {
 		return
 	}
-	// Voters leave one at a time, or a majority of the rest would be too few disks.
-	if was.learner || ms.voters() == len(ms) {
-		r.proposeMember(member{id: was.id + idStep, ticket: h.ticket, learner: true})
+	next := member{id: was.id + idStep, ticket: h.ticket, learner: true}
+	switch {
+	case was.learner:
+		r.proposeMember(next)
+	case !r.g.hasMajority():
+		// A removal that can't be committed now would be later, when the voter may have come back and be needed.
+	case ms.voters() == len(ms):
+		r.proposeMember(next)
+	case ms.voters()%2 == 0 && !r.hasLiveLearner():
+		// With a second voter gone, a majority of the rest would be too few disks. So the voter is exchanged for an empty one.
+		// Among an even number that is a safe step: a majority from before it and one from after it overlap in the others.
+		next.learner = false
+		r.proposeMember(next)
 	}
 }
 
-// promote turns a learner into a voter once it has everything that was committed a tick ago, and every placement.
+// hasLiveLearner reports whether there is a promotion to wait for.
+func (r *replica) hasLiveLearner() bool {
+	for slot, m := range r.members() {
+		if m.learner && r.g.isUp(slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// round is a learner's attempt to get all that was committed when the round began.
+type round struct {
+	id, target uint64
+	// began is a tick, and last is how many the round before took, or 0.
+	began, last int
+}
+
+// promote turns a learner into a voter once it has every placement, and is as near to the leader as it will come: a round
+// of catching up was short, or not much shorter than the last. One that only keeps pace is worth more as a voter than not.
 func (r *replica) promote(slot int, progress tracker.Progress) {
-	m, p := r.members()[slot], &r.g.peers[slot]
-	if m.learner && r.g.isUp(slot) && p.hello.id == m.id && progress.Match > 0 && progress.Match >= r.earlierCommit &&
-		(!knowsPlacements(p.hello.run) || p.hello.placements.Merge(r.placements.kept) == p.hello.placements) {
+	m, p, now := r.members()[slot], &r.g.peers[slot], r.g.ticks
+	if !m.learner || !r.g.isUp(slot) || p.hello.id != m.id || progress.Match == 0 {
+		return
+	}
+	at := &r.rounds[slot]
+	if at.id != m.id {
+		*at = round{id: m.id, target: r.commits[0], began: now}
+	}
+	if progress.Match < at.target {
+		return
+	}
+	took := now - at.began
+	near := took <= lagTicks || at.last > 0 && 2*took > at.last
+	*at = round{id: m.id, target: r.commits[0], began: now, last: took}
+	if near && (!readsFormat4(p.hello.run) || p.hello.placements.Merge(r.placements.kept) == p.hello.placements) {
 		m.learner = false
 		r.proposeMember(m)
 	}

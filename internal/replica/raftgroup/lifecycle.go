@@ -67,6 +67,7 @@ func (g *Group) begin(r *replica, snap *Snapshot) {
 		g.applied.Store(index)
 		return nil
 	}, nil)
+	r.compact(r.log.Base().Index) // frees the log that an installed snapshot has replaced
 	g.updateTrust()
 	g.sendHellos()
 	if r.node == nil && !r.justRestored() {

@@ -21,12 +21,13 @@ type machine struct {
 	n     *node
 	group *raftgroup.Group
 
-	dir     string
-	open    bool
-	leading bool
-	saving  bool
-	index   uint64
-	values  []uint64
+	dir        string
+	open       bool
+	leading    bool
+	saving     bool
+	neverSaves bool
+	index      uint64
+	values     []uint64
 	// parts are the files of the last snapshot.
 	parts []disk.File
 	saved int
@@ -82,7 +83,7 @@ func (m *machine) Apply(entries []raftgroup.Committed) error {
 			m.c.acknowledged = max(m.c.acknowledged, len(m.values))
 		}
 	}
-	if !m.saving && m.c.snapshotEvery > 0 && len(m.values)-m.saved >= m.c.snapshotEvery {
+	if !m.saving && !m.neverSaves && m.c.snapshotEvery > 0 && len(m.values)-m.saved >= m.c.snapshotEvery {
 		return m.snapshot()
 	}
 	return nil

@@ -133,7 +133,7 @@ func (r *replica) configurationAt(index uint64) int {
 	return i
 }
 
-// proposeMember proposes to give a slot to m, which adds or removes at most one voter. Raft
+// proposeMember proposes to give a slot to m, which adds, removes or exchanges at most one voter. Raft
 // ignores the proposal unless every earlier change has been applied, so a change never takes
 // effect on top of members other than those it was computed from.
 func (r *replica) proposeMember(m member) {

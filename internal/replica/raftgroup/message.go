@@ -47,6 +47,20 @@ func openEnvelope(msg []byte) (envelope, error) {
 	return e, in.Err()
 }
 
+// LaneOfLong gives the lane of a long message from its first bytes, since a connection doesn't name its own.
+func LaneOfLong(begun []byte) Lane {
+	if len(begun) < 2 {
+		return LaneControl
+	}
+	switch kind(begun[1]) {
+	case kindRaft, kindPlacedRaft:
+		return LaneLog
+	case kindChunk, kindForward:
+		return LaneBulk
+	}
+	return LaneControl
+}
+
 // encodeRaft leaves out the fields that never cross the network. Unlike
 // protobuf, this encoding lets the receiver use entries without copying them.
 // The sender's placement is 0 for a receiver that can't read one.

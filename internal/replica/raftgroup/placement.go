@@ -107,7 +107,7 @@ func (g *Group) witnessStands() bool {
 		if !g.trust.shown[slot].heard || h.echo != g.run {
 			continue
 		}
-		if h.informed && h.placements[slot] == g.placement.known[slot] || !knowsPlacements(h.run) && h.standing == standingCurrent {
+		if h.informed && h.placements[slot] == g.placement.known[slot] || !readsFormat4(h.run) && h.standing == standingCurrent {
 			backers++
 		}
 	}
@@ -120,7 +120,7 @@ func (g *Group) placementIsKept() bool {
 	all, current := 0, 0
 	for slot := range g.peers {
 		h := &g.peers[slot].hello
-		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && knowsPlacements(h.run) && h.standing != standingEmpty {
+		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && readsFormat4(h.run) && h.standing != standingEmpty {
 			continue
 		}
 		if all++; h.standing == standingCurrent {

@@ -121,9 +121,10 @@ func (s *faultRun) forgive() {
 }
 
 func (s *faultRun) heal() {
+	s.intercept = nil
 	for _, n := range s.nodes {
 		n.isolate(false)
-		n.onWrite, n.diskDelay = nil, 0
+		n.onWrite, n.diskDelay, n.losesLong, n.rate = nil, 0, false, 0
 		if n.process != nil {
 			n.pause(false)
 		}
@@ -164,6 +165,12 @@ func (s *faultRun) strike(n *node) {
 		{"power loss everywhere", func() { s.cutPower(s.nodes...); s.heal() }},
 		{"isolate", func() { n.isolate(true) }},
 		{"isolate one way", func() { n.deaf = s.rand.IntN(2) == 0; n.mute = !n.deaf }},
+		{"lose long messages", func() { n.losesLong = true }},
+		{"narrow connections", func() { n.rate = 5000 << s.rand.IntN(4) }},
+		{"cut from one peer", func() {
+			peer := s.nodes[s.rand.IntN(len(s.nodes))]
+			s.intercept = func(from, to *node, _ func()) bool { return from == n && to == peer || from == peer && to == n }
+		}},
 		{"slow disk", func() { n.diskDelay = s.upTo(time.Second) }},
 		{"copy the disk", func() { s.copies[n.slot] = s.copyDisk(n) }},
 		{"move to another machine", func() { s.left[n.slot] = s.move(n); s.revive(n) }},
@@ -225,6 +232,12 @@ func (s *faultRun) diskFaults(n *node) []fault {
 		{"flip a bit", harm(anyFile(s.flipBit))},
 		{"truncate a file", harm(anyFile(s.truncate))},
 		{"remove a file", harm(anyFile(func(fs vfs.FS, path string) { s.must(fs.Remove(path)) }))},
+		{"a bad sector, and power loss everywhere", func() {
+			s.lost[n] = len(s.history)
+			s.cutPower(s.nodes...)
+			n.badSector = dataDir + "/snapshot"
+			s.heal()
+		}},
 		{"flip a bit while running", func() {
 			s.lost[n], s.latent[n] = len(s.history), true
 			anyFile(s.flipBit)()

@@ -28,7 +28,7 @@ func (g *Group) seekAdmission(lineage uint64, ms members) {
 	if ms == nil || g.rejoin.admitted || ms[g.config.Slot].ticket != g.rejoin.ticket || !g.inheritPlacements(lineage, ms) {
 		return
 	}
-	g.rejoin.admitted = true
+	g.rejoin.admitted, g.unreadable = true, nil
 	id := identity{lineage: lineage, id: ms[g.config.Slot].id, replicas: len(ms)}
 	g.log.Info("admitted as a learner", "id", id.id)
 	cause, first := g.rejoin.cause, witness.Record{DiskState: witness.DiskState{Lineage: id.lineage, ID: id.id}, Placements: g.placement.known}

@@ -54,18 +54,19 @@ type replica struct {
 	// witnessPlacements are those that the witness had when the folder was opened.
 	witnessPlacements witness.Placements
 
-	queued  write
-	writing bool
-	echoing [maxReplicas]bool
-	trail   trail
-	early   earlyCommit
-	// acknowledged is the term and index of the last acknowledgement since a heartbeat.
-	acknowledged raftlog.Point
+	queued   write
+	writing  bool
+	echoing  [maxReplicas]bool
+	trail    trail
+	early    earlyCommit
+	watchdog watchdog
 
 	configurations []configuration
 	nextChange     int
-	earlierCommit  uint64
-	forLearners    []*pb.Message
+	// commits has the leader's commit index at each of the last ticks, the newest first.
+	commits     [lagTicks]uint64
+	rounds      [maxReplicas]round
+	forLearners []*pb.Message
 
 	// dispatched is the last entry handed to the apply loop.
 	dispatched raftlog.Point
@@ -211,7 +212,7 @@ func (r *replica) onReady(ready raft.Ready) {
 }
 
 func (r *replica) send(m *pb.Message) {
-	if r.dropsWhilePaused(m) || r.repeatsAcknowledgement(m) {
+	if r.dropsWhilePaused(m) || answersMadeUpCommit(m) {
 		return
 	}
 	lane := LaneControl
@@ -227,7 +228,7 @@ func (r *replica) send(m *pb.Message) {
 		}
 	}
 	to, placement := slotOf(m.GetTo()), uint64(0)
-	if knowsPlacements(r.g.peers[to].hello.run) {
+	if readsFormat4(r.g.peers[to].hello.run) {
 		placement = r.g.placement.own
 	}
 	r.g.config.Transport.Send(to, lane, encodeRaft(r.identity.lineage, placement, m))
@@ -246,6 +247,7 @@ func (r *replica) onMessage(from int, body []byte) error {
 		return nil
 	}
 	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {
+		r.early.noteAnswer(from, m)
 		r.step(m)
 		r.observe(m)
 	}
@@ -291,7 +293,9 @@ func (r *replica) onTick() {
 		}
 		r.yieldIfSick()
 		r.yieldIfShortOfSpace()
-		r.earlierCommit = r.state.Commit
+		copy(r.commits[1:], r.commits[:])
+		r.commits[0] = r.state.Commit
+		r.watchCommits()
 	} else {
 		r.watchLeader()
 	}

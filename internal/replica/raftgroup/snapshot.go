@@ -16,6 +16,8 @@ type snapshots struct {
 	generation    uint64
 	fetching      bool
 	transferTasks int
+	// leaderBase is where the leader's log began at its last offer, and fetched is the last snapshot that was too old for that.
+	leaderBase, fetched uint64
 	// failures counts the fetches that came to nothing.
 	failures int
 	// snapshotDamage is set when serving a snapshot has found its files damaged.

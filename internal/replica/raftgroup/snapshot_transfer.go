@@ -32,6 +32,9 @@ func (r *replica) offerSnapshot(slot int, progress tracker.Progress) {
 // onOffer turns an offer into an empty append, and starts a fetch if it is needed.
 func (r *replica) onOffer(m *pb.Message) {
 	m.Type = pb.MsgApp.Enum()
+	if m.GetTerm() >= r.state.Term {
+		r.leaderBase = m.GetIndex()
+	}
 	if r.fetching || m.GetTerm() < r.state.Term || !r.lacks(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		return
 	}
@@ -96,7 +99,7 @@ func (r *replica) rejoinIfDamaged() {
 	}
 	g, ready := r.g, 0
 	for slot := range g.peers {
-		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.commit.Index >= r.snapshot.Index {
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && h.commit.Index >= r.snapshot.Index {
 			ready++
 		}
 	}
@@ -120,6 +123,7 @@ func (r *replica) startTransfers(s *stored) {
 		Send: func(to int, ask []byte) {
 			c.Transport.Send(to, LaneBulk, append(newEnvelope(kindAsk, r.identity.lineage, len(ask)), ask...))
 		},
+		Arriving: func(from int) uint64 { return r.g.arriving(from, LaneBulk) },
 		List: func() ([]transfer.File, error) {
 			s, err := f.readSnapshot(f.path(offeredName))
 			if err != nil {
@@ -147,6 +151,14 @@ func (r *replica) onFetched(point raftlog.Point, err error) {
 	case !r.lacks(point) || r.leading():
 		r.failures++
 		r.fetching = false
+	case point.Index < r.leaderBase:
+		// The leader's log no longer follows on from it. Left where they are, its files spare the next fetch all that is unchanged.
+		g.log.Info("the snapshot is out of date already; fetching what has changed", "index", point.Index)
+		if point.Index <= r.fetched {
+			r.failures++
+		}
+		r.fetched = point.Index
+		g.after(upTicks*tick, func() { r.fetching = false })
 	default:
 		// The log is kept if it turns out to hold the snapshot's last entry,
 		// so nothing that could be committed is dropped.

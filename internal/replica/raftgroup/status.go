@@ -40,6 +40,8 @@ type Status struct {
 	CutOff bool
 	// Up says, by slot, whose heartbeats are heard.
 	Up [maxReplicas]bool
+	// Apart has, by slot, a bit for each replica that this slot doesn't hear although another does.
+	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
 	Health []health.Verdict
 	// LogPaused says that the replica takes no entries, for lack of space.
@@ -63,11 +65,12 @@ func (g *Group) Status() Status {
 
 func (g *Group) hasMajority() bool {
 	r := g.replica
-	if r == nil || r.node == nil || !r.members().durable() {
+	if r == nil || r.node == nil || !r.members().durable() || r.watchdog.stalled {
 		return false
 	}
 	if r.soft.Lead != raft.None && !r.leading() {
-		return true
+		leader := slotOf(r.soft.Lead)
+		return !g.isPeer(leader) || !g.peers[leader].hello.stalled
 	}
 	up := 0
 	for slot, m := range r.members() {
@@ -97,7 +100,7 @@ func (g *Group) publish() {
 	s.CutOff, s.Health = g.cutOff(), g.verdicts
 	s.Why = g.why(s)
 	for slot := range g.peers {
-		s.Up[slot] = !g.isPeer(slot) || g.isUp(slot)
+		s.Up[slot], s.Apart[slot] = !g.isPeer(slot) || g.isUp(slot), g.apart(slot)
 		if p := &g.peers[slot]; g.isPeer(slot) && p.refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.refusal), "; ")
 		}
@@ -123,10 +126,12 @@ func (g *Group) why(s *Status) string {
 	const noMajority = "no majority; start or reconnect the other replicas"
 	const vouch = "if that peer is gone for good and this disk is no old copy, run `meridian replica vouch`"
 	switch r := g.replica; {
+	case g.rejoin != nil && g.unreadable != nil:
+		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and meanwhile it keeps trying the file", g.rejoin.cause)
 	case g.rejoin != nil:
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
 	case g.unreadable != nil:
-		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if all the other replicas are well", g.unreadable)
+		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
 	case r.node == nil && r.witnessed:
@@ -146,8 +151,12 @@ func (g *Group) why(s *Status) string {
 		return "a peer has shown a longer log, so this replica waits to catch up with it; " + vouch
 	case !r.members().durable():
 		return "waiting for more replicas to join; start them with empty data folders"
+	case r.watchdog.stalled:
+		return "no majority is storing its entries; look at the replicas' disks, and start any that are down"
 	case !s.HasMajority:
 		return noMajority
+	case r.isLearner():
+		return "it votes once it has caught up with the log"
 	}
 	return ""
 }

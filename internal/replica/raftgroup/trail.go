@@ -5,8 +5,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
 // A command needs only a majority, and what it costs a follower is mostly waking up and syncing. So the
@@ -90,19 +88,4 @@ func (r *replica) endTrailing() {
 		}
 	}
 	r.trail = trail{raceIndex: r.lastIndex + 1, spell: r.trail.spell + 1}
-}
-
-// repeatsAcknowledgement reports whether m tells the leader what this replica has told it since its last heartbeat.
-// Raft would answer every commit's news in that way. A leader that has missed an answer asks again after a heartbeat.
-func (r *replica) repeatsAcknowledgement(m *pb.Message) bool {
-	if m.GetType() == pb.MsgHeartbeatResp || m.GetReject() {
-		r.acknowledged = raftlog.Point{}
-		return false
-	}
-	if m.GetType() != pb.MsgAppResp {
-		return false
-	}
-	was := r.acknowledged
-	r.acknowledged = raftlog.Point{Term: m.GetTerm(), Index: m.GetIndex()}
-	return r.acknowledged == was
 }

@@ -96,8 +96,7 @@ func (g *Group) oldCampaignsLost() bool {
 	term, _ := g.trust.floor()
 	backs := func(slot int) bool {
 		h := &g.peers[slot].hello
-		return h.echo == g.run && h.standing == standingCurrent && h.term == term && g.trust.shown[slot].heard &&
-			h.members[slot].id == h.id && !h.members[slot].learner
+		return h.echo == g.run && h.standing == standingCurrent && h.term == term && g.trust.shown[slot].heard && h.votes(slot)
 	}
 	for leader := range g.peers {
 		if !backs(leader) || !g.peers[leader].hello.leading {

@@ -30,8 +30,11 @@ import (
 const DefaultSegmentBytes = 8 << 20
 
 const (
-	// maxRetained bounds the index of entries that a snapshot already covers.
-	maxRetained = 400_000
+	// leastRetainedBytes is what an entry counts for at least when it is kept behind a snapshot. Its place in the index
+	// takes 40 bytes of memory, so that is under a twelfth of the bound on bytes.
+	leastRetainedBytes = 512
+	// fewRetained entries take no memory to speak of.
+	fewRetained = 10_000
 	// cachedOverhead is about what a cached entry takes beyond its data.
 	cachedOverhead = 160
 	maxKeptBuffer  = 2 << 20
@@ -248,12 +251,12 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 }
 
 // Retain gives the index to compact to, given a snapshot up to covered. It keeps the entries after
-// wanted, but no more than maxBytes or maxRetained of those that the snapshot covers.
+// wanted, but no more than maxBytes of those that the snapshot covers.
 func (l *Log) Retain(wanted, covered uint64, maxBytes int64) uint64 {
 	held := int(covered - l.base.Index)
 	return l.base.Index + uint64(sort.Search(held, func(i int) bool {
 		index := l.base.Index + uint64(i)
-		return index >= wanted && held-i <= maxRetained && l.Bytes(index, covered) <= maxBytes
+		return index >= wanted && int64(held-i) <= max(maxBytes/leastRetainedBytes, fewRetained) && l.Bytes(index, covered) <= maxBytes
 	}))
 }
 

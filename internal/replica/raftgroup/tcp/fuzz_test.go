@@ -11,7 +11,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add([]byte{version + 1, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		left := len(stream) - 1
-		err := readFrames(bytes.NewReader(stream), func(msg []byte) {
+		err := readFrames(bytes.NewReader(stream), func([]byte) {}, func(msg []byte) {
 			if left -= 4 + len(msg); left < 0 || stream[0] != version {
 				t.Fatal("delivered what was not sent")
 			}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -16,6 +17,16 @@ import (
 
 // maxHandshakes bounds the connections that have not yet shown a certificate.
 const maxHandshakes = 64
+
+// arrivals counts, by lane, the reads that left a message unfinished.
+type arrivals [raftgroup.Lanes]atomic.Uint64
+
+var _ raftgroup.ArrivalCounter = (*Transport)(nil)
+
+// Arriving implements raftgroup.ArrivalCounter.
+func (t *Transport) Arriving(from int, lane raftgroup.Lane) uint64 {
+	return t.arriving[from][lane].Load()
+}
 
 // Serve passes what arrives to r, in the background, until Close.
 func (t *Transport) Serve(r Receiver) {
@@ -53,7 +64,11 @@ func (t *Transport) serve(raw net.Conn, r Receiver, handshakes <-chan struct{}) 
 			}
 		}
 	})
-	err = readFrames(bufio.NewReaderSize(conn, bufferSize), func(msg []byte) {
+	err = readFrames(bufio.NewReaderSize(conn, bufferSize), func(begun []byte) {
+		if !t.deaf.Load() {
+			t.arriving[from][raftgroup.LaneOfLong(begun)].Add(1)
+		}
+	}, func(msg []byte) {
 		if !t.deaf.Load() {
 			r.Deliver(from, msg)
 		}
@@ -76,8 +91,8 @@ func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (int, error) {
 	return t.config.Credentials.PeerSlot(conn.ConnectionState())
 }
 
-// readFrames reads one connection to its end. Each message is a new slice.
-func readFrames(in io.Reader, deliver func([]byte)) error {
+// readFrames reads one connection to its end. Each message is a new slice. While one comes in parts, it calls arriving with what it has.
+func readFrames(in io.Reader, arriving, deliver func([]byte)) error {
 	var header [4]byte
 	if _, err := io.ReadFull(in, header[:1]); err != nil {
 		return err
@@ -94,8 +109,14 @@ func readFrames(in io.Reader, deliver func([]byte)) error {
 			return fmt.Errorf("a message of %d bytes is too long", size)
 		}
 		msg := make([]byte, size)
-		if _, err := io.ReadFull(in, msg); err != nil {
-			return err
+		for have := 0; have < len(msg); {
+			if have > 0 {
+				arriving(msg[:have])
+			}
+			n, err := io.ReadAtLeast(in, msg[have:], 1)
+			if have += n; err != nil {
+				return err
+			}
 		}
 		deliver(msg)
 	}

@@ -59,7 +59,9 @@ type Transport struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	// senders is indexed by slot and lane. This replica's own slot has none.
-	senders    [][]*sender
+	senders [][]*sender
+	// arriving is indexed by slot.
+	arriving   []arrivals
 	deaf, mute atomic.Bool
 }
 
@@ -68,7 +70,7 @@ func New(c Config) *Transport {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{config: c, senders: make([][]*sender, len(c.Addresses))}
+	t := &Transport{config: c, senders: make([][]*sender, len(c.Addresses)), arriving: make([]arrivals, len(c.Addresses))}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for slot, address := range c.Addresses {
 		if slot == c.Slot {

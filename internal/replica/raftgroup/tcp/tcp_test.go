@@ -147,3 +147,18 @@ func TestSendNeverWaitsForAFullSocketAndLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLongMessagesCountAsArriving(t *testing.T) {
+	a, b, _, _ := pair(t)
+	const entries, chunk = 0, 4 // their kinds
+	for lane, kind := range map[raftgroup.Lane]byte{raftgroup.LaneLog: entries, raftgroup.LaneBulk: chunk} {
+		reach(t, a, 1, b, lane, []byte{1, kind})
+		if b.Arriving(0, lane) != 0 {
+			t.Errorf("a short message counts on lane %d", lane)
+		}
+		reach(t, a, 1, b, lane, append([]byte{1, kind}, make([]byte, 100<<10)...))
+		if b.Arriving(0, lane) == 0 {
+			t.Errorf("a long message doesn't count on lane %d", lane)
+		}
+	}
+}

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	retryAfter = 500 * time.Millisecond
-	maxRetries = 8
+	// A request is repeated once nothing has come for twice as long as the last chunk took, within these bounds.
+	retryAfter, maxRetryAfter = 500 * time.Millisecond, pinTime / 2
+	maxRetries                = 8
 	// sameDiscount is how much faster than the rate unchanged chunks go by,
 	// since they are only read.
 	sameDiscount = 4
@@ -37,6 +38,8 @@ type Config struct {
 	ChunkBytes, Rate int64
 	// Send carries a request to a peer's Source.Serve.
 	Send func(peer int, request []byte)
+	// Arriving changes while a long answer from a peer comes in.
+	Arriving func(peer int) uint64
 	// List reads the head once it has arrived.
 	List func() ([]File, error)
 	// Done ends each fetch. Without an error, Dir durably holds just the snapshot's files.
@@ -52,9 +55,10 @@ type Fetcher struct {
 	// files starts with the head, whose size comes with its first chunk.
 	files []File
 	// ask is the request that is out. Changing its serial cancels its timers.
-	ask     ask
-	askedAt time.Duration
-	file    vfs.File
+	ask      ask
+	askedAt  time.Duration
+	patience time.Duration
+	file     vfs.File
 	// had is how many bytes the open file started with.
 	had int64
 	// own is this replica's copy of the chunk asked for, and seen is the checksum of the file so
@@ -75,7 +79,7 @@ func (f *Fetcher) Progress() (done, total int64) { return f.done.Load(), f.total
 
 // Start fetches a peer's newest snapshot. No fetch may be running.
 func (f *Fetcher) Start(peer int) {
-	f.busy, f.peer = true, peer
+	f.busy, f.peer, f.patience = true, peer, retryAfter
 	f.files = []File{{File: disk.File{Name: f.config.Head, Size: f.config.ChunkBytes}}}
 	f.ask = ask{serial: f.config.Runtime.Uint64()}
 	f.done.Store(0)
@@ -138,9 +142,22 @@ func (f *Fetcher) send(tries int) error {
 	if tries > maxRetries {
 		return fmt.Errorf("%w: slot %d doesn't answer", ErrInterrupted, f.peer)
 	}
-	f.config.Send(f.peer, f.ask.append(nil))
-	f.later(retryAfter, func() error { return f.send(tries + 1) })
+	f.config.Send(f.peer, f.ask.encode())
+	f.await(tries)
 	return nil
+}
+
+// await repeats no request while an answer is coming in. Each copy would be answered in full, and hold up the next.
+func (f *Fetcher) await(tries int) {
+	was := f.config.Arriving(f.peer)
+	f.later(f.patience, func() error {
+		if f.config.Arriving(f.peer) == was {
+			return f.send(tries + 1)
+		}
+		f.config.Send(f.peer, (&ask{serial: f.ask.serial - 1, snapshot: stillHere}).encode())
+		f.await(0)
+		return nil
+	})
 }
 
 // open keeps the file's contents for reuse, unless it is longer than the file wanted.
@@ -176,6 +193,7 @@ func (f *Fetcher) accept(c chunk) error {
 	if err := f.store(c.data, want); err != nil {
 		return err
 	}
+	f.patience = min(max(2*(f.config.Runtime.Now()-f.askedAt), retryAfter), maxRetryAfter)
 	pace := time.Duration(a.size) * time.Second / time.Duration(f.config.Rate)
 	if same {
 		pace, c.data = pace/sameDiscount, f.own.Bytes()

@@ -12,12 +12,16 @@ package transfer
 
 import (
 	"crypto/sha256"
+	"math"
 
 	"meridian.example/meridian/internal/base/wire"
 )
 
 // maxChunk bounds what a request can make a source allocate.
 const maxChunk = 8 << 20
+
+// stillHere is the index of no snapshot. An ask for it only keeps the source from letting go of the one being copied.
+const stillHere = math.MaxUint64
 
 // ask requests a chunk.
 type ask struct {
@@ -31,8 +35,8 @@ type ask struct {
 	have []byte
 }
 
-func (a *ask) append(dst []byte) []byte {
-	dst = wire.Uint(wire.Uint(wire.Uint(dst, a.serial), a.snapshot), a.file)
+func (a *ask) encode() []byte {
+	dst := wire.Uint(wire.Uint(wire.Uint(nil, a.serial), a.snapshot), a.file)
 	return wire.Bytes(wire.Uint(wire.Uint(dst, uint64(a.offset)), uint64(a.size)), a.have)
 }
 

@@ -66,10 +66,12 @@ func (s *Source) answer(peer int, a ask) (chunk, error) {
 		a.snapshot = s.index
 	}
 	at := s.sessions[peer]
+	if at != nil {
+		at.used = true
+	}
 	if at == nil || at.index != a.snapshot || a.file >= uint64(len(at.files)) || a.offset > at.files[a.file].Size {
 		return gone, nil
 	}
-	at.used = true
 	c := chunk{serial: a.serial, snapshot: at.index, fileSize: at.files[a.file].Size}
 	size := min(a.size, c.fileSize-a.offset)
 	s.buf = slices.Grow(s.buf[:0], int(size))[:size]

@@ -58,8 +58,9 @@ func newRig(tb testing.TB) *rig {
 				l.Post(func() { r.fetcher.Deliver(peer, answer) })
 			}
 		},
-		List: func() ([]File, error) { return files, nil },
-		Done: func(err error) { r.done, r.err = true, errors.Join(r.err, err) },
+		Arriving: func(int) uint64 { return 0 },
+		List:     func() ([]File, error) { return files, nil },
+		Done:     func(err error) { r.done, r.err = true, errors.Join(r.err, err) },
 	})
 	return r
 }
@@ -142,8 +143,8 @@ func TestDamagedSourceIsNoticed(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&ask{size: 10}).append(nil))
-	f.Add((&ask{snapshot: 9, file: 2, offset: largeBytes, size: maxChunk}).append(nil))
+	f.Add((&ask{size: 10}).encode())
+	f.Add((&ask{snapshot: 9, file: 2, offset: largeBytes, size: maxChunk}).encode())
 	f.Add((&chunk{serial: 1, snapshot: 9, fileSize: 1, data: []byte("x")}).append(nil))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		r := newRig(t)

@@ -42,7 +42,8 @@ type File struct {
 	buf  []byte
 }
 
-var errInUse = errors.New("another process on this machine is running this replica; stop it first")
+// ErrInUse says that the witness is another process's.
+var ErrInUse = errors.New("another process on this machine is running this replica")
 
 // Open opens a replica's witness. It fails while another process has it open.
 func Open(name Name) (*File, error) { return open(name.path(), os.O_CREATE, version, name.Network) }
@@ -73,7 +74,7 @@ func claim(file *os.File) error {
 	}
 	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return errInUse
+		return ErrInUse
 	}
 	return err
 }

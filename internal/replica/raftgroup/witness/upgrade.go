@@ -18,7 +18,7 @@ func (f *File) Inherit(networkID, dir string, owns func(id uint64) bool) error {
 		return err
 	}
 	old, err := open(path, 0, versionByFolder, networkID)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInUse) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrInUse) {
 		return nil
 	} else if err != nil {
 		return err

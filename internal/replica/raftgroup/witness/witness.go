@@ -45,7 +45,7 @@ type Record struct {
 	Placements Placements
 }
 
-// Memory is the witness of a simulated machine. Its zero value has seen
+// Memory is the witness of a simulated machine, or of one process. Its zero value has seen
 // nothing, so a reboot is a new Memory. One goroutine may use it at a time.
 type Memory struct {
 	record Record

@@ -1,0 +1,45 @@
+package raftgroup
+
+import "time"
+
+// apartTicks outlasts the moment in which one replica has noticed a start or a stop and another has not.
+const apartTicks = int(3 * time.Second / tick)
+
+// hears has a bit for each slot whose heartbeats this replica hears.
+func (g *Group) hears() (slots uint64) {
+	for slot := range g.peers {
+		if g.isPeer(slot) && g.isUp(slot) {
+			slots |= 1 << slot
+		}
+	}
+	return slots
+}
+
+// findApart looks once a round for replicas that don't hear one which another hears. Two followers that are cut from
+// each other do no harm until the leader is lost, so nothing else would show it.
+func (g *Group) findApart() {
+	var hears [maxReplicas]uint64
+	var heard uint64
+	for slot := range g.peers {
+		if h := &g.peers[slot].hello; !g.isPeer(slot) {
+			hears[slot] = g.hears()
+		} else if g.isUp(slot) {
+			hears[slot] = h.hears
+		}
+		heard |= hears[slot]
+	}
+	for slot := range g.peers {
+		p := &g.peers[slot]
+		if missed := heard &^ hears[slot] &^ (1 << slot); hears[slot] == 0 || missed != p.misses {
+			p.misses, p.missesSince = missed, g.ticks
+		}
+	}
+}
+
+// apart has a bit for each replica that the one in slot has long failed to hear, though another hears it.
+func (g *Group) apart(slot int) uint64 {
+	if p := &g.peers[slot]; g.ticks-p.missesSince >= apartTicks {
+		return p.misses
+	}
+	return 0
+}
