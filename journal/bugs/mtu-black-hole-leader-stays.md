@@ -13,10 +13,13 @@
 Followers say in their heartbeats whether a long append is coming in, so a leader with a narrow card isn't deposed. Counting all bytes would be wrong: probes are small and pass, and appends reach a follower whose disk is hung.
 A fixed 1.5 s would turn every payment away on disks that take that long, so the wait follows what commits have lately taken. Stepping down at every stall would elect nobody on such disks.
 
+The first version also gave up after 1.5 s when the leader's own write was late. On a busy host that turned a payment away at an outpost of one replica, in `TestAHoldersAnswersAreLimited`.
+So the short wait now needs some disk to have the entry, and otherwise it is 10 s (`TestDisksThatAllStallAreWaitedForLonger`).
+
 **Tests.** `TestLeaderWhoseLongMessagesAreLostStepsDown` and `TestLeaderThatSteppedDownReturnsIfItMust` fail without it. `TestSlowLeaderThatWorksStays` guards the other side.
 `TestRandomFaults` has four new faults: loss by size, narrow connections, a cut between two replicas, and a bad sector with a power cut. It passed 2,300 seeds, each ending with every replica a voter that has caught up.
 On real processes another replica took a payment 2.3 s after the fault began.
 
 **Not done.** A connection that is stuck in this way is not dialled again, so after the repair it waits for TCP's next try. A follower that only receives badly falls behind without being named.
 
-**Cost.** When all disks stall for over 1.5 s, payments get `unknown` and are retried, where they used to wait. Heartbeats are 5 bytes longer. See also [costs.md](costs.md).
+**Cost.** When a majority of the disks stalls for 1.5 s, or all of them for 10 s, payments get `unknown` and are retried, where they used to wait. Heartbeats are 5 bytes longer. See also [costs.md](costs.md).

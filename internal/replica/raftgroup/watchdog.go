@@ -35,8 +35,8 @@ func (g *Group) arriving(from int, lane Lane) uint64 {
 
 // watchdog is a leader's view of its commits, as of the last tick.
 type watchdog struct {
-	commit    uint64
-	followers [maxReplicas]struct{ match, arriving uint64 }
+	commit uint64
+	slots  [maxReplicas]struct{ match, arriving uint64 }
 	// waited counts the ticks for which the oldest entry has awaited its commit, and idle those since the last progress.
 	waited, idle int
 	// usual is how many ticks a commit has lately taken at worst.
@@ -55,27 +55,42 @@ func (r *replica) watchCommits() {
 	if r.lastIndex == w.commit {
 		return
 	}
-	if w.waited++; r.followersAdvance() {
+	w.waited++
+	if w.idle++; r.followersAdvance() {
 		w.idle = 0
-	} else if w.idle++; w.idle < max(stallTicks, slowFactor*w.usual) {
+	}
+	if w.idle < r.patience() {
 		return
-	} else if !w.stalled {
+	}
+	if !w.stalled {
 		r.g.log.Warn("nothing is being committed, so proposals are turned away", "index", w.commit+1)
 		w.stalled = true
 		r.setLeaderTerm(0)
 		r.abandon(len(r.pending), ErrUnknown)
 	}
-	if w.idle > 0 && r.followersStarve() {
+	if r.followersStarve() {
 		r.stepDown()
 	}
+}
+
+// patience is how many ticks with no progress make a stall. While no disk at all has the oldest entry, none is known
+// to be slower than another, as when they all share storage that is busy.
+func (r *replica) patience() int {
+	w := &r.watchdog
+	for _, slot := range w.slots {
+		if slot.match > w.commit {
+			return max(stallTicks, slowFactor*w.usual)
+		}
+	}
+	return maxStallTicks
 }
 
 // followersAdvance reports whether a voter that lacks the oldest uncommitted entry has come nearer to having it.
 func (r *replica) followersAdvance() (advanced bool) {
 	w := &r.watchdog
 	for slot, progress := range r.progress() {
-		was, h := w.followers[slot], &r.g.peers[slot].hello
-		w.followers[slot].match, w.followers[slot].arriving = progress.Match, h.arriving
+		was, h := w.slots[slot], &r.g.peers[slot].hello
+		w.slots[slot].match, w.slots[slot].arriving = progress.Match, h.arriving
 		if !progress.IsLearner && was.match <= w.commit {
 			// What reaches a follower whose disk is hung is no progress.
 			advanced = advanced || progress.Match > was.match || h.arriving != was.arriving && !h.writing

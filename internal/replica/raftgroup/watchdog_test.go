@@ -82,3 +82,15 @@ func TestHungDisksTurnProposalsAway(t *testing.T) {
 		})
 	}
 }
+
+// Nothing tells disks that are all busy from disks that are all hung, but time.
+func TestDisksThatAllStallAreWaitedForLonger(t *testing.T) {
+	eachSize(t, []int{1, 3}, func(_ *testing.T, c *cluster) {
+		for _, stall := range []time.Duration{5 * time.Second, time.Minute} {
+			c.diskDelay = stall
+			p := c.propose(c.leader())
+			c.await(11*time.Second, "an answer", func() bool { return p.settled })
+			c.require((p.err == nil) == (stall < 10*time.Second), "a stall of %v gave %v", stall, p.err)
+		}
+	})
+}
