@@ -33,7 +33,7 @@ type Entry struct {
 	Outpost string                 `protobuf:"bytes,3,opt,name=outpost,proto3" json:"outpost,omitempty"`
 	// Its index in the outpost's stream, from 1.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	// "payment", "open", "deposit", "withdrawal", "freeze" or "unfreeze".
+	// "payment", "open", "deposit", "withdrawal", "freeze", "unfreeze" or "cover", which a restore makes in place of a lost credit that was spent.
 	Kind        string `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	From        string `protobuf:"bytes,6,opt,name=from,proto3" json:"from,omitempty"`
 	To          string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`

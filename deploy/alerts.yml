@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: "{{ $labels.outpost }} makes nothing final until another outpost's restore has ended"
 
+      - alert: MeridianCoverUnsettled
+        expr: max by (outpost) (meridian_alarm{kind="covered"}) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.outpost }} has covered credits that were lost in a restore, and that debt is not settled"
+
       - alert: MeridianUnclaimedMoney
         expr: max by (outpost) (meridian_alarm{kind="unclaimed"}) == 1
         labels: {severity: ticket}

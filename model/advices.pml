@@ -41,9 +41,5 @@ inline clear(p) {
 }
 
 /* What has cleared is all the credits up to the advice's stamp, so they clear in the history's order. */
-#define OMITTED(p, x) (x < entries && entry[x].stream != RECEIVER && entry[x].stamp <= advice.through && HAS(LINEAGE(p).valid & ~advice.credits & ~unowed, x))
+#define OMITTED(p, x) (x < entries && entry[x].stream != RECEIVER && entry[x].stamp <= advice.through && !entry[x].covers && HAS(LINEAGE(p).valid & ~advice.credits & ~unowed, x))
 #define IN_ORDER(p) (!at[p].advised && !at[p].relied || !ANY_ENTRY(OMITTED, p))
-
-/* No cut can keep spent money once its author and the other holders are lost. The closing then stops. */
-#define LOST_FOR_GOOD(p, x) (at[p].relied && HAS(advice.credits, x) && !ANY_PROCESS(HOLDS, x))
-#define OVERSPENT (HAS(lost, advice.author) && SIZE(lost) > 1 && ANY_ENTRY(LOST_FOR_GOOD, RECEIVER))

@@ -6,6 +6,7 @@ inline forgetAnswers(b) {
 	answers[b].held = 0;
 	answers[b].needs = 0;
 	answers[b].final = 0;
+	answers[b].relied = false;
 	answers[b].shown = 0;
 	answers[b].accepted = 0;
 	for (i : 0 .. N - 1) {
@@ -91,7 +92,8 @@ inline promise(p, b) {
 		:: else ->
 			answers[b].shown = (!answers[b].survivors || at[p].watermark < answers[b].shown -> at[p].watermark : answers[b].shown);
 			answers[b].survivors = answers[b].survivors | BIT(HOME(p));
-			answers[b].final = answers[b].final | at[p].final | (RULE(ANSWER_AS_IF_FINAL) && at[p].relied) * advice.credits;
+			answers[b].final = answers[b].final | at[p].final;
+			answers[b].relied = answers[b].relied || at[p].relied;
 			answers[b].needs = answers[b].needs | (at[p].held & ofStream[HOME(p)])
 		fi
 	:: else
@@ -161,15 +163,69 @@ inline follow(p, b) {
 #define GATHERED(p) (WITHIN(NEEDS(p), at[p].held) && !ANY_ENTRY(OFFERED, p))
 #define CAN_PROPOSE(p) (ANSWERED(p) && ENOUGH(p) && (ADOPTS(p) -> HOLDS_ENOUGH(p, HEARD(p).accepted) : GATHERED(p)))
 
-/* rehearse leaves in `set` all that can be kept. An entry can only depend on older ones, so one pass does it. */
+/*
+ * rehearse leaves in `set` all that is kept, and in `missing` the lost credits that it spends.
+ * An entry can only depend on older ones, so one pass does it.
+ */
 inline rehearse(p) {
 	set = (NEEDS(p) & ~STREAMS(CUTS(p))) | (LINEAGE(p).valid & STREAMS(LINEAGE(p).retired & ~CUTS(p)));
 	for (i : 0 .. entries - 1) {
 		if
-		:: HAS(at[p].held & STREAMS(CUTS(p)), i) && WITHIN(entry[i].earlier | RULE(REHEARSE) * entry[i].spends, set) -> set = set | BIT(i)
+		:: HAS(at[p].held & STREAMS(CUTS(p)), i) && WITHIN(entry[i].earlier | !RULE(KEEP_UNFUNDED) * entry[i].spends, set) -> set = set | BIT(i)
 		:: else
 		fi
 	}
+	missing = 0;
+	for (i : 0 .. entries - 1) {
+		check(KEEPS_HELD, !HAS(at[p].held & STREAMS(CUTS(p)) & ~set, i) || !WITHIN(entry[i].earlier, at[p].held));
+		missing = missing | (RULE(COVER) * HAS(set, i) * (entry[i].spends & ~FUNDS(set)))
+	}
+}
+
+/*
+ * addCover adds to closing n an entry that stands in for the missing credits, given in `stamp` what the
+ * lost outposts can have shown. It is stamped as late as it can be, which is at or after each of them.
+ * Any lost stream whose kept entries all lie before that can host it. Its new life makes it on opening,
+ * and no outpost can use that stream's floor without holding it.
+ */
+inline addCover(p) {
+	for (i : 0 .. entries - 1) {
+		if
+		:: HAS(set, i) && entry[i].spends & missing ->
+			stamp = (HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
+			stamp = (RULE(COVER_BY_THE_ADVICE) && HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
+		:: else
+		fi
+	}
+	stamp = (RULE(COVER_LATE) -> stamp : 1);
+	other = CUTS(p) & ~closing[n].retired;
+	for (i : 0 .. entries - 1) {
+		other = other & ~((HAS(set, i) && entry[i].stamp >= stamp) * BIT(entry[i].stream))
+	}
+	check(CAN_FINISH, other);
+	host = 0;
+	for (i : 0 .. N - 1) {
+		host = (HAS(other, i) -> i : host)
+	}
+	printf("%c covers the set %d with entry %d\n", 'A' + host, missing, entries);
+	entry[entries].stream = host;
+	entry[entries].life = closing[n].lives[host];
+	entry[entries].lineage = n;
+	entry[entries].stamp = stamp;
+	entry[entries].earlier = set & ofStream[host];
+	entry[entries].covers = FUNDS(missing);
+	for (i : 0 .. entries - 1) {
+		if
+		:: entry[i].stamp < stamp || entry[i].stamp == stamp && entry[i].stream <= host -> entry[entries].before = entry[entries].before | BIT(i)
+		:: else -> entry[i].before = entry[i].before | BIT(entries)
+		fi
+	}
+	ofStream[host] = ofStream[host] | BIT(entries);
+	closing[n].cover = BIT(entries);
+	closing[n].valid = closing[n].valid | BIT(entries);
+	closing[n].target = closing[n].target | BIT(entries);
+	closing[n].floor[host] = (stamp > closing[n].floor[host] -> stamp : closing[n].floor[host]);
+	entries++
 }
 
 inline invent(p) {
@@ -209,6 +265,12 @@ inline invent(p) {
 			closing[n].floor[j] = LINEAGE(p).floor[j]
 		fi
 	}
+	if
+	:: missing ->
+		check(KEEPS_HELD, SIZE(struck) > 1); /* one loss costs no credit that was spent */
+		addCover(p)
+	:: else
+	fi
 }
 
 /* A closing is decided once the quorum has accepted one ballot for it. Anyone may learn it from then on. */
@@ -279,7 +341,8 @@ inline learn(p, c) {
 		:: OPENING(p, c) && READY(p, c) ->
 			at[p].recovering = false;
 			at[p].watermark = closing[c].floor[HOME(p)];
-			at[p].target = closing[c].target
+			at[p].target = closing[c].target;
+			at[p].held = at[p].held | (closing[c].cover & ofStream[HOME(p)])
 		:: OPENING(p, c) && !READY(p, c) ->
 			assert(retirements || weakened);
 			lives[HOME(p)]++;

@@ -11,7 +11,7 @@
 #include "ballots.pml"
 
 #define me _pid
-#define EACH_ENTRY(OPTION) OPTION(0) OPTION(1) OPTION(2)
+#define EACH_ENTRY(OPTION) OPTION(0) OPTION(1) OPTION(2) OPTION(3)
 #define EACH_ROW(OPTION) OPTION(1) OPTION(2) OPTION(3) OPTION(4) OPTION(5) OPTION(6) OPTION(7)
 
 #define FASTER(p, e) (e < entries && entry[e].stamp > at[p].watermark)
@@ -45,7 +45,7 @@
 #define BACKUP(c) closing[c].backup[HOME(me)]
 #define RESTORE(exists, c, history) STEP((MAY_LOSE || MAY_COPY) && exists -> set = history; lose(me, c))
 #define RESTORE_UP_TO(c, e) RESTORE(HAS(BACKUP(c), e), c, BACKUP(c) & (entry[e].before | BIT(e)))
-#define RESTORE_FROM(c) RESTORE_UP_TO(c, 0) RESTORE_UP_TO(c, 1) RESTORE_UP_TO(c, 2)
+#define RESTORE_FROM(c) RESTORE_UP_TO(c, 0) RESTORE_UP_TO(c, 1) RESTORE_UP_TO(c, 2) RESTORE_UP_TO(c, 3)
 
 inline lose(p, c) {
 	if
@@ -140,7 +140,7 @@ end:	do
 	RETIRE(0) RETIRE(1) RETIRE(2) RETIRE(3) RETIRE(4)
 	BID(MUST_OPEN(me), at[me].promised)
 	EACH_ROW(HEAR)
-	STEP(CAN_PROPOSE(me) && closings < ROWS -> propose(me))
+	STEP(CAN_PROPOSE(me) && closings < ROWS && entries < ENTRIES -> propose(me))
 	STEP(CAN_ACCEPT(me) -> accept(me))
 	EACH_ROW(LEARN)
 	STEP(ANY_ROW(MISSED, me) -> halt(me))
@@ -186,7 +186,7 @@ inline judge() {
 			check(NO_STALE_READ, !SERVING(i) || at[i].replaced || WITHIN(shown[HOME(i)] & LINEAGE(i).valid, at[i].final));
 			check(ONE_HISTORY, IN_ORDER(i));
 			for (n : 0 .. entries - 1) {
-				check(NO_LOST_CREDIT, !HAS(at[i].held, n) || !HAS(LINEAGE(i).prefixes, entry[n].lineage) || WITHIN(entry[n].spends, LINEAGE(i).valid))
+				check(NO_LOST_CREDIT, !HAS(at[i].held, n) || !HAS(LINEAGE(i).prefixes, entry[n].lineage) || WITHIN(entry[n].spends, FUNDS(LINEAGE(i).valid)))
 			}
 			for (j : 0 .. PROCESSES - 1) {
 				check(ONE_LINEAGE, !HAS(current, j) || !DIVERGED(at[i].lineage, at[j].lineage));
@@ -198,7 +198,7 @@ inline judge() {
 		fi
 	}
 	down = OUTPOSTS(|, DOWN, 0);
-	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0) || OVERSPENT;
+	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0);
 	for (i : 0 .. PROCESSES - 1) {
 		sure = sure || MUST_OPEN(i) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || STOPPED(i);
 		for (j : 0 .. entries - 1) {

@@ -40,7 +40,7 @@ inline readScenario() {
 	}
 }
 
-#define NEXT order[entries + losses + retirements + (advice.through != 0)]
+#define NEXT order[payments + losses + retirements + (advice.through != 0)]
 #define BUSY(p, x) (at[p].recovering || at[p].promised || at[p].retiring)
 #define TURN(kind) (NEXT == 0 || NEXT == kind || NEXT == kind - 'a' + 'A' && !ANY_PROCESS(BUSY, 0))
 
@@ -81,10 +81,12 @@ typedef Entry {
 	byte stamp;
 	byte earlier; /* the entries before it in its stream */
 	byte before;  /* the entries that sort before it in the final order */
-	byte spends   /* the credit that it spends, as a set */
+	byte spends;  /* the credit that it spends, as a set */
+	byte covers   /* the lost credits that it stands in for, if a closing made it */
 }
-Entry entry[3];
-byte entries;
+#define ENTRIES 4 /* a scenario has at most three payments, which leaves room for a cover */
+Entry entry[ENTRIES];
+byte entries, payments;
 byte ofStream[N];
 
 typedef Advice {
@@ -117,6 +119,7 @@ typedef Answers {
 	byte held;
 	byte needs;
 	byte final;   /* the survivors' final entries */
+	bool relied;  /* a survivor has spent on the advice */
 	byte shown;   /* the survivors' lowest watermark */
 	byte accepted /* the highest ballot that any had accepted */
 }
@@ -132,6 +135,7 @@ typedef Closing {
 	byte retired;  /* streams, by this closing or an earlier one */
 	byte quorum;   /* the outposts that decided it */
 	byte needs;
+	byte cover;    /* the entry that its host makes when it opens, as a set */
 	byte target;
 	byte valid;    /* the entries whose names this lineage has a place for */
 	byte lives[N]; /* the open incarnation of each stream */
@@ -156,18 +160,20 @@ byte owed;     /* the entries that a survivor held unbroken when it froze */
 byte unowed;   /* the entries of replaced processes */
 
 /* Scratch, which never outlasts a step. */
-hidden byte i, j, n, set, stamp, other;
+hidden byte i, j, n, set, stamp, other, missing, host;
 
 #define LINEAGE(p) closing[at[p].lineage]
 #define PROMISED(p) ballot[at[p].promised]
 #define STREAM_IF(s, set) (HAS(set, s) * ofStream[s])
 #define STREAMS(set) OUTPOSTS(|, STREAM_IF, set)
 #define QUORUM(b) (ALL & ~closing[ballot[b].slot].retired & ~ballot[b].retires)
+#define COVERED(e, set) (HAS(set, e) * entry[e].covers)
+#define FUNDS(set) ((set) | UP_TO_4(|, COVERED, set))
 #define DIVERGED(x, y) (!HAS(closing[x].prefixes, y) && !HAS(closing[y].prefixes, x))
 #define SERVING(p) (at[p].up && !at[p].recovering && WITHIN(at[p].target & LINEAGE(p).valid, at[p].final))
 
 /* Promela has no quantifiers, so these write the cases out. */
-#define ANY_ENTRY(F, p) (F(p, 0) || F(p, 1) || F(p, 2))
+#define ANY_ENTRY(F, p) (F(p, 0) || F(p, 1) || F(p, 2) || F(p, 3))
 #define ANY_ROW(F, p) (F(p, 1) || F(p, 2) || F(p, 3) || F(p, 4) || F(p, 5) || F(p, 6) || F(p, 7))
 #define UP_TO_2(op, F, x) F(0, x) op F(1, x)
 #define UP_TO_3(op, F, x) UP_TO_2(op, F, x) op F(2, x)
@@ -186,8 +192,8 @@ hidden byte i, j, n, set, stamp, other;
 #define UNIQUE_NAMES 1     /* no name, and no number at one outpost, stands for two entries */
 #define ONE_HISTORY 2      /* final histories are prefixes of one sequence, and a survivor's never shrinks */
 #define ONE_LINEAGE 4      /* so are the lineages of those not recovering, and a slot is decided again only if its whole quorum was lost */
-#define NO_LOST_CREDIT 8   /* no kept entry spends a lost credit */
-#define KEEPS_HELD 16      /* when one outpost is lost, what a survivor held unbroken at its freeze is kept */
+#define NO_LOST_CREDIT 8   /* no kept entry spends a lost credit that has no cover */
+#define KEEPS_HELD 16      /* all that the closer has gathered is kept, and when one outpost is lost, that has what a survivor held unbroken at its freeze */
 #define NO_STALE_READ 32   /* an outpost serves all that it ever showed and that was kept, and nothing new sorts before that */
 #define NO_FALSE_HALT 64   /* only a replaced process halts */
 
@@ -201,7 +207,7 @@ hidden byte i, j, n, set, stamp, other;
 #define REFUTER_REMEMBERS 7
 #define REFUTER_NOT_CUT 8
 #define GATHER 9
-#define REHEARSE 10
+#define COVER 10
 #define FLOOR_ABOVE_FINAL 11
 #define NEEDS_COVER_FINAL 12
 #define REWIND_TO_FLOOR 13
@@ -223,4 +229,6 @@ hidden byte i, j, n, set, stamp, other;
 #define FROZEN_CLEARS_NOTHING 29
 #define OWN_WATERMARK 30
 #define WITHDRAW 31
-#define ANSWER_AS_IF_FINAL 32
+#define COVER_BY_THE_ADVICE 32
+#define COVER_LATE 33
+#define KEEP_UNFUNDED 34

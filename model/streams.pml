@@ -1,6 +1,6 @@
 /* Ordinary work: paying, taking in entries and finalizing them. */
 
-#define CAN_PAY(p) (TURN('p') && HAS(payers[entries], HOME(p)) && SERVING(p))
+#define CAN_PAY(p) (entries < ENTRIES && TURN('p') && HAS(payers[payments], HOME(p)) && SERVING(p))
 #define CREDITS(p) ((at[p].final | at[p].advised * advice.credits) & ~ofStream[HOME(p)])
 
 /* pay stamps an entry just above the watermark, or with a fast clock after all others. */
@@ -8,6 +8,7 @@ inline pay(p, fast, credit) {
 	n = entries;
 	printf("%c pays entry %d, spending the set %d\n", 'A' + HOME(p), n, credit);
 	entries++;
+	payments++;
 	entry[n].stream = HOME(p);
 	entry[n].life = at[p].life;
 	entry[n].lineage = at[p].lineage;
@@ -65,8 +66,11 @@ inline take(p, e) {
 #define COUNTED(p, x) (HAS(LINEAGE(p).valid, x) || !HAS(LINEAGE(p).retired, entry[x].stream) && entry[x].life == LINEAGE(p).lives[entry[x].stream])
 #define MISSES(p, e, x) (COUNTED(p, x) && entry[x].stamp <= entry[e].stamp && !HAS(at[p].held, x))
 #define CAN_FINALIZE(p, e) (at[p].up && HAS(at[p].held & ~at[p].final, e) && !at[p].recovering && !(RULE(FREEZE) && at[p].promised) && \
-	WITHIN(entry[e].before & at[p].held, at[p].final) && !MISSES(p, e, 0) && !MISSES(p, e, 1) && !MISSES(p, e, 2) && \
+	WITHIN(entry[e].before & at[p].held, at[p].final) && !MISSES(p, e, 0) && !MISSES(p, e, 1) && !MISSES(p, e, 2) && !MISSES(p, e, 3) && \
 	PASSES(p, e, 0) && PASSES(p, e, 1) && PASSES(p, e, 2) && PASSES(p, e, 3) && PASSES(p, e, 4))
+
+#define SPENT_BY(e, p) (HAS(at[p].held & ofStream[HOME(p)], e) * entry[e].spends)
+#define SPENT_AHEAD(p) (UP_TO_4(|, SPENT_BY, p) & advice.credits)
 
 inline finalize(p, e) {
 	printf("%c finalizes entry %d\n", 'A' + HOME(p), e);
@@ -76,7 +80,9 @@ inline finalize(p, e) {
 		:: else
 		fi
 	}
-	check(NO_LOST_CREDIT, at[p].replaced || WITHIN(entry[e].spends, at[p].final));
+	check(NO_LOST_CREDIT, at[p].replaced || WITHIN(entry[e].spends, FUNDS(at[p].final)));
+	/* An advice that the final history falls short of is a fork (R15). */
+	check(NO_LOST_CREDIT, at[p].replaced || !at[p].relied || entry[e].stamp <= advice.through || !(entry[e].covers & SPENT_AHEAD(p)));
 	at[p].final = at[p].final | BIT(e);
 	shown[HOME(p)] = shown[HOME(p)] | (!at[p].replaced * BIT(e));
 	remember(p)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/lab/audit"
 )
 
@@ -121,6 +122,12 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 	}
 	for i := range result.Restores {
 		writeRestore(w, &result.Restores[i])
+	}
+	if len(result.Covers) > 0 {
+		fmt.Fprintln(w, "\nCOVERED: these accounts had spent credits that a restore lost. It brought the money in, and their payers owe it:")
+	}
+	for _, cover := range result.Covers {
+		fmt.Fprintf(w, "  %s  %s to %s\n", cover.ID, words.Amount(cover.Amount), cover.Account)
 	}
 	for _, finding := range result.Findings {
 		fmt.Fprintf(w, "\nBROKEN %v", finding)

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -149,4 +151,18 @@ func (ad *adviser) reliedOn() (counts []entry.Number, stamp entry.Stamp) {
 		counts = append(counts, max(count, relied.Counts[s]))
 	}
 	return counts, max(tip.Stamp, relied.Through)
+}
+
+// followCovers follows a closing that has made up for the advised credits that were spent and are lost.
+// The advice then stands for what is kept, with the covers.
+func (ad *adviser) followCovers(c *closing.Closing) {
+	if c.Spendable == nil || ad.accounts.Relied == nil {
+		return
+	}
+	h := *ad.accounts.Relied
+	h.Counts = slices.Clone(h.Counts)
+	for _, cut := range c.Cuts {
+		h.Counts[cut.Stream] = cut.Count + cut.Covers
+	}
+	ad.accounts.RelyOn(&h)
 }

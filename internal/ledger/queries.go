@@ -96,15 +96,9 @@ func (qs *Queries) Bytes() (history, keys int64) {
 }
 
 // Rehearse is history.Rehearse from the end of the final history. It may take as long as making those entries final.
-func (qs *Queries) Rehearse(counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error) {
+func (qs *Queries) Rehearse(counts []entry.Number, spendable []entry.Stamp) ([]history.Shortfall, error) {
 	qs.mu.Lock()
 	at, balances := qs.moment(), qs.accounts.OpenBalances(qs.mu.RLocker())
 	qs.mu.Unlock()
-	judged := make([]entry.Number, qs.outposts)
-	if n := len(at.lineage); n > 0 {
-		for s, need := range at.lineage[n-1].Needs {
-			judged[s] = need.Count
-		}
-	}
-	return history.Rehearse(at.view, at.tip.Point, balances, counts, judged, lost)
+	return history.Rehearse(at.view, at.tip.Point, balances, counts, spendable)
 }

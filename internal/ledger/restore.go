@@ -107,10 +107,12 @@ func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
 }
 
-// cameBack gives their effect at home to own entries that are held again, and pending. It needs the lock.
-func (rc *recoverer) cameBack(first entry.Number, entries []entry.Entry) {
-	rc.keys.cameBack(first, len(entries))
+// putBack extends the own stream with entries that have their stamps, and that no client's key leads to. It needs the lock.
+func (rc *recoverer) putBack(entries []entry.Entry) {
+	rc.streams.store.Append(rc.home, entries)
+	rc.streams.view = rc.streams.store.View()
 	for i := range entries {
+		rc.accounts.Pend(&entries[i])
 		rc.own.book(&entries[i])
 	}
 }

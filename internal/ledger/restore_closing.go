@@ -17,7 +17,7 @@ func (rc *recoverer) move(m *closing.Move) error {
 	case s.Halted || !s.Closing.Allows(m, s.Lineage):
 		return nil
 	case m.Learn != nil:
-		return rc.learn(m.Learn)
+		return rc.learn(m.Learn, m.Covers)
 	case m.Doubt != nil:
 		held, same, err := m.Doubt.Compare(rc.streams.view)
 		if err != nil || !held || same {
@@ -53,12 +53,15 @@ func (rc *recoverer) move(m *closing.Move) error {
 const superseded = "another copy of this outpost has been restored, so this one must not go on"
 
 // learn gives effect to the next closing. A survivor is an outpost that is not being restored.
-func (rc *recoverer) learn(c *closing.Closing) error {
+func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
 	s := rc.state
 	keep, floor, survivor := rc.uncut(), history.Endless, !s.Closing.Recovering
 	relied, _ := rc.adviser.reliedOn()
+	if c.Spendable != nil { // it makes up for what was relied on
+		relied = rc.streams.tip.Counts
+	}
 	for _, cut := range c.Cuts {
-		keep[cut.Stream], floor = cut.Count, min(floor, cut.Floor)
+		keep[cut.Stream], floor = cut.Count, min(floor, cmp.Or(cut.CoveredAfter, cut.Floor))
 		if survivor && (cut.Stream == rc.home || cut.Count < relied[cut.Stream]) {
 			rc.mu.Lock()
 			defer rc.mu.Unlock()
@@ -81,10 +84,7 @@ func (rc *recoverer) learn(c *closing.Closing) error {
 	}
 	rc.order.Heard = slices.Clone(rc.order.Heard)
 	for _, cut := range c.Cuts {
-		rc.order.Heard[cut.Stream] = order.Heard{Usable: cut.Floor}
-		if rc.streams.view.Count(cut.Stream) < cut.Count {
-			rc.order.Heard[cut.Stream] = order.Heard{Waiting: []entry.Watermark{{Count: cut.Count, Time: cut.Floor}}}
-		}
+		rc.order.Heard[cut.Stream] = heardAfter(cut, rc.streams.view.Count(cut.Stream))
 		s.setUnchecked(cut.Stream, min(s.unchecked(cut.Stream), cut.Count))
 		s.Suspects &^= 1 << cut.Stream
 	}
@@ -101,13 +101,46 @@ func (rc *recoverer) learn(c *closing.Closing) error {
 	}
 	if s.Closing.Opens(c, rc.home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
+		if err := rc.openWith(covers, c.Proposed); err != nil {
+			return err
+		}
 		if s.Tail == nil { // or else its entries come first
 			rc.reopenUnclaimed()
 		}
 		s.skipLostNumbers(rc.accounts.HighestAccount)
 	}
+	rc.adviser.followCovers(c)
 	s.Closing.Learn(c, rc.home)
 	s.Lineage, s.Pinned, rc.streams.linkCursor, rc.streams.refuted = append(slices.Clone(s.Lineage), *c), 0, nil, 0
+	return nil
+}
+
+// heardAfter is the watermarks that a cut gives its stream, of which so many entries are held.
+func heardAfter(cut closing.Cut, held entry.Number) order.Heard {
+	floor := []entry.Watermark{{Count: cut.Count + cut.Covers, Time: cut.Floor}}
+	switch {
+	case held < cut.Count:
+		return order.Heard{Waiting: floor}
+	case cut.Covers > 0:
+		return order.Heard{Usable: cut.CoveredAfter, Waiting: floor}
+	}
+	return order.Heard{Usable: cut.Floor}
+}
+
+// openWith begins the outpost's new incarnation with the covers that its closing asks for. It needs the lock.
+func (rc *recoverer) openWith(covers []entry.Entry, proposed entry.Time) error {
+	last, _, err := rc.streams.view.Get(rc.home, rc.streams.ownCount())
+	if err != nil || len(covers) == 0 {
+		return err
+	}
+	// The credit was accepted at about that time. No clock of this life has a part in it, since a last
+	// disk may hold a move that the other replicas made again.
+	for i := range covers {
+		covers[i].AcceptedAt = max(last.AcceptedAt, min(entry.Time(covers[i].Stamp), proposed).Reading())
+		rc.order.Observe(covers[i].AcceptedAt)
+	}
+	rc.putBack(covers)
+	rc.log.Warn("credits that had been spent are lost, and are covered", "accounts", len(covers))
 	return nil
 }
 
@@ -150,6 +183,7 @@ func (rc *recoverer) answer() closing.Answer {
 		return a
 	}
 	a.Final, a.FinalStamp = rc.adviser.reliedOn()
+	a.Settled, a.Frontier, a.Spendable = rc.streams.tip.Counts, max(s.Pinned, rc.streams.tip.Stamp), max(a.FinalStamp, s.Shown)
 	for stream := range entry.Outpost(rc.outposts) {
 		heard := rc.heard(stream, entry.Watermark{Count: max(rc.streams.view.Count(stream), a.Final[stream])})
 		if stream == rc.home {

@@ -137,7 +137,8 @@ func (rc *recoverer) planRewind(to rewindTo) (r rewinding, err error) {
 	}
 	var sums history.Flows
 	for s := range entry.Outpost(rc.outposts) {
-		if err := rc.streams.view.Scan(s, entry.Range{First: r.tip.Counts[s] + 1, Last: rc.streams.tip.Counts[s]}, sums.Add); err != nil {
+		unsettled := entry.Range{First: r.tip.Counts[s] + 1, Last: rc.streams.tip.Counts[s]}
+		if err := rc.streams.view.Scan(s, unsettled, func(entries []entry.Entry) { sums.Add(s, entries) }); err != nil {
 			return r, err
 		}
 	}
@@ -157,13 +158,17 @@ func (rc *recoverer) suffixAfter(s entry.Outpost, keep entry.Number) (x suffix, 
 	x.kept, x.Frozen = max(keep, openings), map[entry.Account]bool{}
 	var sums history.Flows
 	err = rc.streams.view.Scan(s, entry.Range{First: x.kept + 1, Last: rc.streams.view.Count(s)}, func(entries []entry.Entry) {
-		sums.Add(entries)
+		sums.Add(s, entries)
 		for i := range entries {
 			switch e := &entries[i]; e.Kind {
 			case entry.Open:
 				x.Opened, x.Deposited = append(x.Opened, e.To), x.Deposited+e.Amount
 			case entry.Deposit:
 				x.Deposited += e.Amount
+			case entry.Cover:
+				x.Deposited, x.Covered = x.Deposited+e.Amount, x.Covered+e.Amount
+			case entry.Withdrawal:
+				x.Settled += money.Settlement(e)
 			case entry.Freeze, entry.Unfreeze:
 				x.Frozen[e.From] = false
 			}

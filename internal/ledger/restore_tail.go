@@ -81,26 +81,55 @@ func (rc *recoverer) tailOutlives(cut closing.Cut) {
 	}
 }
 
-// tailHeld counts the entries of the tail that the stream has again, be it under their own ids or as
-// an earlier life made them again. The rest can follow only if the stream ends with those.
-func (rc *recoverer) tailHeld(t *tail) (held int, ends bool, err error) {
-	ends = rc.streams.ownCount() >= t.After
-	n := t.After
-	err = rc.streams.view.Scan(rc.home, entry.Range{First: n + 1, Last: min(rc.streams.ownCount(), t.end())}, func(entries []entry.Entry) {
-		for _, e := range entries {
-			if n++; !ends {
-				return
-			}
-			want := t.Entries[held]
-			if rc.state.Lineage.BeginsWithTail(rc.home, n) {
+// tailPlace says how much of a tail the own stream has again, and under which numbers.
+type tailPlace struct {
+	*tail
+	// held entries of the tail are there, and the stream agrees with it up to number last.
+	held int
+	last entry.Number
+	// moves leads their keys past the covers that lie before or among them. split is the first that lies among them, or 0.
+	moves drops
+	split entry.Number
+}
+
+// take notes that the stream's next entry is the tail's next, or else a cover.
+func (p *tailPlace) take(kind entry.Kind) {
+	if p.last++; kind == p.Entries[p.held].Kind {
+		p.held++
+		return
+	}
+	// The first move ends the run of numbers that an atomic batch can have, and the second begins the next.
+	p.moves = append(p.moves, p.move(p.last-1, p.held), p.move(p.last, p.held))
+	if p.held > 0 && p.split == 0 {
+		p.split = p.last
+	}
+}
+
+// move gives the number after kept to the key that follows so many of the tail's.
+func (p *tailPlace) move(kept entry.Number, passed int) dropped {
+	return p.Drops.with(kept, p.After+entry.Number(passed))[len(p.Drops)]
+}
+
+// placeTail finds the tail's entries in the stream, be it under their own ids or as an earlier life made them again.
+func (rc *recoverer) placeTail(t *tail) (*tailPlace, error) {
+	p := &tailPlace{tail: t, last: t.After}
+	for p.held < len(t.Entries) {
+		entries, err := rc.streams.view.Read(rc.home, p.last+1)
+		if err != nil || len(entries) == 0 {
+			return p, err
+		}
+		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
+			e, want := entries[i], t.Entries[p.held]
+			if rc.state.Lineage.BeginsWithTail(rc.home, p.last+1) {
 				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
 			}
-			if ends = e == want; ends {
-				held++
+			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
+				return p, nil
 			}
+			p.take(e.Kind)
 		}
-	})
-	return held, ends && n == rc.streams.ownCount(), err
+	}
+	return p, nil
 }
 
 // followTail compares the tail with what has come back to a recovering outpost. If it leads up to
@@ -110,12 +139,12 @@ func (rc *recoverer) followTail() error {
 		return nil
 	}
 	t, count := *rc.state.Tail, rc.streams.ownCount()
-	held, ends, err := rc.tailHeld(&t)
+	p, err := rc.placeTail(&t)
 	if err != nil {
 		return err
 	}
-	rest, proved := t.Entries[held:], false
-	if t.Told.Last = count + entry.Number(len(rest)); !ends || len(rest) == 0 {
+	rest, proved := t.Entries[p.held:], false
+	if t.Told.Last = count + entry.Number(len(rest)); p.last != count || len(rest) == 0 {
 		t.Told.Last = 0
 	}
 	if ahead := rc.streams.view.Ahead(rc.home); len(ahead) > 0 && t.Told.Bridges(count, ahead[0].First) {
@@ -129,12 +158,8 @@ func (rc *recoverer) followTail() error {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
 	if rc.state.Tail = &t; proved {
-		rc.streams.store.Append(rc.home, rest)
-		rc.streams.view = rc.streams.store.View()
-		for i := range rest {
-			rc.accounts.Pend(&rest[i])
-		}
-		rc.cameBack(count+1, rest)
+		rc.putBack(rest)
+		rc.keys.cameBack(count+1, len(rest))
 	}
 	return nil
 }
@@ -146,32 +171,53 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
 		return nil
 	}
-	held, ends, err := rc.tailHeld(t)
+	p, err := rc.placeTail(t)
 	if err != nil {
 		return err
 	}
-	cut, last := rc.streams.ownCount(), t.After+entry.Number(held)
 	s.Restorations = slices.Clone(s.Restorations)
-	r := &s.Restorations[len(s.Restorations)-1]
-	if last > t.After {
-		r.Backup = last
+	r, cut, found := &s.Restorations[len(s.Restorations)-1], rc.streams.ownCount(), p.held
+	if found > 0 {
+		r.Backup = min(p.last, r.Recovered)
 		rc.keys.Keyless.rewind(t.After)
-		rc.keys.Keyless.add(last, cut)
+		rc.keys.Keyless.add(p.last, r.Recovered)
 	}
-	for ; ends && last < t.end(); last++ {
-		e := &t.Entries[last-t.After]
-		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
-		if authorize(&request) != 0 { // it depends on an entry that another outpost lost
-			break
-		}
-		rc.own.append(&request.Request)
-		r.Remade++
+	if p.last == cut { // only if the stream ends with what the rest follows
+		rc.remake(p, authorize)
+		r.Remade = entry.Number(p.held - found)
 	}
-	if last > t.After {
-		rc.keys.Drops = t.Drops.with(last, t.end())
+	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
+		rc.keys.Keyless.add(p.split, max(p.last, cut))
 	}
-	rc.log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", last-t.After, "made_again", r.Remade)
+	if p.held > 0 {
+		rc.keys.Drops = slices.Concat(t.Drops, p.moves, drops{p.move(p.last, len(t.Entries))})
+	}
+	rc.log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
 	s.Tail = nil
 	rc.reopenUnclaimed()
 	return nil
+}
+
+// remake appends the rest of a tail. It stops where it can't tell who would get the money: at a payment to an
+// account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
+func (rc *recoverer) remake(p *tailPlace, authorize func(*loggedRequest) Reason) {
+	var paid []entry.Account
+	if rc.format.get() >= Format4 {
+		paid = rc.accounts.PaidButNotOpen()
+	}
+	for p.held < len(p.Entries) {
+		e := &p.Entries[p.held]
+		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+		var reason Reason
+		if e.Kind != entry.Cover {
+			reason = authorize(&request)
+		}
+		if reason == InsufficientFunds && rc.format.get() >= Format4 { // it spent a credit that another outpost has lost
+			request.Request = Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
+			return
+		}
+		rc.own.append(&request.Request)
+		p.take(request.Kind)
+	}
 }

@@ -17,13 +17,13 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 		back       entry.Number
 		creditLost bool
 		// overtaken means that another life was opened first.
-		overtaken bool
-		remade    entry.Number
+		overtaken      bool
+		remade, covers entry.Number
 	}{
 		"all of it is made again":       {remade: 3},
 		"the peers have its start":      {back: 1, remade: 2},
 		"the peers have all of it":      {back: 3},
-		"the credit is lost with Earth": {creditLost: true, remade: 2},
+		"the credit is lost with Earth": {creditLost: true, remade: 3, covers: 1},
 		"another life was opened first": {overtaken: true, remade: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,7 +73,8 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 			}
 			learn(life)
 			o.tick(time.Second)
-			want(t, "the entries", o.Summary().View.Count(mars), committed+c.back+c.remade)
+			want(t, "the entries", o.Summary().View.Count(mars), committed+c.back+c.remade+c.covers)
+			want(t, "what is owed", o.Summary().Owed, entry.Amount(c.covers)*(opening-5))
 			for i, r := range tail {
 				found, err := o.PaymentByKey(r.From, r.Key)
 				kept := entry.Number(i) < c.back+c.remade

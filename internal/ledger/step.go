@@ -163,8 +163,11 @@ func (l *Ledger) takeEffect(in *ingestResult, final *finality) error {
 		if !run.Parked || l.format.get() < Format4 {
 			l.recovery.setUnchecked(run.Stream, 0)
 		}
-		if run.Stream == l.home {
-			l.recoverer.cameBack(run.First, run.Entries.Unpack(nil))
+		if run.Stream == l.home { // it has come back after a restore
+			l.keys.cameBack(run.First, run.Count)
+			for _, e := range run.Entries.Unpack(nil) {
+				l.own.book(&e)
+			}
 		}
 	}
 	l.streams.view, l.order.Heard = l.streams.store.View(), in.heard

@@ -64,6 +64,8 @@ type Summary struct {
 	Restorations []Restoration
 	// Unclaimed lists the own accounts that a restore has opened again, while they have money.
 	Unclaimed []entry.Account
+	// Owed is what the outpost's covers have brought in, and no withdrawal has settled.
+	Owed entry.Amount
 
 	serves bool
 }
@@ -86,6 +88,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
 	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
+	s.Owed = l.accounts.Covered - l.accounts.Settled
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

@@ -7,7 +7,7 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 )
 
-// A cut can drop an account's opening after a survivor has paid that account.
+// A cut can drop an account's opening after another outpost has paid that account.
 // The payment was acknowledged, so it stands. The account's home opens the
 // account again before it serves, so that its number can go to nobody else and
 // its money shows in balances and statements.

@@ -8,28 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/ledger/closing"
 )
-
-// Such a payment may be final at a survivor, so a cut before it could never be accepted.
-func TestAPaymentThatOutlivedItsPayeesOpeningIsNotCutLater(t *testing.T) {
-	e, m, closer := newOutpost(t, earth), newOutpost(t, mars), newOutpost(t, ceres)
-	payee := m.openAccount(0).Account
-	m.tick(time.Second)
-	e.tick(2 * time.Second)
-	e.hear(m)
-	paid := e.pay(account(earth, 1), payee, 1).Number
-	e.tick(0)
-	closer.hear(e)
-	kept := func() entry.Number {
-		counts, err := closer.Rehearse([]entry.Number{paid, accountsEach, accountsEach}, []entry.Outpost{earth, mars})
-		must(t, err)
-		return counts[earth]
-	}
-	want(t, "Earth's entries, if it is lost along with the opening", kept(), paid-1)
-	closer.Restored(ledger.Restoration{}, closing.Lineage{{ID: 1, Needs: []closing.Prefix{{Count: paid}, {Count: accountsEach}, {Count: accountsEach}}}})
-	want(t, "Earth's entries, if it had survived the closing that cut the opening", kept(), paid)
-}
 
 func TestOnlyARestoreOpensAnUnclaimedAccount(t *testing.T) {
 	o := newOutpost(t, earth)

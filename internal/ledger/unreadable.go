@@ -11,7 +11,12 @@ import (
 
 // lastKind is the last kind of entry that an outpost of this format knows. It
 // names the kind, so that a release with more doesn't take them in too early.
-func (Format) lastKind() entry.Kind { return entry.Unfreeze }
+func (f Format) lastKind() entry.Kind {
+	if f < Format4 {
+		return entry.Unfreeze
+	}
+	return entry.Cover
+}
 
 // blocks is the newest version of blocks that an outpost of this format knows.
 func (f Format) blocks() block.Format {

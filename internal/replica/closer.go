@@ -84,6 +84,7 @@ func (c *closer) idle(own *ledger.Summary) bool {
 // hear takes in a peer's status.
 func (c *closer) hear(heard link.PeerStatus, n *peerStatus) {
 	peer := &closing.Peer{Answer: n.answer, Outdated: n.ReadsFormat < byte(ledger.Format2), Before4: n.ReadsFormat < byte(ledger.Format4)}
+	peer.Stamping = entry.Stamp(n.Clock.Add(n.Lead))
 	peer.Halted = peer.Halted || heard.Recovering && !peer.Recovering // a restore that began in format 1 must start again
 	for s, count := range n.Held {
 		peer.Prefixes = append(peer.Prefixes, closing.Evidence{Stream: entry.Outpost(s), Count: count, Chain: n.chains[s][:]})
@@ -129,7 +130,7 @@ func (c *closer) move() {
 		return
 	}
 	s := l.Summary()
-	peers[c.home] = &closing.Peer{Answer: s.Answer, Before4: s.Format < ledger.Format4}
+	peers[c.home] = &closing.Peer{Answer: s.Answer, Before4: s.Format < ledger.Format4, Stamping: entry.Stamp(s.Reading.Add(s.Lead))}
 	peers[c.home].Ranks = ranks
 	for stream := range entry.Outpost(len(peers)) {
 		peers[c.home].Holds = append(peers[c.home].Holds, s.View.Ahead(stream))
@@ -175,8 +176,7 @@ var awaited = map[closing.Reason]string{
 	closing.Diverged:     "stopped, since the copy here has been through other restores than the one at %s" + chooseASide,
 	closing.Contradicted: "stopped, since the copy here and the one at %s hold different entries of %s's stream" + chooseASide,
 	closing.Disputed:     "stopped, since the final history at %s contradicts the others; restore that outpost too",
-	closing.Overspent: "stopped, since %s has spent money that was cleared ahead of entries %d to %d of %s's stream, and no copy has them; " +
-		"restore %[4]s again from a backup that has them, or restore %[1]s too, which drops the payments that spent them",
+	closing.Unfunded:     "stopped, since %s has spent money that the final history has no room for, which only a fork can cause; restore that outpost from its peers",
 }
 
 // progress says what a closing is waiting for. Only the leader reads statuses, so only the leader knows.
@@ -192,10 +192,7 @@ func (c *closer) progress() string {
 		names = append(names, c.net.Name(o))
 	}
 	args := []any{strings.Join(names, ", ")}
-	if wait.Reason == closing.Overspent {
-		args = append(args, wait.Missing.First, wait.Missing.Last)
-	}
-	if wait.Reason == closing.Contradicted || wait.Reason == closing.Overspent {
+	if wait.Reason == closing.Contradicted {
 		args = append(args, c.net.Name(wait.Stream))
 	}
 	return "; " + fmt.Sprintf(awaited[wait.Reason], args...)

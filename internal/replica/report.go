@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -79,6 +80,10 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		}
 		if s.Unreadable != "" {
 			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
+		}
+		if s.Owed > 0 {
+			alarm(AlarmCovered, "a restore lost credits that had been spent, and brought in %s to cover them; `meridian verify` lists the accounts; "+
+				"collect it from the payers, and withdraw it here with the memo %q", words.Amount(s.Owed), entry.SettlementMemo)
 		}
 		if n := len(s.Unclaimed); n > 0 {
 			var names []string

@@ -105,13 +105,14 @@ const (
 	AlarmClosing      AlarmKind = "awaiting_restore"
 	AlarmDiverged     AlarmKind = "diverged"
 	AlarmUpgrade      AlarmKind = "upgrade_needed"
+	AlarmCovered      AlarmKind = "covered"
 	AlarmUnclaimed    AlarmKind = "unclaimed"
 	AlarmReceiver     AlarmKind = "receiver"
 	AlarmSlowReplica  AlarmKind = "slow_replica"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

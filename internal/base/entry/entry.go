@@ -75,9 +75,16 @@ const (
 	Withdrawal             // money leaves the ledger at From
 	Freeze                 // blocks debits of From
 	Unfreeze               // allows them again
+	Cover                  // a restore brings money in at To, in place of credits that were spent and then lost
 )
 
-var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze"}
+var kindNames = [...]string{"payment", "open", "deposit", "withdrawal", "freeze", "unfreeze", "cover"}
+
+// CoverMemo is the memo of every Cover. SettlementMemo marks a Withdrawal as paying back what its outpost has covered.
+const (
+	CoverMemo      = "In place of a credit lost in a restore"
+	SettlementMemo = "Settles a cover"
+)
 
 // Valid reports whether k is a known kind.
 func (k Kind) Valid() bool { return int(k) < len(kindNames) }

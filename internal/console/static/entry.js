@@ -3,7 +3,7 @@
 import { facts, foreign, html, tag } from "./dom.js";
 import { amount, count, date, homeOf, instant, list, moment, span } from "./words.js";
 
-const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen" };
+const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdrawal", freeze: "Account frozen", unfreeze: "Account unfrozen", cover: "In place of a lost payment" };
 
 export const money = (minor) => html("span", { class: "amount" }, amount(minor));
 

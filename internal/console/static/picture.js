@@ -23,6 +23,7 @@ const ALARMS = {
   awaiting_restore: "It is waiting for a restored outpost to finish recovering.",
   diverged: "Its replicas disagree, so it takes no payments.",
   upgrade_needed: "It has been sent data that only a newer release can read.",
+  covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
   slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",

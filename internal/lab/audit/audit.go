@@ -53,6 +53,8 @@ type Result struct {
 	Verified bool `json:"verified"`
 	// Restores are those of the outposts that were checked.
 	Restores []Restore `json:"restores"`
+	// Covers are those of the longest history.
+	Covers []check.Cover `json:"covers,omitempty"`
 }
 
 // Outpost is what one history adds up to, or why it was not checked.
@@ -112,7 +114,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	if longest != nil {
 		result.Checkpoint = Checkpoint{longest.Length, longest.Hash}.String()
 		a.reachCheckpoint(checker, longest.Length, result)
-		result.ReceiptsFinal = longest.Receipts
+		result.ReceiptsFinal, result.Covers = longest.Receipts, longest.Covers
 		a.lookUpPending(ctx, checker, longest, result)
 	}
 	if ctx.Err() != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -145,7 +146,7 @@ func TestCorrectRunPasses(t *testing.T) {
 	r.Read(0, Receipt{3, r.attempts[0].Fields}, &r.attempts[0].Fields)
 	want := Summary{Length: 6, Hash: sha256.Sum256(pack(r.rows)), Payments: 3, Accounts: 3, Money: 200, Receipts: 1}
 	want.Counts[0], want.Counts[1] = 4, 2
-	if got := r.judge(t); got[0] != want || got[1] != want || len(r.Findings()) > 0 {
+	if got := r.judge(t); !reflect.DeepEqual(got, []Summary{want, want}) || len(r.Findings()) > 0 {
 		t.Errorf("got %+v and %v, want %+v", got, r.Findings(), want)
 	}
 }

@@ -30,8 +30,16 @@ type Summary struct {
 	Money    entry.Amount
 	Receipts int                             // how many of those given to Holds it reaches
 	Counts   [entry.MaxOutposts]entry.Number // of each stream
+	Covers   []Cover
 	// Err says why the history could not be read. Nothing else is then set.
 	Err error
+}
+
+// Cover is money that a restore brought in, in place of credits that an account had spent and that were lost.
+type Cover struct {
+	ID      string       `json:"id"`
+	Account string       `json:"account"`
+	Amount  entry.Amount `json:"amount_minor,string"`
 }
 
 // Histories replays the histories side by side, against the rules and all that

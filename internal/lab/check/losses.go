@@ -11,12 +11,14 @@ import (
 
 // Outcome counts what a run's restores came to.
 type Outcome struct {
-	// Lost payments had been acknowledged. Stranded ones, among them, followed the spending of a lost credit.
+	// Lost payments had been acknowledged. Stranded ones, among them, were in a last disk's tail, from a payment to a lost opening on.
 	Lost, Stranded int
 	// Remade payments had been acknowledged, and a salvaged disk kept them under new ids.
 	Remade int
 	// Reopened accounts had been paid by another outpost, and lost their openings.
 	Reopened int
+	// Covers stand in for credits that were spent and lost.
+	Covers int
 	// Duplicates is the answers of possible_duplicate.
 	Duplicates int
 	// Views is the reads, and Excused those that may have shown a lost entry.
@@ -26,10 +28,8 @@ type Outcome struct {
 // lossReview judges the evidence against the history that the run ended with.
 type lossReview struct {
 	*Restores
-	name    func(entry.Outpost, entry.Number) entry.ID
-	streams [][]Fields
-	// lowest is the least that each account ever had.
-	lowest   map[entry.Account]entry.Amount
+	name     func(entry.Outpost, entry.Number) entry.ID
+	streams  [][]Fields
 	suspects []suspect
 	outcome  Outcome
 }
@@ -72,8 +72,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 }
 
 func (lr *lossReview) read(packed []byte) error {
-	lr.streams, lr.lowest = make([][]Fields, len(lr.lives)), map[entry.Account]entry.Amount{}
-	balances := map[entry.Account]entry.Amount{}
+	lr.streams = make([][]Fields, len(lr.lives))
 	for reader := newPackedReader(bytes.NewReader(packed)); ; {
 		var e record
 		if err := reader.next(&e); errors.Is(err, io.EOF) {
@@ -85,11 +84,6 @@ func (lr *lossReview) read(packed []byte) error {
 			continue // Histories reports it
 		}
 		lr.streams[e.stream] = append(lr.streams[e.stream], e.fields())
-		balances[e.from] -= e.amount
-		balances[e.to] += e.amount
-		if lr.lowest[e.from] = min(lr.lowest[e.from], balances[e.from]); e.kind == entry.Open {
-			lr.lowest[e.to] = e.amount
-		}
 	}
 }
 
@@ -224,7 +218,16 @@ func (lr *lossReview) lastChance(s *suspect) (last *Life) {
 // An entry that a survivor held must keep its id.
 func (lr *lossReview) remade(s *suspect) bool {
 	kept := s.firstKept()
-	if kept == nil || kept.ID.Number != s.id.Number || !kept.Replayed && !kept.Invalid {
+	if kept == nil || !kept.Replayed && !kept.Invalid || kept.ID.Number < s.id.Number {
+		return false
+	}
+	covers := 0 // only they can move it on
+	for _, f := range lr.streams[s.id.Stream][:kept.ID.Number] {
+		if f.Kind == entry.Cover {
+			covers++
+		}
+	}
+	if kept.ID.Number > s.id.Number+entry.Number(covers) {
 		return false
 	}
 	return slices.ContainsFunc(lr.later(s.by), func(next *Life) bool {
@@ -244,7 +247,7 @@ func (lr *lossReview) checkLosses() {
 		s := &lr.suspects[i]
 		before := s.id
 		before.Number--
-		if (s.id.Number == 0 || !gone[before]) && lr.dependsOnLoss(s) {
+		if (s.id.Number == 0 || !gone[before]) && lr.salvagedAfter(s.by) && lr.paysALostOpening(s) {
 			for _, l := range lr.lives[s.by.home][s.by.index:] {
 				stranded[l] = stranded[l] || l == s.by || l.served < s.until
 			}
@@ -261,7 +264,7 @@ func (lr *lossReview) checkLosses() {
 		}
 		switch lr.outcome.Lost++; {
 		case lr.lastChance(s) != nil:
-		case stranded[s.by]:
+		case stranded[s.by] && lr.atSurvivors(s.by) < s.id.Number:
 			lr.outcome.Stranded++
 		default:
 			lr.checker.Fail(RuleLoss, "%s is lost, though its outpost's first %d entries were safe", lr.format(s.id), lr.safe(s.by))
@@ -295,16 +298,9 @@ func (s *suspect) opened(account entry.Account) bool {
 	return slices.ContainsFunc(s.replies, func(p *reply) bool { return p.by == s.by && p.Opened == account })
 }
 
-// dependsOnLoss reports whether s may have needed another outpost's entry that is lost too: a credit
-// without which it could overdraw, or its payee's opening.
-func (lr *lossReview) dependsOnLoss(s *suspect) bool {
+// paysALostOpening reports whether s pays an account of another outpost whose opening is lost too.
+func (lr *lossReview) paysALostOpening(s *suspect) bool {
 	return s.Kind == entry.Payment && slices.ContainsFunc(lr.suspects, func(other suspect) bool {
-		if other.by.home == s.by.home || other.from > s.by.ended || other.until < s.from {
-			return false
-		}
-		if other.Kind == entry.Open {
-			return other.opened(s.To)
-		}
-		return other.To == s.From && lr.lowest[s.From] < s.Amount
+		return other.by.home != s.by.home && other.from <= s.by.ended && other.until >= s.from && other.Kind == entry.Open && other.opened(s.To)
 	})
 }

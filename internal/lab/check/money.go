@@ -30,6 +30,13 @@ func (r *replay) apply(ctx context.Context, e *record) error {
 		r.own(e, e.to)
 		r.credit(e)
 		r.summary.Money += e.amount
+	case entry.Cover:
+		if r.Lineage.Incarnation(e.stream, r.streams[e.stream].count) == 0 || !e.from.None() {
+			r.fail(RuleAuthority, "%s covers a lost credit, though its outpost had not been restored", r.id(e))
+		}
+		r.credit(e)
+		r.summary.Money += e.amount
+		r.summary.Covers = append(r.summary.Covers, Cover{r.id(e), r.network.FormatAccount(e.to), e.amount})
 	case entry.Withdrawal:
 		r.summary.Money -= e.amount
 		return r.debit(ctx, e)

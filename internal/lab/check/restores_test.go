@@ -213,6 +213,9 @@ func TestARestoreMayCostNothingElse(t *testing.T) {
 			r.ask("refused", Reply{ID: laterID(4), Final: 4})
 			r.keep("refused")
 		}, RuleRetry, "before its backup"},
+		"a cover for no lost credit": {3, func(r *lossRun) {
+			r.rows = append(r.rows, row{0, entry.Entry{Stamp: 99, Kind: entry.Cover, To: cy, Amount: 11}})
+		}, RuleExactlyOnce, "never acknowledged"},
 		"an entry that nobody asked for": {3, func(r *lossRun) { r.keep("stray") }, RuleExactlyOnce, "never acknowledged"},
 		"a balance from the past": {3, func(r *lossRun) {
 			v := r.view(4, 2)

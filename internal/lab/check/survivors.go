@@ -63,9 +63,31 @@ func (lr *lossReview) submit() {
 		lr.submitRequest(q, func(p *reply) bool { return sound(p.by, p.Returned) })
 	}
 	lr.submitReopenings()
+	lr.submitCovers()
 }
 
-// submitReopenings passes on the only entries that no client asks for: the empty opening of an account
+// submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
+func (lr *lossReview) submitCovers() {
+	lost := map[entry.Account]entry.Amount{}
+	for _, s := range lr.suspects {
+		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() {
+			lost[s.To] += s.Amount
+		}
+	}
+	for home, stream := range lr.streams {
+		for i, f := range stream {
+			if f.Kind != entry.Cover {
+				continue
+			}
+			if lost[f.To] -= f.Amount; lost[f.To] >= 0 {
+				lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
+				lr.outcome.Covers++
+			}
+		}
+	}
+}
+
+// submitReopenings passes on entries that no client asks for: the empty opening of an account
 // that another outpost has paid, and whose own opening is lost.
 func (lr *lossReview) submitReopenings() {
 	for home, stream := range lr.streams {

@@ -16,11 +16,7 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
-const (
-	wage = 7000
-	// overspent is in the alarm of a closing that no cut can end, since money was spent on an advice.
-	overspent = "cleared ahead"
-)
+const wage = 7000
 
 // stall keeps an outpost's backlog from reaching it, as one of two weeks would, while the live lane gets through.
 func (w *world) stall(home entry.Outpost) {
@@ -189,27 +185,65 @@ func TestOutpostsAreLostJustAfterAnAdviceWasSpent(t *testing.T) {
 			for _, home := range lost {
 				w.restore(home, nil, ledger.Restore{})
 			}
-			holdersLost := len(lost) == 2 && !slices.Contains(lost, far)
-			if holdersLost {
-				w.await(time.Minute, "the closing to stop", func() bool {
-					return w.leader(near).alarmSays(overspent) || w.leader(third).alarmSays(overspent)
-				})
-				w.pass(10 * time.Minute)
-				w.require(len(w.inspect(w.leader(far)).Summary().Lineage) == 0, "a closing was decided that drops spent money")
-				w.destroy(far)
-				w.restore(far, nil, ledger.Restore{})
-				lost = append(lost, far)
-			}
 			for _, home := range lost {
 				w.count[home] = w.recovered(home).Recovered
 			}
-			w.requireOneLedger()
-			if b := w.balanceOf(earner); holdersLost {
-				w.require(w.count[far] < debit && b.Final == poor, "a payment was kept without its funding: %+v", b)
-			} else {
-				w.require(w.count[far] == debit && b.Final == 0, "the wages or their spending were lost: %+v", b)
+			var owed entry.Amount
+			if len(lost) == 2 && !slices.Contains(lost, far) { // both holders of the wages
+				owed = 2 * wage
 			}
+			w.requireCovered(owed)
+			b := w.balanceOf(earner)
+			w.require(w.count[far] == debit && b.Final == 0 && b.Available == 0, "the spending of the wages was lost, or they were counted twice: %+v", b)
 		})
+	}
+}
+
+// requireCovered requires one ledger, whose covers come to so much, with an alarm at the outposts that made them.
+func (w *world) requireCovered(amount entry.Amount) {
+	w.t.Helper()
+	for home := range entry.Outpost(len(w.outposts)) {
+		s := w.ledgerOf(w.leader(home)).Summary()
+		w.count[home], amount = s.View.Count(home), amount-s.Owed
+		w.require(w.leader(home).alarmed(replica.AlarmCovered) == (s.Owed > 0), "outpost %d owes %d, and has the alarms %v", home, s.Owed, w.leader(home).own().Alarms)
+	}
+	w.require(amount == 0, "the covers are short by %d", amount)
+	w.requireOneLedger()
+	w.requireVerified()
+}
+
+// Both holders of the wages are lost, and one of them again at some point of their closing.
+func TestCoversOutlastTheOutpostThatMakesThem(t *testing.T) {
+	t.Parallel()
+	for name, reached := range map[string]func(*ledger.Summary) bool{
+		"once accepted": func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
+		"once decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
+		"once final":    func(s *ledger.Summary) bool { return len(s.Lineage) > 0 && s.Final.Counts[far] == s.View.Count(far) },
+	} {
+		for _, again := range []entry.Outpost{near, far, third} {
+			t.Run(fmt.Sprint(name, again), func(t *testing.T) {
+				w := calmWorld(t)
+				w.opened = nil
+				earner := w.behind()
+				debit := w.spendAhead(earner)
+				w.destroy(near)
+				w.destroy(third)
+				w.pass(2 * lightTime)
+				clear(w.stalled)
+				w.restore(near, nil, ledger.Restore{})
+				w.restore(third, nil, ledger.Restore{})
+				l := w.inspect(w.leader(far))
+				w.await(time.Minute, "far to follow", func() bool { return reached(l.Summary()) })
+				w.destroy(again)
+				w.restore(again, nil, ledger.Restore{})
+				for _, home := range []entry.Outpost{near, third, again} {
+					w.recovered(home)
+				}
+				w.requireCovered(2 * wage)
+				b := w.balanceOf(earner)
+				w.require(w.count[far] == debit && b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+			})
+		}
 	}
 }
 
@@ -247,28 +281,6 @@ func eachSeedAt60x(t *testing.T, run func(*testing.T, variant)) {
 			t.Parallel()
 			run(t, variant{seed, network.DefaultSpeed})
 		})
-	}
-}
-
-// restoreTheOverspent is the operator's part once an alarm says that no cut can keep what an outpost has spent.
-func (s *lossStorm) restoreTheOverspent() {
-	for _, closer := range s.machines() {
-		if s.ledgers[closer] == nil || closer.process == nil || !closer.alarmSays(overspent) {
-			continue
-		}
-		recovering := 0
-		for _, life := range s.ledgers[closer].Summary().Answer.Promised.Lives {
-			if life != 0 {
-				recovering++
-			}
-		}
-		s.require(recovering > 1, "one loss has cost money that was spent on an advice: %v", closer.own().Alarms)
-		for home, site := range s.sites {
-			if site.known != nil && !site.known.Recovering && closer.alarmSays(s.net.Name(entry.Outpost(home))+" has spent") {
-				s.t.Log("overspent")
-				s.strike(s.outposts[home][0], []fault{{"give up what it has spent", func() { s.lose(s.outposts[home][0]) }}})
-			}
-		}
 	}
 }
 

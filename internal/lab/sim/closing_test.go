@@ -319,3 +319,18 @@ func TestBackupsKeepWhatTheyHoldBehindAGap(t *testing.T) {
 	w.carryOn()
 	w.requireNames(id, &next.Requests[0])
 }
+
+func TestARestoredOutpostTakesOnNobodyElsesPromise(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 3, func() time.Duration { return lightTime }))
+	w.heal()
+	w.converge()
+	plan := ledger.NewPlan(w.missionTime().Add(time.Minute), 14*24*time.Hour, time.Minute, 20*time.Minute)
+	w.must(w.command(near, ledger.Control{Plan: &plan}))
+	l := w.inspect(w.leader(near))
+	w.await(time.Minute, "the promise", func() bool { return l.Summary().Promise.Time != 0 })
+	w.rebuildFar(nil)
+	paid := w.payUnchecked(far, w.fromFar(5)).Number
+	l = w.ledgerOf(w.leader(far))
+	w.await(w.net.Wall(20*time.Minute), "a new payment to be final", func() bool { return l.Summary().Final.Counts[far] == paid })
+}

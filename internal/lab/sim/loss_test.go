@@ -516,7 +516,6 @@ func (s *lossStorm) recover() {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
 		}
 		s.chooseABranch()
-		s.restoreTheOverspent()
 		return s.atRest()
 	})
 }

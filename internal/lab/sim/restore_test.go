@@ -346,7 +346,7 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 }
 
 // Only its payer's and its payee's outposts need hold a credit for it to be spent.
-func TestTwoRestoresKeepNoPaymentWhoseCreditIsLost(t *testing.T) {
+func TestTwoRestoresCoverAPaymentWhoseCreditIsLost(t *testing.T) {
 	w := calmWorld(t)
 	backups := map[entry.Outpost]*vfs.MemFS{near: w.backUp(near), far: w.backUp(far)}
 	toThird := func(from entry.Outpost) *emulator.Weather {
@@ -373,10 +373,18 @@ func TestTwoRestoresKeepNoPaymentWhoseCreditIsLost(t *testing.T) {
 	w.restore(far, backups[far], ledger.Restore{Rank: 1})
 	w.heal()
 	w.count[near], w.count[far] = w.recovered(near).Recovered, w.recovered(far).Recovered
-	w.require(w.count[near] == credits && w.count[far] == debit-1, "near kept %d entries and far %d", w.count[near], w.count[far])
-	w.requireOneLedger()
+	w.require(w.count[near] == credits && w.count[far] == debit, "near kept %d entries and far %d", w.count[near], w.count[far])
+	w.requireCovered(poor)
 	for _, m := range w.machines() {
 		b, err := w.ledgerOf(m).Balance(payee)
-		w.require(err == nil && b.Final == poor, "%v shows %+v, %v", m, b, err)
+		w.require(err == nil && b.Final == 0, "%v shows %+v, %v", m, b, err)
 	}
+
+	w.requestUnchecked(near, ledger.Request{Kind: entry.Withdrawal, From: w.richAccount(near), Amount: 1, Memo: "Any other"})
+	w.requestUnchecked(near, ledger.Request{Kind: entry.Withdrawal, From: w.richAccount(near), Amount: 1, Memo: entry.SettlementMemo})
+	w.sim.Run(time.Second)
+	w.requireCovered(poor - 1)
+	w.requestUnchecked(near, ledger.Request{Kind: entry.Withdrawal, From: w.richAccount(near), Amount: poor - 1, Memo: entry.SettlementMemo})
+	w.sim.Run(time.Second)
+	w.requireCovered(0)
 }

@@ -23,33 +23,36 @@ func (w *world) requestUnchecked(home entry.Outpost, r ledger.Request) ledger.An
 	return w.payUnchecked(home, &ledger.Batch{Requests: []ledger.Request{r}})
 }
 
-// loseAPaidOpening has third pay an account of far. Far and near are then lost, and
-// the cut drops that account's opening, as it follows a payment whose credit is gone.
+// loseAPaidOpening has near pay an account of far. Both are then lost, and third has the payment but not the opening.
 func (w *world) loseAPaidOpening() entry.Account {
 	for _, from := range []entry.Outpost{near, far} {
 		w.links[network.LinkID{From: from, To: third}].Weather.Dark = true
 	}
-	spender, kept := entry.NewAccount(far, 1), w.count[far]
-	w.wait(w.pay(w.richAccount(near), spender, poor))
-	w.await(10*time.Second, "the credit to be final", func() bool { return w.leader(far).own().FinalPosition == w.total() })
-	sent := w.tapFar(third)
-	w.wait(w.pay(spender, w.richAccount(third), 2*poor))
-	payee := w.openUnchecked(far)
+	kept, payee := w.count[far], w.openUnchecked(far)
+	w.await(10*time.Second, "the opening to be final", func() bool { return w.leader(near).own().FinalPosition == w.total() })
+	var sent [][]byte
+	w.tap = func(id network.LinkID, datagram []byte) {
+		if id == (network.LinkID{From: near, To: third}) {
+			sent = append(sent, bytes.Clone(datagram))
+		}
+	}
+	paid := w.requestUnchecked(near, w.payment(w.richAccount(near), payee, unclaimedAmount))
+	w.require(paid.Outcome == ledger.Accepted, "the payment got %+v", paid)
 	w.sim.Run(100 * ms)
+	w.tap = nil
 	w.destroy(near)
 	w.destroy(far)
-	for _, datagram := range sent() {
+	for _, datagram := range sent {
 		w.inject(third, 0, datagram)
 	}
 	w.sim.Run(time.Second)
-	paid := w.requestUnchecked(third, w.payment(w.richAccount(third), payee, unclaimedAmount))
-	w.require(paid.Outcome == ledger.Accepted, "the survivor's payment got %+v", paid)
 
 	w.restore(near, nil, ledger.Restore{})
 	w.restore(far, nil, ledger.Restore{})
 	w.heal()
 	w.count[near], w.count[far] = w.recovered(near).Recovered, w.recovered(far).Recovered
 	w.require(w.count[far] == kept, "the cut kept %d of far's entries, and should keep %d", w.count[far], kept)
+	w.require(w.count[near] == paid.Number, "the payment was cut")
 	w.count[far] = w.heldAt(far, far)
 	w.requireOneLedger()
 	return payee
@@ -106,9 +109,9 @@ func TestMoneyPaidToALostOpening(t *testing.T) {
 			w.requireUnclaimed(payee)
 		},
 		"does not hold up a restore of its payer": func(w *world, payee entry.Account) {
-			w.destroy(third)
-			w.restore(third, nil, ledger.Restore{})
-			w.require(w.recovered(third).Recovered == w.count[third], "the payment was cut")
+			w.destroy(near)
+			w.restore(near, nil, ledger.Restore{})
+			w.require(w.recovered(near).Recovered == w.count[near], "the payment was cut")
 			w.requireOneLedger()
 			w.requireUnclaimed(payee)
 		},

@@ -64,23 +64,24 @@ func (a *Author) Install(r *Result) {
 }
 
 // scan visits up to limit of the entries that lie between two counts of each stream, and gives the counts that it reached.
-func scan(streams Streams, from, to []entry.Number, limit int, visit func([]entry.Entry)) ([]entry.Number, error) {
+func scan(streams Streams, from, to []entry.Number, limit int, visit func(entry.Outpost, []entry.Entry)) ([]entry.Number, error) {
 	reached := slices.Clone(from)
 	for s := range reached {
 		reached[s] = max(from[s], min(to[s], from[s]+entry.Number(limit)))
 		limit -= int(reached[s] - from[s])
-		if err := streams.Scan(entry.Outpost(s), entry.Range{First: from[s] + 1, Last: reached[s]}, visit); err != nil {
+		stream := entry.Outpost(s)
+		if err := streams.Scan(stream, entry.Range{First: from[s] + 1, Last: reached[s]}, func(entries []entry.Entry) { visit(stream, entries) }); err != nil {
 			return nil, err
 		}
 	}
 	return reached, nil
 }
 
-// adder adds the payments to an outpost's accounts. It must be given only other outposts' entries.
-func (t *totals) adder(home entry.Outpost) func([]entry.Entry) {
-	return func(entries []entry.Entry) {
+// adder adds the payments and covers to an outpost's accounts. It must be given only other outposts' entries.
+func (t *totals) adder(home entry.Outpost) func(entry.Outpost, []entry.Entry) {
+	return func(_ entry.Outpost, entries []entry.Entry) {
 		for i := range entries {
-			if e := &entries[i]; e.To.Home() == home && e.Kind == entry.Payment && e.Amount != 0 {
+			if e := &entries[i]; e.To.Home() == home && (e.Kind == entry.Payment || e.Kind == entry.Cover) && e.Amount != 0 {
 				t.At(e.To).Add(e.Amount)
 			}
 		}

@@ -24,7 +24,7 @@ type Answer struct {
 	// Tail is that of the last disk that a recovering outpost was restored from.
 	Tail Tail
 
-	// The fields from Final to Relied are set only while it has promised a ballot. Final is the
+	// The fields from Final to Spendable are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
 	// has heard of in each stream. An advice that a debit has relied on counts as final (R15).
 	Final      []entry.Number
@@ -33,6 +33,10 @@ type Answer struct {
 	// Relied is the watermark that it relies on for each stream. If an entry has broken one of the
 	// stream's watermarks, it is the first that was broken.
 	Relied []entry.Watermark
+	// Earlier releases don't send these three. Settled is Final without the advice, and Frontier is where finality
+	// has stopped. Spendable is the highest stamp of a credit from elsewhere that its entries can have spent.
+	Settled             []entry.Number
+	Frontier, Spendable entry.Stamp
 
 	// Teaches is the closings at the end of its lineage that some peer still lacks. After is the
 	// ID of the lineage that they follow.
@@ -86,19 +90,35 @@ func (a *Answer) Append(dst []byte) []byte {
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
 func (a *Answer) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads)
+	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
+	for _, count := range a.Settled {
+		dst = wire.Uint(dst, count)
+	}
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
-			dst = wire.Uint(dst, cut.Remade)
+			dst = wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.CoveredAfter)
+		}
+		dst = wire.Bool(dst, c.Spendable != nil)
+		for _, stamp := range c.Spendable {
+			dst = wire.Int(dst, stamp)
 		}
 	}
 	return dst
 }
 
-func (a *Answer) readFormat4(r *wire.Reader) {
+func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 	a.Tail = Tail{Last: readCount(r), Leads: readCount(r)}
+	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
+	for range r.Below(uint64(outposts) + 1) {
+		a.Settled = append(a.Settled, readCount(r))
+	}
 	for _, c := range a.closings() {
 		for i := range c.Cuts {
-			c.Cuts[i].Remade = readCount(r)
+			cut := &c.Cuts[i]
+			cut.Remade, cut.Covers, cut.CoveredAfter = readCount(r), readCount(r), entry.Stamp(r.Int())
+		}
+		for present := r.Bool(); present && len(c.Spendable) < outposts; {
+			c.Spendable = append(c.Spendable, entry.Stamp(r.Int()))
 		}
 	}
 }
@@ -140,7 +160,7 @@ func ReadAnswer(r *wire.Reader, outposts int) (a Answer) {
 		a.Ranks = append(a.Ranks, r.Uint())
 	}
 	if len(r.Rest) > 0 {
-		a.readFormat4(r)
+		a.readFormat4(r, outposts)
 	}
 	return a
 }

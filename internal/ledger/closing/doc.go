@@ -1,7 +1,7 @@
 // Package closing is the protocol by which the network ends the incarnations of outposts that have
 // lost their disks, and opens new ones (R14). It guarantees that all outposts agree on where each
-// old incarnation ends, that no survivor loses a final entry, and that no kept entry spends a lost
-// credit. None of these guarantees depends on timing.
+// old incarnation ends, that no survivor loses an entry, and that every lost credit which a kept
+// entry spends gets a cover. None of these guarantees depends on timing.
 //
 // Each Closing is one instance of Paxos whose quorum is every outpost. A restored outpost, called
 // the closer, opens a Ballot. Every outpost promises it, stops making entries final, and answers

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 // Streams is what an outpost holds, at one moment.
@@ -19,6 +20,8 @@ type Peer struct {
 	Answer
 	// Outdated means that it runs a release that knows no closings, and Before4 that it doesn't read format 4.
 	Outdated, Before4 bool
+	// Stamping is its clock plus its lead, which is where it stamps unless it has made a promise.
+	Stamping entry.Stamp
 	// Prefixes and Holds are by stream: what it holds without a gap, and all that it holds.
 	Prefixes []Evidence
 	Holds    [][]entry.Range
@@ -40,9 +43,8 @@ type Leader struct {
 	Random  func() uint64
 	// Wall is the wall clock. It dates a closing, and decides nothing else.
 	Wall entry.Time
-	// Rehearse merges the streams up to counts, and gives the counts that are left
-	// once each of the lost streams has been cut before its first overdraft.
-	Rehearse func(counts []entry.Number, lost []entry.Outpost) ([]entry.Number, error)
+	// Rehearse is history.Rehearse from the end of the final history.
+	Rehearse func(counts []entry.Number, spendable []entry.Stamp) ([]history.Shortfall, error)
 }
 
 // Reason says what a closing is waiting for.
@@ -62,7 +64,7 @@ const (
 	Diverged     // they know of other closings than this outpost does
 	Contradicted // they hold other entries of the Stream than this outpost does
 	Disputed     // they have made entries final that no cut can keep
-	Overspent    // they have spent on an advice that summed up the Missing entries of the Stream
+	Unfunded     // they have spent money that no lost credit can explain
 )
 
 // Wait is why there is no move. It is zero if no closing is under way.
@@ -70,7 +72,6 @@ type Wait struct {
 	Reason   Reason
 	Outposts []entry.Outpost
 	Stream   entry.Outpost
-	Missing  entry.Range
 }
 
 func (l *Leader) self() *Peer { return l.Peers[l.Home] }
@@ -105,7 +106,7 @@ func (l *Leader) Next() (*Move, Wait, error) {
 func (l *Leader) next() (*Move, Wait, error) {
 	self := l.self()
 	if c := l.decided(); c != nil {
-		return &Move{Learn: c}, Wait{}, nil
+		return l.learn(c)
 	}
 	for _, p := range l.Peers {
 		if p != nil && !p.Recovering && p.Root == self.Root && self.missed(p.Closings, l.Lineage) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/history"
 )
 
 const (
@@ -29,6 +31,11 @@ func (c counts) Get(s entry.Outpost, n entry.Number) (entry.Entry, bool, error) 
 	return entry.Entry{Stamp: entry.Stamp(10 * n)}, 0 < n && n <= c[s], nil
 }
 
+// short is a rehearsal with that result.
+func short(list ...history.Shortfall) func([]entry.Number, []entry.Stamp) ([]history.Shortfall, error) {
+	return func([]entry.Number, []entry.Stamp) ([]history.Shortfall, error) { return slices.Clone(list), nil }
+}
+
 func marsCall(round uint64) Call {
 	return Call{Ballot{round, marsLife, mars}, []entry.Incarnation{mars: marsLife, ceres: 0}}
 }
@@ -41,7 +48,7 @@ func marsClosing(id uint64) Closing {
 func atRest(home entry.Outpost) *Leader {
 	l := &Leader{
 		Home: home, Streams: counts{5, 5, 5}, Random: func() uint64 { return 1000 },
-		Rehearse: func(counts []entry.Number, _ []entry.Outpost) ([]entry.Number, error) { return counts, nil },
+		Rehearse: short(),
 	}
 	for range 3 {
 		p := &Peer{}
@@ -61,6 +68,7 @@ func promised(home entry.Outpost) *Leader {
 	for _, p := range l.Peers {
 		p.Promised, p.AtPromise = marsCall(2), entry.Watermark{Count: 5, Time: 55}
 		p.Final, p.FinalStamp = []entry.Number{3, 3, 3}, 30
+		p.Settled, p.Frontier, p.Spendable, p.Stamping = p.Final, 35, 30, 60
 		p.Heard = slices.Repeat([]entry.Watermark{{Count: 5, Time: 50}}, 3)
 		p.Relied = slices.Clone(p.Heard)
 	}
@@ -126,9 +134,18 @@ func TestTheLeadersNextMove(t *testing.T) {
 		}, nil, waitFor(Gathering, mars)},
 		{"and for every credit that it can have spent", promised(mars), func(l *Leader) { l.Peers[earth].AtPromise.Count = 6 }, nil, waitFor(Gathering, earth)},
 		{"it cuts nothing that is final", promised(mars), func(l *Leader) {
-			l.Peers[ceres].Final[mars] = 5
-			l.Rehearse = func([]entry.Number, []entry.Outpost) ([]entry.Number, error) { return []entry.Number{5, 4, 5}, nil }
+			l.Peers[ceres].Final[mars], l.Peers[ceres].Holds[mars] = 6, nil
 		}, nil, waitFor(Disputed, ceres)},
+
+		{"it waits for upgrades if it has a tail to make again", promised(mars), func(l *Leader) {
+			l.Peers[mars].Tail, l.Peers[earth].Before4 = Tail{Last: 7, Leads: 7}, true
+		}, nil, waitFor(Outdated, earth)},
+		{"it waits for entries that its tail may lead up to", promised(mars), func(l *Leader) {
+			l.Peers[mars].Tail, l.Peers[earth].Holds[mars] = Tail{Last: 7, Leads: 7}, []entry.Range{{First: 8, Last: 9}}
+		}, nil, waitFor(Gathering, mars)},
+		{"it stops if a cover has no room", promised(mars), func(l *Leader) {
+			l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), Amount: 1, By: 50})
+		}, nil, waitFor(Unfunded, earth)},
 
 		{"a survivor accepts a cut that it holds", promised(earth), func(l *Leader) { accepts(l, 2, mars) }, &Move{Accept: proposal}, Wait{}},
 		{"though it lacks some of another survivor's stream", promised(earth), func(l *Leader) {
@@ -182,9 +199,12 @@ func TestWhereTheCloserCuts(t *testing.T) {
 			l.Peers[ceres].Holds[mars] = []entry.Range{{First: 1, Last: 5}, {First: 7, Last: 8}}
 			l.Peers[ceres].Heard[mars] = entry.Watermark{Count: 8, Time: 7000}
 		}, 5, 8, 7000},
-		"before an overdraft": {func(l *Leader) {
-			l.Rehearse = func([]entry.Number, []entry.Outpost) ([]entry.Number, error) { return []entry.Number{5, 4, 5}, nil }
-		}, 4, 5, 55},
+		"not above promises that only survivors made": {func(l *Leader) {
+			l.Peers[earth].AtPromise.Time, l.Peers[ceres].AtPromise.Time = 9000, 8000
+			for _, p := range l.Peers {
+				p.Stamping = 55
+			}
+		}, 5, 5, 55},
 		"before an entry that breaks a watermark":  {func(l *Leader) { l.Peers[ceres].Relied[mars] = entry.Watermark{Count: 4, Time: 50} }, 4, 5, 55},
 		"before an entry that a history passed by": {func(l *Leader) { l.Peers[ceres].FinalStamp = 60 }, 3, 5, 60},
 	} {
@@ -237,5 +257,39 @@ func TestAMoveFromAnOutdatedLeaderIsNotAllowed(t *testing.T) {
 		if state.Allows(&move, nil) {
 			t.Errorf("%s is allowed", name)
 		}
+	}
+}
+
+// Earth and Mars are lost, and three of Ceres's accounts have spent lost credits. Each stream has room for two covers.
+func TestEachRestoredOutpostMakesTheCoversThatTheCloserCounted(t *testing.T) {
+	var missing []history.Shortfall
+	for n := range uint32(3) {
+		missing = append(missing, history.Shortfall{Account: entry.NewAccount(ceres, n+1), Amount: 9, By: 52})
+	}
+	at := func(home entry.Outpost) *Leader {
+		l := promised(home)
+		l.Peers[earth].Life, l.Peers[earth].Recovering, l.Rehearse = 8, true, short(missing...)
+		l.Peers[ceres].Heard[mars].Count = 6 // so Mars is known to have lost something
+		return l
+	}
+	sent := Answer{Teaches: Lineage{propose(t, at(mars))}}
+	heard := ReadAnswer(&wire.Reader{Rest: sent.Append(nil)}, 3)
+	if !reflect.DeepEqual(heard, sent) {
+		t.Fatalf("%+v arrives as %+v", sent, heard)
+	}
+	covered := map[entry.Account]bool{}
+	for home, stamps := range [][]entry.Stamp{earth: {52}, mars: {51, 52}, ceres: nil} {
+		move, wait, err := at(entry.Outpost(home)).learn(&heard.Teaches[0])
+		if err != nil || move == nil || len(move.Covers) != len(stamps) {
+			t.Fatalf("outpost %d gets %+v, %+v, %v", home, move, wait, err)
+		}
+		for i, e := range move.Covers {
+			if covered[e.To] = true; e.Stamp != stamps[i] || e.Amount != 9 {
+				t.Errorf("outpost %d makes %+v", home, e)
+			}
+		}
+	}
+	if len(covered) != len(missing) {
+		t.Errorf("only %v are covered", covered)
 	}
 }

@@ -17,11 +17,17 @@ type Cut struct {
 	Count entry.Number
 	Opens entry.Incarnation
 	// Floor is at or above every kept stamp and every watermark that anyone used. The new
-	// incarnation stamps above it.
+	// incarnation stamps all but its covers above it.
 	Floor entry.Stamp
 	// Issued is the highest number that the old incarnation is known to have given out. It may have given out more.
 	Issued entry.Number
-	// Remade is how many entries of a last disk's tail the new incarnation is to make again. It is 0 before format 4.
+
+	// The rest is 0 before format 4.
+
+	// Covers is how many covers the new incarnation begins with. They lie above CoveredAfter, and not above Floor.
+	Covers       entry.Number `json:",omitempty"`
+	CoveredAfter entry.Stamp  `json:",omitempty"`
+	// Remade is how many entries of a last disk's tail it is to make again after those.
 	Remade entry.Number `json:",omitempty"`
 }
 
@@ -43,6 +49,9 @@ type Closing struct {
 	Needs []Prefix
 	// Shown is at or above every frontier that a lost outpost can have had.
 	Shown entry.Stamp
+	// Spendable is by outpost: the stamp up to which the credits, with the covers, fund all its kept entries.
+	// It is nil unless something has to be covered, or a cut falls below an advice that was relied on.
+	Spendable []entry.Stamp `json:",omitempty"`
 }
 
 // Cut gives the cut of a stream, if the closing has one.
@@ -116,11 +125,11 @@ func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
 	return l.Incarnation(stream, math.MaxUint64)
 }
 
-// BeginsWithTail reports whether a stream's number n is one that its incarnation was to give to an entry of a tail.
+// BeginsWithTail reports whether a stream's number n belongs to an incarnation that was to make a tail again.
 func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
 	for i := len(l) - 1; i >= 0; i-- {
 		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
-			return n <= cut.Count+cut.Remade
+			return cut.Remade != 0
 		}
 	}
 	return false
@@ -128,5 +137,5 @@ func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
 
 // NeedsFormat4 reports whether c has a part that earlier formats lack.
 func (c *Closing) NeedsFormat4() bool {
-	return slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 })
+	return c.Spendable != nil || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 })
 }

@@ -103,13 +103,12 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 			lost = append(lost, s)
 		}
 	}
-	if counts, err = l.Rehearse(counts, lost); err != nil {
-		return nil, Wait{}, err
-	}
 	var newest entry.Stamp
 	for _, s := range lost {
-		if wait := l.await(Disputed, func(_ entry.Outpost, p *Peer) bool { return !p.Recovering && p.Final[s] > counts[s] }); wait.Reason != 0 {
-			return nil, l.shortfall(wait, s, counts[s]), nil
+		if wait := l.await(Disputed, func(_ entry.Outpost, p *Peer) bool {
+			return !p.Recovering && int(s) < len(p.Settled) && p.Settled[s] > counts[s]
+		}); wait.Reason != 0 {
+			return nil, wait, nil
 		}
 		last, _, err := l.Streams.Get(s, counts[s])
 		if err != nil {
@@ -120,6 +119,7 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	if len(lost) == len(l.Peers) { // nobody remembers, so any kept entry may have been final
 		c.Shown = newest
 	}
+	c.Shown = min(c.Shown, l.lostWatermark(c.Cuts))
 	for i := range c.Cuts { // no new entry may sort among those that a lost outpost showed as final
 		c.Cuts[i].Floor = max(c.Cuts[i].Floor, c.Shown)
 	}
@@ -130,20 +130,22 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		}
 		c.Needs = append(c.Needs, Prefix{count, chain})
 	}
+	if wait, err := l.cover(c); wait.Reason != 0 || err != nil {
+		return nil, wait, err
+	}
 	return c, Wait{}, nil
 }
 
-// shortfall tells a dispute over a final history from one over an advice, whose entries its receiver never had.
-func (l *Leader) shortfall(disputed Wait, s entry.Outpost, kept entry.Number) Wait {
-	w := Wait{Reason: Overspent, Outposts: disputed.Outposts, Stream: s, Missing: entry.Range{First: kept + 1}}
-	for _, o := range disputed.Outposts {
-		p := l.Peers[o]
-		if p.Prefixes == nil || p.Final[s] <= p.Prefixes[s].Count {
-			return disputed
-		}
-		w.Missing.Last = max(w.Missing.Last, p.Final[s])
+// lostWatermark bounds the lost outposts' own watermarks, and so their frontiers, unless one had made a
+// promise that nobody heard. Without it they would take on the survivors' promises, and finality would wait for those.
+func (l *Leader) lostWatermark(cuts []Cut) (bound entry.Stamp) {
+	for _, p := range l.Peers {
+		bound = max(bound, p.Stamping)
 	}
-	return w
+	for _, cut := range cuts {
+		bound = max(bound, cut.Floor)
+	}
+	return bound
 }
 
 // consistentCount is how much of a lost stream fits every survivor's final history and

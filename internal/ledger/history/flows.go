@@ -12,7 +12,7 @@ import (
 type Flow struct {
 	Account entry.Account
 	In, Out entry.Total
-	// RemoteIn is the part of In that other outposts paid.
+	// RemoteIn is the part of In that other outposts paid or covered.
 	RemoteIn entry.Total
 }
 
@@ -66,10 +66,10 @@ func (fs *Flows) row(a entry.Account) uint32 {
 	return row
 }
 
-// Add counts entries.
-func (fs *Flows) Add(entries []entry.Entry) {
+// Add counts entries of a stream.
+func (fs *Flows) Add(stream entry.Outpost, entries []entry.Entry) {
 	for part := range slices.Chunk(entries, finalAtOnce) {
-		fs.packed = fs.packed[:0].Append(0, part)
+		fs.packed = fs.packed[:0].Append(stream, part)
 		fs.AddPacked(fs.packed)
 	}
 }
@@ -91,7 +91,7 @@ func (fs *Flows) add(h *entry.Header) (balance entry.Amount) {
 	fromRow, toRow := fs.row(payer), fs.row(payee)
 	fs.touched[fromRow/pageRows] |= 1 << (fromRow % pageRows)
 	fs.touched[toRow/pageRows] |= 1 << (toRow % pageRows)
-	if !payer.None() && payer.Home() != payee.Home() {
+	if !payer.None() && payer.Home() != payee.Home() || h.Kind() == entry.Cover && h.Stream() != payee.Home() {
 		if fs.remoteIn[toRow] += amount; fs.remoteIn[toRow] < amount {
 			fs.carry(toRow, highWords{remoteIn: 1})
 		}

@@ -22,7 +22,7 @@ func TestFlowsAreExactBeyond64Bits(t *testing.T) {
 		}
 		for range 1000 {
 			e := entry.Entry{From: account(), To: account(), Amount: entry.Amount(rng.Int64N(math.MaxInt64))}
-			fs.Add([]entry.Entry{e})
+			fs.Add(0, []entry.Entry{e})
 			credit := Flow{Account: e.To, In: entry.Total{Lo: uint64(e.Amount)}}
 			if !e.From.None() && e.From.Home() != e.To.Home() {
 				credit.RemoteIn = credit.In
@@ -45,7 +45,7 @@ func TestSparseAccountsTakeFewRows(t *testing.T) {
 	account := func(i int) entry.Account { return entry.NewAccount(entry.Outpost(i%2), uint32(1+i*1000)) }
 	for range 2 {
 		for i := range accounts {
-			fs.Add([]entry.Entry{{From: account(i), To: account((i + 1) % accounts), Amount: entry.Amount(1 + i)}})
+			fs.Add(0, []entry.Entry{{From: account(i), To: account((i + 1) % accounts), Amount: entry.Amount(1 + i)}})
 		}
 		flows := fs.Take()
 		if len(flows) != accounts {

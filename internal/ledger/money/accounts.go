@@ -46,6 +46,9 @@ type Totals struct {
 	// Deposited is all the money that the outpost has brought into the ledger.
 	Deposited      entry.Amount
 	HighestAccount uint32
+	// Covered is the part of Deposited that restores have brought in, and Settled what has been withdrawn again to make up for it.
+	Covered entry.Amount `json:",omitempty"`
+	Settled entry.Amount `json:",omitempty"`
 	// Relied is the latest advice that a debit has relied on, until the final history has passed it.
 	Relied *advice.Header `json:",omitempty"`
 }

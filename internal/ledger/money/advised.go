@@ -107,6 +107,17 @@ func (as *Accounts) Withdraw() {
 	as.cleared.standing = false
 }
 
+// RelyOn puts h in the place of every advice. It follows a Withdraw, when a closing has made sure that
+// the credits up to h's stamp reach what has been spent.
+func (as *Accounts) RelyOn(h *advice.Header) {
+	for id, c := range as.cleared.table.All() {
+		if c.advice != nil {
+			as.cleared.set(id, advised{total: c.total, advice: h, withdrawn: c.withdrawn})
+		}
+	}
+	as.Relied = h
+}
+
 // ForgetAdvices takes back all advised money, spent or not. It is for an outpost that will not
 // serve until the credits that it has spent are final.
 func (as *Accounts) ForgetAdvices() {

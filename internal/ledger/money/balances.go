@@ -34,9 +34,21 @@ func (as *Accounts) book(e *entry.Entry, pending entry.Amount) {
 		as.Deposited += e.Amount
 	case entry.Deposit:
 		as.Deposited += e.Amount
+	case entry.Cover:
+		as.Deposited, as.Covered = as.Deposited+e.Amount, as.Covered+e.Amount
+	case entry.Withdrawal:
+		as.Settled = min(as.Settled+Settlement(e), as.Covered)
 	case entry.Freeze, entry.Unfreeze:
 		as.change(e.From).Frozen = e.Kind == entry.Freeze
 	}
+}
+
+// Settlement is what a withdrawal pays back of its outpost's covers.
+func Settlement(withdrawal *entry.Entry) entry.Amount {
+	if withdrawal.Memo != entry.SettlementMemo {
+		return 0
+	}
+	return withdrawal.Amount
 }
 
 // Spend moves available money, and a negative amount moves it back. A payee at

@@ -35,7 +35,7 @@ func payment(from, to entry.Account, amount entry.Amount) entry.Entry {
 
 func flows(entries ...entry.Entry) []history.Flow {
 	var sums history.Flows
-	sums.Add(entries)
+	sums.Add(0, entries)
 	return sums.Take()
 }
 

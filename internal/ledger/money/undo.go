@@ -34,10 +34,10 @@ func (as *Accounts) Unsettle(flows []history.Flow) {
 type Dropped struct {
 	Flows  []history.Flow
 	Opened []entry.Account
-	// These two count only for the outpost's own stream. Frozen gives each
+	// The rest counts only for the outpost's own stream. Frozen gives each
 	// account's state after the entries that are kept.
-	Deposited entry.Amount
-	Frozen    map[entry.Account]bool
+	Deposited, Covered, Settled entry.Amount
+	Frozen                      map[entry.Account]bool
 }
 
 // Drop undoes the effects of dropped entries.
@@ -57,7 +57,7 @@ func (as *Accounts) Drop(stream entry.Outpost, d *Dropped) {
 		for id, frozen := range d.Frozen {
 			as.change(id).Frozen = frozen
 		}
-		as.Deposited -= d.Deposited
+		as.Deposited, as.Covered, as.Settled = as.Deposited-d.Deposited, as.Covered-d.Covered, max(as.Settled-d.Settled, 0)
 	}
 }
 
