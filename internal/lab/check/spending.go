@@ -129,7 +129,7 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 		if s.pending = true; s.trailer.position == r.reader.position || !reach.covers(s.trailer.position, e.stamp) {
 			break
 		}
-		if e.kind == entry.Payment && e.to.Home() != e.stream {
+		if (e.kind == entry.Payment || e.kind == entry.Cover) && e.to.Home() != e.stream {
 			r.accounts.at(e.to).unconfirmed -= e.amount
 		}
 	}

@@ -274,6 +274,36 @@ func TestRandomRestoresBehindBacklogs(t *testing.T) {
 	eachSeedAt60x(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v, (*storm).backlogFaults)) })
 }
 
+// TestRandomLossesOfEveryHolder aims at covers, which the other runs seldom need. All outposts but one
+// that is behind are lost together, and often some outpost again during their closing.
+func TestRandomLossesOfEveryHolder(t *testing.T) {
+	t.Parallel()
+	eachSeedAt60x(t, func(t *testing.T, v variant) {
+		s, stop := beginLosses(t, v)
+		for range 2 {
+			behind := s.anyOutpost()
+			s.blackout(behind, true)
+			s.stall(behind)
+			s.sim.Run(500*ms + s.upTo(time.Second))
+			s.blackout(behind, false)
+			s.pass(2*time.Minute + s.upTo(3*time.Minute))
+			for _, machines := range s.outposts {
+				if m := pick(s.sim, machines...); m.home != behind {
+					s.lose(m)
+				}
+			}
+			s.heal()
+			for range s.rand.IntN(3) {
+				s.sim.Run(s.upTo(6 * time.Second))
+				s.lose(pick(s.sim, s.machines()...))
+			}
+			s.recover()
+		}
+		stop()
+		t.Logf("%+v", s.judge())
+	})
+}
+
 // eachSeedAt60x is for runs in which minutes of mission time must pass under load. Each costs as much as several others.
 func eachSeedAt60x(t *testing.T, run func(*testing.T, variant)) {
 	for seed := *firstSeed; seed <= *firstSeed+(*seeds-1)/4; seed++ {

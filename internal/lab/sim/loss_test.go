@@ -78,8 +78,8 @@ type backup struct {
 	has *ledger.Summary
 }
 
-// runLosses makes one of the extra faults, if there are any, before each of its own.
-func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) check.Outcome {
+// beginLosses starts a random network, and its users until stop is called.
+func beginLosses(t *testing.T, v variant) (_ *lossStorm, stop func()) {
 	sim := loop.NewSim(v.seed)
 	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
@@ -105,6 +105,13 @@ func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) ch
 		}
 	}
 	act()
+	return s, func() { stopped = true }
+}
+
+// runLosses makes one of the extra faults, if there are any, before each of its own.
+func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) check.Outcome {
+	s, stop := beginLosses(t, v)
+	w, sim := s.world, s.sim
 	losing := pick(sim, 8, 15, 30)
 	for range 40 {
 		sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms, 2*time.Second)))
@@ -127,7 +134,7 @@ func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) ch
 		s.strike(m, pick(sim, s.processFaults, s.diskFaults, s.clockFaults, s.linkFaults, s.operatorActions,
 			s.repairs, s.repairs, s.repairs, s.backups, s.backups, s.ghosts)(m))
 	}
-	stopped = true
+	stop()
 	return s.judge()
 }
 

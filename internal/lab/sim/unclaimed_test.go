@@ -28,7 +28,8 @@ func (w *world) loseAPaidOpening() entry.Account {
 	for _, from := range []entry.Outpost{near, far} {
 		w.links[network.LinkID{From: from, To: third}].Weather.Dark = true
 	}
-	kept, payee := w.count[far], w.openUnchecked(far)
+	kept := w.count[far]
+	payee := w.openUnchecked(far)
 	w.await(10*time.Second, "the opening to be final", func() bool { return w.leader(near).own().FinalPosition == w.total() })
 	var sent [][]byte
 	w.tap = func(id network.LinkID, datagram []byte) {
