@@ -61,8 +61,10 @@ type Checker struct {
 	watched   map[entry.Account]*watchedAccount
 	// restores has the time from each loss of an outpost until it served again.
 	restores []period
-	findings []Finding
-	broken   map[Rule]int
+	// lostCredits is the most that each account can have lost of credits from other outposts.
+	lostCredits map[entry.Account]entry.Amount
+	findings    []Finding
+	broken      map[Rule]int
 }
 
 // New returns a Checker that has seen nothing.

@@ -31,7 +31,9 @@ type lossReview struct {
 	name     func(entry.Outpost, entry.Number) entry.ID
 	streams  [][]Fields
 	suspects []suspect
-	outcome  Outcome
+	// spentOrAdvised is by payee: see findLostCredits.
+	spentOrAdvised map[entry.Account][]suspect
+	outcome        Outcome
 }
 
 // suspect is a request that made, or may have made, an entry that was then lost.

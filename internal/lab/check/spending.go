@@ -133,7 +133,12 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 			r.accounts.at(e.to).unconfirmed -= e.amount
 		}
 	}
-	if short := payer.unconfirmed - payer.balance; short > 0 {
+	// A lost credit may have been within an advice's reach, while what stands in for it is not.
+	var lost entry.Amount
+	if reach.Cleared != 0 {
+		lost = r.lostCredits[debit.from]
+	}
+	if short := payer.unconfirmed - payer.balance - lost; short > 0 {
 		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised",
 			r.id(debit), short, r.network.FormatAccount(debit.from), reach.Final, reach.Cleared)
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -27,6 +28,25 @@ func countBefore(times []int64, at int64) int {
 	return n
 }
 
+// findLostCredits lists the lost credits that their payee's home can have had final or advised. Two
+// outposts held each of those, so a second outpost was lost while it existed.
+func (lr *lossReview) findLostCredits() {
+	lr.spentOrAdvised = map[entry.Account][]suspect{}
+	lives := slices.Concat(lr.lives...)
+	for _, s := range lr.suspects {
+		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() && slices.ContainsFunc(lives, func(l *Life) bool {
+			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until
+		}) {
+			lr.spentOrAdvised[s.To] = append(lr.spentOrAdvised[s.To], s)
+		}
+	}
+}
+
+// advisedLost reports whether the advice in an answer about an account may have counted a credit that is lost.
+func (lr *lossReview) advisedLost(account entry.Account, cleared entry.Stamp, called, returned int64) bool {
+	return cleared != 0 && slices.ContainsFunc(lr.spentOrAdvised[account], func(s suspect) bool { return s.from < returned && called < s.until })
+}
+
 // showing is a final position in an answer. Lost entries may have made up some of it.
 type showing struct {
 	called, returned int64
@@ -35,6 +55,7 @@ type showing struct {
 
 // submit gives the Checker all the evidence that no lost entry can have affected.
 func (lr *lossReview) submit() {
+	lr.findLostCredits()
 	doubts := map[*Life][]int64{}
 	sound := func(l *Life, at int64) bool { return !l.overruled && countBefore(doubts[l], at) == 0 }
 	for home, lives := range lr.lives {
@@ -69,11 +90,12 @@ func (lr *lossReview) submit() {
 // submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
 func (lr *lossReview) submitCovers() {
 	lost := map[entry.Account]entry.Amount{}
-	for _, s := range lr.suspects {
-		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() {
-			lost[s.To] += s.Amount
+	for account, credits := range lr.spentOrAdvised {
+		for _, s := range credits {
+			lost[account] += s.Amount
 		}
 	}
+	lr.checker.lostCredits = maps.Clone(lost)
 	for home, stream := range lr.streams {
 		for i, f := range stream {
 			if f.Kind != entry.Cover {
@@ -133,7 +155,9 @@ func (lr *lossReview) submitView(l *Life, v *View, sound bool) {
 	}
 	lr.checker.SawHash(lr.checker.network.Name(l.home), v.Final, v.Hash)
 	lr.checker.SawBalance(l.home, v.Final, v.Account, v.Balance)
-	lr.checker.ReadBalance(v.Account, v.BalanceRead)
+	if !lr.advisedLost(v.Account, v.Cleared, v.Called, v.Returned) {
+		lr.checker.ReadBalance(v.Account, v.BalanceRead)
+	}
 }
 
 // submitRequest passes on a request's one payment, and each life's refusal of it.
@@ -142,7 +166,7 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 	decided := func(p *reply) bool { return sound(p) && !p.Invalid && (!p.Replayed || q.sends[0].to == p.by) }
 	if p := q.firstKept(); p != nil {
 		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final, Cleared: p.Cleared}, Called: q.sends[0].at, Returned: p.Returned}
-		if !decided(p) {
+		if !decided(p) || lr.advisedLost(q.From, p.Cleared, t.Called, t.Returned) {
 			t.Final = math.MaxInt64 // nothing says which credits were final then
 		}
 		lr.checker.Acknowledged(p.by.home, t.reach(), Receipt{t.Number, t.Fields})
