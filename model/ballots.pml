@@ -193,11 +193,10 @@ inline addCover(p) {
 		if
 		:: HAS(set, i) && entry[i].spends & missing ->
 			stamp = (HAS(HEARD(p).survivors, entry[i].stream) || entry[i].stamp <= stamp -> entry[i].stamp - 1 : stamp);
-			stamp = (RULE(COVER_BY_THE_ADVICE) && HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
+			stamp = (HEARD(p).relied && HAS(HEARD(p).survivors, entry[i].stream) && advice.through < stamp -> advice.through : stamp)
 		:: else
 		fi
 	}
-	stamp = (RULE(COVER_LATE) -> stamp : 1);
 	other = CUTS(p) & ~closing[n].retired;
 	for (i : 0 .. entries - 1) {
 		other = other & ~((HAS(set, i) && entry[i].stamp >= stamp) * BIT(entry[i].stream))

@@ -229,6 +229,4 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define FROZEN_CLEARS_NOTHING 29
 #define OWN_WATERMARK 30
 #define WITHDRAW 31
-#define COVER_BY_THE_ADVICE 32
-#define COVER_LATE 33
-#define KEEP_UNFUNDED 34
+#define KEEP_UNFUNDED 32

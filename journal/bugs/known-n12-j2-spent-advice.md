@@ -25,9 +25,9 @@ Listing the covers in the closing is simpler. But a closing travels in every rep
 
 ## Tests
 
-The Spin model has covers now, and no longer excuses a closing that can't end. Its weakened rules `COVER`, `KEEP_UNFUNDED`, `COVER_LATE` and `COVER_BY_THE_ADVICE` each break a property. It has one cover for each closing and no amounts, so the sums and the sharing among streams are tested only in Go.
+The Spin model has covers now, and no longer excuses a closing that can't end. Its weakened rules `COVER` and `KEEP_UNFUNDED` each break a property. Two more, which stamped a cover too early or after the advice, need three payments. Their searches had not ended after a quarter of an hour, and were dropped. So was the rule of answering as if an advice were final, which covers replace. It has one cover for each closing and no amounts, so the sums and the sharing among streams are tested only in Go.
 
-`sim.TestOutpostsAreLostJustAfterAnAdviceWasSpent` and `sim.TestTwoRestoresCoverAPaymentWhoseCreditIsLost` had asserted the losses, and now assert that nothing is cut and that the covers are exact. `sim.TestCoversOutlastTheOutpostThatMakesThem` loses an outpost again at three points. The random restores no longer restore an outpost that has spent, or forgive a payment whose credit is lost. They reject a cover that exceeds the account's lost credits.
+`sim.TestOutpostsAreLostJustAfterAnAdviceWasSpent` and `sim.TestTwoRestoresCoverAPaymentWhoseCreditIsLost` had asserted the losses, and now assert that nothing is cut and that the covers are exact. `sim.TestCoversOutlastTheOutpostThatMakesThem` loses an outpost again at three points. The random restores no longer restore an outpost that has spent, or forgive a payment whose credit is lost. They reject a cover that exceeds the account's lost credits, or that follows the loss of one outpost alone. An answer whose advice may have counted a lost credit of that account is no longer judged against the final history, as those of lost outposts never were. `sim.TestRandomLossesOfEveryHolder` aims at covers: 141 of 320 runs had some.
 
 ## Cost
 

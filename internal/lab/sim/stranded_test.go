@@ -47,7 +47,7 @@ func TestRefusalInABackupGivesWayToALaterPayment(t *testing.T) {
 	}
 }
 
-func TestTwoRestoresKeepNoPaymentWhosePayeeIsLost(t *testing.T) {
+func TestTwoRestoresKeepAPaymentWhosePayeeIsLost(t *testing.T) {
 	w := calmWorld(t)
 	for _, from := range []entry.Outpost{near, far} {
 		w.links[network.LinkID{From: from, To: third}].Weather.Dark = true
@@ -69,8 +69,10 @@ func TestTwoRestoresKeepNoPaymentWhosePayeeIsLost(t *testing.T) {
 	w.restore(far, nil, ledger.Restore{})
 	w.heal()
 	w.count[near], w.count[far] = w.recovered(near).Recovered, w.recovered(far).Recovered
-	w.require(w.count[far] == paid.Number-1, "far kept %d entries, and entry %d pays nobody", w.count[far], paid.Number)
-	w.requireOneLedger()
+	w.require(w.count[far] == paid.Number, "far kept %d entries, and third held %d", w.count[far], paid.Number)
+	w.requireCovered(0)
+	b := w.balanceOf(payee)
+	w.require(b.Final == 5 && b.Name == entry.UnclaimedName, "the payee has %+v", b)
 }
 
 func TestASurvivorPaysNoAccountThatIsAboutToBeCut(t *testing.T) {
