@@ -632,6 +632,9 @@ type OutpostStatus struct {
 	// Entries that it holds and that are not final there.
 	Pending  uint64                 `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	Frontier *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	// All that is stamped up to this time is final there. The frontier is only what may become so.
+	// Another outpost has it once every outpost reads format 4.
+	FinalThrough *timestamppb.Timestamp `protobuf:"bytes,60,opt,name=final_through,json=finalThrough,proto3" json:"final_through,omitempty"`
 	// The outpost whose watermark is the frontier. One that can't finalize at all, for lack of
 	// a majority, a recovery or a fork, names itself.
 	HeldBackBy string                  `protobuf:"bytes,12,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
@@ -764,6 +767,13 @@ func (x *OutpostStatus) GetPending() uint64 {
 func (x *OutpostStatus) GetFrontier() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Frontier
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetFinalThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FinalThrough
 	}
 	return nil
 }
@@ -1457,7 +1467,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xd4\v\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\x95\f\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1471,7 +1481,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"final_hash\x18\t \x01(\tR\tfinalHash\x12\x18\n" +
 	"\apending\x18\n" +
 	" \x01(\x04R\apending\x126\n" +
-	"\bfrontier\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\bfrontier\x12 \n" +
+	"\bfrontier\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\bfrontier\x12?\n" +
+	"\rfinal_through\x18< \x01(\v2\x1a.google.protobuf.TimestampR\ffinalThrough\x12 \n" +
 	"\fheld_back_by\x18\f \x01(\tR\n" +
 	"heldBackBy\x12;\n" +
 	"\astreams\x18\r \x03(\v2!.meridian.v1.OutpostStatus.StreamR\astreams\x12-\n" +
@@ -1586,30 +1597,31 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	14, // 16: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
 	15, // 17: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
 	14, // 18: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	11, // 19: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	15, // 20: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	16, // 21: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	12, // 22: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	14, // 23: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 24: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	15, // 25: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	14, // 26: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 27: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	14, // 28: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	13, // 29: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	14, // 30: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 31: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	15, // 32: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	15, // 33: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	15, // 34: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	14, // 35: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	15, // 36: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	14, // 37: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	14, // 19: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	11, // 20: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	15, // 21: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	16, // 22: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	12, // 23: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	14, // 24: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 25: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	15, // 26: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	14, // 27: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	14, // 28: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	14, // 29: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	13, // 30: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	14, // 31: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 32: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	15, // 33: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	15, // 34: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	15, // 35: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	14, // 36: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	15, // 37: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	14, // 38: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

@@ -41,7 +41,7 @@ type balanceReport struct {
 	ClearedThrough time.Time `json:"cleared_through,omitzero"`
 	PendingIn      string    `json:"pending_in_minor"`
 	PendingOut     string    `json:"pending_out_minor"`
-	Frozen         bool      `json:"frozen"`
+	Frozen         *bool     `json:"frozen,omitempty"`
 	FinalPosition  uint64    `json:"final_position"`
 	AsOfPosition   *uint64   `json:"as_of_position,omitempty"`
 	// PeriodFinal is set with --as-of.
@@ -62,10 +62,13 @@ func (c *balanceCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	r := &balanceReport{
-		Account: b.Account, Name: b.Name, At: at, Final: b.FinalMinor, Available: b.AvailableMinor, Frozen: b.Frozen,
+		Account: b.Account, Name: b.Name, At: at, Final: b.FinalMinor, Available: b.AvailableMinor,
 		PendingIn: b.PendingInMinor, PendingOut: b.PendingOutMinor, FinalPosition: b.FinalPosition, AsOfPosition: b.AsOfPosition,
 		ClearedAhead: b.ClearedAheadMinor, SpentAhead: b.SpentAheadMinor, ClearedThrough: optionalTime(b.ClearedThrough),
 		coverageReport: c.coverageReport(b.Coverage),
+	}
+	if b.AvailableMinor != nil { // only its home knows, and only of now
+		r.Frozen = &b.Frozen
 	}
 	if c.AsOf.bound != nil {
 		r.PeriodFinal = new(b.Coverage == nil || b.Coverage.Final)
@@ -105,7 +108,7 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	if !r.ClearedThrough.IsZero() {
 		fmt.Fprintf(w, "All payments to it up to %s have cleared.\n", words.Time(r.ClearedThrough))
 	}
-	if r.Frozen {
+	if r.Frozen != nil && *r.Frozen {
 		fmt.Fprintln(w, "The account is frozen: it can be paid, but can't pay.")
 	}
 }

@@ -3,15 +3,17 @@ package console
 import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
 
 // chart is what the page needs from the network file. Times are mission seconds.
 type chart struct {
-	// Origins are the outpost's replicas by slot, and Slot is the one that answers.
-	Origins []string `json:"origins"`
-	Slot    int      `json:"slot"`
+	// Addresses and Origins are the outpost's replicas by slot, and Slot is the one that answers.
+	Addresses []string `json:"addresses"`
+	Origins   []string `json:"origins"`
+	Slot      int      `json:"slot"`
 	// Light is each outpost's light time to this one.
 	Light map[string]float64 `json:"light_s"`
 	Links []chartLink        `json:"links"`
@@ -25,9 +27,18 @@ type chartLink struct {
 	Delay float64 `json:"delay_s"`
 }
 
+// at gives the chart with the replicas where they are now.
+func (c chart) at(replicas []network.Replica) chart {
+	c.Origins = service.Origins(replicas)
+	for _, r := range replicas {
+		c.Addresses = append(c.Addresses, r.API)
+	}
+	return c
+}
+
 func chartOf(replica *folder.Replica) chart {
 	n := replica.Network
-	c := chart{Origins: service.Origins(replica), Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
+	c := chart{Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
 	for i, o := range n.Outposts {
 		c.Light[o.Name] = n.LightTime(entry.Outpost(i), replica.Home).Seconds()
 	}

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"meridian.example/meridian/internal/base/network"
@@ -36,18 +37,17 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
 	chart := chartOf(replica)
-	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, http.StatusOK, chart)
+	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, http.StatusOK, chart.at(service.Replicas(r)))
 	})
 	if board != nil {
 		s := &switches{board: board, self: replica, log: log}
 		mux.HandleFunc("GET "+service.ConsoleOperatorPath+"faults", s.list)
 		mux.HandleFunc("POST "+service.ConsoleOperatorPath+"faults", s.throw)
 	}
-	policy := policyOf(replica)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
+		h.Set("Content-Security-Policy", policyOf(service.Replicas(r)))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-store") // an upgrade must not leave old and new modules mixed
@@ -55,12 +55,19 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	})
 }
 
+// unwritableHost matches an origin's host if a policy can't name it. The policy then names only its port.
+var unwritableHost = regexp.MustCompile(`//(?:\[.*\]|[^:]*_[^:]*)(:\d+)?$`)
+
 // policyOf lets the page load only its own files, and talk only to the outpost's
 // replicas. Trusted Types, with no policy allowed, make the browser refuse any
 // string as markup, so users' text stays text even if a script slips.
-func policyOf(replica *folder.Replica) string {
+func policyOf(replicas []network.Replica) string {
+	sources := service.Origins(replicas)
+	for i, origin := range sources {
+		sources[i] = unwritableHost.ReplaceAllString(origin, "//*$1")
+	}
 	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
-		"connect-src 'self' " + strings.Join(service.Origins(replica), " ") + "; " +
+		"connect-src 'self' " + strings.Join(sources, " ") + "; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 		"require-trusted-types-for 'script'; trusted-types 'none'"
 }

@@ -69,6 +69,31 @@ func TestAHolderSeesMoneyArrive(t *testing.T) {
 	h.await("#incoming", "It is not known when you can spend it, since earth-1 is waiting for repairs.")
 }
 
+func TestAFrozenAccountIsNotToldThatItCanSpend(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 3, Replicas: 1, Speed: 150})
+	h := signIn(t, l, "earth-1:1")
+	c := rig.Must(l.Client(network.Earth1))(t)
+	defer c.Close()
+	rig.Must(c.Freeze(t.Context(), &api.FreezeRequest{Key: "k", Account: h.account}))(t)
+	labtest.Fault(t, l, "blackout", "luna", "")
+	pay(t, l, &api.Payment{From: "earth-2:2", To: h.account, AmountMinor: 5_00})
+	h.await("#incoming", "5.00 from earth-2:2It can't be spent while the account is frozen.")
+}
+
+// The payee's home has every watermark past the payment, and has yet to make it final.
+func TestAnArrivalIsConfirmedOnlyByWhatIsFinalThere(t *testing.T) {
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1, Speed: 150}), "earth-1:1")
+	h.intercept(`if (name === "GetStatus") {
+		const status = await (await send()).json();
+		Object.assign(status.outposts[1], {frontier: "2200-01-01T00:00:00Z", final_through: "2000-01-01T00:00:00Z", cleared_through: undefined});
+		return Response.json(status);
+	}`)
+	h.submit("#pay", "to", "earth-2:2", "amount", "5")
+	h.await("#statement", "arrival not confirmed yet")
+	h.intercept("")
+	h.until(`!document.getElementById("statement").textContent.includes("arrival not confirmed yet")`)
+}
+
 func TestAHoldersPageFitsAPhone(t *testing.T) {
 	openings := labtest.Openings(2, 5)
 	openings[0].Name, openings[0].Balance = markup, 1<<54+1

@@ -26,6 +26,7 @@ func (qs *Queries) CheckPeriod(period Period) (err error) {
 	var backwards bool
 	var before entry.Position
 	switch {
+	case period.Until.Accepted > qs.genesis && period.Since.Accepted == 0: // a lead stamps an entry any time after its acceptance
 	case first != 0 && last != 0:
 		backwards = first > last
 	case since != 0 && until != 0:

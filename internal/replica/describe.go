@@ -78,7 +78,7 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 		Name: r.net.Name(outpost), Heard: true, Clock: entry.Timestamp(o.Clock), Age: durationpb.New(o.Age),
 		Leader: uint32(o.Leader + 1), Roles: o.Roles, Version: o.Version, ReadsFormat: uint32(o.ReadsFormat),
 		FinalPosition: uint64(o.FinalPosition), Pending: o.Pending(), ClearedThrough: entry.Timestamp(o.Cleared),
-		Frontier: entry.Timestamp(o.Frontier), Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
+		Frontier: entry.Timestamp(o.Frontier), FinalThrough: entry.Timestamp(o.FinalThrough), Lead: durationpb.New(o.Lead), CertificatesExpireAt: entry.WallTimestamp(o.CertsExpire),
 	}
 	if o.Held != nil { // or else this replica has yet to open its ledger
 		out.FinalHash, out.HeldBackBy = o.FinalHash.String(), r.net.Name(o.HeldBackBy)

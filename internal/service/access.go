@@ -195,11 +195,11 @@ func (s *service) recheck(ctx context.Context, who *caller) error {
 // ConfirmToken is for a console's handler that is about to do harm. Admission goes by what this replica knows,
 // which may lack a revocation. This asks a majority, and fails if the token has ended or none answers.
 func ConfirmToken(r *http.Request) error {
-	who := callerOf(r.Context())
-	if who.Direct {
+	if callerOf(r.Context()).Direct {
 		return nil
 	}
-	_, err := who.service.ledgerFrom(r.Context(), who.service.node.Inspect)
+	s := serviceOf(r)
+	_, err := s.ledgerFrom(r.Context(), s.node.Inspect)
 	return err
 }
 

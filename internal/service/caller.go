@@ -21,7 +21,6 @@ type caller struct {
 	early     bool // the token was checked before the replica was known to have applied its log
 	response  http.Header
 
-	service    *service
 	shares     *shares
 	share      *share
 	connection *connection

@@ -3,16 +3,26 @@ package service
 import (
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica/folder"
 )
 
-// Origins lists the replicas of r's outpost by slot, as a browser names them:
-// in lower case, and without a port that is the scheme's default.
-func Origins(r *folder.Replica) []string {
-	return each(r.Peers(), func(peer *network.Replica) string { return browserOrigin(peer.API) })
+type serviceKey struct{}
+
+// serviceOf gives the service that took a request.
+func serviceOf(r *http.Request) *service { return r.Context().Value(serviceKey{}).(*service) }
+
+// Replicas is for a console's handler. It lists the outpost's replicas by slot, where they are now.
+func Replicas(r *http.Request) []network.Replica {
+	s := serviceOf(r)
+	return s.sites.Load().outposts[s.home].Replicas
+}
+
+// Origins names replicas as a browser does: in lower case, and without a port that is the scheme's default.
+func Origins(replicas []network.Replica) []string {
+	return each(replicas, func(peer *network.Replica) string { return browserOrigin(peer.API) })
 }
 
 func browserOrigin(address string) string {
@@ -23,19 +33,19 @@ func browserOrigin(address string) string {
 	return strings.TrimSuffix(strings.ToLower(network.Origin(address)), defaultPort)
 }
 
+// isReplicaOrigin reports whether one of some replicas may have served a page.
+func isReplicaOrigin(origin string, replicas []network.Replica) bool {
+	return slices.ContainsFunc(replicas, func(peer network.Replica) bool {
+		_, port, err := net.SplitHostPort(peer.API)
+		return origin == browserOrigin(peer.API) || err == nil && network.IsLoopback(peer.API) && origin == browserOrigin("localhost:"+port)
+	})
+}
+
 // allowReplicaOrigins lets a console that one replica served call the outpost's other replicas,
 // so that it keeps working when that one stops. Pages from any other origin are not allowed.
-func allowReplicaOrigins(r *folder.Replica, next http.Handler) http.Handler {
-	allowed := map[string]bool{}
-	for slot, origin := range Origins(r) {
-		allowed[origin] = true
-		address := r.Peers()[slot].API
-		if _, port, err := net.SplitHostPort(address); err == nil && network.IsLoopback(address) {
-			allowed[browserOrigin("localhost:"+port)] = true
-		}
-	}
+func allowReplicaOrigins(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if origin := r.Header.Get("Origin"); allowed[origin] {
+		if origin := r.Header.Get("Origin"); origin != "" && isReplicaOrigin(origin, Replicas(r)) {
 			h := w.Header()
 			h.Set("Access-Control-Allow-Origin", origin)
 			h.Add("Vary", "Origin")

@@ -5,15 +5,14 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
 
 // A console outlives the replica that served it only if the others know the name that its browser sends.
 func TestOriginsAreSpelledAsBrowsersSendThem(t *testing.T) {
-	r := &folder.Replica{Network: &network.Network{Outposts: []network.Outpost{{Replicas: []network.Replica{
+	r := []network.Replica{
 		{API: "m1.example.net:443"}, {API: "M2.Example.net:7443"}, {API: "m3.example.net:80"}, {API: "127.0.0.1:80"}, {API: "127.0.0.1:443"},
-	}}}}}
+	}
 	equal(t, "the origins", strings.Join(service.Origins(r), " "),
 		"https://m1.example.net https://m2.example.net:7443 https://m3.example.net:80 http://127.0.0.1 http://127.0.0.1:443")
 }

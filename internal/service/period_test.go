@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/lab/rig"
@@ -67,6 +69,18 @@ func TestAPeriodThatEndsBeforeItStartsIsRefused(t *testing.T) {
 	wantMalformed(t, err, "ends before it starts")
 	end := rig.Must(c.GetHistory(ctx, &api.HistoryRequest{Since: position(1), Until: position(0)}))(t)
 	equal(t, "the history after its last page is complete", end.Complete, true)
+}
+
+func TestAPeriodFromAPositionToATimeOfAcceptanceHasWhatALeadStampedLater(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
+	rig.Must(c.SetLead(ctx, &api.SetLeadRequest{Lead: durationpb.New(time.Hour)}))(t)
+	paid := threePayments(t, c)
+	until := api.AtAcceptance(paid[2].AcceptedAt.AsTime().Add(time.Minute))
+	for _, since := range []*api.Bound{api.AtPosition(paid[1].Position), api.AtTime(paid[1].Stamp.AsTime())} {
+		equal(t, fmt.Sprint("since ", since), amounts(rig.Must(c.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2", Since: since, Until: until}))(t).Entries), "[3 2]")
+		rig.Must(c.GetSettlement(ctx, &api.GetSettlementRequest{Since: since, Until: until}))(t)
+	}
 }
 
 func TestAStatementByStampNamesWhoIsAwaited(t *testing.T) {

@@ -141,7 +141,8 @@ func Serve(ctx context.Context, config Config) error {
 		}
 	}
 	server := &http.Server{
-		Handler:           allowReplicaOrigins(r, s.routes(config.Console)),
+		Handler:           allowReplicaOrigins(s.routes(config.Console)),
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(context.Background(), serviceKey{}, s) },
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,

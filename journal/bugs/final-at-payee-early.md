@@ -10,8 +10,9 @@ from the watermarks, which go on rising while a restore holds finality still.
 **Fix.** It goes by what the payee's home has made final. The status of format 4 carries the stamp up to which all is, and the frontier as a restore pins it.
 Until every outpost reads that, positions are compared, which needs the payment to be final at its own home too. `meridian payment` now
 uses the same field in place of its own comparison, and drops it when the payee's home itself says otherwise.
+The console's mark "arrival not confirmed yet" made the same mistake. It goes by the new stamp, and by the frontier only until format 4 and outside repairs.
 
-**Tests.** `sim.TestAPaymentIsNotCalledFinalAtAPayeeThatHasNotMadeItSo`, and `replica.TestAnEarlierReleaseSaysWhatIsFinalByItsPosition`.
+**Tests.** `sim.TestAPaymentIsNotCalledFinalAtAPayeeThatHasNotMadeItSo`, `console.TestAnArrivalIsConfirmedOnlyByWhatIsFinalThere` and `replica.TestAnEarlierReleaseSaysWhatIsFinalByItsPosition`.
 `TestOnlyAnAnnouncementSaysThatItIsFinalElsewhere` asserted the bug, and now has a frontier that is ahead of what is final.
 
 **Cost.** The field turns true one step later. A status is 3 to 12 bytes longer, and has a new version.

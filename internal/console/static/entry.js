@@ -31,7 +31,9 @@ export function progress(entry, account, status) {
   const there = status.outposts.find((o) => o.name === homeOf(entry.to));
   if (there.name !== status.location.outpost && instant(there.cleared_through) > instant(entry.stamp)) return undefined;
   if (entry.state !== "final") return tag("warn", entry.to === account ? "can't be spent yet" : "on its way");
-  return there.name !== status.location.outpost && !(instant(there.frontier) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
+  // Until every outpost has been upgraded, there is only the frontier, which runs ahead behind a backlog or in a repair.
+  const final = there.final_through ?? (there.alarms.some((a) => REPAIRS.includes(a.kind)) ? undefined : there.frontier);
+  return there.name !== status.location.outpost && !(instant(final) >= instant(entry.stamp)) && tag("", "arrival not confirmed yet");
 }
 
 // With one of these alarms an outpost makes nothing final until people have acted.

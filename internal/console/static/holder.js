@@ -29,12 +29,16 @@ function balanceCard(balance) {
 }
 
 function incomingCard(balance, payments, status) {
+  const when = (found) => {
+    if (balance.frozen) return "It can't be spent while the account is frozen.";
+    return found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now.";
+  };
   const rest = payments.reduce((sum, { entry }) => sum - BigInt(entry.amount_minor), awaited(balance));
   if (!payments.length && rest <= 0n) return html("p", { class: "soft" }, "None is known here. Money from another outpost shows once word of it has arrived.");
   return html("ul", {},
     payments.map((found) => html("li", {},
       html("b", {}, money(found.entry.amount_minor)), ` from ${found.entry.from}`, found.entry.memo && [": ", foreign(found.entry.memo)],
-      html("div", { class: "soft" }, found.state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "You", status) : "You can spend it now."))),
+      html("div", { class: "soft" }, when(found)))),
     rest > 0n && html("li", {}, html("b", {}, money(String(rest))), payments.length ? " more," : "", " in payments that the statement marks as not spendable yet."));
 }
 

@@ -148,7 +148,9 @@ export class Session {
   async status() {
     this.chart ??= await this.#send(location.origin, "/signed-in/chart").catch((failure) => this.#fail([failure]));
     // The page's own replica is reached as the page was, which may be through a tunnel.
-    this.#origins = this.chart.origins.with(this.chart.slot, location.origin);
+    // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
+    const now = this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
+    this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now[slot] === this.chart.addresses[slot]);
     const results = await Promise.allSettled(this.#origins.map(async (origin) =>
       ({ origin, status: await this.#send(origin, procedure("GetStatus"), {}, STATUS_MS) })));
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
