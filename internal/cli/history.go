@@ -57,11 +57,12 @@ func (c *historyCommand) Run(ctx context.Context, env *Env) error {
 	out, summary := env.newListing(export.Encoder{Network: n}, c.Format, c.Follow), &historySummary{At: at}
 	remote := env.Remote() || n.Outposts[home].Remote() // --api on loopback may be a tunnel
 	err = c.export(ctx, env, outpost, remote, out, summary)
-	if c.Follow && errors.Is(ctx.Err(), context.Canceled) {
+	switch {
+	case c.Follow && errors.Is(ctx.Err(), context.Canceled):
 		err = nil // Ctrl-C is how a feed ends
-	} else if client.Reason(err) == api.ReasonHistoryChanged {
+	case client.Reason(err) == api.ReasonHistoryChanged:
 		err = fmt.Errorf("the export no longer holds, so make it again: %w", err)
-	} else if err != nil && summary.LastPosition > 0 {
+	case err != nil && summary.LastPosition > 0:
 		err = fmt.Errorf("the export is incomplete; get the rest with --since %d, or all of it again if %s has been restored from a backup meanwhile: %w", summary.LastPosition+1, at, err)
 	}
 	return out.end(summary, err)

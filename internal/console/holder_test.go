@@ -86,8 +86,10 @@ func TestAnArrivalIsConfirmedOnlyByWhatIsFinalThere(t *testing.T) {
 	h.intercept(`if (name === "GetStatus") {
 		const status = await (await send()).json();
 		Object.assign(status.outposts[1], {frontier: "2200-01-01T00:00:00Z", final_through: "2000-01-01T00:00:00Z", cleared_through: undefined});
+		window.statuses = (window.statuses ?? 0) + 1;
 		return Response.json(status);
 	}`)
+	h.until("window.statuses > 1") // so the page has taken one in
 	h.submit("#pay", "to", "earth-2:2", "amount", "5")
 	h.await("#statement", "arrival not confirmed yet")
 	h.intercept("")

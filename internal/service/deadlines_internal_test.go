@@ -83,20 +83,23 @@ func TestAHealthWatchOutlastsTheWriteTimeout(t *testing.T) {
 
 func TestLightReadersLeaveMemoryForUrgentCalls(t *testing.T) {
 	ss := newShares()
-	enter := func(id token.ID, role token.Role, kind class) bool {
+	var id token.ID
+	enter := func(role token.Role, kind class) bool {
+		id++
 		who := &caller{Claims: &token.Claims{ID: id, Role: role}, shares: ss, class: kind, connection: &connection{closed: true}}
 		who.enter()
 		return who.take(0, 0) == nil
 	}
-	id := token.ID(1)
-	for ; enter(id, token.Holder, classStream); id++ {
+	fill := func(kind class) (calls int) {
+		for enter(token.Holder, kind) {
+			calls++
+		}
+		return calls
 	}
-	if !enter(id, token.Holder, classUrgent) {
+	if fill(classStream); fill(classUrgent) == 0 {
 		t.Error("feeds have left no room for Locate")
 	}
-	for id++; enter(id, token.Holder, classUrgent); id++ {
-	}
-	if !enter(id+1, token.Operator, classUrgent) {
+	if !enter(token.Operator, classUrgent) {
 		t.Error("holders have left no room for an operator's command")
 	}
 }

@@ -76,7 +76,7 @@ func startFeed(t *testing.T, n *rig.Network, secret, query string) rawCall {
 }
 
 // answer reads the whole response.
-func (c rawCall) answer() (http.Header, string) {
+func (c rawCall) answer() string {
 	c.t.Helper()
 	_ = c.SetReadDeadline(time.Now().Add(2 * time.Minute)) // only ends a test that hangs
 	response, err := http.ReadResponse(bufio.NewReader(c), nil)
@@ -84,12 +84,12 @@ func (c rawCall) answer() (http.Header, string) {
 		c.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	return response.Header, string(rig.Must(io.ReadAll(response.Body))(c.t))
+	return string(rig.Must(io.ReadAll(response.Body))(c.t))
 }
 
 func (c rawCall) wantReason(reason string) {
 	c.t.Helper()
-	if _, body := c.answer(); !strings.Contains(body, `"message":"`+reason) {
+	if body := c.answer(); !strings.Contains(body, `"message":"`+reason) {
 		c.t.Errorf("got %.300s, want %s", body, reason)
 	}
 }
