@@ -69,7 +69,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if g.looks {
 		g.s.auditUse(who, g.pattern)
 	}
-	if large := r.ContentLength < 0 || r.ContentLength > api.MaxRequestBytes; large || g.class == classStream {
+	if large := r.ContentLength > api.MaxRequestBytes || r.ContentLength < 0 && rpc.MaxRequestBytes(g.pattern) > api.MaxRequestBytes; large || g.class == classStream {
 		liftWriteDeadline(w)
 		if large {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // likewise
@@ -93,7 +93,7 @@ var errConnectionEnded = rpc.Problemf(api.ReasonOverloaded, "this connection was
 
 func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rpc.Problem {
 	switch signsIn := g.pattern == apiconnect.LedgerSignInProcedure; {
-	case ctx.Err() != nil: // net/http ends a connection's context for good if one of its reads is interrupted
+	case r.ProtoMajor == 1 && r.Context().Err() != nil: // net/http ends a connection's context for good if one of its reads is interrupted
 		who.response.Set("Connection", "close")
 		return errConnectionEnded
 	case r.Method != http.MethodPost && strings.HasPrefix(g.pattern, "/"+apiconnect.LedgerName): // Connect would take a GET's request from its URL, unmetered
