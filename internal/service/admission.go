@@ -79,7 +79,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	meterBody(metered, wire, g.pattern)
 	g.next.ServeHTTP(response, metered)
 	g.timer().Observe(time.Since(start).Seconds())
-	if who.rejected {
+	if who.answered = true; who.rejected {
 		who.beforeRejection(r, wire) // net/http is still holding the short answer
 	}
 }

@@ -51,6 +51,8 @@ type caller struct {
 	upload, download progress
 	// rejected says that the call was turned away for its size or for lack of room.
 	rejected bool
+	// answered says that a handler has written the response.
+	answered bool
 	// overloaded says that the room was lacking through no fault of the caller's.
 	overloaded bool
 	// ended is why the sweep has ended the call. cancel is set unless the call writes,

@@ -17,6 +17,15 @@ import (
 
 // A handler has answered, and only then is its token found to have too many rejections held.
 func TestHangingUpTooLateLeavesTheConnectionSound(t *testing.T) {
+	t.Run("the handler read the request", func(t *testing.T) {
+		hangUpLate(t, func(_ http.ResponseWriter, wire *upload) { _, _ = io.Copy(io.Discard, wire) })
+	})
+	t.Run("net/http read it as the answer left", func(t *testing.T) {
+		hangUpLate(t, func(w http.ResponseWriter, _ *upload) { _ = http.NewResponseController(w).Flush() })
+	})
+}
+
+func hangUpLate(t *testing.T, handle func(http.ResponseWriter, *upload)) {
 	ss := newShares()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who := enterAs(ss, 1, token.Holder)
@@ -25,8 +34,9 @@ func TestHangingUpTooLateLeavesTheConnectionSound(t *testing.T) {
 		who.share.heldRejections = maxHeldRejections
 		who.share.rejections.charge(uptime(), 100)
 		wire := &upload{body: r.Body, who: who}
-		_, _ = io.Copy(io.Discard, wire)
 		w.WriteHeader(http.StatusServiceUnavailable)
+		handle(w, wire)
+		who.answered = true
 		who.beforeRejection(r, wire)
 		select {
 		case <-r.Context().Done():
@@ -39,7 +49,8 @@ func TestHangingUpTooLateLeavesTheConnectionSound(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	response.Body.Close()
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body) // leaving early would end the context too
 }
 
 type healthyNode struct {

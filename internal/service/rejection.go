@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -96,9 +97,16 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 }
 
 // hangUp reads no more of the request, and closes the connection after the answer unless that has been written.
-// Once a request has been read, net/http is itself reading, and would end the connection's context at a deadline.
+//
+// Once a request has been read, net/http is itself reading, and would end the connection's context for good at a deadline. It
+// may also have read the rest by itself when the answer was written. So then the deadline is one that only a stalled caller meets.
 func (c *caller) hangUp(unread bool) {
-	if c.response.Set("Connection", "close"); unread {
-		_ = http.NewResponseController(c.writer).SetReadDeadline(longAgo) // fails only if it has closed already
+	c.response.Set("Connection", "close")
+	deadline := longAgo
+	if c.answered {
+		deadline = time.Now().Add(uploadStall)
+	}
+	if unread {
+		_ = http.NewResponseController(c.writer).SetReadDeadline(deadline) // fails only if it has closed already
 	}
 }
