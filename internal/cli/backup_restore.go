@@ -96,6 +96,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
 		return err
 	}
+	earlier := r.OldData()
 	aside, err := r.Restore(ctx, b, command)
 	if err != nil {
 		return err
@@ -109,7 +110,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	report := struct {
 		backupReport
 		restoredTokens
-	}{backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, tokens}
+		Earlier []string `json:"earlier_old_data,omitempty"`
+	}{backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, tokens, earlier}
 	return env.Print(report, func(w io.Writer) {
 		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
 		tokens.write(w, b.Outpost)
@@ -117,6 +119,9 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		if aside != "" {
 			fmt.Fprintf(w, "Its old data is in %s. Once the restore has ended, list what only that has before you delete it:\n", aside)
 			fmt.Fprintf(w, "  meridian backup compare %s --dir %s\n", shellQuote(aside), shellQuote(r.Dir))
+		}
+		for _, old := range earlier {
+			fmt.Fprintf(w, "An earlier restore set %s aside. Compare that too.\n", old)
 		}
 	})
 }

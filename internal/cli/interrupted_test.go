@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"context"
+	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -78,4 +80,31 @@ func TestNoBackupIsMadeDuringARestore(t *testing.T) {
 	o.awaitBackup("after", "mars/1")
 	o.run("fault stop mars", 0, "")
 	o.run("backup create stopped --replica mars/1", 0, "No majority")
+}
+
+func TestOneReplicaThatCannotBeAskedStopsNoBackup(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("fault stop earth/1", 0, "")
+	r, err := folder.Load(o.path(".meridian/earth-1"))
+	o.check(err)
+	stranger := httptest.NewUnstartedServer(http.NotFoundHandler())
+	o.check(stranger.Listener.Close())
+	labtest.Await(t, "the replica's port", func() bool {
+		stranger.Listener, err = net.Listen("tcp", r.Self().API)
+		return err == nil
+	})
+	stranger.Start()
+	defer stranger.Close()
+	o.run("backup create monday --replica earth/2 --json", 0, `"no_majority":false`)
+}
+
+func TestARestoreNamesAllOldData(t *testing.T) {
+	o := newOperator(t)
+	o.run("init --network network.toml --accounts accounts.csv", 0, "")
+	var first struct {
+		OldData string `json:"old_data"`
+	}
+	o.check(json.Unmarshal(o.run("backup restore --from-peers --replica mars/1 --yes --json", 0, "data.old-"), &first))
+	o.run("backup restore --from-peers --replica mars/1 --yes", 0, first.OldData)
 }

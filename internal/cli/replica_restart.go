@@ -82,6 +82,8 @@ func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask 
 				return nil, fmt.Errorf("%s is not voting", r.Name)
 			case len(all) > 1 && s.DiskFreeBytes < replica.DefaultLowDisk:
 				return nil, fmt.Errorf("%s is short of disk space", r.Name)
+			case strings.Contains(s.Sick, replica.CannotStart):
+				return nil, fmt.Errorf("%s is sick (%s)", r.Name, s.Sick)
 			case round > 0 && s.Applied < committed:
 				behind = r.Name
 			}

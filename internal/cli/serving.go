@@ -19,6 +19,7 @@ import (
 // it has asked them all and found none. A majority that runs gets the time for an election.
 func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 	for start := time.Now(); ; rpc.Pause(ctx, upkeepPoll) {
+		var unasked error
 		running := 0
 		for slot := range r.Peers() {
 			name := r.Network.ReplicaName(r.Home, slot)
@@ -30,11 +31,12 @@ func servingReplica(ctx context.Context, r *folder.Replica) (string, error) {
 			case err == nil:
 				running++
 			case !isSilence(err):
-				return "", fmt.Errorf("%s runs, and can't be asked whether it is serving: %w; mend that or stop it, and try again", name, err)
+				running++
+				unasked = fmt.Errorf("%s runs, and can't be asked whether it is serving: %w; mend that or stop it, and try again", name, err)
 			}
 		}
 		if running <= len(r.Peers())/2 || time.Since(start) > electionPatience {
-			return "", nil
+			return "", unasked
 		}
 	}
 }

@@ -47,12 +47,14 @@ func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 	for _, c := range []struct {
 		behindFor time.Duration
 		free      int64
+		sick      string
 		want      string
 	}{
-		{0, room, ""},
-		{5 * time.Second, room, ""},
-		{time.Hour, room, "mars/3 has not caught up"},
-		{0, 1000, "mars/3 is short of disk space"},
+		{0, room, "", ""},
+		{5 * time.Second, room, "its log writes are slow", ""},
+		{time.Hour, room, "", "mars/3 has not caught up"},
+		{0, 1000, "", "mars/3 is short of disk space"},
+		{0, room, "it could not start again: genesis is damaged", "genesis is damaged"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
@@ -60,7 +62,7 @@ func TestARestartWaitsUntilAReplicaCanBeSpared(t *testing.T) {
 				index := 1000 + uint64(time.Since(start).Milliseconds())
 				s := &api.ReplicaStatus{Role: "follower", Commit: index, Applied: index, DiskFreeBytes: room}
 				if r.Slot == 2 {
-					if s.DiskFreeBytes = c.free; time.Since(start) < c.behindFor {
+					if s.DiskFreeBytes, s.Sick = c.free, c.sick; time.Since(start) < c.behindFor {
 						s.Commit, s.Applied = index/2, index/2
 					}
 				}

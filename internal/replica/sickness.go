@@ -51,7 +51,7 @@ func (p place) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64
 	}
 	var reasons []string
 	if m.StartTrouble != "" {
-		reasons = append(reasons, "it could not start again: "+m.StartTrouble)
+		reasons = append(reasons, CannotStart+m.StartTrouble)
 	}
 	if v.Has(health.Uncertified) {
 		reasons = append(reasons, "its certificate has expired")
@@ -108,3 +108,6 @@ func (r *Replica) releaseCallers() {
 		r.changed.wake() // the ledger will not change
 	}
 }
+
+// CannotStart begins the reason why a replica is sick, if it would stay down once it was stopped.
+const CannotStart = "it could not start again: "

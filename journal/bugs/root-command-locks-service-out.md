@@ -8,4 +8,4 @@
 
 **Test.** `folder.TestAFileThatRootReplacesKeepsItsOwner`, which can fail only as root.
 
-**Cost.** None. A restore as root makes new files, and still needs the runbook's `chown`.
+**Cost.** None.

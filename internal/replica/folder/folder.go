@@ -81,7 +81,7 @@ func WriteFile(path string, data []byte) error {
 	}
 	defer os.Remove(f.Name())
 	if _, err = f.Write(data); err == nil {
-		err = keepOwner(f, path)
+		err = ownLike(f.Name(), path)
 	}
 	if err == nil {
 		err = f.Sync()
@@ -95,10 +95,11 @@ func WriteFile(path string, data []byte) error {
 	return disk.SyncDir(vfs.Default, filepath.Dir(path))
 }
 
-func keepOwner(f *os.File, replaced string) error {
-	var old syscall.Stat_t
-	if os.Geteuid() == 0 && syscall.Lstat(replaced, &old) == nil {
-		return f.Chown(int(old.Uid), int(old.Gid))
+// ownLike has root give path to the owner of model, if that exists.
+func ownLike(path, model string) error {
+	var info syscall.Stat_t
+	if os.Geteuid() == 0 && syscall.Stat(model, &info) == nil {
+		return os.Lchown(path, int(info.Uid), int(info.Gid))
 	}
 	return nil
 }

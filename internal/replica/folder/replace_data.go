@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -42,6 +43,20 @@ func (r *Replica) FinishReplacing() error {
 	return err
 }
 
+// OldData lists all that has been set aside in the replica's folder, oldest first.
+func (r *Replica) OldData() (paths []string) {
+	for _, dir := range []string{r.Dir, r.DataDir} {
+		names, _ := vfs.Default.List(dir) // it only serves a reminder
+		for _, name := range names {
+			if strings.HasPrefix(name, asidePrefix) {
+				paths = append(paths, filepath.Join(dir, name))
+			}
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
 func checkNotReplacing(data string) error {
 	if present(vfs.Default, data, incomingFolder) {
 		return fmt.Errorf("a restore or a replacement of %s has not finished; start its replica, or run that command again", data)
@@ -56,11 +71,11 @@ func replaceData(fs vfs.FS, data string, build func(dir string) error) (aside st
 		return "", err
 	}
 	building := fs.PathJoin(data, buildingFolder)
-	if err := fs.RemoveAll(building); err != nil {
-		return "", err
-	}
 	if err = disk.MakeDir(fs, building); err == nil {
 		err = build(building)
+	}
+	if err == nil {
+		err = filepath.WalkDir(building, func(path string, _ os.DirEntry, err error) error { return cmp.Or(err, ownLike(path, data)) })
 	}
 	if err == nil {
 		err = disk.MakeDir(fs, fs.PathJoin(data, outgoingFolder))
@@ -76,7 +91,7 @@ func replaceData(fs vfs.FS, data string, build func(dir string) error) (aside st
 
 func finishReplacing(fs vfs.FS, data string) (aside string, err error) {
 	if !present(fs, data, incomingFolder) {
-		return "", nil
+		return "", fs.RemoveAll(fs.PathJoin(data, buildingFolder))
 	}
 	if err := disk.SyncDir(fs, data); err != nil {
 		return "", err

@@ -1,22 +1,45 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAFileThatRootReplacesKeepsItsOwner(t *testing.T) {
-	path, service := filepath.Join(t.TempDir(), CertFile), os.Geteuid()
-	if service == 0 { // anyone else can only replace files as themselves
-		service = 65534
-	}
+	path, service := filepath.Join(t.TempDir(), CertFile), serviceUser()
 	if err := errors.Join(WriteFile(path, []byte("old")), os.Chown(path, service, -1), WriteFile(path, []byte("new"))); err != nil {
 		t.Fatal(err)
 	}
-	if info, err := os.Stat(path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != service {
-		t.Errorf("the service's user can't read the new file: %+v, %v", info, err)
+	requireOwner(t, path, service)
+}
+
+func TestDataThatRootRestoresBelongsToItsFoldersOwner(t *testing.T) {
+	data, service := t.TempDir(), serviceUser()
+	if err := os.Chown(data, service, -1); err != nil {
+		t.Fatal(err)
+	}
+	_, err := replaceData(vfs.Default, data, func(dir string) error {
+		return errors.Join(os.Mkdir(filepath.Join(dir, "log"), 0o700), os.WriteFile(filepath.Join(dir, "log", "segment"), nil, 0o600))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireOwner(t, filepath.Join(data, "log"), service)
+	requireOwner(t, filepath.Join(data, "log", "segment"), service)
+}
+
+// serviceUser is another user if the test runs as root. Anyone else can only write files as themselves.
+func serviceUser() int { return cmp.Or(os.Geteuid(), 65534) }
+
+func requireOwner(t *testing.T, path string, user int) {
+	t.Helper()
+	if info, err := os.Stat(path); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != user {
+		t.Errorf("the service's user can't read %s: %v", path, err)
 	}
 }
