@@ -19,7 +19,7 @@ type port struct {
 
 func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	w := p.from.w
-	if p.from.process != p.process {
+	if p.from.process != p.process || p.from.longest > 0 && len(msg) > p.from.longest {
 		return
 	}
 	if w.tamper != nil {

@@ -99,6 +99,8 @@ type machine struct {
 	clockOffset time.Duration
 	frozenAt    entry.Time
 	deaf, mute  bool
+	// longest, if set, is the longest message that gets through to its peers.
+	longest int
 	// sendDelay holds up what it sends to its peers, and stutters pauses it again and again.
 	sendDelay time.Duration
 	stutters  bool
