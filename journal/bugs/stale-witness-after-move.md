@@ -34,6 +34,9 @@ A replica with a witness votes only once k peers have answered this process and 
 At first a second process of the same slot on one machine was refused. That stops a replacement beside a process that hangs on its dead disk, so it now does without a witness, and
 a lock on the data folder keeps two processes from one disk (`TestTwoFoldersCannotShareTheirData`).
 
+At first a peer also wrote a record of its log for each new number. One with no room at all then exited, and the rebooted replica waited for it. Now only the small file is written, and
+on a full disk the witness alone keeps the numbers (`TestPeerWithAFullDiskStillKeepsAPlacement`).
+
 **What it can't do.** If a majority of the replicas all come back on old disks with their old witnesses, and had moved at the same time, no disk that is up knows of it.
 Nor does an outpost of one have anyone to ask. With five or more, a process that was copied while it ran is stopped by its first heartbeat from a peer that knows, or by a candidate
 that has had one. A candidate that has had votes but no heartbeat from any such peer would still count it.

@@ -73,7 +73,7 @@ func (r *replica) learnPlacements(others witness.Placements) bool {
 // keepPlacements has the next write store what is new.
 func (r *replica) keepPlacements() {
 	if known := r.g.placement.known; known != r.placements.queued {
-		r.placements.queued, r.queued.sync = known, true
+		r.placements.queued = known
 		r.queued.then = append(r.queued.then, r.g.sendHellos)
 	}
 }

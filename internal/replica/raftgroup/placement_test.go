@@ -3,10 +3,12 @@ package raftgroup_test
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -185,4 +187,16 @@ func TestVouchEndsEarlierPlacements(t *testing.T) {
 	c.requireNoService(moved, peer)
 	c.start(absent)
 	c.converge()
+}
+
+func TestPeerWithAFullDiskStillKeepsAPlacement(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	c.sim.Run(time.Second)
+	f := c.followers()
+	full, rebooted := f[0], f[1]
+	full.onWrite = func(errorfs.Op) error { return errors.Join(syscall.ENOSPC, errorfs.ErrInjected) }
+	c.cutPower(rebooted)
+	c.start(rebooted)
+	c.await(time.Second, "the rebooted replica to vote", rebooted.is(raftgroup.RoleFollower))
+	c.require(full.fatal == nil, "its peer halted: %v", full.fatal)
 }

@@ -40,30 +40,41 @@ func (id identity) diskState(log *raftlog.Log) witness.DiskState {
 
 func (r *replica) diskState() witness.DiskState { return r.identity.diskState(r.log) }
 
-func (r *replica) startWrite() {
-	w, was := r.queued, r.log.State()
-	r.queued = write{}
-	if !w.sync && len(w.entries) == 0 && was.Term == r.state.Term && was.Vote == r.state.Vote {
-		r.finishWrite(&w) // a new commit index alone is not worth a sync
-		return
+// nextRecord gives the record that w needs and the disk's state after it. A new commit index alone is not worth one.
+func (r *replica) nextRecord(w *write) (*raftlog.Record, witness.DiskState) {
+	after := r.diskState()
+	if !w.sync && len(w.entries) == 0 && after.Term == r.state.Term && after.Vote == r.state.Vote {
+		return nil, after
 	}
 	record := &raftlog.Record{State: r.state, Prev: r.log.Last(), Entries: w.entries}
 	if len(w.entries) > 0 {
 		record.Prev.Index = w.entries[0].GetIndex() - 1
 		record.Prev.Term, _ = r.log.Term(record.Prev.Index)
 	}
-	after := r.diskState()
 	after.Seq++
 	after.Term, after.Vote, after.LastIndex = r.state.Term, r.state.Vote, record.Prev.Index+uint64(len(w.entries))
-	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
-	placements := r.placements.queued
+	return record, after
+}
+
+func (r *replica) startWrite() {
+	w, placements := r.queued, r.placements.queued
+	r.queued = write{}
+	record, after := r.nextRecord(&w)
 	newPlacements := placements != r.placements.kept
+	if record == nil && !newPlacements {
+		r.finishWrite(&w)
+		return
+	}
+	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
 	r.writing = true
 	r.g.logLoop.Post(func() {
 		if r.stopped.Load() {
 			return
 		}
-		err := r.log.Write(record)
+		var err error
+		if record != nil {
+			err = r.log.Write(record)
+		}
 		if err == nil && newPlacements {
 			err = r.g.folder.writePlacements(r.identity.lineage, placements)
 		}
@@ -76,8 +87,10 @@ func (r *replica) startWrite() {
 		}
 		r.g.config.Monitor.Wrote(began)
 		r.g.runSoon(r.unlessStopped(func() {
-			r.log.Publish(record)
-			r.announceSynced()
+			if record != nil {
+				r.log.Publish(record)
+				r.announceSynced()
+			}
 			r.writing, r.placements.kept = false, placements
 			r.finishWrite(&w)
 			if !r.g.trust.current {
