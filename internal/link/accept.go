@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -30,6 +31,9 @@ func (l *Links) accept(p payload, lane frame.Lane) {
 		}
 		if m.Stream != l.Home && l.announcer.hearWatermark(m) {
 			l.inbox.addWatermark(m, p.labels)
+		}
+		if m.Stream != l.Home && m.relayed() {
+			l.inbox.addRelayed(m, p.labels)
 		}
 	}
 	for _, r := range p.reports {
@@ -74,7 +78,16 @@ func (l *Links) acceptPiece(h *Holdings, p heardPiece, by labels) {
 	}
 }
 
-type refusals struct{ forged, repeated, version, malformed, overflow atomic.Uint64 }
+type refusals struct {
+	forged, repeated, version, malformed, overflow atomic.Uint64
+	// versionRun counts the datagrams of an unknown version since the last authentic one.
+	versionRun  atomic.Uint64
+	versionOnce sync.Once
+}
+
+// newerRun is how many such datagrams suggest a newer release. Nothing authenticates the version, so
+// fewer may just have been damaged.
+const newerRun = 8
 
 func (l *Links) refuse(err error) {
 	switch {
@@ -84,8 +97,10 @@ func (l *Links) refuse(err error) {
 	case errors.Is(err, frame.ErrRepeated):
 		l.refused.repeated.Add(1)
 	case errors.Is(err, disk.ErrVersion):
-		if l.refused.version.Add(1) == 1 {
-			l.Log.Warn("refusing datagrams; upgrade this outpost if another runs a newer release", "err", err)
+		if l.refused.version.Add(1); l.refused.versionRun.Add(1) >= newerRun {
+			l.refused.versionOnce.Do(func() {
+				l.Log.Warn("refusing datagrams; upgrade this outpost if another runs a newer release", "err", err)
+			})
 		}
 	default:
 		l.refused.malformed.Add(1)

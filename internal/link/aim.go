@@ -1,11 +1,20 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
+)
+
+const (
+	// An address is given up once the far end has heard the knocks at the others, but none of leastBeacons or more
+	// beacons in a row. Heavy loss asks for more, up to knockLoss: a dead address looks like loss too.
+	leastBeacons, knockLoss = 16, 0.75
+	// Knocks take at most 1/knockShare of a link, and so do reports that go straight to every address.
+	knockShare = 10
 )
 
 // Entrance is what an outpost's status says about where datagrams can reach it.
@@ -15,79 +24,188 @@ type Entrance struct {
 }
 
 // aim is one link's state for choosing where its datagrams go. Every copy is charged against the
-// rate, so one address is used whenever one is known to work (journal/one-copy.md).
+// rate, so one address is used whenever one is known to work (journal/one-copy.md). Beacons go only
+// there, so reports show whether it does.
 type aim struct {
 	everyReplica []network.Destination
 	entrance     Entrance
 	entranceOf   *report // the report that entrance was read from
-	nextDirect   time.Duration
+	// first is the address that should be best, and givenUp counts the addresses that have failed since it became so.
+	first   address
+	givenUp int
+	// doubtedSince is since when the address in use has not been known to work, or pending.
+	doubtedSince          time.Duration
+	nextKnock, nextDirect time.Duration
+}
+
+// address is a receiver's host and port, or else a leader's slot.
+type address struct {
+	receiver string
+	leader   int
 }
 
 func (s *sender) startAiming() {
 	for slot := range s.Network.Outposts[s.link.To].Replicas {
 		s.everyReplica = append(s.everyReplica, network.Destination(slot))
 	}
-	s.entrance.Leader = -1
+	s.entrance.Leader, s.doubtedSince = -1, pending
+	s.first = s.bestAddress()
 	s.paced.To.Store(new(s.destinations(false)))
 }
 
-// takeAim points the link at wherever the far end's newest report says that it can be reached.
+// farReceiver is the far end's receiver in the network file as it is now, or "".
+func (s *sender) farReceiver() string {
+	if s.Addresses == nil {
+		return s.Network.Outposts[s.link.To].Receiver
+	}
+	return s.Addresses().Outposts[s.link.To].Receiver
+}
+
+func (s *sender) bestAddress() address {
+	if receiver := s.farReceiver(); receiver != "" && !s.entrance.ReceiverDown {
+		return address{receiver: receiver}
+	}
+	return address{leader: s.entrance.Leader}
+}
+
+func (s *sender) everyAddress() []network.Destination {
+	if s.farReceiver() == "" {
+		return s.everyReplica
+	}
+	return append(slices.Clone(s.everyReplica), network.ToReceiver)
+}
+
+// takeAim points the link at wherever the far end's newest report says that it can be reached, unless
+// that has proved wrong.
 func (s *sender) takeAim(now time.Duration) {
 	far := s.far()
 	if far != s.entranceOf && far != nil && s.Entrance != nil {
 		s.entrance, s.entranceOf = s.Entrance(far.status), far
 	}
+	if best := s.bestAddress(); best != s.first {
+		s.first, s.givenUp, s.doubtedSince = best, 0, pending
+	}
 	// Reports come at least once in each flood, over any path that works.
 	inTouch := far != nil && s.belief.lit && now-s.announcer.arrived[s.link.To] <= s.timing.flood+s.timing.silence
 	// A leader whose calls are missed may not hear us either, and its followers must learn that.
-	if in, leader := s.in[s.link.To], s.entrance.Leader; in != nil && leader >= 0 && in.inboundState(now).missed&(1<<leader) != 0 {
+	if in, leader := s.in[s.link.To], s.entrance.Leader; in != nil && leader >= 0 && in.misses(leader) {
 		inTouch = false
 	}
-	to := s.destinations(inTouch)
-	s.paced.To.Store(&to)
-	if s.leading && !inTouch && to[0] == network.ToReceiver && s.link.Via == "" {
-		s.reportDirectly(now)
+	if s.link.Via != "" {
+		s.paced.To.Store(&[]network.Destination{s.emulatedDestination(inTouch)})
+		return
+	}
+	s.judgeAddress(inTouch, now)
+	s.paced.To.Store(new(s.destinations(inTouch)))
+	if s.leading && s.doubtedSince != pending && len(s.everyAddress()) > 1 {
+		s.knock(now)
+	}
+	if s.leading && s.state != resting && s.first.receiver != "" {
+		s.reportDirectly(inTouch, now)
 	}
 }
 
-// destinations is the far end's receiver if it has one that works. Otherwise it is the far leader,
-// which copies to its followers. Out of touch, any replica may be the leader and any may be dead,
+// emulatedDestination asks for a replica only to go round a dead receiver. The emulator has one address for each
+// link, and finds the replicas itself. While our own receiver is dead, we may not hear that the far one is.
+func (s *sender) emulatedDestination(inTouch bool) network.Destination {
+	own := s.announcer.reports[s.Home]
+	if s.entrance.ReceiverDown || !inTouch && own != nil && s.Entrance != nil && s.Entrance(own.status).ReceiverDown {
+		return 0
+	}
+	return network.ToReceiver
+}
+
+// missesBeacons reports whether a link is heard, but not at the address that its sender counts on.
+func (h inboundState) missesBeacons() bool { return h.lit && h.seen == 0 }
+
+// misaimed reports whether the far end says so of this link. No beacons are sent while the time is unknown.
+func (s *sender) misaimed() bool {
+	h, _ := s.far().inboundState(s.Home)
+	return h.missesBeacons() && s.Clock() != 0
+}
+
+// judgeAddress moves on to the next address once a report shows that the one in use is dead while others work.
+// Followers do so too, since their calls go the same way.
+func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
+	if s.state == resting || inTouch && !s.misaimed() {
+		s.doubtedSince = pending
+		return
+	}
+	if s.doubtedSince = min(s.doubtedSince, now); !s.misaimed() {
+		return
+	}
+	h, _ := s.far().inboundState(s.Home)
+	// Each round of the addresses takes longer, in case the delay is longer than is thought.
+	beacons := max(leastBeacons, missedCallsAt(min(h.loss.Rate, knockLoss))) * (1 + s.givenUp/len(s.everyAddress()))
+	if min(h.lasted, s.arrivedBy(s.far(), now)-s.doubtedSince) > time.Duration(beacons)*s.knockPeriod() {
+		if s.givenUp, s.doubtedSince = s.givenUp+1, now; s.leading {
+			s.Log.Warn("an outpost is not reached at the address in use, so the next is tried; check the network file and the firewall", "to", s.Network.Name(s.link.To))
+		}
+	}
+}
+
+// destinations is the first address that has not been given up, of the far end's receiver, its leader, and its
+// other replicas. Each copies to the rest. Out of touch, any replica may be the leader and any may be dead,
 // so each gets a copy, and they share the link's rate.
 func (s *sender) destinations(inTouch bool) []network.Destination {
-	leader := s.entrance.Leader
+	leader, replicas := s.entrance.Leader, len(s.everyReplica)
+	afterLeader := s.givenUp
+	if s.first.receiver != "" {
+		afterLeader = s.givenUp%(replicas+1) - 1
+	}
 	switch {
-	case s.link.Via != "": // the emulator has one address for each link, and always delivers to a receiver
+	case s.link.Via != "" || afterLeader < 0:
 		return []network.Destination{network.ToReceiver}
-	case s.Network.Outposts[s.link.To].Receiver != "" && !s.entrance.ReceiverDown:
-		return []network.Destination{network.ToReceiver}
-	case inTouch && leader >= 0 && leader < len(s.everyReplica):
-		return s.everyReplica[leader : leader+1]
+	case inTouch && leader >= 0 && leader < replicas:
+		return s.everyReplica[(leader+afterLeader)%replicas:][:1]
 	default:
 		return s.everyReplica
 	}
 }
 
-// widenAim sends a live stripe to every replica if only the leader would get it, and a long link has
-// room. Otherwise the death of that one machine would stop finality for a round trip.
-func (s *sender) widenAim(st *pace.Job) {
-	toReceiver := (*s.paced.To.Load())[0] == network.ToReceiver
-	if !toReceiver && st.Lane == frame.Live && s.long() && !s.busy() && s.airtime(st.Shards()*len(s.everyReplica)) <= s.timing.tick {
-		st.To = s.everyReplica
+func (s *sender) knockPeriod() time.Duration {
+	bytes := callBytes * (len(s.everyAddress()) + 2) // a beacon is about twice as long
+	return max(s.timing.silenceOn(s.link)/probesPerSilence, s.timing.tick, pace.Transmission(knockShare*bytes, s.paced.Rate()))
+}
+
+// knock sends a few bytes to every address, which light the link if any works, and a beacon to the one in use.
+func (s *sender) knock(now time.Duration) {
+	if now >= s.nextKnock {
+		s.nextKnock, s.nextBeacon = now+s.knockPeriod()-s.timing.tick/2, 0
+		s.paced.SendAtOnce(frame.Knock(), s.everyAddress()...)
 	}
 }
 
-// reportDirectly tells the far end that our own receiver is down, by a report sent straight to its
-// replicas. Two outposts whose receivers had both died could otherwise never tell each other so.
-func (s *sender) reportDirectly(now time.Duration) {
+// widenAim sends a stripe to every address if the link has room, unless a receiver works. The far leader may
+// have died or moved since it was last heard of, and that would stop finality for a round trip or more.
+func (s *sender) widenAim(st *pace.Job) {
+	if s.link.Via != "" || st.To != nil || s.state == resting || s.busy() || (*s.paced.To.Load())[0] == network.ToReceiver && !s.misaimed() {
+		return
+	}
+	room := s.timing.tick
+	if !s.long() { // its stripes are closer together
+		room /= 2
+	}
+	if to := s.everyAddress(); pace.Transmission(len(to)*st.Shards()*(st.Size+frame.Overhead+network.HeaderBytes), s.paced.Rate()) <= room {
+		st.To = to
+	}
+}
+
+// reportDirectly sends every address the reports that say that an outpost can't be reached in the usual way.
+// They may have to go round a ring, or back to a sender, along links that have the same trouble.
+func (s *sender) reportDirectly(inTouch bool, now time.Duration) {
 	own := s.announcer.reports[s.Home]
-	if own == nil || s.Entrance == nil || now < s.nextDirect {
+	if now < s.nextDirect || own == nil || s.Entrance == nil || inTouch && !s.misaimed() && now-s.announcer.arrived[s.link.To] <= 2*s.timing.round {
 		return
 	}
-	s.nextDirect = now + s.timing.report + 10*s.airtime(len(s.everyReplica)) // at most a tenth of a slow link
-	if !s.Entrance(own.status).ReceiverDown {
-		return
+	var payload []byte
+	for _, r := range s.announcer.reports {
+		if r != nil && r.from != s.link.To && (s.Entrance(r.status).ReceiverDown || slices.ContainsFunc(r.inbound, inboundState.missesBeacons)) {
+			payload = s.appendReport(payload, r, now)
+		}
 	}
-	st := &pace.Job{Stripe: s.Cut(frame.Live, own.append([]byte{tagReport}, now), 0)}
-	st.To = s.everyReplica
-	s.launch(st, nil, func() {})
+	to := s.everyAddress()
+	if s.nextDirect = now + s.timing.report + knockShare*s.airtime(max(s.ShardsFor(len(payload)), 1)*len(to)); len(payload) > 0 {
+		s.launch(&pace.Job{Stripe: s.Cut(frame.Live, payload, 0), To: to}, nil, func() {})
+	}
 }

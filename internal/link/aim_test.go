@@ -11,7 +11,7 @@ import (
 
 // arrive hands a datagram to an outpost at one address, from which the others get their copies.
 func (o *outpost) arrive(to network.Destination, datagram []byte) {
-	if to == network.ToReceiver && o.receiverDown {
+	if to == network.ToReceiver && o.receiverDown || slices.Contains(o.blocked, to) {
 		return
 	}
 	if to != network.ToReceiver {

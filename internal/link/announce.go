@@ -65,6 +65,12 @@ func (s *sender) appendAnnouncements(payload []byte, now time.Duration) []byte {
 			s.floods, reports = 0, unneeded
 		}
 		s.floods++
+		// A newer watermark may count entries that only its home has, so the one that is usable here goes too.
+		for _, m := range s.usable {
+			if m.Stream != s.link.To && s.maySend(m.Stream) {
+				payload = appendWatermark(payload, m)
+			}
+		}
 	}
 	for i, r := range s.announcer.reports {
 		origin := entry.Outpost(i)

@@ -39,7 +39,7 @@ func readBeacon(data []byte) (beacon, error) {
 // measurement is what a link's receiver has learned from its beacons.
 type measurement struct {
 	// seen is what the sender's clock read when it sent the datagrams that are arriving now. It is
-	// zero until a beacon comes.
+	// zero until a beacon comes, and while the link is lit but its beacons are missing.
 	seen  entry.Time
 	delay time.Duration // zero if unknown
 	// delayAge is how long ago the delay was measured, or maxAge if it never was.
@@ -87,7 +87,7 @@ func (s *sender) sendBeacon(now time.Duration) {
 		reverse := in.inboundState(now)
 		b.reverse = &reverse
 	}
-	s.paced.SendAtOnce(b.shard())
+	s.paced.SendAtOnce(b.shard(), s.destinations(true)...) // out of touch too, or the others would hide a dead address
 }
 
 // arrivedBy is the time before which all that we sent had reached the far end, or been lost, when

@@ -17,6 +17,9 @@ const (
 	// backlogRisk is the accepted chance of losing a backlog stripe, which holds up all later entries for
 	// a round trip. journal/repair.md has its cost in parity.
 	backlogRisk = 1e-5
+	// On a narrow link with bursts, that risk can cost more time than the round trip that it saves. So parity beyond
+	// what is always affordable takes at most 1/marginsPerRoundTrip of one.
+	marginsPerRoundTrip = 32
 	// An outage or a failover wastes the stripe that it cuts. So a stripe takes about stripeTicks at
 	// most, within bounds on its shards.
 	stripeTicks, minStripeShards, maxStripeShards = 5, 32, 1024
@@ -35,11 +38,13 @@ type buildJob struct {
 	kind     flightKind
 	shards   int // the most of data
 	loss     erasure.Loss
+	margin   int // the shards of parity that are worth spending to save a round trip
 }
 
 func (s *sender) newBuildJob(kind flightKind, now time.Duration, passes ...[]selection) *buildJob {
 	job := &buildJob{Size: s.Size, streams: s.streams, labels: s.labels, outposts: len(s.in), loss: s.loss(), kind: kind, passes: passes}
 	job.loss.Rate = max(job.loss.Rate, s.wary)
+	job.margin = int(s.roundTrip() / marginsPerRoundTrip / max(s.airtime(1), 1))
 	if kind == spareCopy && s.busy() { // parity to outlast a burst can cost twenty times the copy
 		job.loss.Burst = 0
 	}
@@ -112,7 +117,8 @@ func (job *buildJob) build() buildResult {
 	if len(b.payload) > 0 {
 		b.payload = append(b.payload, job.labels...)
 		k := job.ShardsFor(len(b.payload))
-		b.stripe = &pace.Job{Stripe: job.Cut(frame.Backlog, b.payload, job.loss.Parity(k, backlogRisk, erasure.MaxShards-k))}
+		limit := min(affordableParity(k, job.loss)+job.margin, erasure.MaxShards-k)
+		b.stripe = &pace.Job{Stripe: job.Cut(frame.Backlog, b.payload, job.loss.Parity(k, backlogRisk, limit))}
 	}
 	return b.buildResult
 }

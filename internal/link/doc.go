@@ -22,7 +22,7 @@
 // Two lanes share each link. The live lane floods new entries once (live.go), along the quickest
 // paths (routes.go). The backlog lane sends whatever the far end has not reported and is not in
 // flight, and never gives up (backlog.go). Package pace shares the rate between them, package frame
-// encrypts the datagrams, aim.go chooses the address at the far outpost that each goes to, and package
+// encrypts the datagrams, aim.go chooses the address at the far outpost that each goes to and moves on from a dead one, and package
 // udp carries and copies them.
 //
 // # How links are measured

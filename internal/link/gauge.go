@@ -18,6 +18,7 @@ type delayGauge struct {
 	// ahead is how far the last few beacons' clocks were ahead of this process's time. The highest
 	// counts, because a queue or a stall can only make a beacon late.
 	ahead    []time.Duration
+	beaconAt time.Duration // when the last came
 	skew     time.Duration // how far the sender's clock is ahead of ours
 	skewSeen bool
 	// ownAhead is how far our outpost's clock was ahead of this process's time, and jumpedTo is its
@@ -42,6 +43,7 @@ func (r *receiver) measureDelay(b beacon, clock entry.Time, now time.Duration) {
 	const keep = 3
 	g := &r.delayGauge
 	g.ahead = append(g.ahead[max(len(g.ahead)-keep+1, 0):], time.Duration(b.clock)-now)
+	g.beaconAt = now
 	if clock == 0 {
 		return
 	}
@@ -78,7 +80,10 @@ func (r *receiver) hearBeacon(shard frame.Shard, now time.Duration) error {
 // measurement is what the gauges show. The caller holds the lock.
 func (r *receiver) measurement(now time.Duration) measurement {
 	m := unmeasured
-	m.seen = r.seen(now)
+	// Beacons that stop while the link is lit tell their sender that its address is dead (aim.go).
+	if now-r.beaconAt <= time.Duration(missedCallsAt(min(r.opener.Loss().Rate, knockLoss)))*r.beaconEvery || now-r.lastHeard > r.silence {
+		m.seen = r.seen(now)
+	}
 	if r.delay > 0 {
 		m.delay, m.delayAge = r.delay, now-r.delayAt
 	}

@@ -65,6 +65,9 @@ type StreamWatermark struct {
 	Promise   bool       // the watermark lies in the future
 }
 
+// relayed reports whether m is another outpost's usable watermark of the stream, and not its home's own.
+func (m StreamWatermark) relayed() bool { return m.Clock == 0 && !m.Promise }
+
 // PeerStatus is what a report says of the outpost that made it. Data is that outpost's
 // Holdings.Status, which the links don't interpret.
 type PeerStatus struct {

@@ -32,6 +32,7 @@ type inbox struct {
 	bytes      int
 	pieces     []heardPiece // in the order heard
 	watermarks []offer[StreamWatermark]
+	relayed    []offer[StreamWatermark] // by stream
 	statuses   []offer[PeerStatus]
 	outranked  []offer[PeerStatus]
 	names      Names           // as of the last call of followNames
@@ -56,8 +57,8 @@ type offer[T any] struct {
 func newInbox(outposts, limit int) *inbox {
 	return &inbox{
 		limit: limit, watermarks: make([]offer[StreamWatermark], 2*outposts), statuses: make([]offer[PeerStatus], outposts),
-		outranked: make([]offer[PeerStatus], outposts),
-		sampled:   make([]time.Duration, outposts),
+		relayed: make([]offer[StreamWatermark], outposts), outranked: make([]offer[PeerStatus], outposts),
+		sampled: make([]time.Duration, outposts),
 	}
 }
 
@@ -142,6 +143,17 @@ func (b *inbox) addWatermark(m StreamWatermark, by labels) {
 	}
 }
 
+// addRelayed keeps a neighbour's usable watermark, however old: it is repeated, and the ledger knows which is of use.
+// Of two that wait, the one that counts fewer entries is surer to be.
+func (b *inbox) addRelayed(m StreamWatermark, by labels) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old := b.relayed[m.Stream]
+	if b.names.admits(by, m.Stream) && (!old.waiting() || m.Watermark.Count < old.value.Watermark.Count || m.Watermark.Count == old.value.Watermark.Count && m.newerThan(*old.value)) {
+		b.relayed[m.Stream] = offer[StreamWatermark]{value: &m}
+	}
+}
+
 func (b *inbox) addStatus(n PeerStatus) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -173,7 +185,7 @@ func (b *inbox) takeWith(maxBytes int, now time.Duration, lanes ...frame.Lane) (
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	in, more = b.takePieces(maxBytes, now, lanes...)
-	in.Watermarks, in.Statuses, in.Outranked = takeAll(b.watermarks), takeAll(b.statuses), takeAll(b.outranked)
+	in.Watermarks, in.Statuses, in.Outranked = append(takeAll(b.relayed), takeAll(b.watermarks)...), takeAll(b.statuses), takeAll(b.outranked)
 	return in, more
 }
 

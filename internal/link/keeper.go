@@ -122,7 +122,7 @@ func (k *keeper) work() {
 	}
 	k.spare = arrivals{shards: a.shards[:0], bytes: a.bytes[:0]}
 	if err := k.store.Flush(k.diskLimit()); err != nil {
-		k.warn("cannot keep shards on disk, so they must be sent again", "err", err)
+		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
 	}
 	if !k.handing.Load() && k.inbox.hasRoom() {
 		k.handOn(view, now)

@@ -28,10 +28,12 @@ const oldestFormat = 2
 type Config struct {
 	Runtime loop.Runtime
 	Network *network.Network
-	Home    entry.Outpost
-	Slot    int
-	Keys    map[network.LinkID][32]byte // for each link to or from Home
-	Ledger  Ledger
+	// Addresses, if set, gives the network file as it is now. Only its addresses may have changed.
+	Addresses func() *network.Network
+	Home      entry.Outpost
+	Slot      int
+	Keys      map[network.LinkID][32]byte // for each link to or from Home
+	Ledger    Ledger
 	// Shards of unfinished groups are kept in Dir, which holds nothing else. SpareDisk, if set, is how
 	// many more bytes they may take, or if it is negative, how many they should give up.
 	FS        vfs.FS
@@ -89,16 +91,18 @@ type Links struct {
 	routes      *routes
 	schedule    schedule                         // as of the last tick
 	misplanned  map[network.LinkID]time.Duration // see judgePlan
+	judged      contacts.Version                 // the plan that misplanned and the senders' drives speak of
 	learned     map[network.LinkID]*learned
 	live        liveSource
 	streams     Streams // as of the last call of refreshHeld
 	labels      []byte  // the records that name its incarnations
 	labelled    bool
 	withheld    []bool
-	held        []spans.Set // in streams, by stream, with what is behind a gap
-	openings    []spans.Set // by stream: what every outpost has from genesis
-	aged, aging []spans.Set // what was held two rounds and one round ago
-	names       Names       // as of the last call of followNames
+	usable      []StreamWatermark // of other streams, in those Holdings
+	held        []spans.Set       // in streams, by stream, with what is behind a gap
+	openings    []spans.Set       // by stream: what every outpost has from genesis
+	aged, aging []spans.Set       // what was held two rounds and one round ago
+	names       Names             // as of the last call of followNames
 	leading     bool
 	started     time.Duration
 	nextReport  time.Duration

@@ -153,6 +153,9 @@ func (s *sender) flushLive(now time.Duration) {
 	payload = s.names.appendLabels(payload, len(s.in))
 	k := s.ShardsFor(len(payload))
 	parity := s.liveParity(k, entries, period/2)
+	if overfull {
+		parity = min(parity, affordableParity(k, s.loss()))
+	}
 	st := &pace.Job{Stripe: s.Cut(frame.Live, payload, parity)}
 	if s.long() && s.busy() {
 		st.Gap = period / 2 / time.Duration(k+parity)
@@ -191,6 +194,12 @@ func (s *sender) liveParity(k int, entries bool, spread time.Duration) int {
 		risk = announcementRisk
 	}
 	return loss.Parity(k, risk, min(int(float64(limit)/(1-loss.Clamp().Rate)), erasure.MaxShards-k))
+}
+
+// affordableParity is the parity for k data shards that makes up for the mean loss, with half as much again. A live
+// lane that has fallen behind sends no more, since an overflow of its queue loses far more than bursts do.
+func affordableParity(k int, loss erasure.Loss) int {
+	return int(1.5*float64(k)/(1-loss.Clamp().Rate)) + 1 - k
 }
 
 // takeLive starts a payload with the queued pieces. The flight is nil if there are none.

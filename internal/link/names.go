@@ -103,6 +103,7 @@ func (b *inbox) followNames(h *Holdings) {
 	defer b.mu.Unlock()
 	for _, s := range b.names.follow(h, len(b.statuses)) {
 		clear(b.watermarks[2*s:][:2])
+		b.relayed[s] = offer[StreamWatermark]{}
 		b.pieces = slices.DeleteFunc(b.pieces, func(p heardPiece) bool {
 			if p.Stream == s {
 				b.bytes -= p.weight()
@@ -116,6 +117,7 @@ func (l *Links) followNames(h *Holdings) {
 	l.inbox.followNames(h)
 	for _, s := range l.names.follow(h, len(l.in)) {
 		clear(l.announcer.watermarks[2*s:][:2])
+		l.usable = nil
 		if l.live.started {
 			l.live.flooded[s] = nil
 		}

@@ -12,8 +12,9 @@ const (
 	// A trial goes trialPace times as fast as the plan says. That is enough to tell from ordinary loss,
 	// and if the plan is right it costs the live lane only a little parity.
 	trialPace = 1.25
-	// A plan's rate is wrong if beatenBy times as much arrives, over verdictShards or more.
-	beatenBy, verdictShards = 1.125, 768
+	// A plan's rate is wrong if beatenBy times as much arrives, over verdictShards or more. The network file's
+	// loss is no part of that test: it may be far above the truth.
+	beatenBy, verdictShards = 1.1, 768
 )
 
 // drive is how a sender treats a planned rate that is below the network file's.
@@ -60,7 +61,7 @@ func (s *sender) nextDrive(planned int64, now time.Duration) drive {
 	}
 	atPlanned := func(shards int) time.Duration { return pace.Transmission(shards*s.WireBytes(), float64(planned)/8) }
 	if h, _ := s.far().inboundState(s.Home); s.drive != obeying && h.lit && min(h.lasted, s.arrivedBy(s.far(), now)-s.driveAt) > atPlanned(verdictShards) {
-		if float64(s.pace)*(1-h.loss.Rate) > beatenBy*float64(planned)*(1-s.link.Loss) {
+		if float64(s.pace)*(1-h.loss.Rate) > beatenBy*float64(planned) {
 			return overruling
 		}
 	} else if s.drive == overruling {

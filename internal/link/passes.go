@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -32,12 +33,23 @@ func (l *Links) evidence(id network.LinkID, now time.Duration) (belief, bool) {
 	return seen, inside && !l.schedule.gap(id, seen.asOf)
 }
 
+// forgetVerdicts gives a new plan a fresh start, whatever was wrong with the last.
+func (l *Links) forgetVerdicts(plan *contacts.Plan) {
+	if plan.Version() == l.judged {
+		return
+	}
+	l.judged = plan.Version()
+	clear(l.misplanned)
+	for _, s := range l.out {
+		s.overdrive = overdrive{}
+	}
+}
+
 // judgePlan stops obeying the plan on a channel that is heard well inside a planned gap. It is obeyed
 // again once a whole gap has passed with no light, and the next pass has been heard.
 func (l *Links) judgePlan(now time.Duration) {
 	plan := l.schedule
 	if plan.ignored = nil; plan.contacts == nil {
-		clear(l.misplanned)
 		return
 	}
 	for _, link := range l.Network.Links {

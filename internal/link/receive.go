@@ -14,13 +14,14 @@ import (
 
 // receiver is this replica's end of one inbound link. It collects shards into stripes.
 type receiver struct {
-	link      network.Link
-	silence   time.Duration
-	lightTime atomic.Int64  // the link's, as well as the control loop knows it
-	longerBy  time.Duration // than the opposite link's delay, in the network file
-	clock     func() entry.Time
-	keeper    *keeper
-	callers   int // the far end's replicas
+	link        network.Link
+	silence     time.Duration
+	lightTime   atomic.Int64  // the link's, as well as the control loop knows it
+	longerBy    time.Duration // than the opposite link's delay, in the network file
+	clock       func() entry.Time
+	keeper      *keeper
+	beaconEvery time.Duration
+	callers     int // the far end's replicas
 
 	mu        sync.Mutex
 	opener    *frame.Opener
@@ -37,7 +38,7 @@ type receiver struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, keeper: l.keeper, callers: len(l.Network.Outposts[link.From].Replicas), silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, beaconEvery: l.timing.round, callers: len(l.Network.Outposts[link.From].Replicas), silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
 	r.assembler.Patience = r.silence
@@ -104,10 +105,12 @@ func (l *Links) Deliver(datagram []byte) (fresh bool) {
 	stripe, err := r.receive(datagram, l.now())
 	if err != nil {
 		l.refuse(err)
-	} else if stripe != nil {
+		return false
+	}
+	if l.refused.versionRun.Store(0); stripe != nil {
 		l.unpack(r, stripe)
 	}
-	return err == nil
+	return true
 }
 
 // receive returns the stripe that a datagram completes, if any.

@@ -112,6 +112,14 @@ func (r *roll) missed(replicas int, loss float64) (missed slots) {
 	return missed
 }
 
+// misses reports whether the far leader seems unheard while its peers call. It takes one call less than a
+// report does, since a mistake costs a few copies here, and an election there.
+func (r *receiver) misses(leader int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return leader < r.callers && slices.Max(r.roll[leader][:]) >= max(missedCallsAt(r.opener.Loss().Rate)-1, minMissedCalls)
+}
+
 // appendMissed adds the record that follows a report that misses any slot.
 func (r *report) appendMissed(dst []byte) []byte {
 	if !slices.ContainsFunc(r.inbound, func(h inboundState) bool { return h.missed != 0 }) {

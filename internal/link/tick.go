@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -13,6 +14,7 @@ import (
 func (l *Links) refreshHeld(h *Holdings, now time.Duration) {
 	l.labels, l.labelled, l.withheld = h.Names.appendLabels(nil, len(l.in)), h.Names.labelled(), h.Withheld
 	l.streams, l.held = h.Streams, heldIn(h.Streams, len(l.in))
+	l.usable = slices.DeleteFunc(slices.Clone(h.Watermarks), func(m StreamWatermark) bool { return m.Stream == l.Home })
 	l.inbox.sweep(l.held, now-l.timing.commitTimeout)
 	l.announcer.hearReport(l.report(h, now), now)
 	l.keeper.view.Store(&keeperView{l.held, l.leading})
@@ -60,6 +62,7 @@ func (l *Links) tick() {
 	l.followNames(h)
 	l.followContacts(h, now)
 	l.followAdvices(h)
+	l.forgetVerdicts(h.Contacts)
 	l.schedule = newSchedule(h.Contacts, l.misplanned, l.Clock(), now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {

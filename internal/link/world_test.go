@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -48,8 +49,9 @@ type world struct {
 	options  Options
 	models   map[network.LinkID]*emulator.Model
 	outposts []*outpost
-	rate     float64 // entries a second, over all outposts
-	format   byte    // that every outpost says it reads
+	rate     float64          // entries a second, over all outposts
+	format   byte             // that every outpost says it reads
+	moved    *network.Network // the network file, once it has changed
 	tap      func(network.LinkID, []byte)
 }
 
@@ -62,6 +64,7 @@ type outpost struct {
 	share      float64 // of the traffic
 	owed       float64
 	watermarks map[int]StreamWatermark
+	relayed    map[StreamWatermark]bool // every usable watermark of a neighbour that it has taken
 	statuses   map[entry.Outpost]PeerStatus
 	advices    []advice.Chunk
 	forks      int
@@ -73,7 +76,8 @@ type outpost struct {
 
 	mute          slots // the replicas whose datagrams are all lost
 	receiverDown  bool
-	copiesNothing bool // its replicas pass no datagrams to each other, as in the first release
+	blocked       []network.Destination // the addresses that no link reaches, unknown to the outpost
+	copiesNothing bool                  // its replicas pass no datagrams to each other, as in the first release
 }
 
 type replica struct {
@@ -111,7 +115,7 @@ func newWorld(t testing.TB, net *network.Network, replicas int, seed uint64, opt
 		n := len(net.Outposts)
 		o := &outpost{
 			world: w, id: entry.Outpost(i), share: share(entry.Outpost(i)), holdings: Holdings{Streams: make(fakeStreams, n), Status: noise[:400]},
-			watermarks: map[int]StreamWatermark{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
+			watermarks: map[int]StreamWatermark{}, relayed: map[StreamWatermark]bool{}, statuses: map[entry.Outpost]PeerStatus{}, seen: make([]progress, n), usable: make([]progress, n),
 		}
 		w.outposts = append(w.outposts, o)
 		for range replicas {
@@ -160,8 +164,9 @@ func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
 	}
 	return &replica{disk: fs, process: p, slot: slot, Links: Start(Config{
 		Runtime: p, FS: fs, Dir: "shards", Network: o.net, Home: o.id, Slot: slot, Keys: testKeys(o.net), Ledger: o, Send: send, Entrance: readEntrance, Options: o.options,
-		Clock:   func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
-		Damaged: func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
+		Addresses: func() *network.Network { return cmp.Or(o.moved, o.net) },
+		Clock:     func() entry.Time { return clockOrigin.Add(o.now() + o.skew) },
+		Damaged:   func(err error) { o.t.Errorf("asked for what is not held: %v", err) },
 
 		AdoptContacts: o.adoptContacts, ReadsFormat: func([]byte) byte { return o.format },
 	})}
@@ -243,7 +248,9 @@ func (o *outpost) commit(in Inbound) {
 		streams[p.Stream] = streams[p.Stream].With(p.Range())
 	}
 	for _, m := range in.Watermarks {
-		o.watermarks[m.slot()] = m
+		if o.watermarks[m.slot()] = m; m.Clock == 0 {
+			o.relayed[m] = true
+		}
 	}
 	o.advices = append(o.advices, in.Advices...)
 	for _, n := range in.Statuses {

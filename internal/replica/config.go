@@ -43,6 +43,8 @@ type Config struct {
 	// SendDatagram and FlushDatagrams are link.Config's Send and Flush.
 	SendDatagram   func(network.LinkID, network.Destination, []byte) int
 	FlushDatagrams func()
+	// Addresses is link.Config's.
+	Addresses func() *network.Network
 
 	Log *slog.Logger
 	// OnFatal is called when the replica can't go on. The process should exit.

@@ -71,7 +71,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	n.Replica, err = start(Config{
 		Runtime: n.runtime, Host: n.host, FS: n.host.fs(), Dir: f.DataDir,
 		Network: f.Network, Home: f.Home, Slot: f.Slot, Openings: f.Openings, LinkKeys: f.LinkKeys,
-		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush,
+		Transport: n.transport, Witness: seen, SendDatagram: socket.Send, FlushDatagrams: socket.Flush, Addresses: socket.Addresses,
 		Log: log, OnFatal: n.halt,
 	}, n.givingUp)
 	if err != nil {

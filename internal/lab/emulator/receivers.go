@@ -11,20 +11,17 @@ import (
 	"meridian.example/meridian/internal/link/udp"
 )
 
-// receivers runs production's receiver, on a socket of its own, for each outpost whose network
-// file names none. Sharing the emulator's process saves a process for each outpost.
+// receivers runs production's receiver, on a socket of its own, for each outpost of several replicas.
+// It stands in where the network file names none, or the named one is dead. Sharing the emulator's process saves a process for each outpost.
 type receivers struct {
 	log     *slog.Logger
 	running map[entry.Outpost]*udp.Receiver
 }
 
-// addressOf is the one address to which links deliver an outpost's datagrams.
+// addressOf is the one address from which datagrams reach all of an outpost's replicas.
 func (rs *receivers) addressOf(n *network.Network, home entry.Outpost) (string, error) {
 	o := n.Outposts[home]
-	switch {
-	case o.Receiver != "":
-		return o.Receiver, nil
-	case len(o.Replicas) == 1:
+	if len(o.Replicas) == 1 {
 		return o.Replicas[0].Link, nil
 	}
 	host, _, _ := net.SplitHostPort(n.Emulator.Control)

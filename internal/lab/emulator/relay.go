@@ -52,7 +52,10 @@ type relay struct {
 	link     network.Link
 	started  time.Time
 	target   atomic.Pointer[string]
-	sooner   chan struct{} // the next arrival has changed
+	// detour is the way round a named receiver, which is taken until the mission time detourTill.
+	detour     atomic.Pointer[string]
+	detourTill atomic.Int64
+	sooner     chan struct{} // the next arrival has changed
 
 	mu       sync.Mutex
 	model    *Model
@@ -85,6 +88,10 @@ func (r *relay) launch(batch []udp.Datagram) {
 	r.topRate = max(r.topRate, r.model.At(now).Rate)
 	var arrivals [2]Arrival
 	for _, m := range batch {
+		if string(m.Bytes) == udp.Detour { // it holds until what follows has arrived, and through a pause
+			r.detourTill.Store(int64(now + r.model.At(now).Delay + r.link.Jitter + r.network.Mission(time.Second)))
+			continue
+		}
 		// The kernel's time of arrival is used, so that a stall in this process doesn't look like
 		// a burst from the sender (journal/emulator.md).
 		sent := max(0, now-r.network.Mission(waited(m.Control, wall)))
@@ -121,7 +128,11 @@ func (r *relay) deliver(ctx context.Context) {
 		due, wait = r.takeDue(due[:0])
 		if len(due) > 0 {
 			began := time.Now()
-			_, _ = out.Write(due, *r.target.Load()) // it is logged, and the datagrams are lost
+			target := r.target.Load()
+			if int64(r.now()) < r.detourTill.Load() {
+				target = r.detour.Load()
+			}
+			_, _ = out.Write(due, *target) // it is logged, and the datagrams are lost
 			time.Sleep(tick - time.Since(began))
 			continue
 		}

@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -123,11 +124,13 @@ func (e *emulator) followReplicas(ctx context.Context) {
 
 func (e *emulator) resolve(n *network.Network) error {
 	for _, r := range e.relays {
-		target, err := e.receivers.addressOf(n, r.link.To)
+		detour, err := e.receivers.addressOf(n, r.link.To)
 		if err != nil {
 			return err
 		}
-		r.resolver.Prepare(target)
+		target := cmp.Or(n.Outposts[r.link.To].Receiver, detour)
+		r.resolver.Prepare(target, detour)
+		r.detour.Store(&detour)
 		r.target.Store(&target)
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/emulator"
+	"meridian.example/meridian/internal/link/udp"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -149,6 +150,20 @@ func TestANamedReceiverGetsTheOnlyCopy(t *testing.T) {
 	}
 	r.replicas[1] = replicas
 	r.expect("by the receiver")
+}
+
+func TestASenderCanGoRoundANamedReceiver(t *testing.T) {
+	n := lossless(time.Second)
+	n.Outposts[1].Receiver = "to be placed"
+	r := newRig(t, n)
+	r.start()
+	n = n.Clone()
+	n.Outposts[0].Replicas[0].Link = "127.0.0.1:0" // the rig has the replica's own port
+	socket := must(udp.Listen(n, 0, 0, slog.New(slog.DiscardHandler)))
+	defer socket.Close()
+	socket.Send(n.Links[0].ID(), 0, []byte("round the receiver"))
+	socket.Flush()
+	r.expect("round the receiver")
 }
 
 func TestDatagramsSentTogetherArriveApart(t *testing.T) {

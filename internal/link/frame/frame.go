@@ -148,8 +148,11 @@ func (s *Sealer) Renew() {
 // Introduction is a shard that only names its session, and says whether one should go before the next
 // shard of a group. They come close together while a session is new.
 func (s *Sealer) Introduction() (_ Shard, due bool) {
-	return Shard{Lane: Beacon, Data: 2, Bytes: []byte{0, 0}}, s.aead == nil || s.shorts >= min(s.counter/2, maxShortRun)
+	return Knock(), s.aead == nil || s.shorts >= min(s.counter/2, maxShortRun)
 }
+
+// Knock is a shard that says nothing. It only names its session, and lights the link.
+func Knock() Shard { return Shard{Lane: Beacon, Data: 2, Bytes: []byte{0, 0}} }
 
 // Seal makes a new datagram.
 func (s *Sealer) Seal(shard Shard) []byte {

@@ -26,6 +26,9 @@ const (
 	// recordOverhead is a shard's position and its checksum.
 	recordOverhead = 2 + disk.SumSize
 	version        = 1
+	// maxUnwritten bounds the shards that wait in memory for a disk that can't be written. It holds five of the
+	// largest groups.
+	maxUnwritten = 32 << 20
 )
 
 // ErrDamaged means that a group could not be rebuilt, and lacks shards again.
@@ -123,19 +126,26 @@ func (s *Store) Add(name group.Name, position int, shard []byte, now time.Durati
 }
 
 // Flush writes what was added. It first drops the stalest groups, until the rest fit in limit bytes
-// and MaxGroups. A group that can't be written is dropped too.
+// and MaxGroups. What can't be written stays in memory. If that is too much, the groups that are
+// furthest from whole are dropped, so that the others still finish.
 func (s *Store) Flush(limit int64) (err error) {
 	for len(s.Groups) > MaxGroups || len(s.Groups) > 0 && s.Bytes() > limit {
 		stalest := slices.MinFunc(s.Groups, func(a, b *Group) int { return int(a.Touched - b.Touched) })
 		s.Drop(func(g *Group) bool { return g == stalest })
 	}
-	s.Drop(func(g *Group) bool {
-		failed := s.write(g)
-		if failed != nil {
-			err = failed
+	var stuck []*Group
+	for _, g := range s.Groups {
+		if failed := s.write(g); failed != nil {
+			err, stuck = failed, append(stuck, g)
 		}
-		return failed != nil
-	})
+	}
+	slices.SortStableFunc(stuck, func(a, b *Group) int { return a.Lacks - b.Lacks })
+	unwritten := 0
+	for _, g := range stuck {
+		if unwritten += len(g.unwritten); unwritten > maxUnwritten {
+			s.Drop(func(other *Group) bool { return other == g })
+		}
+	}
 	return err
 }
 
@@ -154,8 +164,10 @@ func (s *Store) write(g *Group) error {
 		return err
 	}
 	_, err = f.WriteAt(g.unwritten, g.written)
-	g.written, g.unwritten = g.written+int64(len(g.unwritten)), g.unwritten[:0]
-	return errors.Join(err, f.Close())
+	if err = errors.Join(err, f.Close()); err == nil {
+		g.written, g.unwritten = g.written+int64(len(g.unwritten)), g.unwritten[:0]
+	}
+	return err
 }
 
 // Bytes is the size of all that is kept.
@@ -178,7 +190,7 @@ func (s *Store) Drop(test func(*Group) bool) {
 	})
 }
 
-// read counts a group's shards afresh from its file, and returns those that are intact.
+// read counts a group's shards afresh from its file and from memory, and returns those that are intact.
 func (s *Store) read(g *Group) (positions []int, shards [][]byte) {
 	size, n := g.ShardSize+recordOverhead, 0
 	if f, err := s.fs.Open(s.path(g)); err == nil {
@@ -187,17 +199,18 @@ func (s *Store) read(g *Group) (positions []int, shards [][]byte) {
 		n, _ = io.ReadFull(f, s.buffer)
 		_ = f.Close()
 	}
-	g.have, g.Lacks, g.written, g.unwritten = big.Int{}, g.Shards, int64(n/size*size), nil
-	for record := range slices.Chunk(s.buffer[:g.written], size) {
-		if content, err := disk.Unseal("kept shard", record); err == nil && g.count(int(binary.LittleEndian.Uint16(content))) {
-			positions, shards = append(positions, int(binary.LittleEndian.Uint16(content))), append(shards, content[2:])
+	g.have, g.Lacks, g.written = big.Int{}, g.Shards, int64(n/size*size)
+	for _, records := range [][]byte{s.buffer[:g.written], slices.Clone(g.unwritten)} { // rebuilding may change the shards
+		for record := range slices.Chunk(records, size) {
+			if content, err := disk.Unseal("kept shard", record); err == nil && g.count(int(binary.LittleEndian.Uint16(content))) {
+				positions, shards = append(positions, int(binary.LittleEndian.Uint16(content))), append(shards, content[2:])
+			}
 		}
 	}
 	return positions, shards
 }
 
-// Rebuild gives the data of a group that lacks nothing and has been flushed. The data is valid until
-// the next call.
+// Rebuild gives the data of a group that lacks nothing. The data is valid until the next call.
 func (s *Store) Rebuild(g *Group) ([]byte, error) {
 	positions, shards := s.read(g)
 	if g.Lacks == 0 {
@@ -205,7 +218,7 @@ func (s *Store) Rebuild(g *Group) ([]byte, error) {
 			return data, nil
 		}
 	}
-	if g.Lacks == 0 || g.written+int64(g.Lacks*(g.ShardSize+recordOverhead)) > int64(len(s.buffer)) {
+	if g.Lacks == 0 || g.written+int64(g.Lacks*(g.ShardSize+recordOverhead)) > int64(2*g.Shards*(g.ShardSize+recordOverhead)) {
 		s.Drop(func(other *Group) bool { return other == g })
 	}
 	return nil, ErrDamaged

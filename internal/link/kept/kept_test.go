@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -96,6 +98,26 @@ func TestShardsOfOtherBytesSpoilOnlyTheirGroup(t *testing.T) {
 	if _, err := s.Rebuild(s.Groups[0]); !errors.Is(err, ErrDamaged) || len(s.Groups) > 0 {
 		t.Fatalf("it gives %v, and keeps %d groups", err, len(s.Groups))
 	}
+}
+
+func TestGroupsFinishInMemoryWhileTheFolderCannotBeWritten(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "shards")
+	if err := os.WriteFile(dir, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, g := Open(vfs.Default, dir, 0), newSample(1)
+	for at := 64; at < 64+shards; at++ {
+		if s.Add(g.Name, at, erasure.Extend(g.data, size, at, 1), 0); s.Flush(roomy) == nil {
+			t.Fatal("a plain file was written to as a folder")
+		}
+	}
+	for n := range 3 * maxUnwritten / 2000 {
+		s.Add(group.Name{Cell: group.Cell{Middle: 100 + uint32(n%24)}, Shards: group.MaxShards}, n/24, make([]byte, 2000), 0)
+	}
+	if _ = s.Flush(roomy); len(s.Groups) == 0 || s.Bytes() > maxUnwritten {
+		t.Fatalf("it keeps %d groups in %d bytes", len(s.Groups), s.Bytes())
+	}
+	g.rebuilds(t, s)
 }
 
 func TestTheStalestGroupsGoAtTheBound(t *testing.T) {

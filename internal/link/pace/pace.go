@@ -28,6 +28,9 @@ const (
 	// LiveShare is the live lane's bytes for each of the backlog's, when both
 	// have more than they can send.
 	LiveShare = 2
+	// Backlog stripes go ahead of groups for stripesFirst at most, and then take turns with them. Most are small
+	// repairs of live entries, but the groups may hold the oldest entries, for which finality waits.
+	stripesFirst = 20 * time.Second
 )
 
 // Config is what a Pacer needs.
@@ -92,6 +95,7 @@ type Link struct {
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
 	liveAllowance int           // bytes that live may send before the backlog's turn
+	stripesAhead  time.Duration // the airtime that backlog stripes have had while groups waited, less that of groups
 }
 
 // NewLink adds a link. The caller sets its Pace and To.
@@ -141,12 +145,13 @@ func (o *Link) Enqueue(st *Job) {
 	})
 }
 
-// SendAtOnce sends a small datagram ahead of every queue, which then makes up for it.
-func (o *Link) SendAtOnce(shard frame.Shard) {
+// SendAtOnce sends a small datagram ahead of every queue, which then makes up for it. Any destinations
+// replace the link's current ones.
+func (o *Link) SendAtOnce(shard frame.Shard, to ...network.Destination) {
 	p := o.pacer
 	p.loop.Post(func() {
 		p.wakeUp(o)
-		p.transmit(o, nil, shard)
+		p.transmit(o, to, shard)
 		p.run()
 	})
 }
@@ -205,14 +210,14 @@ func (p *Pacer) run() {
 	}
 }
 
-// choose puts the live lane first, up to its share, and backlog stripes before groups.
+// choose puts the live lane first, up to its share, and then backlog stripes, up to theirs.
 func (o *Link) choose(now time.Duration) *Job {
 	live, backlog, runs := o.lanes[frame.Live], o.lanes[frame.Backlog], o.lanes[frame.Group]
 	switch {
 	// A live shard keeps its place within a burst. At the head of each it would always get through a full queue.
 	case len(live) > 0 && (live[0].due <= o.clock && o.liveAllowance >= 0 || live[0].due <= now && len(backlog)+len(runs) == 0):
 		return live[0]
-	case len(backlog) > 0:
+	case len(backlog) > 0 && (len(runs) == 0 || o.stripesAhead < stripesFirst):
 		return backlog[0]
 	case len(runs) > 0:
 		if o.turn >= len(runs) {
@@ -272,6 +277,12 @@ func (p *Pacer) send(o *Link, st *Job, now time.Duration) {
 	}
 	if st.Lane == frame.Backlog {
 		o.Waiting.Add(-1)
+	}
+	switch airtime := Transmission(bytes, o.Rate()); {
+	case st.Lane == frame.Group:
+		o.stripesAhead = max(o.stripesAhead-airtime, 0)
+	case st.Lane == frame.Backlog && len(o.lanes[frame.Group]) > 0:
+		o.stripesAhead += airtime
 	}
 
 	if st.next++; st.next >= st.SpreadFrom {

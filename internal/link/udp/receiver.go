@@ -3,10 +3,14 @@ package udp
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"meridian.example/meridian/internal/base/network"
 )
@@ -21,10 +25,22 @@ const (
 // of a link's datagrams and is too short to be one, so every release can discard it quietly.
 var heartbeat = []byte("\x01receiver")
 
+// heartbeatOf is a heartbeat that names the receiver's address in the network file, which address translation
+// may hide. It too is shorter than any datagram of a link.
+func heartbeatOf(address string) []byte {
+	return binary.LittleEndian.AppendUint64(slices.Clip(heartbeat), xxh3.HashString(address))
+}
+
+func isHeartbeat(datagram []byte) bool {
+	rest, ok := bytes.CutPrefix(datagram, heartbeat)
+	return ok && (len(rest) == 0 || len(rest) == 8)
+}
+
 // Receiver copies each datagram that reaches an outpost to all its replicas. It has no keys and
 // keeps nothing, and the replicas authenticate what it passes on.
 type Receiver struct {
 	*Conn
+	address  string
 	resolver Resolver
 	replicas atomic.Pointer[[]network.Replica]
 }
@@ -35,7 +51,7 @@ func NewReceiver(address string, replicas []network.Replica, log *slog.Logger) (
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for links on %s: %w", address, err)
 	}
-	r := &Receiver{Conn: conn}
+	r := &Receiver{Conn: conn, address: address}
 	r.SetReplicas(replicas)
 	return r, nil
 }
@@ -55,7 +71,7 @@ func (r *Receiver) Copy() {
 	r.Serve(func(batch []Datagram) {
 		datagrams = datagrams[:0]
 		for _, d := range batch {
-			if len(d.Bytes) <= network.MaxDatagram && !bytes.Equal(d.Bytes, heartbeat) {
+			if len(d.Bytes) <= network.MaxDatagram && !isHeartbeat(d.Bytes) {
 				datagrams = append(datagrams, d.Bytes)
 			}
 		}
@@ -67,7 +83,7 @@ func (r *Receiver) Copy() {
 func (r *Receiver) SendHeartbeats(ctx context.Context) {
 	w := r.NewWriter(&r.resolver)
 	for {
-		r.tell(w, [][]byte{heartbeat})
+		r.tell(w, [][]byte{heartbeat, heartbeatOf(r.address)}) // earlier releases know only the first
 		select {
 		case <-ctx.Done():
 			return

@@ -87,6 +87,9 @@ func (s *Socket) SetAddresses(n *network.Network) {
 	s.network.Store(n)
 }
 
+// Addresses is the network of the last call of SetAddresses.
+func (s *Socket) Addresses() *network.Network { return s.network.Load() }
+
 // linkAddresses lists an outpost's replicas by slot, and then its receiver if it has one.
 func linkAddresses(o network.Outpost) (addresses []string) {
 	for _, r := range o.Replicas {
@@ -124,11 +127,24 @@ func (s *Socket) Send(link network.LinkID, to network.Destination, datagram []by
 			q.headerBytes = network.IPv6HeaderBytes
 		}
 		s.waiting = append(s.waiting, q)
+		s.askForDetour(q)
 	}
 	if q.datagrams = append(q.datagrams, datagram); len(q.datagrams) >= BatchSize {
 		s.Flush()
 	}
 	return len(datagram) + q.headerBytes
+}
+
+// Detour is what a sender tells the emulator to have a link's datagrams go round the far outpost's receiver.
+// It never crosses the link.
+const Detour = "\x01detour"
+
+// askForDetour precedes a run of datagrams for a replica, if the emulator would hand them to a named receiver.
+func (s *Socket) askForDetour(q *queue) {
+	n := s.network.Load()
+	if link, _ := n.Link(q.link); link.Via != "" && q.to != network.ToReceiver && n.Outposts[link.To].Receiver != "" {
+		_, _ = s.writer.Write([][]byte{[]byte(Detour)}, q.address) // it is logged, and the datagrams will fail alike
+	}
 }
 
 // Flush sends what is queued. A datagram that can't be sent is counted, and lost like any other.
@@ -190,8 +206,11 @@ func (s *Socket) Serve(deliver func(datagram []byte) (fresh bool)) {
 			local = append(local, address)
 		}
 		for _, d := range batch {
-			if bytes.Equal(d.Bytes, heartbeat) {
-				s.receiverHeard.Store(new(time.Now()))
+			if isHeartbeat(d.Bytes) {
+				// A receiver that has left the file may still run. Earlier releases' heartbeats name no address.
+				if receiver := n.Outposts[s.home].Receiver; receiver != "" && (d.From == local[len(local)-1] || bytes.Equal(d.Bytes, heartbeatOf(receiver))) {
+					s.receiverHeard.Store(new(time.Now()))
+				}
 			} else if deliver(d.Bytes) && !slices.Contains(local, d.From) {
 				copies = append(copies, d.Bytes)
 			}

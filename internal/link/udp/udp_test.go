@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -78,7 +77,8 @@ func (p *pair) expect(text string, slots ...int) {
 	}
 }
 
-func (p *pair) addReceiver(home entry.Outpost) *Receiver {
+func (p *pair) addReceiver() *Receiver {
+	const home = 1
 	r, err := NewReceiver("127.0.0.1:0", p.net.Outposts[home].Replicas, quiet)
 	if err != nil {
 		p.t.Fatal(err)
@@ -96,7 +96,7 @@ func TestEveryReplicaGetsOneCopyOfOneDatagram(t *testing.T) {
 	p.send(1, "straight")
 	p.expect("forged", 1)
 	p.expect("straight", 0, 1, 2)
-	p.addReceiver(1)
+	p.addReceiver()
 	for _, text := range []string{"by the receiver", "and no copy of that"} {
 		p.send(network.ToReceiver, text)
 		p.expect(text, 0, 1, 2)
@@ -137,7 +137,7 @@ func await(t *testing.T, what string, done func() bool) {
 func TestReplicasKnowWhetherTheirReceiverRuns(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, "127.0.0.1", "127.0.0.1", quiet)
-	r, far := p.addReceiver(1), p.sockets[3]
+	r, far := p.addReceiver(), p.sockets[3]
 	await(t, "silence", far.ReceiverSilent)
 	if p.sockets[0].ReceiverSilent() {
 		t.Error("an outpost without a receiver misses one")
@@ -146,6 +146,21 @@ func TestReplicasKnowWhetherTheirReceiverRuns(t *testing.T) {
 	await(t, "a heartbeat", func() bool { return !far.ReceiverSilent() })
 	p.send(network.ToReceiver, "no heartbeat reaches the links")
 	p.expect("no heartbeat reaches the links", 0, 1, 2)
+}
+
+func TestOnlyTheReceiverInTheFileCountsAsRunning(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, "127.0.0.1", "127.0.0.1", quiet)
+	old, far := p.addReceiver(), p.sockets[3]
+	go old.SendHeartbeats(t.Context())
+	current := p.addReceiver()
+	await(t, "silence", far.ReceiverSilent)
+
+	// Its heartbeats count though they come from another address, as they do through address translation.
+	current.address, p.net.Outposts[1].Receiver = "127.0.0.1:1", "127.0.0.1:1"
+	p.share()
+	go current.SendHeartbeats(t.Context())
+	await(t, "a heartbeat", func() bool { return !far.ReceiverSilent() })
 }
 
 func TestIPv4AndIPv6ReachEachOther(t *testing.T) {

@@ -1,0 +1,3 @@
+# Datagrams were aimed at a leader that had just died
+
+A tester (a model) showed it. Its cause, fix, test and cost are in [a sender depended on one address](backlog-aimed-at-unreachable-leader.md).

@@ -1,0 +1,3 @@
+# Finality stalled while a replica at a new address led
+
+A tester (a model) showed it. Its cause, fix, test and cost are in [a sender depended on one address](backlog-aimed-at-unreachable-leader.md).

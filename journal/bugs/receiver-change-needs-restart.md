@@ -1,0 +1,3 @@
+# Running senders never noticed a change of receiver
+
+A tester (a model) showed it. Its cause, fix, test and cost are in [a sender depended on one address](backlog-aimed-at-unreachable-leader.md).
