@@ -74,7 +74,7 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 			continue
 		}
 		w.outposts[id.To][to].receive(delay, func(r *replica.Replica) {
-			if !w.outposts[id.To][to].unheard && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+			if m := w.outposts[id.To][to]; !m.unheard && w.sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
 				w.inject(id.To, 0, arrived)
 			}
 		})
