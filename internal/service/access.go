@@ -203,6 +203,17 @@ func ConfirmToken(r *http.Request) error {
 	return err
 }
 
+// confirmingToken runs next only if ConfirmToken passes.
+func (s *service) confirmingToken(next http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := ConfirmToken(r); err != nil {
+			_ = s.errors.Write(w, r, s.problemOf(r.Pattern, err).Wire()) // a caller that has gone needs no answer
+			return
+		}
+		next(w, r)
+	})
+}
+
 // readable parses an account that the caller must be allowed to see.
 func (s *service) readable(ctx context.Context, text string) (entry.Account, error) {
 	account, problem := s.account(text)

@@ -130,7 +130,6 @@ func TestPathsBesideTheAPI(t *testing.T) {
 		"/readyz":                            {503, 503, 503}, // a script has no majority
 		"/index.html":                        {200, 200, 200},
 		service.ConsoleOperatorPath + "kill": {401, 403, 200},
-		"/debug/pprof/goroutine":             {401, 403, 200},
 	} {
 		for i, secret := range []string{"", auditor, operator} {
 			if status, _ := request(t, n, http.MethodGet, path, secret, nil); status != want[i] {

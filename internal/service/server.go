@@ -231,9 +231,9 @@ func (s *service) routes(console http.Handler) http.Handler {
 	mux.Handle("GET /metrics", s.metrics.handler())
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
-	forOperators("/debug/pprof/", http.HandlerFunc(pprof.Index))
-	forOperators("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
-	forOperators("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
+	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))
+	forOperators("/debug/pprof/profile", s.confirmingToken(pprof.Profile))
+	forOperators("/debug/pprof/trace", s.confirmingToken(pprof.Trace))
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
