@@ -16,5 +16,6 @@ For the rest it carries on from memory, and is named as sick with "it could not 
 
 **Still open** is J27's third part. A whole page of keys, or a whole set of past balances, that takes the place of another of exactly its size leaves the file's CRC-32C as it was.
 Closing that takes another checksum in the snapshot, which replicas exchange. It was not tried: a disk misdirects sectors, these records aren't aligned to sectors, and any record that is cut fails the present sum.
+`TestKnownIssueScrubMissesAPageOfKeysInAnothersPlace` passes while it shows.
 
 **Cost.** On such systems the scrub evicts up to 2.5 MiB a second, which may be read again. Each replica reads `genesis` once a minute: about 2 MB for 60,000 accounts.

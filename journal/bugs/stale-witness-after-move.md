@@ -37,7 +37,8 @@ a lock on the data folder keeps two processes from one disk (`TestTwoFoldersCann
 At first a peer also wrote a record of its log for each new number. One with no room at all then exited, and the rebooted replica waited for it. Now only the small file is written, and
 on a full disk the witness alone keeps the numbers (`TestPeerWithAFullDiskStillKeepsAPlacement`).
 
-**What it can't do.** If a majority of the replicas all come back on old disks with their old witnesses, and had moved at the same time, no disk that is up knows of it.
+**What it can't do.** A vouch goes on without a peer, which then [can't expose the old machine](vouched-move-leaves-old-witness-good.md).
+If a majority of the replicas all come back on old disks with their old witnesses, and had moved at the same time, no disk that is up knows of it.
 Nor does an outpost of one have anyone to ask. With five or more, a process that was copied while it ran is stopped by its first heartbeat from a peer that knows, or by a candidate
 that has had one. A candidate that has had votes but no heartbeat from any such peer would still count it.
 

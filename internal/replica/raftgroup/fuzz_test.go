@@ -9,29 +9,48 @@ import (
 
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // FuzzMessage checks that whatever decodes survives being encoded again.
 func FuzzMessage(f *testing.F) {
 	f.Add(encodeRaft(7, 0, &pb.Message{Type: pb.MsgApp.Enum(), Index: new(uint64(4)), Entries: []*pb.Entry{{Data: []byte("entry")}, {}}}))
+	f.Add(encodeRaft(7, 9, &pb.Message{Type: pb.MsgVote.Enum(), Term: new(uint64(3))}))
+	placed := &hello{run: 4, members: founders(3), informed: true, placements: witness.Placements{5, 6}, hears: 6, writing: true}
+	f.Add(placed.appendFormat4(placed.append(newEnvelope(kindHello, 0, 0))))
 	f.Add((&hello{run: 1, term: 2, members: founders(3)}).append(newEnvelope(kindHello, 0, 0)))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		e, err := openEnvelope(msg)
 		if err != nil {
 			return
 		}
-		if m, err := decodeRaft(e.body); err == nil {
-			encoded, _ := openEnvelope(encodeRaft(e.lineage, 0, m))
-			if again, err := decodeRaft(encoded.body); err != nil || !proto.Equal(m, again) {
-				t.Fatalf("%v became %v, %v", m, again, err)
+		placement, body := splitPlacement(e)
+		if m, err := decodeRaft(body); err == nil {
+			encoded, _ := openEnvelope(encodeRaft(e.lineage, placement, m))
+			got, body := splitPlacement(encoded)
+			if again, err := decodeRaft(body); err != nil || got != placement || !proto.Equal(m, again) {
+				t.Fatalf("%v of placement %d became %v of %d, %v", m, placement, again, got, err)
 			}
 		}
 		if h, err := decodeHello(e.body); err == nil {
-			if again, err := decodeHello(h.appendFormat4(h.append(nil))); err != nil || !reflect.DeepEqual(h, again) {
-				t.Fatalf("%v became %v, %v", h, again, err)
+			// An earlier release is sent only the fields that it knows.
+			short := h
+			short.placements, short.informed, short.hears, short.arriving, short.writing, short.stalled, short.faults = witness.Placements{}, false, 0, 0, false, false, 0
+			for want, encoded := range map[*hello][]byte{&h: h.appendFormat4(h.append(nil)), &short: h.append(nil)} {
+				if again, err := decodeHello(encoded); err != nil || !reflect.DeepEqual(*want, again) {
+					t.Fatalf("%v became %v, %v", *want, again, err)
+				}
 			}
 		}
 	})
+}
+
+func splitPlacement(e envelope) (placement uint64, body []byte) {
+	in := wire.Reader{Rest: e.body}
+	if e.kind == kindPlacedRaft {
+		placement = in.Uint()
+	}
+	return placement, in.Rest
 }
 
 func FuzzSnapshot(f *testing.F) {

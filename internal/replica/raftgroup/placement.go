@@ -14,7 +14,8 @@ import (
 // A replica that starts with no witness begins a new placement. It draws a number above all that its peers know for its
 // slot, and stays out of Raft until a majority of the others has that on disk. Its witness then holds the number.
 // A replica that starts with a witness stays out of Raft until enough peers to make a majority with it have shown that
-// they know no later number. Any two such sets of peers overlap. journal/bugs/stale-witness-after-move.md has the argument.
+// they know no later number. Any two such sets of peers overlap, unless an operator has vouched in place of the first.
+// journal/bugs/stale-witness-after-move.md has the argument.
 
 const (
 	// placementSpread bounds the random step between placements. It keeps two processes from drawing one number.
