@@ -96,13 +96,16 @@ const (
 	ReasonForbidden    = "forbidden"
 )
 
-// Reasons that only an outpost's restore brings about. Both are errors in the request.
+// Reasons that only an outpost's restore brings about. All are errors in the request.
 const (
 	// ReasonPossibleDuplicate means that the request has the fields of an entry whose
-	// key was lost. It had no effect. If it is new, send it again with AllowDuplicate.
+	// key was lost, or that a restore has left its refusal in doubt. It had no effect. If it is new, send it again with AllowDuplicate.
 	ReasonPossibleDuplicate = "possible_duplicate"
-	// ReasonLost means that a restore ended that id. Only sending the request again with its key shows whether its payment was kept under another.
+	// ReasonLost means that a restore ended that id.
 	ReasonLost = "lost"
+	// ReasonRemade means that a restore ended that id, and may have kept its payment under another. Only
+	// sending the request again with its key shows that.
+	ReasonRemade = "remade"
 	// ReasonHistoryChanged ends a reading of the history: a restore has changed entries that it gave.
 	ReasonHistoryChanged = "history_changed"
 )

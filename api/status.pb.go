@@ -879,7 +879,7 @@ func (x *OutpostStatus) GetAdvices() []*OutpostStatus_Advice {
 // Restoration is what one restore from backup cost an outpost. The counts are of entries in its stream.
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// When it began to accept payments again.
+	// When its cut was proposed, about a round trip before it accepted payments again.
 	EndedAt *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// What the backup held.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`

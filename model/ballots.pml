@@ -20,6 +20,7 @@ inline leave(p) {
 	if
 	:: at[p].promised && PROMISED(p).closer == p ->
 		PROMISED(p).closer = NEVER;
+		PROMISED(p).held = 0;
 		forgetAnswers(at[p].promised)
 	:: else
 	fi;
@@ -116,6 +117,7 @@ inline bid(p, over, wins, informed) {
 	ballot[n].rank = 16 * (ROUND(over) + 1) + (wins -> 8 + n : 8 - n);
 	ballot[n].closer = p;
 	ballot[n].retires = at[p].retiring;
+	ballot[n].held = (COPIES || retirable[0] -> at[p].held : 0);
 	for (i : 0 .. N - 1) {
 		ballot[n].names[i] = (informed && UNKNOWN(i, over) -> at[i].life : ballot[over].names[i]);
 		ballot[n].names[i] = ballot[n].names[i] * !HAS(at[p].retiring, i)
@@ -153,7 +155,7 @@ inline follow(p, b) {
 #define ADOPTS(p) (RULE(ADOPT) && HEARD(p).accepted && !OUTPOSTS(||, REFUTES, p))
 
 #define CUTS(p) ((ALL & ~HEARD(p).survivors) & ~(!RULE(RECUT_RETIRED) * LINEAGE(p).retired))
-#define NEEDS(p) (HEARD(p).needs | RULE(NEEDS_COVER_FINAL) * HEARD(p).final)
+#define NEEDS(p) (HEARD(p).needs | HEARD(p).final)
 #define OFFERED(p, e) (RULE(GATHER) && HAS(HEARD(p).held & STREAMS(CUTS(p)) & ~at[p].held, e) && WITHIN(entry[e].earlier, at[p].held))
 #define ENOUGH(p) (!PROMISED(p).retires || !RULE(MAJORITY) || 2 * SIZE(HEARD(p).survivors) > N - SIZE(LINEAGE(p).retired))
 #define ANSWERED(p) (at[p].promised && PROMISED(p).closer == p && !PROMISED(p).value && HEARD(p).from == QUORUM(at[p].promised))
@@ -161,7 +163,17 @@ inline follow(p, b) {
 #define WAITS_FOR_NEEDS(p, b) (RULE(HOLD_NEEDS) && OPENING(p, ballot[b].value) && !HAS(ballot[b].excused, HOME(p)))
 #define HOLDS_ENOUGH(p, b) WITHIN(closing[ballot[b].value].needs & (WAITS_FOR_NEEDS(p, b) -> 255 : STREAMS(closing[ballot[b].value].cuts)), at[p].held)
 #define GATHERED(p) (WITHIN(NEEDS(p), at[p].held) && !ANY_ENTRY(OFFERED, p))
-#define CAN_PROPOSE(p) (ANSWERED(p) && ENOUGH(p) && (ADOPTS(p) -> HOLDS_ENOUGH(p, HEARD(p).accepted) : GATHERED(p)))
+
+/*
+ * An old copy that still runs may spend a credit that is newer than the promises, and so only seems lost. The
+ * closer therefore covers only for entries that it held when it bid, and otherwise bids again. The code always
+ * does so. Here that is left out where no such copy exists, which checks more proposals with fewer ballots.
+ */
+#define AT_HAND(p) ((NEEDS(p) & ~STREAMS(CUTS(p))) | (at[p].held & STREAMS(CUTS(p))))
+#define NEWLY_SHORT(p, e) (HAS(at[p].held & ~PROMISED(p).held, e) && HAS(CUTS(p), entry[e].stream) && !WITHIN(entry[e].spends, AT_HAND(p)))
+#define TOO_NEW(p) (RULE(BID_AGAIN) && (COPIES || retirable[0]) && ANY_ENTRY(NEWLY_SHORT, p))
+#define MUST_BID_AGAIN(p) (ANSWERED(p) && ENOUGH(p) && !ADOPTS(p) && GATHERED(p) && TOO_NEW(p))
+#define CAN_PROPOSE(p) (ANSWERED(p) && ENOUGH(p) && (ADOPTS(p) -> HOLDS_ENOUGH(p, HEARD(p).accepted) : GATHERED(p) && !TOO_NEW(p)))
 
 /*
  * rehearse leaves in `set` all that is kept, and in `missing` the lost credits that it spends.
@@ -300,6 +312,7 @@ inline propose(p) {
 	fi;
 	PROMISED(p).excused = PROMISED(p).excused | RULE(EXCUSE_RETIRED) * PROMISED(p).retires;
 	PROMISED(p).closer = NEVER;
+	PROMISED(p).held = 0;
 	forgetAnswers(at[p].promised);
 	accept(p)
 }

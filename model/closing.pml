@@ -138,7 +138,7 @@ end:	do
 	RESTORE_FROM(0) RESTORE_FROM(1) RESTORE_FROM(2)
 	RESTORE(lives[0], 0, 0)
 	RETIRE(0) RETIRE(1) RETIRE(2) RETIRE(3) RETIRE(4)
-	BID(MUST_OPEN(me), at[me].promised)
+	BID((MUST_OPEN(me) || MUST_BID_AGAIN(me)), at[me].promised)
 	EACH_ROW(HEAR)
 	STEP(CAN_PROPOSE(me) && closings < ROWS && entries < ENTRIES -> propose(me))
 	STEP(CAN_ACCEPT(me) -> accept(me))
@@ -200,7 +200,7 @@ inline judge() {
 	down = OUTPOSTS(|, DOWN, 0);
 	sure = !ANY_PROCESS(UNSETTLED, 0) || ANY_PROCESS(NEEDS_OPERATOR, 0);
 	for (i : 0 .. PROCESSES - 1) {
-		sure = sure || MUST_OPEN(i) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || STOPPED(i);
+		sure = sure || (MUST_OPEN(i) || MUST_BID_AGAIN(i)) && !HAS(sealed, at[i].lineage) || CAN_PROPOSE(i) || CAN_ACCEPT(i) && ANY_PROCESS(ACCEPTED, at[i].promised) || STOPPED(i);
 		for (j : 0 .. entries - 1) {
 			sure = sure || SURE_ENTRY(i, j)
 		}

@@ -103,6 +103,7 @@ typedef Ballot {
 	byte closer;   /* a process, or NEVER once that has proposed, died or moved on */
 	byte names[N]; /* the life of each recovering outpost that it closes */
 	byte retires;
+	byte held;     /* what its closer held when it bid. It is kept only where a copy that is cut can still run */
 	byte value;    /* the closing that it proposes, or 0 */
 	byte excused;  /* the outposts that were outside the quorum of any ballot that proposed it */
 	byte accepts
@@ -209,7 +210,7 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define GATHER 9
 #define COVER 10
 #define FLOOR_ABOVE_FINAL 11
-#define NEEDS_COVER_FINAL 12
+#define BID_AGAIN 12
 #define REWIND_TO_FLOOR 13
 #define CATCH_UP 14
 #define SHOWN_WITHOUT_SURVIVORS 15

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 
@@ -102,21 +104,35 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 		return row.Entry, err
 	}
 	var failure error
-	// shares looks for the old copy's entry n under its id, or else as remade: under the id that its number has now, with a new stamp and time.
+	// A remade entry may follow covers, and its accounts may have new numbers.
+	covers, renumbered := entry.Number(0), map[entry.Account]entry.Account{}
+	remadeAs := func(was entry.Entry, n entry.Number) (bool, error) {
+		e, err := running(lineage.Name(r.Home, n+covers))
+		for ; err == nil && e.Kind == entry.Cover && was.Kind != entry.Cover; e, err = running(lineage.Name(r.Home, n+covers)) {
+			covers++
+		}
+		if was.Kind == entry.Open {
+			renumbered[was.To] = e.To
+		}
+		was.From, was.To = cmp.Or(renumbered[was.From], was.From), cmp.Or(renumbered[was.To], was.To)
+		was.Stamp, was.AcceptedAt = e.Stamp, e.AcceptedAt
+		return e == was, err
+	}
+	// shares looks for the old copy's entry n under its id, or else as remade.
 	shares := func(n entry.Number, remade bool) bool {
 		found, err := old.Payment(r.Home, n)
 		var e entry.Entry
 		if err == nil {
 			e, err = running(found.Row.ID())
 		}
-		if remade && client.Reason(err) == api.ReasonNotFound {
-			e, err = running(lineage.Name(r.Home, n))
-			e.Stamp, e.AcceptedAt = found.Row.Stamp, found.Row.AcceptedAt
+		same := e == found.Row.Entry
+		if reason := client.Reason(err); remade && (reason == api.ReasonRemade || reason == api.ReasonNotFound) { // as the last release says it
+			same, err = remadeAs(found.Row.Entry, n)
 		}
-		if reason := client.Reason(err); err != nil && reason != api.ReasonNotFound && reason != api.ReasonLost {
+		if err != nil && !slices.Contains([]string{api.ReasonNotFound, api.ReasonLost, api.ReasonRemade}, client.Reason(err)) {
 			failure = err
 		}
-		return err == nil && e == found.Row.Entry
+		return err == nil && same
 	}
 	count := old.Count(r.Home)
 	shared := entry.Number(sort.Search(int(count), func(i int) bool { return failure != nil || !shares(entry.Number(i+1), false) }))

@@ -149,6 +149,9 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 func writeRestore(w io.Writer, r *audit.Restore) {
 	const shown = 10
 	fmt.Fprintf(w, "\n%s was restored on %s. It lost at least %d entries, and the keys of %d more.\n", r.Outpost, r.EndedAt.Format(time.DateOnly), r.LostAtLeast, r.Keyless)
+	if r.Remade > 0 {
+		fmt.Fprintf(w, "It kept %d entries of its last disk under new ids, with their keys.\n", r.Remade)
+	}
 	if r.PossibleDuplicates == 0 {
 		fmt.Fprintln(w, "No later entry in its final history repeats one of those.")
 	} else {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -25,6 +26,11 @@ func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) (Answer, 
 		}
 	}
 	if verdict.Reason == PossibleDuplicate {
+		if verdict.Number == 0 { // its refusal is in doubt, which is no one row's fault
+			for i := range answers {
+				answers[i] = cmp.Or(answers[i], verdict)
+			}
+		}
 		verdict = Answer{Outcome: Invalid, Reason: InvalidBatch}
 	} else if verdict.Outcome == 0 {
 		if verdict = ba.decide(b, answers); verdict.Outcome != Invalid {

@@ -68,10 +68,10 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 	}
 	n := 0
 	for i, row := range k.rows {
-		switch record, found, err := ba.keys.Drops.find(&k.unused[i], ba.keys.Get); {
+		switch record, found, err := ba.keys.find(&k.unused[i]); {
 		case err != nil:
 			return Answer{}, err
-		case !found:
+		case !found, record.Fields == b.fields && ba.keys.inDoubt(record):
 			k.unused[n], k.rows[n] = k.unused[i], row
 			n++
 		case record.Fields != b.fields:

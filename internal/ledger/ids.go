@@ -11,7 +11,7 @@ import (
 var ErrLost = fmt.Errorf("%w: it was lost in a restore", ErrNotFound)
 
 // ErrRemade is the error of an id that may have been given to an entry of a last disk's tail, which
-// has another id now. It may also have been given to an entry that is lost. Only the id's home can tell this from ErrLost.
+// has another id now. It may also have been given to an entry that is lost.
 var ErrRemade = fmt.Errorf("%w: the entry that had its number was made again in a restore", ErrNotFound)
 
 // ID is the row's full name.
@@ -24,7 +24,7 @@ func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	switch at := qs.current(); {
 	case at.lineage.Name(id.Stream, id.Number) == id:
 		return qs.paymentAt(at, id.Stream, id.Number)
-	case at.lineage.Lost(id) && qs.remade(id):
+	case at.lineage.Lost(id) && (at.lineage.MayBeRemade(id) || qs.remade(id)):
 		return Found{FinalPosition: at.tip.Position}, ErrRemade
 	case at.lineage.Lost(id):
 		return Found{FinalPosition: at.tip.Position}, ErrLost
@@ -33,6 +33,7 @@ func (qs *Queries) PaymentByID(id entry.ID) (Found, error) {
 	}
 }
 
+// remade is for the restores of format 3, which only their own outpost has a record of.
 func (qs *Queries) remade(id entry.ID) bool {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()

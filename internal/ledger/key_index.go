@@ -71,7 +71,7 @@ func (ix *keyIndex) recall(key *keys.Key, fields uint64, rows []loggedRequest) (
 	return ix.replay(record, fields, rows)
 }
 
-func (ix *keyIndex) find(key *keys.Key) (keys.Record, bool, error) { return ix.Drops.find(key, ix.Get) }
+func (ix *keyIndex) find(key *keys.Key) (keys.Record, bool, error) { return ix.findBy(key, ix.Get) }
 
 // replay answers rows whose key has a record.
 func (ix *keyIndex) replay(record keys.Record, fields uint64, rows []loggedRequest) (Answer, error) {

@@ -271,7 +271,9 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 		answer, err = l.applyControl(index, c.control)
 		l.logControl(&c, answer)
 	case tailCommand:
-		l.recovery.Marked = true // readers don't look at it
+		l.mu.Lock()
+		l.recovery.mark(c.body)
+		l.mu.Unlock()
 	}
 	if err != nil {
 		return nil, err

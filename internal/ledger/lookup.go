@@ -59,7 +59,7 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 	}
 	qs.mu.RLock()
 	at := qs.moment()
-	record, found, err := qs.keys.Drops.find(new(keys.Make(payer, key)), qs.keys.Lookup)
+	record, found, err := qs.keys.findBy(new(keys.Make(payer, key)), qs.keys.Lookup)
 	if record.Code != 0 {
 		if found, err = qs.keys.refusalStands(payer, record); !found {
 			record = keys.Record{}

@@ -28,6 +28,7 @@ func (own *ownStream) append(r *Request) (*entry.Entry, entry.Number) {
 	e.Kind, e.From, e.To, e.Amount, e.Memo = r.Kind, r.From, r.To, r.Amount, r.Memo
 	if e.Kind == entry.Open && e.To.None() {
 		e.To = own.recovery.numberAccount(own.accounts)
+		own.recovery.noteNumbered(e.To)
 	}
 	own.accounts.PendAndBook(e)
 	own.follow(e)

@@ -44,6 +44,8 @@ type lifeState struct {
 	Rank uint64 `json:",omitempty"`
 	// Pinned is the frontier at which finality stopped, while Closing is frozen.
 	Pinned entry.Stamp `json:",omitempty"`
+	// HeldAtPromise is the length of each stream at a recovering outpost's last promise, from Format4 on.
+	HeldAtPromise []entry.Number `json:",omitempty"`
 	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
 	Shown entry.Stamp `json:",omitempty"`
 	// Unchecked is by stream: the entries from the backup that the peers have not

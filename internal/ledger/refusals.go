@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/storage/keys"
 )
@@ -9,6 +11,9 @@ import (
 // an earlier restore, on another branch, or by the majority that a salvaged disk
 // was cut off from. Such a payment can only arrive as an entry without its key.
 // So once those entries have changed, a refusal gives way to any guard that matches.
+//
+// A refusal in a last disk's tail may never have been given, and the other replicas may have answered
+// otherwise. So it is never replayed. Its retry needs AllowDuplicate, and is then decided under the key's successor.
 
 // refusal is what the Number of a refusal's record holds. Under Format1 only row is set.
 type refusal struct {
@@ -18,24 +23,57 @@ type refusal struct {
 	generation uint64
 	// plain means that the record's fingerprint is of the guarded fields alone, and so leads to their guard.
 	plain bool
+	// mark is the number of the tail mark that it followed, or 0.
+	mark uint64
 }
+
+// markShift leaves room for more generations than a stream can have runs.
+const markShift = 52
 
 func (r refusal) pack() uint64 {
 	high := r.generation << 1
 	if r.plain {
 		high |= 1
 	}
-	return high*MaxBatch + uint64(r.row)
+	return r.mark<<markShift | (high*MaxBatch + uint64(r.row))
 }
 
 func unpackRefusal(number uint64) refusal {
+	mark, number := number>>markShift, number&(1<<markShift-1)
 	high := number / MaxBatch
-	return refusal{row: entry.Number(number % MaxBatch), generation: high >> 1, plain: high&1 != 0}
+	return refusal{row: entry.Number(number % MaxBatch), generation: high >> 1, plain: high&1 != 0, mark: mark}
 }
 
 // newRefusal describes the refusal of a row, under a key that has those fields and rows.
 func (ix *keyIndex) newRefusal(row entry.Number, fields uint64, rows []loggedRequest) refusal {
-	return refusal{row: row, generation: ix.Keyless.Generation, plain: ix.format.get() >= Format2 && fields == rows[0].guardedFields()}
+	r := refusal{row: row, generation: ix.Keyless.Generation, plain: ix.format.get() >= Format2 && fields == rows[0].guardedFields()}
+	if ix.recovery.Noting {
+		r.mark = ix.recovery.Marks
+	}
+	return r
+}
+
+// inDoubt reports whether a record is of a refusal in a tail that has since been restored.
+func (ix *keyIndex) inDoubt(record keys.Record) bool {
+	if record.Code == 0 {
+		return false
+	}
+	mark := unpackRefusal(record.Number).mark
+	return mark != 0 && (mark < ix.recovery.Marks || !ix.recovery.Noting)
+}
+
+// findBy is drops.find, but a refusal in doubt gives way to any later record. If there
+// is none, it is the result, and key is where the next record belongs.
+func (ix *keyIndex) findBy(key *keys.Key, get func(*keys.Key) (keys.Record, bool, error)) (keys.Record, bool, error) {
+	record, found, err := ix.Drops.find(key, get)
+	if err != nil || !ix.inDoubt(record) {
+		return record, found, err
+	}
+	*key = key.Successor()
+	if later, found, err := ix.findBy(key, get); err != nil || found {
+		return later, found, err
+	}
+	return record, true, nil
 }
 
 // changedSince reports whether an entry without its key may have arrived after a refusal.
@@ -44,22 +82,29 @@ func (k *keyless) changedSince(r refusal) bool {
 }
 
 // replayRefusal gives the recorded refusal of some rows, unless one seems to have been paid.
+// It gives the zero Answer if they are to be decided again.
 func (ix *keyIndex) replayRefusal(record keys.Record, rows []loggedRequest) (Answer, error) {
 	r := unpackRefusal(record.Number)
-	for i := 0; i < len(rows) && ix.Keyless.changedSince(r); i++ {
+	for i := 0; i < len(rows) && (ix.Keyless.changedSince(r) || ix.inDoubt(record)); i++ {
 		if paid, err := ix.checkDuplicate(&rows[i].Request); err != nil || paid.Outcome != 0 {
 			return paid, err
 		}
 	}
-	return Answer{Outcome: Refused, Reason: Reason(record.Code), Replayed: true, Number: r.row}, nil
+	switch {
+	case !ix.inDoubt(record):
+		return Answer{Outcome: Refused, Reason: Reason(record.Code), Replayed: true, Number: r.row}, nil
+	case slices.ContainsFunc(rows, func(row loggedRequest) bool { return row.AllowDuplicate }):
+		return Answer{}, nil
+	}
+	return Answer{Outcome: Invalid, Reason: PossibleDuplicate}, nil
 }
 
 // refusalStands reports whether a refusal is known not to have been paid, for a
 // caller that has no request to compare. It needs the read lock.
 func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool, error) {
 	k, r := &ix.Keyless, unpackRefusal(record.Number)
-	if !k.changedSince(r) {
-		return true, nil
+	if doubt := ix.inDoubt(record); doubt || !k.changedSince(r) {
+		return !doubt, nil
 	}
 	if !r.plain || k.Next != 0 {
 		return false, nil

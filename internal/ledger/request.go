@@ -85,7 +85,7 @@ const (
 	InvalidMemo
 	InvalidAccount
 	InvalidBatch      // another row of an atomic batch was invalid
-	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key
+	PossibleDuplicate // the answer's Number is the newest entry that has the same fields and has lost its key, or 0 for a refusal in doubt
 )
 
 var reasonNames = map[Reason]string{

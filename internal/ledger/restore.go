@@ -33,6 +33,8 @@ type Restore struct {
 type Restoration struct {
 	// Ended is the outpost's clock when it learned of the cut.
 	Ended entry.Time
+	// Proposed dates it alike for every later life. It is 0 unless every outpost read format 4.
+	Proposed entry.Time `json:",omitempty"`
 	// Entries after Backup, up to Recovered, came back from peers without their keys.
 	Backup, Recovered entry.Number
 	// Entries after Recovered, up to Issued, are known to have been acknowledged

@@ -34,6 +34,9 @@ func (rc *recoverer) move(m *closing.Move) error {
 		s.Pinned, _ = s.frontier(rc.order)
 		s.Closing.Promised = *m.Promise
 		s.Closing.AtPromise = entry.Watermark{Count: rc.streams.ownCount(), Time: rc.order.Watermark}
+		if s.Closing.Recovering && rc.format.get() >= Format4 {
+			s.HeldAtPromise = rc.streams.counts()
+		}
 		s.deferFork()
 		rc.adviser.withdraw()
 	case m.Accept != nil:
@@ -92,7 +95,7 @@ func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
 		s.Fork = "" // any other cause raises it again
 	}
 	if cut, ok := c.Cut(rc.home); ok {
-		if err := rc.closeOwn(cut); err != nil {
+		if err := rc.closeOwn(c, cut); err != nil {
 			return err
 		}
 		if !s.Closing.Opens(c, rc.home) {
@@ -111,6 +114,7 @@ func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
 	}
 	rc.adviser.followCovers(c)
 	s.Closing.Learn(c, rc.home)
+	s.HeldAtPromise = nil
 	s.Lineage, s.Pinned, rc.streams.linkCursor, rc.streams.refuted = append(slices.Clone(s.Lineage), *c), 0, nil, 0
 	return nil
 }
@@ -145,7 +149,7 @@ func (rc *recoverer) openWith(covers []entry.Entry, proposed entry.Time) error {
 }
 
 // closeOwn ends an incarnation of the outpost's own stream. It needs the lock.
-func (rc *recoverer) closeOwn(cut closing.Cut) error {
+func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	s := rc.state
 	rc.order.Heard[rc.home] = order.Heard{}
 	rc.order.Cover(cut.Floor)
@@ -154,6 +158,14 @@ func (rc *recoverer) closeOwn(cut closing.Cut) error {
 	last, _, err := rc.streams.view.Get(rc.home, cut.Count)
 	rc.order.Observe(last.AcceptedAt) // times of acceptance never fall within a stream
 	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
+	if cut.Keyless != 0 {
+		r.Proposed = c.Proposed
+	}
+	if !s.Closing.Opens(c, rc.home) { // what that restore cost is not this one's
+		if r.Remade = cut.Remade; cut.Keyless != 0 {
+			r.Backup = cut.Keyless - 1
+		}
+	}
 	s.Restorations = append(slices.Clone(s.Restorations), r)
 	rc.log.Warn("an incarnation of this outpost has been closed", "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)
 	return err
@@ -176,8 +188,11 @@ func (rc *recoverer) answer() closing.Answer {
 		State: s.Closing, Halted: s.Halted,
 		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
 	}
+	if s.Closing.Recovering {
+		a.Keyed = s.KeysUpTo
+	}
 	if s.Tail != nil && s.Closing.Recovering {
-		a.Tail = s.Tail.Told
+		a.Tail, a.Keyed = s.Tail.Told, max(a.Keyed, s.Tail.Keyed)
 	}
 	if !a.HasPromised() {
 		return a

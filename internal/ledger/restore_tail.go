@@ -16,13 +16,19 @@ import (
 
 // TailMark is the command that a restore puts before the first one that may not have been
 // committed. It has the oldest version, so that those after it are applied as they would have been.
-func TailMark() []byte { return header(Format1, tailCommand, 0, 0) }
+// Its body tells it from one that format 3 wrote, after which less is noted.
+func TailMark() []byte { return append(header(Format1, tailCommand, 0, 1), byte(Format4)) }
 
 // tailState is the replicated state of a last disk's tail.
 type tailState struct {
 	// Marked lasts from the TailMark until the Restore. FirstMarked is the first own entry made meanwhile, or 0.
 	Marked      bool         `json:",omitempty"`
 	FirstMarked entry.Number `json:",omitempty"`
+	// Marks counts the marks of Format4, and Noting lasts from one until its Restore. Numbered lists
+	// the accounts that the ledger has chosen numbers for meanwhile.
+	Marks    uint64          `json:",omitempty"`
+	Noting   bool            `json:",omitempty"`
+	Numbered []entry.Account `json:",omitempty"`
 	// Tail lasts from the Restore until the outpost serves again.
 	Tail *tail `json:",omitempty"`
 }
@@ -32,11 +38,29 @@ type tail struct {
 	After   entry.Number
 	Entries []entry.Entry
 	Drops   drops
+	// Numbered accounts get new numbers if their openings are made again, since the other replicas may have given theirs out too.
+	Numbered []entry.Account `json:",omitempty"`
 	// Told is what the closer must know of it. It is zero before Format4.
 	Told closing.Tail `json:",omitzero"`
+	// Keyed is the number up to which entries that come back will get their keys from it. It is 0 before Format4.
+	Keyed entry.Number `json:",omitempty"`
 }
 
 func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)) }
+
+// mark applies a tail command with that body. It needs the lock.
+func (s *tailState) mark(body []byte) {
+	if s.Marked = true; len(body) > 0 {
+		s.Marks, s.Noting = s.Marks+1, true
+	}
+}
+
+// noteNumbered follows the choice of an account's number.
+func (s *tailState) noteNumbered(id entry.Account) {
+	if s.Noting {
+		s.Numbered = append(slices.Clip(s.Numbered), id)
+	}
+}
 
 // noteMade follows the making of own entry n.
 func (s *tailState) noteMade(n entry.Number) {
@@ -48,11 +72,14 @@ func (s *tailState) noteMade(n entry.Number) {
 // setTailAside takes the entries that were made since the TailMark out of the own stream.
 func (rc *recoverer) setTailAside() error {
 	s := &rc.state.tailState
-	first := s.FirstMarked
-	if s.Marked, s.FirstMarked = false, 0; first == 0 {
+	first, numbered := s.FirstMarked, s.Numbered
+	rc.mu.Lock()
+	*s = tailState{Marks: s.Marks, Tail: s.Tail}
+	rc.mu.Unlock()
+	if first == 0 {
 		return nil
 	}
-	t := &tail{After: first - 1, Drops: rc.keys.Drops}
+	t := &tail{After: first - 1, Drops: rc.keys.Drops, Numbered: numbered}
 	err := rc.streams.view.Scan(rc.home, entry.Range{First: first, Last: rc.streams.ownCount()}, func(entries []entry.Entry) {
 		t.Entries = append(t.Entries, entries...)
 	})
@@ -60,7 +87,7 @@ func (rc *recoverer) setTailAside() error {
 		return err
 	}
 	if rc.format.get() >= Format4 {
-		t.Told = closing.Tail{Last: t.end(), Leads: t.end()}
+		t.Told, t.Keyed = closing.Tail{Last: t.end(), Leads: t.end()}, t.end()
 	}
 	rc.mu.Lock()
 	s.Tail = t
@@ -74,62 +101,10 @@ func (rc *recoverer) setTailAside() error {
 // the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
 func (rc *recoverer) tailOutlives(cut closing.Cut) {
 	s := rc.state
-	s.Restorations[len(s.Restorations)-1].Remade = cut.Remade
 	if s.Tail != nil && (cut.Count < s.Tail.After || rc.format.get() < Format4) {
 		rc.log.Warn("the last disk's newest entries are dropped, since an earlier restore went on without them", "entries", len(s.Tail.Entries))
 		s.Tail = nil
 	}
-}
-
-// tailPlace says how much of a tail the own stream has again, and under which numbers.
-type tailPlace struct {
-	*tail
-	// held entries of the tail are there, and the stream agrees with it up to number last.
-	held int
-	last entry.Number
-	// moves leads their keys past the covers that lie before or among them. split is the first that lies among them, or 0.
-	moves drops
-	split entry.Number
-}
-
-// take notes that the stream's next entry is the tail's next, or else a cover.
-func (p *tailPlace) take(kind entry.Kind) {
-	if p.last++; kind == p.Entries[p.held].Kind {
-		p.held++
-		return
-	}
-	// The first move ends the run of numbers that an atomic batch can have, and the second begins the next.
-	p.moves = append(p.moves, p.move(p.last-1, p.held), p.move(p.last, p.held))
-	if p.held > 0 && p.split == 0 {
-		p.split = p.last
-	}
-}
-
-// move gives the number after kept to the key that follows so many of the tail's.
-func (p *tailPlace) move(kept entry.Number, passed int) dropped {
-	return p.Drops.with(kept, p.After+entry.Number(passed))[len(p.Drops)]
-}
-
-// placeTail finds the tail's entries in the stream, be it under their own ids or as an earlier life made them again.
-func (rc *recoverer) placeTail(t *tail) (*tailPlace, error) {
-	p := &tailPlace{tail: t, last: t.After}
-	for p.held < len(t.Entries) {
-		entries, err := rc.streams.view.Read(rc.home, p.last+1)
-		if err != nil || len(entries) == 0 {
-			return p, err
-		}
-		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
-			e, want := entries[i], t.Entries[p.held]
-			if rc.state.Lineage.BeginsWithTail(rc.home, p.last+1) {
-				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
-			}
-			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
-				return p, nil
-			}
-			p.take(e.Kind)
-		}
-	}
-	return p, nil
 }
 
 // followTail compares the tail with what has come back to a recovering outpost. If it leads up to
@@ -147,6 +122,7 @@ func (rc *recoverer) followTail() error {
 	if t.Told.Last = count + entry.Number(len(rest)); p.last != count || len(rest) == 0 {
 		t.Told.Last = 0
 	}
+	t.Keyed = max(p.last, t.Told.Last)
 	if ahead := rc.streams.view.Ahead(rc.home); len(ahead) > 0 && t.Told.Bridges(count, ahead[0].First) {
 		rest = rest[:ahead[0].First-1-count]
 		if proved, err = rc.streams.view.Bridges(rc.home, rest); err != nil {
@@ -162,62 +138,4 @@ func (rc *recoverer) followTail() error {
 		rc.keys.cameBack(count+1, len(rest))
 	}
 	return nil
-}
-
-// endTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
-// waits until the credits that the tail spends are final. It needs the lock, and authorize is that of new requests.
-func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
-	s, t := rc.state, rc.state.Tail
-	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
-		return nil
-	}
-	p, err := rc.placeTail(t)
-	if err != nil {
-		return err
-	}
-	s.Restorations = slices.Clone(s.Restorations)
-	r, cut, found := &s.Restorations[len(s.Restorations)-1], rc.streams.ownCount(), p.held
-	if found > 0 {
-		r.Backup = min(p.last, r.Recovered)
-		rc.keys.Keyless.rewind(t.After)
-		rc.keys.Keyless.add(p.last, r.Recovered)
-	}
-	if p.last == cut { // only if the stream ends with what the rest follows
-		rc.remake(p, authorize)
-		r.Remade = entry.Number(p.held - found)
-	}
-	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
-		rc.keys.Keyless.add(p.split, max(p.last, cut))
-	}
-	if p.held > 0 {
-		rc.keys.Drops = slices.Concat(t.Drops, p.moves, drops{p.move(p.last, len(t.Entries))})
-	}
-	rc.log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
-	s.Tail = nil
-	rc.reopenUnclaimed()
-	return nil
-}
-
-// remake appends the rest of a tail. It stops where it can't tell who would get the money: at a payment to an
-// account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
-func (rc *recoverer) remake(p *tailPlace, authorize func(*loggedRequest) Reason) {
-	var paid []entry.Account
-	if rc.format.get() >= Format4 {
-		paid = rc.accounts.PaidButNotOpen()
-	}
-	for p.held < len(p.Entries) {
-		e := &p.Entries[p.held]
-		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
-		var reason Reason
-		if e.Kind != entry.Cover {
-			reason = authorize(&request)
-		}
-		if reason == InsufficientFunds && rc.format.get() >= Format4 { // it spent a credit that another outpost has lost
-			request.Request = Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.accounts.Known(e.From).Available, Memo: entry.CoverMemo}
-		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
-			return
-		}
-		rc.own.append(&request.Request)
-		p.take(request.Kind)
-	}
 }

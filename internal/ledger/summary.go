@@ -57,6 +57,8 @@ type Summary struct {
 	Rank                   uint64
 	// Unchecked is by stream, or nil: the peers have yet to confirm what the backup has of it.
 	Unchecked []bool
+	// HeldAtPromise is as in closing.Leader.
+	HeldAtPromise []entry.Number
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	// V1Restores is by stream, or nil. Restorations are this outpost's own, oldest first.
@@ -88,7 +90,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	}
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
 	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
-	s.Owed = l.accounts.Covered - l.accounts.Settled
+	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

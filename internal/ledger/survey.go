@@ -184,3 +184,30 @@ func (r *LastReading) Command(data []byte) error {
 	}
 	return err
 }
+
+// doubtedSteps is how many of a log's last steps may lie in its tail. A leader proposes a step only once the one
+// before it has been applied or has failed, so a tail seldom has more than one, and each step takes up to a second.
+const doubtedSteps = 8
+
+// LastSteps finds where the tail may begin in a log that doesn't say what was committed.
+type LastSteps struct{ after []uint64 }
+
+// Command takes in the command at an index.
+func (s *LastSteps) Command(index uint64, data []byte) error {
+	c, err := readHeader(data)
+	if s.after == nil {
+		s.after = []uint64{index}
+	}
+	if c.kind == stepCommand {
+		s.after = append(s.after[max(len(s.after)-doubtedSteps, 0):], index+1)
+	}
+	return err
+}
+
+// Doubt is the index of the first command that may not have been committed, or 0 if there was none.
+func (s *LastSteps) Doubt() uint64 {
+	if s.after == nil {
+		return 0
+	}
+	return s.after[0]
+}

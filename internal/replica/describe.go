@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -95,7 +96,7 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 	}
 	for _, r := range o.Restorations {
 		out.Restorations = append(out.Restorations, &api.Restoration{
-			EndedAt: entry.Timestamp(r.Ended), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
+			EndedAt: entry.Timestamp(cmp.Or(r.Proposed, r.Ended)), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
 			LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered+r.Remade) - r.Recovered - r.Remade), Remade: uint64(r.Remade),
 		})
 	}

@@ -51,6 +51,10 @@ func (s *service) answers(receipt ledger.Receipt) []*api.Answer {
 func (s *service) explainAnswer(out *api.Answer, a ledger.Answer, receipt *ledger.Receipt) {
 	const reused = "the key was used before with other fields, so nothing was done; "
 	switch out.Reason = a.Reason.String(); {
+	case a.Reason == ledger.PossibleDuplicate && a.Number == 0:
+		out.Matches, receipt.Matches = new(api.Matches), receipt.Matches[1:]
+		out.Message = "the outpost was restored from its last disk, which had refused this request, but the other replicas may have answered otherwise. " +
+			"It is not paid now, and nothing was done. To have it decided afresh, send it again with allow_duplicate"
 	case a.Reason == ledger.PossibleDuplicate:
 		out.DuplicateOf, out.Matches = s.matches(receipt.Matches[0])
 		out.Message = out.Matches.Describe() + ". Whether this request is among them is not known, so nothing was done. If it is new, send it again with allow_duplicate"

@@ -93,13 +93,13 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 }
 
 // endedID is the error for an id that a restore has ended. It never says that no money moved: a
-// restore from a last disk keeps payments under new ids, and a later restore can forget that it did.
+// restore from a last disk keeps payments under new ids, and those of format 3 told no other outpost so.
 func (s *service) endedID(id entry.ID, err error) error {
-	reason := api.ReasonLost
 	if errors.Is(err, ledger.ErrRemade) {
-		reason = api.ReasonNotFound
+		return rpc.Problemf(api.ReasonRemade, "%s was ended when %s was restored from its last disk, and its payment was probably kept under a new id; "+
+			"look it up by its key, or send it again with that key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
 	}
-	return rpc.Problemf(reason, "%s was lost when %s was restored, if it was ever given out; that id is in no history, but its payment may have been kept under a new id; "+
+	return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; that id is in no history, but its payment may have been kept under a new id; "+
 		"send it again with its key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
 }
 

@@ -23,6 +23,10 @@ Covers show in statements and in `verify`. The alarm `covered` lasts until withd
 
 Listing the covers in the closing is simpler. But a closing travels in every report and stays in the small state, and after a conjunction thousands of accounts may have spent ahead. Stamping covers just above the frontier would have moved entries that a lost outpost had shown as final before the credit existed. Covering the advice's whole total would have brought in money that nobody had spent.
 
+## What the model found
+
+An old copy of a restored outpost may still run, and spend a credit that a survivor made after its promise. The rehearsal leaves that credit out, so it seemed lost, and would have been covered although it exists. The cut at the first overdraft had hidden this. Now the closer covers only for entries that it held when it bid, and otherwise bids again. The weakened rule `BID_AGAIN` shows it, and `closing.TestTheLeadersNextMove` has the case. It takes the place of the weakened rule `NEEDS_COVER_FINAL`, whose scenario the second bid now mends too. That rule itself stays, in the model and the code.
+
 ## Tests
 
 The Spin model has covers now, and no longer excuses a closing that can't end. Its weakened rules `COVER` and `KEEP_UNFUNDED` each break a property. Two more, which stamped a cover too early or after the advice, need three payments. Their searches had not ended after a quarter of an hour, and were dropped. So was the rule of answering as if an advice were final, which covers replace. It has one cover for each closing and no amounts, so the sums and the sharing among streams are tested only in Go.
@@ -31,4 +35,4 @@ The Spin model has covers now, and no longer excuses a closing that can't end. I
 
 ## Cost
 
-A closing with covers waits for format 4 everywhere. The rehearsal now runs to the end of the survivors' streams too, and an outpost with covers runs it a second time. The ledger holds more money than was deposited until the operator settles. Summing an entry in Go has one more comparison ([costs](costs.md)).
+A closing with covers waits for format 4 everywhere, and takes another round trip if a lost outpost was the spender. The rehearsal now runs to the end of the survivors' streams too, and an outpost with covers runs it a second time. The ledger holds more money than was deposited until the operator settles. Summing an entry in Go has one more comparison ([costs](costs.md)).

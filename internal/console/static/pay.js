@@ -112,7 +112,7 @@ export class PayForm {
         update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
     } catch (failure) {
-      if (["lost", "not_found"].includes(failure.reason) && state.stage === "paid") verdict = { payment: state.payment, stage: "lost" };
+      if (["lost", "remade", "not_found"].includes(failure.reason) && state.stage === "paid") verdict = { payment: state.payment, stage: "lost" };
       if (state.stage === "doubt") update = explain(failure);
     }
     if (state !== this.#state) return;

@@ -80,7 +80,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	histories := a.reach(ctx, checker, result)
 	for _, r := range a.Receipts.Payments {
 		if checker.Lineage.Lost(r.ID) {
-			checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and that id was lost when %s was restored", a.Network.FormatID(r.ID), a.Network.Name(r.ID.Stream))
+			a.reportEnded(ctx, checker, r.ID, result)
 		} else if checker.Lineage.Name(r.ID.Stream, r.ID.Number) == r.ID {
 			checker.Holds(r.ID.Stream, r.ID.Number, func(e entry.Entry) string { return r.differs(a.Network, e) })
 		}
@@ -247,4 +247,19 @@ func Fields(n *network.Network, e *api.Entry) check.Fields {
 	f.From, _ = n.ParseAccount(e.GetFrom())
 	f.To, _ = n.ParseAccount(e.GetTo())
 	return f
+}
+
+// reportEnded reports a receipt whose id a restore has ended. If its payment may have a new id, the receipt is neither kept nor broken.
+func (a *Audit) reportEnded(ctx context.Context, checker *check.Checker, id entry.ID, result *Result) {
+	text, home := a.Network.FormatID(id), a.Network.Name(id.Stream)
+	for o, c := range a.Clients {
+		if c == nil || result.Outposts[o].Err != nil {
+			continue
+		}
+		if _, err := c.GetPayment(ctx, &api.GetPaymentRequest{Id: text}); client.Reason(err) == api.ReasonRemade {
+			result.Unfinished = append(result.Unfinished, fmt.Sprintf("%s may have been kept under a new id when %s was restored, so get its receipt again by its key", text, home))
+			return
+		}
+	}
+	checker.Fail(check.RuleExactlyOnce, "%s was acknowledged, and that id was lost when %s was restored", text, home)
 }

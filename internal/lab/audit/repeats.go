@@ -32,6 +32,8 @@ type Restore struct {
 	Keyless uint64 `json:"keyless"`
 	// LostAtLeast entries are known to be lost. Later ones may be too.
 	LostAtLeast uint64 `json:"lost_at_least"`
+	// Remade entries were kept with their keys, under new ids.
+	Remade uint64 `json:"remade"`
 	// PossibleDuplicates counts the later final entries that have the same fields as a keyless one. Each
 	// is either a retry that was paid again or a deliberate second payment. Listed has the first few.
 	PossibleDuplicates uint64   `json:"possible_duplicates"`
@@ -52,10 +54,7 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closin
 	}
 	for _, r := range status.Outposts[home].Restorations {
 		keyless := entry.Range{First: entry.Number(r.Backup + 1), Last: entry.Number(r.Recovered)}
-		report := Restore{
-			Outpost: a.Network.Name(home), EndedAt: r.EndedAt.AsTime(), Listed: []Repeat{},
-			Keyless: max(r.Recovered, r.Backup) - r.Backup, LostAtLeast: max(r.Issued, r.Recovered) - r.Recovered,
-		}
+		report := newRestore(a.Network.Name(home), r)
 		passes := (report.Keyless + keylessPerPass - 1) / keylessPerPass
 		err := findRepeats(ctx, open, home, keyless, passes, func(repeat, original entry.Number) {
 			if report.PossibleDuplicates++; len(report.Listed) < maxListed {
@@ -68,6 +67,13 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closin
 		all = append(all, report)
 	}
 	return all, nil
+}
+
+func newRestore(outpost string, r *api.Restoration) Restore {
+	return Restore{
+		Outpost: outpost, EndedAt: r.EndedAt.AsTime(), Listed: []Repeat{},
+		Keyless: max(r.Recovered, r.Backup) - r.Backup, LostAtLeast: r.LostAtLeast, Remade: r.Remade,
+	}
 }
 
 // findRepeats reports the entries of a stream that follow the keyless ones and have the
@@ -130,7 +136,7 @@ func eachRequest(history io.Reader, stream entry.Outpost, visit func(n entry.Num
 		}
 		n++
 		switch entry.Kind(record[kindAt]) {
-		case entry.Freeze:
+		case entry.Freeze, entry.Cover:
 			continue
 		case entry.Open: // a repeat takes the next free number
 			clear(record[toAt:outpostAt])

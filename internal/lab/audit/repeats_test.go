@@ -7,6 +7,7 @@ import (
 	"maps"
 	"testing"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 )
 
@@ -31,5 +32,12 @@ func TestFindRepeats(t *testing.T) {
 		if err != nil || !maps.Equal(got, map[entry.Number]entry.Number{7: 3, 8: 4}) {
 			t.Errorf("%d passes found %v, %v", passes, got, err)
 		}
+	}
+}
+
+func TestRemadeEntriesAreNotCountedAsLost(t *testing.T) {
+	got := newRestore("mars", &api.Restoration{Backup: 3, Recovered: 3, Issued: 4203, Remade: 600, LostAtLeast: 3600})
+	if got.LostAtLeast != 3600 || got.Remade != 600 {
+		t.Errorf("got %+v", got)
 	}
 }

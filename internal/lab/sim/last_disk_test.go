@@ -239,8 +239,101 @@ func TestAnUncommittedPaymentNeverTakesALostOnesID(t *testing.T) {
 	w.require(kept.Replayed && kept.Number == id.Number, "the disk's payment got %+v", kept)
 	w.requireOneLedger()
 	w.requireNames(id, nil)
-	_, err := w.ledgerOf(w.leader(far)).PaymentByID(id)
-	w.require(errors.Is(err, ledger.ErrRemade), "its home claims to know what became of the id: %v", err)
+	first := w.leader(far).own().Restorations[0]
+	for range 2 { // the second time, after a restore that has only the peers' word for the first
+		for home := range entry.Outpost(len(w.outposts)) {
+			_, err := w.ledgerOf(w.leader(home)).PaymentByID(id)
+			w.require(errors.Is(err, ledger.ErrRemade), "outpost %d claims to know what became of the id: %v", home, err)
+			_, err = w.ledgerOf(w.leader(home)).PaymentByID(entry.ID{Stream: far, Number: id.Number + 1})
+			w.require(errors.Is(err, ledger.ErrLost), "outpost %d says of the next id: %v", home, err)
+		}
+		w.rebuildFar(nil)
+	}
+	told := w.leader(far).own().Restorations[0]
+	told.Ended = first.Ended
+	w.require(told == first && first.Proposed != 0, "the first restore was %+v, and is now %+v", first, told)
+}
+
+func TestALaterRestoreReportsWhatAnEarlierOneLost(t *testing.T) {
+	t.Parallel()
+	for name, newerFirst := range map[string]bool{"from an older backup": true, "from a newer one": false} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			backups := map[bool]*vfs.MemFS{false: w.backUp(far)}
+			w.payUnchecked(far, w.bulk(far, 5))
+			w.converge()
+			backups[true] = w.backUp(far)
+			first := w.rebuildFar(backups[newerFirst])
+			w.rebuildFar(backups[!newerFirst])
+			told := w.leader(far).own().Restorations[0]
+			w.require(told.Backup == first.Backup && told.Proposed == first.Proposed, "the first restore was %+v, and is now %+v", first, told)
+		})
+	}
+}
+
+// The deposed leader refused a payment that the other two then accepted.
+func TestARefusalInATailIsNotReplayed(t *testing.T) {
+	t.Parallel()
+	for name, atomic := range map[string]bool{"alone": false, "in an atomic batch": true} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			w.blackout(far, true)
+			payer := entry.NewAccount(far, 1)
+			rent := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1), w.payment(entry.NewAccount(far, 2), payer, 1)}}
+			key := rent.Requests[0].Key
+			if atomic {
+				rent.Atomic, rent.Key, rent.Requests[0].Key, rent.Requests[1].Key = true, key, "", ""
+			} else {
+				rent.Requests = rent.Requests[:1]
+			}
+			deposed := w.depose(rent)
+			fund := ledger.Request{Kind: entry.Deposit, To: payer, Amount: 1}
+			w.requestUnchecked(far, fund)
+			w.require(w.payUnchecked(far, rent).Outcome == ledger.Accepted, "the others refused it too")
+			w.rebuildFar(w.salvageLastDisk(deposed))
+			w.requestUnchecked(far, fund)
+
+			again := w.payUnchecked(far, rent)
+			w.require(again.Outcome == ledger.Invalid && again.Reason == ledger.PossibleDuplicate, "its retry got %+v", again)
+			found, err := w.ledgerOf(w.leader(far)).PaymentByKey(payer, key)
+			w.require(errors.Is(err, ledger.ErrNotFound), "its key has %+v, %v", found, err)
+			rent.Requests[0].AllowDuplicate = true
+			paid := w.payUnchecked(far, rent)
+			w.require(paid.Outcome == ledger.Accepted && !paid.Replayed, "with the flag it got %+v", paid)
+			for _, rent.Requests[0].AllowDuplicate = range []bool{true, false} {
+				w.requireKeys(rent, paid.Number)
+			}
+			for i, r := range rent.Requests {
+				found, err := w.ledgerOf(w.leader(far)).PaymentByKey(r.From, key)
+				w.require(err == nil && found.Row.Number == paid.Number+entry.Number(i), "payer %d's key has %+v, %v", i, found, err)
+			}
+			w.requireOneLedger()
+		})
+	}
+}
+
+// The deposed leader chose a number for Alice that the other two then gave to Bob.
+func TestARemadeOpeningTakesNoNumberThatMayBeAnothers(t *testing.T) {
+	w := calmWorld(t)
+	w.opened = nil
+	w.blackout(far, true)
+	next := w.openUnchecked(far) + 1
+	alice := &ledger.Batch{Requests: []ledger.Request{
+		{Kind: entry.Open, To: entry.NewAccount(far, 0), Memo: "Alice", Key: w.newKey()}, w.payment(w.richAccount(far), next, 9),
+	}}
+	deposed := w.depose(alice)
+	w.require(w.openUnchecked(far) == next, "Bob got another number")
+	backup := w.salvageLastDisk(deposed)
+	for range 2 { // the second restore finds what the first made
+		w.rebuildFar(backup)
+		got := w.requireKeys(alice, w.count[far]-1).Answers[0].Account
+		w.requireOneLedger()
+		w.require(got != next && w.balanceOf(got).Final == 9, "Alice has account %d, with %+v", got.Number(), w.balanceOf(got))
+		_, err := w.ledgerOf(w.leader(far)).Balance(next)
+		w.require(err != nil, "Bob's number is open")
+	}
 }
 
 // The disk doesn't know that its last batch was committed, so only the peers can vouch for its ids.

@@ -23,6 +23,8 @@ type Answer struct {
 	Checking uint64
 	// Tail is that of the last disk that a recovering outpost was restored from.
 	Tail Tail
+	// Keyed is the number up to which it has, or will have, its entries' keys.
+	Keyed entry.Number
 
 	// The fields from Final to Spendable are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
@@ -89,14 +91,14 @@ func (a *Answer) Append(dst []byte) []byte {
 
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
 func (a *Answer) appendFormat4(dst []byte) []byte {
-	dst = wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads)
+	dst = wire.Uint(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Keyed)
 	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
 	for _, count := range a.Settled {
 		dst = wire.Uint(dst, count)
 	}
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
-			dst = wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.CoveredAfter)
+			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.CoveredAfter), cut.Keyless)
 		}
 		dst = wire.Bool(dst, c.Spendable != nil)
 		for _, stamp := range c.Spendable {
@@ -107,7 +109,7 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 }
 
 func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
-	a.Tail = Tail{Last: readCount(r), Leads: readCount(r)}
+	a.Tail, a.Keyed = Tail{Last: readCount(r), Leads: readCount(r)}, readCount(r)
 	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
 	for range r.Below(uint64(outposts) + 1) {
 		a.Settled = append(a.Settled, readCount(r))
@@ -115,7 +117,7 @@ func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 	for _, c := range a.closings() {
 		for i := range c.Cuts {
 			cut := &c.Cuts[i]
-			cut.Remade, cut.Covers, cut.CoveredAfter = readCount(r), readCount(r), entry.Stamp(r.Int())
+			cut.Remade, cut.Covers, cut.CoveredAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
 		}
 		for present := r.Bool(); present && len(c.Spendable) < outposts; {
 			c.Spendable = append(c.Spendable, entry.Stamp(r.Int()))

@@ -13,6 +13,9 @@ import (
 // below its floor. There is always room for it, since the credit itself lay above its own stream's kept
 // entries and every survivor's frontier, and before the payment.
 //
+// An old copy of a restored outpost may still run, and spend a credit that is newer than the promises, which
+// then only seems lost. So the closer covers only for entries that it held when it bid, and otherwise bids again.
+//
 // There may be thousands, so a closing only counts them. Each restored outpost holds all that the closer
 // rehearsed, and works its own out again. They then travel like any other entries.
 
@@ -57,8 +60,8 @@ func place(short []history.Shortfall, cuts []Cut, after []entry.Stamp) (covers [
 	return covers, true
 }
 
-// cover completes a closing that has its cuts and its needs. It waits only if an outpost's final history leaves no room.
-func (l *Leader) cover(c *Closing) (Wait, error) {
+// cover completes a closing that has its cuts and its needs. If it can't, it gives what to do instead.
+func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 	var frontier entry.Stamp
 	spendable, relies := make([]entry.Stamp, len(l.Peers)), false
 	for o, p := range l.Peers {
@@ -69,20 +72,29 @@ func (l *Leader) cover(c *Closing) (Wait, error) {
 	}
 	short, err := l.Rehearse(c.counts(), spendable)
 	if err != nil || short == nil && !relies {
-		return Wait{}, err
+		return nil, Wait{}, err
 	}
 	c.Spendable = spendable
+	if wait := l.awaitFormat4(c); wait.Reason != 0 {
+		return nil, wait, nil
+	}
+	if slices.ContainsFunc(short, func(s history.Shortfall) bool {
+		cut, lost := c.Cut(s.Account.Home())
+		return lost && (l.HeldAtPromise == nil || l.HeldAtPromise[cut.Stream] < cut.Count)
+	}) {
+		return &Move{Promise: l.outbid(l.self().Promised)}, Wait{}, nil
+	}
 	after := make([]entry.Stamp, len(c.Cuts))
 	for i, cut := range c.Cuts {
 		last, _, err := l.Streams.Get(cut.Stream, cut.Count)
 		if err != nil {
-			return Wait{}, err
+			return nil, Wait{}, err
 		}
 		after[i] = max(frontier, last.Stamp)
 	}
 	covers, ok := place(short, c.Cuts, after)
 	if !ok {
-		return l.await(Unfunded, func(o entry.Outpost, _ *Peer) bool {
+		return nil, l.await(Unfunded, func(o entry.Outpost, _ *Peer) bool {
 			return slices.ContainsFunc(short, func(s history.Shortfall) bool { return s.Account.Home() == o })
 		}), nil
 	}
@@ -91,7 +103,7 @@ func (l *Leader) cover(c *Closing) (Wait, error) {
 			cut.Covers, cut.CoveredAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
 		}
 	}
-	return Wait{}, nil
+	return nil, Wait{}, nil
 }
 
 // learn gives the move that learns a decided closing, with the covers that it asks of this outpost.

@@ -41,3 +41,18 @@ func FromFirstIDs(firsts []entry.ID) (l Lineage) {
 	}
 	return l
 }
+
+// MayBeRemade reports whether a lost id may have been that of an entry which a later incarnation made again from a tail.
+func (l Lineage) MayBeRemade(id entry.ID) bool {
+	ended, covers := id.Incarnation == 0, entry.Number(0)
+	for i := range l {
+		cut, ok := l[i].Cut(id.Stream)
+		if ok && ended && cut.Remade != 0 && cut.Count < id.Number && id.Number <= cut.Count+cut.Remade+covers {
+			return true
+		}
+		if ok && cut.Opens == id.Incarnation { // its covers moved the tail's numbers on
+			ended, covers = true, cut.Covers
+		}
+	}
+	return false
+}

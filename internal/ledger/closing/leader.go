@@ -38,6 +38,8 @@ type Leader struct {
 	// Unchecked is by stream, or nil. It is true where the peers have not yet confirmed the
 	// backup's entries.
 	Unchecked []bool
+	// HeldAtPromise is the length of each stream when this outpost last promised a ballot, or nil.
+	HeldAtPromise []entry.Number
 	// Refuted has a bit for each stream whose latest piece contradicted the entries that are held.
 	Refuted uint64
 	Random  func() uint64

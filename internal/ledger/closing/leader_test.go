@@ -143,6 +143,9 @@ func TestTheLeadersNextMove(t *testing.T) {
 		{"it waits for entries that its tail may lead up to", promised(mars), func(l *Leader) {
 			l.Peers[mars].Tail, l.Peers[earth].Holds[mars] = Tail{Last: 7, Leads: 7}, []entry.Range{{First: 8, Last: 9}}
 		}, nil, waitFor(Gathering, mars)},
+		{"it bids again before it covers for an entry that came after its bid", promised(mars), func(l *Leader) {
+			l.Rehearse, l.HeldAtPromise = short(history.Shortfall{Account: entry.NewAccount(mars, 1), Amount: 1, By: 49}), []entry.Number{5, 4, 5}
+		}, &Move{Promise: new(marsCall(3))}, Wait{}},
 		{"it stops if a cover has no room", promised(mars), func(l *Leader) {
 			l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), Amount: 1, By: 50})
 		}, nil, waitFor(Unfunded, earth)},
@@ -211,7 +214,7 @@ func TestWhereTheCloserCuts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := promised(mars)
 			test.given(l)
-			c, want := propose(t, l), []Cut{{Stream: mars, Count: test.count, Opens: marsLife, Floor: test.floor, Issued: test.issued}}
+			c, want := propose(t, l), []Cut{{Stream: mars, Count: test.count, Opens: marsLife, Floor: test.floor, Issued: test.issued, Keyless: 1}}
 			if !slices.Equal(c.Cuts, want) || c.Shown != 55 || c.Needs[mars] != (Prefix{test.count, [16]byte{byte(test.count)}}) {
 				t.Fatalf("it proposes %+v; want the cuts %+v", c, want)
 			}

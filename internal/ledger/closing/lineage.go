@@ -29,6 +29,9 @@ type Cut struct {
 	CoveredAfter entry.Stamp  `json:",omitempty"`
 	// Remade is how many entries of a last disk's tail it is to make again after those.
 	Remade entry.Number `json:",omitempty"`
+	// Keyless is the first number whose key the new incarnation lacks. It is only reported, so it is left out
+	// while some outpost doesn't read format 4.
+	Keyless entry.Number `json:",omitempty"`
 }
 
 // Prefix names the start of a stream by its length and its chained hash.
@@ -41,7 +44,7 @@ type Prefix struct {
 type Closing struct {
 	// ID is random, and never 0.
 	ID uint64
-	// Proposed is the closer's wall clock, which may be wrong. Only releases of format 2 act on it.
+	// Proposed is the closer's wall clock, which may be wrong. It dates the restore and its covers.
 	Proposed entry.Time
 	Cuts     []Cut
 	// Needs is by stream. For a stream that is cut, it is the part that is kept. For any other, it
@@ -137,5 +140,5 @@ func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
 
 // NeedsFormat4 reports whether c has a part that earlier formats lack.
 func (c *Closing) NeedsFormat4() bool {
-	return c.Spendable != nil || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 })
+	return c.Spendable != nil || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 || cut.Keyless != 0 })
 }

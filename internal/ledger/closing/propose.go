@@ -28,10 +28,18 @@ func (l *Leader) propose() (*Move, Wait, error) {
 	if c == nil {
 		return nil, wait, err
 	}
-	if wait := l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Before4 && c.NeedsFormat4() }); wait.Reason != 0 {
+	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil {
+		return move, wait, err
+	}
+	if wait := l.awaitFormat4(c); wait.Reason != 0 {
 		return nil, wait, nil
 	}
 	return &Move{Accept: &Proposal{ballot, *c}}, Wait{}, nil
+}
+
+// awaitFormat4 lists the outposts that could not read all of c.
+func (l *Leader) awaitFormat4(c *Closing) Wait {
+	return l.await(Outdated, func(_ entry.Outpost, p *Peer) bool { return p.Before4 && c.NeedsFormat4() })
 }
 
 // mayBeDecided gives the closing that an earlier ballot may have decided, or nil. A decision needs
@@ -130,9 +138,6 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		}
 		c.Needs = append(c.Needs, Prefix{count, chain})
 	}
-	if wait, err := l.cover(c); wait.Reason != 0 || err != nil {
-		return nil, wait, err
-	}
 	return c, Wait{}, nil
 }
 
@@ -184,6 +189,9 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last entry.Stamp) Cut 
 	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
 	for _, p := range l.Peers {
 		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
+	}
+	if !slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Before4 }) {
+		cut.Keyless = min(l.Peers[s].Keyed, count) + 1
 	}
 	return cut
 }

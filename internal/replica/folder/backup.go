@@ -222,9 +222,15 @@ func (r *Replica) ReadBackup(dir string) (Backup, error) {
 // command. The zero Backup stands for the network's genesis. The caller must hold the folder's
 // lock. Existing data is set aside, but only once the backup has proved sound, and not if ctx has ended by then.
 func (r *Replica) Restore(ctx context.Context, from Backup, command []byte) (aside string, err error) {
+	var last ledger.LastSteps
+	if from.Index != 0 && from.Checksum == nil { // the releases that wrote none called all that they salvaged committed
+		if err := raftgroup.Scan(vfs.Default, from.Data, func(string, *raftgroup.Snapshot) error { return nil }, last.Command); err != nil {
+			return "", err
+		}
+	}
 	return replaceData(vfs.Default, r.DataDir, func(dir string) error {
 		err := raftgroup.Restore(vfs.Default, dir, raftgroup.Restoration{
-			From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Mark: ledger.TailMark(), Entry: command,
+			From: from.Data, Slot: r.Slot, Replicas: len(r.Peers()), Lineage: rand.Uint64() | 1, Mark: ledger.TailMark(), Doubt: last.Doubt(), Entry: command,
 		})
 		if err != nil {
 			return err

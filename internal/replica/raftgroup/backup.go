@@ -61,6 +61,8 @@ type Restoration struct {
 	Entry []byte
 	// Mark, if any, is put before the first entry that From doesn't know to be committed.
 	Mark []byte
+	// Doubt, unless it is 0, is the first entry that may not have been committed, whatever From says.
+	Doubt uint64
 }
 
 // Restore makes dir the only voter of a new group. The other replicas must be started with empty
@@ -78,7 +80,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range ms {
 		ms[slot].learner = slot != r.Slot
 	}
-	c := copying{wholeLog: true, members: ms, mark: r.Mark, extra: r.Entry}
+	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
@@ -103,6 +105,7 @@ type copying struct {
 	wholeLog bool
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
+	doubt       uint64
 	mark, extra []byte // entries to add after the source's commit index, and at the end
 }
 
@@ -156,6 +159,9 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 	}
 	if !c.wholeLog {
 		end = commit
+	}
+	if c.doubt > snapshot.Index {
+		commit = min(commit, c.doubt-1)
 	}
 	out, err := raftlog.Create(to.fs, to.path(logName), snapshot)
 	if err != nil {

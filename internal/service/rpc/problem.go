@@ -49,6 +49,7 @@ var codes = map[string]connect.Code{
 
 	api.ReasonPossibleDuplicate: connect.CodeFailedPrecondition,
 	api.ReasonHistoryChanged:    connect.CodeFailedPrecondition,
+	api.ReasonRemade:            connect.CodeNotFound,
 	api.ReasonLost:              connect.CodeNotFound,
 }
 

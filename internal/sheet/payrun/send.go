@@ -93,6 +93,8 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 		row.settle(New, a.Id, "", "")
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
+	case a.Reason == api.ReasonPossibleDuplicate && a.DuplicateOf == "":
+		row.repeats("", "a restore has left its earlier answer in doubt, and it is not paid now")
 	case a.Reason == api.ReasonPossibleDuplicate:
 		row.repeatsLostKey(a.DuplicateOf, a.Matches)
 	case a.Replayed || a.Reason == api.ReasonKeyReused:

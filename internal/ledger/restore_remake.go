@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// tailPlace says how much of a tail the own stream has again, and under which numbers.
+type tailPlace struct {
+	*tail
+	// held entries of the tail are there, and the stream agrees with it up to number last.
+	held int
+	last entry.Number
+	// moves leads their keys past the covers that lie before or among them. split is the first that lies among them, or 0.
+	moves drops
+	split entry.Number
+	// renumbered gives the new numbers of the accounts whose openings have been made again.
+	renumbered map[entry.Account]entry.Account
+}
+
+// next is the tail's next entry as it is made again. If that is an opening which needs a new number, it names no account.
+func (p *tailPlace) next() entry.Entry {
+	e := p.Entries[p.held]
+	if e.Kind == entry.Open && slices.Contains(p.Numbered, e.To) {
+		e.To = entry.NewAccount(e.To.Home(), 0)
+	}
+	e.From, e.To = cmp.Or(p.renumbered[e.From], e.From), cmp.Or(p.renumbered[e.To], e.To)
+	return e
+}
+
+// take notes that the stream's next entry is the tail's next, or else a cover.
+func (p *tailPlace) take(e *entry.Entry) {
+	if p.last++; e.Kind == p.Entries[p.held].Kind {
+		if e.Kind == entry.Open {
+			p.renumbered[p.Entries[p.held].To] = e.To
+		}
+		p.held++
+		return
+	}
+	// The first move ends the run of numbers that an atomic batch can have, and the second begins the next.
+	p.moves = append(p.moves, p.move(p.last-1, p.held), p.move(p.last, p.held))
+	if p.held > 0 && p.split == 0 {
+		p.split = p.last
+	}
+}
+
+// move gives the number after kept to the key that follows so many of the tail's.
+func (p *tailPlace) move(kept entry.Number, passed int) dropped {
+	return p.Drops.with(kept, p.After+entry.Number(passed))[len(p.Drops)]
+}
+
+// placeTail finds the tail's entries in the stream, be it under their own ids or as an earlier life made them again.
+func (rc *recoverer) placeTail(t *tail) (*tailPlace, error) {
+	p := &tailPlace{tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}}
+	for p.held < len(t.Entries) {
+		entries, err := rc.streams.view.Read(rc.home, p.last+1)
+		if err != nil || len(entries) == 0 {
+			return p, err
+		}
+		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
+			e, want := entries[i], t.Entries[p.held]
+			if e != want && rc.state.Lineage.BeginsWithTail(rc.home, p.last+1) {
+				if want = p.next(); want.Kind == entry.Open && want.To.None() {
+					want.To = e.To
+				}
+				want.Stamp, want.AcceptedAt = e.Stamp, e.AcceptedAt
+			}
+			if e != want && (e.Kind != entry.Cover || want.Kind == entry.Cover) {
+				return p, nil
+			}
+			p.take(&e)
+		}
+	}
+	return p, nil
+}
+
+// endTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
+// waits until the credits that the tail spends are final. It needs the lock, and authorize is that of new requests.
+func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
+	s, t := rc.state, rc.state.Tail
+	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
+		return nil
+	}
+	p, err := rc.placeTail(t)
+	if err != nil {
+		return err
+	}
+	s.Restorations = slices.Clone(s.Restorations)
+	r, cut, found := &s.Restorations[len(s.Restorations)-1], rc.streams.ownCount(), p.held
+	if found > 0 {
+		r.Backup = min(p.last, r.Recovered)
+		rc.keys.Keyless.rewind(t.After)
+		rc.keys.Keyless.add(p.last, r.Recovered)
+	}
+	if p.last == cut { // only if the stream ends with what the rest follows
+		rc.remake(p, authorize)
+		r.Remade = entry.Number(p.held - found)
+	}
+	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
+		rc.keys.Keyless.add(p.split, max(p.last, cut))
+	}
+	if p.held > 0 {
+		rc.keys.Drops = slices.Concat(t.Drops, p.moves, drops{p.move(p.last, len(t.Entries))})
+	}
+	rc.log.Warn("the last disk's newest entries are settled", "entries", len(t.Entries), "kept", p.held, "made_again", r.Remade)
+	s.Tail = nil
+	rc.reopenUnclaimed()
+	return nil
+}
+
+// remake appends the rest of a tail. It stops where it can't tell who would get the money: at a payment to an
+// account whose opening another outpost has lost, and at the opening of an account that was paid, perhaps as someone else's.
+func (rc *recoverer) remake(p *tailPlace, authorize func(*loggedRequest) Reason) {
+	var paid []entry.Account
+	if rc.format.get() >= Format4 {
+		paid = rc.accounts.PaidButNotOpen()
+	}
+	for p.held < len(p.Entries) {
+		e := p.next()
+		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
+		var reason Reason
+		if e.Kind != entry.Cover {
+			reason = authorize(&request)
+		}
+		if reason == InsufficientFunds && rc.format.get() >= Format4 { // it spent a credit that another outpost has lost
+			request.Request = Request{Kind: entry.Cover, To: e.From, Amount: e.Amount - rc.accounts.Known(e.From).Available, Memo: entry.CoverMemo}
+		} else if reason != 0 || e.Kind == entry.Open && slices.Contains(paid, e.To) {
+			return
+		}
+		made, _ := rc.own.append(&request.Request)
+		p.take(made)
+	}
+}

@@ -1,0 +1,18 @@
+# A forked outpost's backup stops a restore until its payments are given up
+
+Still open. The journal admits this, and a model that tested restores showed it on real processes. No attempt was built, for these reasons.
+
+## The stop
+
+The backup and a peer hold different entries under one id, and both were acknowledged. A history has one entry for each id, and a survivor's final history must not change, so one of them can't stand as it is. Nothing in the data says whether a person has since paid the other again by some other way, or which copy is the stray one when no survivor has either as final. The restore stops, drops nothing, and names both sides. That is an answer, and a guess would not be.
+
+## Making the other side's payments again
+
+They can't be remade as a tail is. A tail is remade only when the stream ends with what it follows, so nothing else can have happened to those accounts. After a fork, both sides have served clients from the same balances:
+
+- Both may have spent the same money. Keeping both makes a balance negative, and a cover would bring in money that no lost credit explains.
+- A client whose answer was lost may have sent the same key to both. The kept side's entries come back without their keys, so the ledger can't tell that retry from a second payment with the same fields.
+
+Each such payment therefore needs a person. `backup compare` lists them, and nothing is deleted. It can't write their keys, since only hashes of keys are stored. With a backup from before the fork, or none, the stop doesn't arise.
+
+A fork needs every disk of an outpost put back by hand, or a vouch for an old one.
