@@ -79,7 +79,7 @@ func TestRestoreOfADarkLastDiskGivesNoIDToAnotherPayment(t *testing.T) {
 	}
 	o.awaitCalm(openings + 1)
 	o.run("payment "+id, 1, "may have been kept under a new id")
-	o.run("payment --json "+id, 1, "not_found")
+	o.run("payment --json "+id, 1, `"remade"`)
 	o.run("status", 0, "Its entries 2 to 2 were the newest on its last disk")
 	o.run("backup compare "+compare, 0, "mars has all 2 entries")
 	o.pay(acknowledged)

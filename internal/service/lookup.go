@@ -96,7 +96,7 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 // restore from a last disk keeps payments under new ids, and those of format 3 told no other outpost so.
 func (s *service) endedID(id entry.ID, err error) error {
 	if errors.Is(err, ledger.ErrRemade) {
-		return rpc.Problemf(api.ReasonRemade, "%s was ended when %s was restored from its last disk, and its payment was probably kept under a new id; "+
+		return rpc.Problemf(api.ReasonRemade, "%s was ended when %s was restored from its last disk, and its payment may have been kept under a new id; "+
 			"look it up by its key, or send it again with that key, which pays at most once", s.net.FormatID(id), s.net.Name(id.Stream))
 	}
 	return rpc.Problemf(api.ReasonLost, "%s was lost when %s was restored, if it was ever given out; that id is in no history, but its payment may have been kept under a new id; "+

@@ -12,7 +12,7 @@ A cut carries how many entries are to be remade, and the first number whose key 
 
 ## What can't be fixed
 
-The payment still gets a new id. The disk holds a command that it doesn't know to be committed. In one history the other two replicas committed it and acknowledged the id. In another they gave that id to another payment, and then died. The disk and every peer are the same in both, so keeping the id would give it out twice in the second. Telling them apart needs the Raft term in every id, or a second sync before every answer. For the same reason the answer says "probably", and points to the key.
+The payment still gets a new id. The disk holds a command that it doesn't know to be committed. In one history the other two replicas committed it and acknowledged the id. In another they gave that id to another payment, and then died. The disk and every peer are the same in both, so keeping the id would give it out twice in the second. Telling them apart needs the Raft term in every id, or a second sync before every answer. For the same reason the answer says "may", and points to the key.
 
 ## Tests
 

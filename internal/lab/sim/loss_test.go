@@ -547,6 +547,7 @@ func (s *lossStorm) chooseABranch() {
 	for home, site := range s.sites {
 		if site.known != nil && contradicts(site.known) {
 			site.backups = slices.DeleteFunc(site.backups, func(b *backup) bool { return b.has == nil || contradicts(b.has) })
+			site.source = nil
 			s.strike(s.outposts[home][0], []fault{{"give up its branch", func() { s.lose(s.outposts[home][0]) }}})
 		}
 	}
