@@ -48,7 +48,7 @@ func unpackRefusal(number uint64) refusal {
 func (ix *keyIndex) newRefusal(row entry.Number, fields uint64, rows []loggedRequest) refusal {
 	r := refusal{row: row, generation: ix.Keyless.Generation, plain: ix.format.get() >= Format2 && fields == rows[0].guardedFields()}
 	if ix.recovery.Noting {
-		r.mark = ix.recovery.Marks
+		r.mark = ix.recovery.TailMarks
 	}
 	return r
 }
@@ -59,7 +59,7 @@ func (ix *keyIndex) inDoubt(record keys.Record) bool {
 		return false
 	}
 	mark := unpackRefusal(record.Number).mark
-	return mark != 0 && (mark < ix.recovery.Marks || !ix.recovery.Noting)
+	return mark != 0 && (mark < ix.recovery.TailMarks || !ix.recovery.Noting)
 }
 
 // findBy is drops.find, but a refusal in doubt gives way to any later record. If there

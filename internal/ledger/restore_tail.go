@@ -24,11 +24,11 @@ type tailState struct {
 	// Marked lasts from the TailMark until the Restore. FirstMarked is the first own entry made meanwhile, or 0.
 	Marked      bool         `json:",omitempty"`
 	FirstMarked entry.Number `json:",omitempty"`
-	// Marks counts the marks of Format4, and Noting lasts from one until its Restore. Numbered lists
+	// TailMarks counts the marks of Format4, and Noting lasts from one until its Restore. Numbered lists
 	// the accounts that the ledger has chosen numbers for meanwhile.
-	Marks    uint64          `json:",omitempty"`
-	Noting   bool            `json:",omitempty"`
-	Numbered []entry.Account `json:",omitempty"`
+	TailMarks uint64          `json:",omitempty"`
+	Noting    bool            `json:",omitempty"`
+	Numbered  []entry.Account `json:",omitempty"`
 	// Tail lasts from the Restore until the outpost serves again.
 	Tail *tail `json:",omitempty"`
 }
@@ -51,7 +51,7 @@ func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)
 // mark applies a tail command with that body. It needs the lock.
 func (s *tailState) mark(body []byte) {
 	if s.Marked = true; len(body) > 0 {
-		s.Marks, s.Noting = s.Marks+1, true
+		s.TailMarks, s.Noting = s.TailMarks+1, true
 	}
 }
 
@@ -74,7 +74,7 @@ func (rc *recoverer) setTailAside() error {
 	s := &rc.state.tailState
 	first, numbered := s.FirstMarked, s.Numbered
 	rc.mu.Lock()
-	*s = tailState{Marks: s.Marks, Tail: s.Tail}
+	*s = tailState{TailMarks: s.TailMarks, Tail: s.Tail}
 	rc.mu.Unlock()
 	if first == 0 {
 		return nil

@@ -18,6 +18,8 @@ The tail is applied under the format of its own commands, so the new rule can't 
 
 `sim.TestARefusalInATailIsNotReplayed` failed without the fix, for a payment and for an atomic batch. The script took any error as a failed set-up, so [its copy](known-j5-refusal-in-tail.patch) requires this error, and then one payment with the flag.
 
+The first version called its counter `Marks`, which another field of the small state has as its name in JSON. Snapshots dropped it silently, and seed 20127 of the random restores had replicas diverge. `ledger.TestNoFieldOfTheSmallStateHidesAnother` now guards against that.
+
 ## Cost
 
 A refusal that was given, and lay in the tail, needs the flag to be answered again. Finding a key has one more comparison ([costs](costs.md)).
