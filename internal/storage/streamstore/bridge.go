@@ -26,8 +26,8 @@ func (v *View) Bridges(s entry.Outpost, entries []entry.Entry) (bool, error) {
 	space := getScratch()
 	defer space.release()
 	run, _, undecodable := decodeOffered(p, m, space)
-	if undecodable != nil { // as with a model of other entries
-		return false, nil //nolint:nilerr // it only shows that the entries don't fit
+	if undecodable != nil { // as with a model of other entries, so they don't fit
+		return false, nil
 	}
 	h, err := st.hashAt(st.count)
 	if err != nil {
