@@ -339,3 +339,18 @@ func TestUpgradeDuringAVersion1Restore(t *testing.T) {
 		})
 	}
 }
+
+// A restore that makes no entries of its own needs no outpost to be upgraded.
+func TestUpgradedOutpostIsRestoredAmongThoseOfTheThirdRelease(t *testing.T) {
+	u := newUpgrade(t, labtest.ThirdRelease(t))
+	u.upgradeAll("mars")
+	u.run("backup create monday --replica mars/leader", 0, "")
+	u.pay("mars:1 earth:1 20.00 --key after")
+	u.awaitHealth(u.entries)
+	u.restoreMars(func(line string) { u.run(line, 0, "") })
+	u.payOnceRecovered("restored")
+	u.awaitHealth(u.entries)
+	u.upgradeAll("earth", "ceres")
+	u.run("pay mars:1 earth:1 20.00 --key after", 1, "possible_duplicate")
+	u.requireAgreement()
+}
