@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -25,8 +25,9 @@ type gossip struct {
 	now         func() time.Duration
 	log         *slog.Logger
 	groupStatus func() raftgroup.Status
-	// onWall and onReplicas are called whenever a replica has described itself, this one included.
-	onWall     func(slot int, wall entry.Time)
+	vote        func() clock.Vote
+	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
+	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
 
 	// surveyed is the part of this replica's description that takes I/O to find out.
@@ -70,7 +71,7 @@ func (g *gossip) self() MemberStatus {
 		summary := l.Summary()
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
-	s.Wall = g.host.Wall()
+	s.Wall, s.Clock = g.host.Wall(), g.vote()
 	return s
 }
 
@@ -90,7 +91,7 @@ func (g *gossip) hear(slot int, data []byte) {
 }
 
 func (g *gossip) record(s MemberStatus) {
-	g.onWall(s.Slot, s.Wall)
+	g.onReplica(&s)
 	s.wallAhead = s.Wall.Sub(g.host.Wall())
 	g.mu.Lock()
 	g.latest[s.Slot] = s

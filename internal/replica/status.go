@@ -6,6 +6,7 @@ import (
 	"meridian.example/meridian/internal/base/advice"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/clock"
 	"meridian.example/meridian/internal/replica/health"
 )
 
@@ -36,6 +37,8 @@ type MemberStatus struct {
 	AppliedAt     entry.Time
 	// Wall is the replica's own wall clock.
 	Wall entry.Time
+	// Clock is its view of the outpost's clock.
+	Clock clock.Vote `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
 	CPU    health.CPU    `json:"-"`
 	Faults health.Faults `json:"-"`

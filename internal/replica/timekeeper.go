@@ -18,7 +18,8 @@ import (
 )
 
 // The clock file ties the outpost's clock to the machine's uptime, so that the
-// clock runs on while the process is down. Losing it costs only time.
+// clock runs on while the process is down. It ties it to the machine's wall clock too,
+// which shows an uptime that is not the one that it was written by. Losing it costs only time.
 const (
 	clockFile    = "clock"
 	clockVersion = 1
@@ -46,7 +47,13 @@ type timekeeper struct {
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
 	file  sync.Mutex
 	dir   string
-	saved entry.Time // the clock at uptime zero
+	saved savedClock
+}
+
+// savedClock is the clock at uptime zero, and how far it was ahead of the machine's wall clock.
+type savedClock struct {
+	origin entry.Time
+	ahead  time.Duration
 }
 
 func newTimekeeper(here place, host Host, fs vfs.FS, log *slog.Logger) *timekeeper {
@@ -65,8 +72,9 @@ func (t *timekeeper) with(f func(c *clock.Clock, uptime time.Duration)) {
 func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		f(c, uptime)
-		t.lastNow.set(c.Now(uptime), uptime)
-		t.lastMajority.set(c.Wall(uptime), uptime)
+		now := c.Now(uptime)
+		t.lastNow.set(now, uptime)
+		t.lastMajority.set(c.NearestWall(now, uptime), uptime)
 	})
 }
 
@@ -105,6 +113,19 @@ func (t *timekeeper) heard(slot int, wall entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Heard(slot, wall, uptime) })
 }
 
+func (t *timekeeper) vote() (v clock.Vote) {
+	t.with(func(c *clock.Clock, uptime time.Duration) { v = c.Vote(uptime) })
+	return v
+}
+
+// heardOf takes in a replica's description, this one's included.
+func (t *timekeeper) heardOf(s *MemberStatus) {
+	t.heard(s.Slot, s.Wall)
+	if s.Slot != t.slot {
+		t.update(func(c *clock.Clock, uptime time.Duration) { c.HeardVote(s.Slot, s.Clock, uptime) })
+	}
+}
+
 // reach takes in a committed reading, which is 0 at genesis.
 func (t *timekeeper) reach(reading entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
@@ -126,10 +147,11 @@ func (t *timekeeper) wall() entry.Time {
 }
 
 // alarm says what is wrong between the outpost's clock and its machines', if anything is.
-func (t *timekeeper) alarm() (detail string) {
+// Only a leader knows that a clock which is not set is the outpost's, and not that of a replica with no data yet.
+func (t *timekeeper) alarm(leading bool) (detail string) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		switch off, tooFar := c.WallOffset(uptime); {
-		case c.Unconfirmed(uptime):
+		case leading && c.Unconfirmed(uptime):
 			detail = "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`"
 		case tooFar && off > 0:
 			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
@@ -160,36 +182,46 @@ func (t *timekeeper) toAccept() (wall, now entry.Time) {
 func (t *timekeeper) recall(dir string) {
 	t.file.Lock()
 	defer t.file.Unlock()
-	if t.dir, t.saved = dir, 0; dir == "" {
+	if t.dir, t.saved = dir, (savedClock{}); dir == "" {
 		return
 	}
 	data, err := disk.ReadFile(t.fs, t.fs.PathJoin(dir, clockFile), clockVersion)
 	r := wire.Reader{Rest: data}
-	if origin, boot := entry.Time(r.Int()), string(r.Bytes()); err == nil && r.Close() == nil && boot == t.host.Boot() {
-		t.saved = origin
-		t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(origin.Add(uptime), uptime) })
+	saved, boot := savedClock{origin: entry.Time(r.Int())}, string(r.Bytes())
+	if len(r.Rest) > 0 { // earlier releases wrote no more
+		saved.ahead = time.Duration(r.Int())
 	}
+	if err != nil || r.Close() != nil || boot != t.host.Boot() {
+		return
+	}
+	t.update(func(c *clock.Clock, uptime time.Duration) {
+		if now := saved.origin.Add(uptime); now.Sub(t.host.Wall().Add(saved.ahead)) <= clock.Bound {
+			t.saved = saved
+			c.Recall(now, uptime)
+		}
+	})
 }
 
 // remember writes the clock file, if the clock is set and the file is off by clockSlack.
 func (t *timekeeper) remember() {
-	var origin entry.Time
+	var current savedClock
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		if c.Set() {
-			origin = c.Now(uptime).Add(-uptime)
+			now := c.Now(uptime)
+			current = savedClock{now.Add(-uptime), now.Sub(t.host.Wall())}
 		}
 	})
 	t.file.Lock()
 	defer t.file.Unlock()
-	if t.dir == "" || origin == 0 || origin.Sub(t.saved).Abs() < clockSlack {
+	if t.dir == "" || current.origin == 0 || max(current.origin.Sub(t.saved.origin).Abs(), (current.ahead-t.saved.ahead).Abs()) < clockSlack {
 		return
 	}
-	data := wire.Bytes(wire.Int(nil, origin), t.host.Boot())
+	data := wire.Int(wire.Bytes(wire.Int(nil, current.origin), t.host.Boot()), current.ahead)
 	if err := disk.WriteFile(t.fs, t.fs.PathJoin(t.dir, clockFile), clockVersion, data); err != nil {
 		t.log.Warn("the clock file was not written", "err", err)
 		return
 	}
-	t.saved = origin
+	t.saved = current
 }
 
 // runningTime is a time that runs on with the uptime, and can be read without a lock. A time of 0 means unknown.

@@ -93,12 +93,13 @@ type machine struct {
 	// onWrite sees each operation that changes the disk, and may fail it.
 	onWrite func(errorfs.Op) error
 	// onRead does the same for the other operations.
-	onRead      func(errorfs.Op) error
-	diskDelay   time.Duration
-	diskFree    int64
-	clockOffset time.Duration
-	frozenAt    entry.Time
-	deaf, mute  bool
+	onRead       func(errorfs.Op) error
+	diskDelay    time.Duration
+	diskFree     int64
+	clockOffset  time.Duration
+	uptimeOffset time.Duration
+	frozenAt     entry.Time
+	deaf, mute   bool
 	// longest, if set, is the longest message that gets through to its peers.
 	longest int
 	// sendDelay holds up what it sends to its peers, and stutters pauses it again and again.
@@ -255,7 +256,7 @@ func (w *world) missionTime() entry.Time {
 }
 
 // Uptime implements replica.Host.
-func (m *machine) Uptime() time.Duration { return m.w.net.Mission(m.w.sim.Now()) }
+func (m *machine) Uptime() time.Duration { return m.w.net.Mission(m.w.sim.Now()) + m.uptimeOffset }
 
 // Boot implements replica.Host.
 func (m *machine) Boot() string { return fmt.Sprint(m.boots) }

@@ -2,9 +2,10 @@
 //
 // Clocks affect only how long payments wait, never their order, and this one is built so that a
 // bad wall clock causes little waiting. Its time is the last committed reading plus the uptime
-// since, and it never goes back. It follows the highest wall time that a majority of the replicas
-// has reached: by a jump if that is up to Bound ahead, and by running slow if it is up to SlowBound
-// behind. Further away than that, the wall time is ignored.
+// since. It follows the wall clocks of a majority of the replicas: by a jump if they are up to
+// Bound ahead, and by running slow if they are up to SlowBound behind. Further away than that, the
+// wall time is ignored. It goes back only if it is outvoted: one replica's clock counts no
+// further than a majority's have come.
 //
 // Every reading builds on the first, which is therefore checked against the genesis. If the wall
 // clocks are further than Bound from the genesis, either they are wrong or the outpost is starting
@@ -41,18 +42,27 @@ type Clock struct {
 	now entry.Time
 	at  time.Duration
 
+	// reached is the highest time that Reach was given, which needs no vote.
+	reached entry.Time
+	// excess is how far now was beyond the majority's clocks when they were last known, or 0 if it was near them.
+	excess time.Duration
+	// kept says that the clock is known not to have missed any time while its machine was off.
+	kept bool
+
 	walls   []sample
+	peers   []peer
 	keepFor time.Duration
 }
 
+// sample is a time that was heard at some uptime.
 type sample struct {
-	wall entry.Time
+	time entry.Time
 	at   time.Duration
 }
 
 // New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
 func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
-	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), keepFor: keepFor}
+	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor}
 }
 
 // Heard records a replica's wall time, this replica's own included.
@@ -69,7 +79,14 @@ func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 	} else if t == c.genesis {
 		return
 	}
-	c.now, c.at = max(c.now, t), max(c.at, uptime)
+	c.now, c.at, c.reached = max(c.now, t), max(c.at, uptime), max(c.reached, t)
+}
+
+// Recall is Reach for a time that only this machine vouches for, as having run on while the process was down.
+func (c *Clock) Recall(t entry.Time, uptime time.Duration) {
+	reached := c.reached
+	c.Reach(t, uptime)
+	c.reached, c.kept = reached, true
 }
 
 // Set reports whether the clock runs from a committed reading.
@@ -104,7 +121,11 @@ func (c *Clock) Reading(uptime time.Duration) entry.Time {
 	if c.Unconfirmed(uptime) {
 		return c.genesis
 	}
-	return c.Now(uptime)
+	now := c.Now(uptime)
+	if c.Set() && now.Sub(c.reached) > c.slack() && !c.poll(uptime) {
+		return 0 // the uptime may have jumped, which also makes every vote look old
+	}
+	return now
 }
 
 // Now is the time to show, and to tell other outposts. Until the clock is set it is the majority's
@@ -115,23 +136,30 @@ func (c *Clock) Now(uptime time.Duration) entry.Time {
 		return c.Wall(uptime)
 	}
 	c.advance(uptime)
-	return c.now
+	c.poll(uptime)
+	return max(c.now.Add(-c.excess), c.reached)
 }
 
 func (c *Clock) advance(uptime time.Duration) {
 	elapsed := max(uptime-c.at, 0)
 	c.now, c.at = c.now.Add(elapsed), c.at+elapsed
-	if wall := c.Wall(uptime); wall != 0 && wall.Sub(c.now) <= Bound && c.now.Sub(wall) <= SlowBound {
+	wall := c.NearestWall(c.now, uptime)
+	if wall != 0 && wall.Sub(c.now) <= Bound && c.now.Sub(wall) <= SlowBound {
 		c.now = max(wall, c.now.Add(-elapsed/slowdown))
 	}
+	c.kept = c.kept || wall != 0 && wall.Sub(c.now).Abs() <= Bound
 }
 
 // Wall is the highest wall time that a majority has reached, or 0 if no majority was heard lately.
-func (c *Clock) Wall(uptime time.Duration) entry.Time {
+func (c *Clock) Wall(uptime time.Duration) entry.Time { return c.NearestWall(0, uptime) }
+
+// NearestWall is t, unless a majority's wall clocks are all on one side of it, and then the nearest of those.
+// So if only two of three are heard, one that is wrong moves nothing. It is 0 if no majority was heard lately.
+func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
 	walls := make([]entry.Time, 0, 8)
 	for _, s := range c.walls {
-		if age := uptime - s.at; s.wall != 0 && age <= c.keepFor {
-			walls = append(walls, s.wall.Add(age))
+		if age := uptime - s.at; s.time != 0 && age <= c.keepFor {
+			walls = append(walls, s.time.Add(age))
 		}
 	}
 	majority := len(c.walls)/2 + 1
@@ -139,18 +167,18 @@ func (c *Clock) Wall(uptime time.Duration) entry.Time {
 		return 0
 	}
 	slices.Sort(walls)
-	return walls[len(walls)-majority]
+	return min(max(t, walls[len(walls)-majority]), walls[majority-1])
 }
 
 // WallOffset gives how far the majority's wall time is ahead of the clock, and
 // whether that is beyond the bound, which calls for an operator.
 func (c *Clock) WallOffset(uptime time.Duration) (time.Duration, bool) {
-	wall := c.Wall(uptime)
+	now := c.Now(uptime)
+	wall := c.NearestWall(now, uptime)
 	if wall == 0 {
 		return 0, false
 	}
-	off := wall.Sub(c.Now(uptime))
-	return off, off.Abs() > Bound
+	return wall.Sub(now), wall.Sub(now).Abs() > Bound
 }
 
 // TimeToReturn is how long a clock that is so far ahead of the wall time runs slow. It reports false

@@ -1,0 +1,79 @@
+package clock
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// One replica's clock can run ahead with every wall clock right: its uptime may jump, or it may read
+// of a leap in small steps after a pause. As the leader it would take every outpost along, for good.
+// So the replicas tell each other their clocks, and one that is ahead of a majority's shows theirs.
+
+// Vote is what a replica tells the others of its clock. An earlier release tells the zero Vote.
+type Vote struct {
+	// Time is the clock before any outvoting, or 0 if it is not set.
+	Time entry.Time
+	// Lapsed says that the clock may have stood still while its machine was off.
+	Lapsed bool
+}
+
+// peer is another replica's last Vote.
+type peer struct {
+	Vote
+	at    time.Duration
+	heard bool
+}
+
+// slack is how far clocks may differ and still agree. It allows for the delay of a heartbeat.
+func (c *Clock) slack() time.Duration { return max(time.Minute, c.keepFor) }
+
+// Vote is this replica's.
+func (c *Clock) Vote(uptime time.Duration) Vote {
+	if c.now != 0 {
+		c.advance(uptime)
+	}
+	return Vote{c.now, !c.kept}
+}
+
+// HeardVote records another replica's Vote. A clock that has lapsed takes the time of one that
+// has not, if the wall clocks agree with that.
+func (c *Clock) HeardVote(slot int, v Vote, uptime time.Duration) {
+	c.peers[slot] = peer{v, uptime, true}
+	if c.kept || c.now == 0 || v.Lapsed || v.Time == 0 {
+		return
+	}
+	c.advance(uptime)
+	if wall := c.NearestWall(v.Time, uptime); wall != 0 && wall.Sub(v.Time).Abs() <= c.slack() {
+		c.now = max(c.now, v.Time)
+	}
+	c.kept = c.kept || c.now.Sub(v.Time).Abs() <= c.slack()
+}
+
+// poll compares the clock with the highest time that enough others have reached to make a majority.
+// It reports false if too few were heard lately.
+func (c *Clock) poll(uptime time.Duration) bool {
+	votes := make([]entry.Time, 0, 8)
+	for _, p := range c.peers {
+		switch age := uptime - p.at; {
+		case !p.heard || age > c.keepFor:
+		case p.Lapsed: // it can't deny that as much time has passed as the wall clocks say
+			votes = append(votes, max(p.Time.Add(age), c.Wall(uptime)))
+		case p.Time == 0:
+			votes = append(votes, math.MaxInt64)
+		default:
+			votes = append(votes, p.Time.Add(age))
+		}
+	}
+	others := len(c.peers) / 2
+	if others == 0 || len(votes) < others {
+		return others == 0
+	}
+	slices.Sort(votes)
+	if c.excess = c.now.Sub(max(votes[len(votes)-others], c.reached)); c.excess <= c.slack() {
+		c.excess = 0
+	}
+	return true
+}
