@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -20,7 +19,7 @@ type restoreBackupCommand struct {
 	From      string `arg:"" optional:"" help:"A folder that 'backup create' wrote, or a stopped replica's data folder."`
 	FromPeers bool   `help:"Use no backup. The other outposts give back all that they received."`
 	localReplica
-	KeepTokens bool     `help:"Leave the backup's tokens working. Safe only if --revoke names all that were revoked since."`
+	KeepTokens bool     `help:"Leave the backup's tokens working, but for the admin folder's. Safe only if --revoke names all that were revoked since."`
 	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
 	consent
 }
@@ -40,8 +39,8 @@ const restoreWarning = `This starts %s again from %s. Of what it did after that:
   - The others come back without their keys. A request that repeats one, however
     late, is answered with possible_duplicate, and moves no money.
   - Refusals are forgotten, so a retry of one is decided afresh.
-  - Revocations are forgotten. So every token is ended, the admin folder's too,
-    unless you give --keep-tokens. This writes a new one for the operator.
+  - Revocations are forgotten. So every token is ended, unless you give
+    --keep-tokens. The admin folder's always are, and this writes a new one.
 Conjunction plans that are not yet promised are dropped. No outpost makes anything
 new final until all of them have agreed where the old stream ends.
 Restore %[1]s?`
@@ -65,7 +64,9 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("--keep-tokens needs a backup, since peers have no record of this outpost's tokens")
 	}
 	life := closing.NewLife(rand.Uint64())
-	command, err := c.firstCommand(life)
+	operator := folder.OperatorClaims(0, life) // its outpost is known once the folder is loaded
+	operator.ID = token.OfRestore(life)
+	command, err := c.firstCommand(operator)
 	if err != nil {
 		return err
 	}
@@ -101,12 +102,12 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	var tokens restoredTokens
-	if !c.KeepTokens {
-		if tokens, err = replaceOperatorToken(env, r, life); err != nil {
-			return err
-		}
+	operator.Home = r.Home
+	tokens, err := replaceOperatorToken(env, r, operator)
+	if err != nil {
+		return err
 	}
+	tokens.kept = c.KeepTokens
 	report := struct {
 		backupReport
 		restoredTokens
@@ -126,8 +127,9 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-func (c *restoreBackupCommand) firstCommand(life entry.Incarnation) ([]byte, error) {
-	restore := &ledger.Restore{Life: life, Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
+func (c *restoreBackupCommand) firstCommand(operator token.Claims) ([]byte, error) {
+	restore := &ledger.Restore{Life: operator.Life, Rank: uint64(max(time.Now().UnixNano(), 0)), KeepTokens: c.KeepTokens}
+	restore.Operator = &ledger.Token{ID: ledger.TokenID(operator.ID), Role: string(operator.Role), Label: token.RestoreLabel, Issued: time.Now(), Expires: operator.Expires}
 	for _, text := range c.Revoke {
 		id, err := token.ParseID(strings.TrimSpace(text))
 		if err != nil {

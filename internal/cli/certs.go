@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
+	"meridian.example/meridian/client"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -31,7 +37,7 @@ type renewed struct {
 	InUse bool `json:"in_use"`
 }
 
-func (*renewCommand) Run(env *Env) error {
+func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	l, err := env.adminLab()
 	if err != nil {
 		return err
@@ -39,6 +45,8 @@ func (*renewCommand) Run(env *Env) error {
 	result := struct {
 		Expires      time.Time `json:"expires_at"`
 		Certificates []renewed `json:"certificates"`
+		// Unchecked lists the outposts that could not be asked whether they have been restored.
+		Unchecked []string `json:"unchecked,omitempty"`
 	}{Expires: time.Now().Add(folder.CertificateLife).UTC().Truncate(time.Second)}
 	renew := func(name, dir string, write func() error) error {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -61,9 +69,14 @@ func (*renewCommand) Run(env *Env) error {
 	if err := l.Admin.RenewTokens(); err != nil {
 		return err
 	}
+	result.Unchecked = followRestores(ctx, l)
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Renewed the certificates and the operators' tokens, until %s.\n", result.Expires.Format(time.DateOnly))
 		fmt.Fprintln(w, "The old tokens stay good until they expire. `meridian token list` shows them, and `meridian token revoke` ends them.")
+		if result.Unchecked != nil {
+			fmt.Fprintf(w, "Could not ask %s. A new token won't work if its outpost was restored and the old file was older than that, or damaged; `meridian token revoke admin/OUTPOST.token` then writes one that does.\n",
+				strings.Join(result.Unchecked, ", "))
+		}
 		rows := newTable(w)
 		defer rows.Flush()
 		for _, c := range result.Certificates {
@@ -74,4 +87,36 @@ func (*renewCommand) Run(env *Env) error {
 			fmt.Fprintf(rows, "  %s\t%s\t%s\n", c.Name, c.File, next)
 		}
 	})
+}
+
+// askLimit is how long an outpost gets to say whether it was restored. Most are out of reach from any one place.
+const askLimit = 3 * time.Second
+
+// followRestores renews each token again that a restore has ended, and names the outposts that it could not ask.
+func followRestores(ctx context.Context, l *lab.Lab) (unchecked []string) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	lives, errs := make([]entry.Incarnation, len(l.Network.Outposts)), make([]error, len(l.Network.Outposts))
+	var asking sync.WaitGroup
+	for home := range entry.Outpost(len(lives)) {
+		asking.Go(func() {
+			config, err := l.ClientConfig(home)
+			var outpost *client.Client
+			if err == nil {
+				outpost, err = client.New(config)
+			}
+			if err == nil {
+				defer outpost.Close()
+				lives[home], err = adminLife(ctx, outpost)
+			}
+			errs[home] = err
+		})
+	}
+	asking.Wait()
+	for home := range entry.Outpost(len(lives)) {
+		if errs[home] != nil || renewIfEnded(l.Admin, home, lives[home]) != nil {
+			unchecked = append(unchecked, l.Network.Name(home))
+		}
+	}
+	return unchecked
 }

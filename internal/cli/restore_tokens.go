@@ -5,28 +5,28 @@ import (
 	"io"
 	"path/filepath"
 
-	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
 // restoredTokens is what a restore has done about tokens.
 type restoredTokens struct {
-	// File has the only token that works, unless the backup's were kept.
-	File    string `json:"token_file,omitempty"`
-	inAdmin bool
+	// File has the new operator's token.
+	File          string `json:"token_file,omitempty"`
+	inAdmin, kept bool
 }
 
-// replaceOperatorToken signs a token for the restore named by life, which ends all others. It goes
+// replaceOperatorToken signs the token of a restore, which ends the admin folder's earlier ones. It goes
 // to the admin folder if that is on this machine, and otherwise to the replica's folder.
-func replaceOperatorToken(env *Env, r *folder.Replica, life entry.Incarnation) (t restoredTokens, err error) {
+func replaceOperatorToken(env *Env, r *folder.Replica, claims token.Claims) (t restoredTokens, err error) {
 	admin := env.adminOf(r.Network)
 	if admin == nil {
 		admin = adminIn(filepath.Dir(r.Dir), r.Network)
 	}
 	if t.inAdmin = admin != nil; t.inAdmin {
-		t.File, err = admin.TokenPath(r.Home), admin.RenewTokenFor(r.Home, life)
+		t.File, err = admin.TokenPath(r.Home), admin.ReplaceToken(claims)
 	} else {
-		t.File, err = r.WriteOperatorToken(life)
+		t.File, err = r.WriteOperatorToken(claims)
 	}
 	if err != nil {
 		return t, fmt.Errorf("%s is restored, but has no operator's token; start it, and run `meridian token revoke admin/%s.token` beside the admin folder: %w", r.Name(), r.Network.Name(r.Home), err)
@@ -35,11 +35,11 @@ func replaceOperatorToken(env *Env, r *folder.Replica, life entry.Incarnation) (
 }
 
 func (t restoredTokens) write(w io.Writer, outpost string) {
-	if t.File == "" {
-		fmt.Fprintln(w, "Tokens issued after the backup are ended, and so are those of lost accounts. Replace them with `meridian token issue`.")
-		return
+	if t.kept {
+		fmt.Fprintln(w, "Tokens issued after the backup are ended, and so are the admin folder's and those of lost accounts. Replace them with `meridian token issue`.")
+	} else {
+		fmt.Fprintf(w, "Every token of %s is ended, the admin folder's too. Replace them with `meridian token issue`.\n", outpost)
 	}
-	fmt.Fprintf(w, "Every token of %s is ended, the admin folder's too. Replace them with `meridian token issue`.\n", outpost)
 	fmt.Fprintf(w, "A new operator's token is in %s.\n", t.File)
 	if !t.inAdmin {
 		fmt.Fprintf(w, "Move it to the admin folder, in place of its %s.\n", filepath.Base(t.File))

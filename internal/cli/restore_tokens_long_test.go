@@ -112,12 +112,17 @@ func TestProductionRestoreEndsTheAdminFoldersToken(t *testing.T) {
 	o.run("pay mars:1 earth:1 2.00"+atMars+"machines/mars-1/mars.token", 0, "Accepted")
 	o.run("pay mars:1 earth:1 3.00 --token-file leaked.token", 1, "ended by a restore")
 	o.run("token list --at mars", 0, "revoked  admin/mars.token")
+	o.run("token list --at mars", 0, token.RestoreLabel)
 
+	// A renewal asks the outpost, since the folder's file is from before the restore.
+	o.run("certs renew", 0, "")
+	o.run("balance mars:1 --token-file "+adminToken, 0, "Greenhouse")
 	for _, renewal := range []string{"token revoke " + adminToken, "certs renew"} {
 		o.run(renewal, 0, "")
 		o.run("balance mars:1 --token-file "+adminToken, 0, "Greenhouse")
 	}
 	o.run("balance mars:1 --json --token-file leaked.token", 1, "token_revoked")
+	o.run("balance mars:1 --json --token-file machines/mars-1/mars.token", 1, "token_revoked")
 }
 
 func TestAWaitingReplicaTakesVouchOnlyFromAFolder(t *testing.T) {

@@ -39,8 +39,12 @@ type revokeReport struct {
 	Revoked bool   `json:"revoked"`
 	// Earlier are the tokens that the same file of the admin folder held before.
 	Earlier []string `json:"earlier,omitempty"`
+	// Restored is the token that the last restore wrote for that file, if the file never held it.
+	Restored string `json:"restored,omitempty"`
 	// Renewed is the file of the admin folder that was given a new token.
 	Renewed string `json:"renewed,omitempty"`
+	// wholeFile says that the user named that file, and so means every token of it.
+	wholeFile bool
 }
 
 func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
@@ -61,11 +65,18 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 	}
 	outpost, err := env.Client(ctx, r.Outpost)
 	if err == nil && r.Renewed != "" {
-		err = renewIfEnded(ctx, outpost, admin, home)
+		var life entry.Incarnation
+		if life, err = adminLife(ctx, outpost); err == nil {
+			err = renewIfEnded(admin, home, life)
+		}
+		// A restore wrote its token for this file, and it may have been left on a replica's machine.
+		if restored := token.OfRestore(life).String(); life != 0 && r.wholeFile && restored != r.ID && !slices.Contains(r.Earlier, restored) {
+			r.Restored = restored
+		}
 	}
 	// The named token goes last, since it may be the one that makes these calls.
-	for _, id := range append(slices.Clone(r.Earlier), r.ID) {
-		if err == nil {
+	for _, id := range append(slices.Clone(r.Earlier), r.Restored, r.ID) {
+		if err == nil && id != "" {
 			_, err = outpost.RevokeToken(ctx, &api.RevokeTokenRequest{Id: id})
 		}
 	}
@@ -76,6 +87,9 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 		fmt.Fprintf(w, "Revoked %s at %s.\n", r.ID, r.Outpost)
 		for _, id := range r.Earlier {
 			fmt.Fprintf(w, "Revoked %s, which that file held earlier.\n", id)
+		}
+		if r.Restored != "" {
+			fmt.Fprintf(w, "Revoked %s, which the last restore wrote for that file.\n", r.Restored)
 		}
 		if r.Renewed != "" {
 			fmt.Fprintf(w, "%s now holds a new token.\n", r.Renewed)
@@ -94,22 +108,24 @@ func (c *revokeCommand) renew(admin *folder.Admin, home entry.Outpost, id token.
 	r.Renewed = admin.TokenPath(home)
 	named, namedErr := os.Stat(c.ID)
 	own, ownErr := os.Stat(r.Renewed)
+	r.wholeFile = namedErr == nil && ownErr == nil && os.SameFile(named, own)
 	for _, t := range held {
-		if !t.Current && namedErr == nil && ownErr == nil && os.SameFile(named, own) {
+		if !t.Current && r.wholeFile {
 			r.Earlier = append(r.Earlier, t.ID.String())
 		}
 	}
 	return admin.RenewToken(home)
 }
 
-// renewIfEnded renews the admin folder's token once more if the outpost has had a restore that the
-// folder didn't know of.
-func renewIfEnded(ctx context.Context, outpost *client.Client, admin *folder.Admin, home entry.Outpost) error {
+// adminLife asks an outpost for the life that the admin folder's tokens must have.
+func adminLife(ctx context.Context, outpost *client.Client) (entry.Incarnation, error) {
 	page, err := outpost.ListTokens(ctx, &api.ListTokensRequest{})
-	if err != nil {
-		return err
-	}
-	life := entry.Incarnation(page.AdminLife)
+	return entry.Incarnation(page.GetAdminLife()), err
+}
+
+// renewIfEnded renews the admin folder's token once more if its outpost has had a restore that the
+// folder didn't know of.
+func renewIfEnded(admin *folder.Admin, home entry.Outpost, life entry.Incarnation) error {
 	held, err := admin.Tokens(home)
 	if err != nil || !token.Outlived(held[len(held)-1].Life, life) {
 		return err

@@ -91,7 +91,7 @@ func (l *Ledger) control(c *Control) error {
 	case l.tokens.Revoked(c.By):
 		return ErrRevoked
 	case c.IssueToken != nil:
-		refusal = l.tokens.Issue(c.IssueToken, l.format.get() >= Format2)
+		refusal = l.issueToken(c.IssueToken)
 	case c.RevokeToken != 0:
 		l.tokens.Revoke(c.RevokeToken)
 	case c.Plan != nil:

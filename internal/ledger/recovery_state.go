@@ -23,8 +23,10 @@ type recoveryState struct {
 	lifeState
 	// TokenLife is the Life of the latest restore. Giving up a branch begins another life, and leaves this as it is.
 	TokenLife entry.Incarnation `json:",omitempty"`
-	// AdminLife is the Life of the latest restore that ended every token, which none did before format 3.
+	// AdminLife is the Life of the latest restore that ended the admin folder's tokens. Every one does, from Format4 on.
 	AdminLife entry.Incarnation `json:",omitempty"`
+	// TokenFloor is the expiry before which revocations have been forgotten. A restore leaves it as the backup has it.
+	TokenFloor entry.Time `json:",omitempty"`
 	// V1Restores holds each stream's latest restore by format 1, or is nil if none is known.
 	V1Restores []V1Restore `json:"Eras,omitempty"`
 	// KeysUpTo is the length of the own stream in the backup last restored.

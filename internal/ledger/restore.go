@@ -21,10 +21,12 @@ type Restore struct {
 	Life entry.Incarnation `json:",omitempty"`
 	// Rank should exceed that of every earlier restore. If a peer knows better, the leader raises it.
 	Rank uint64 `json:",omitempty"`
-	// KeepTokens leaves the backup's tokens working. The operator vouches that Revoke is complete.
+	// KeepTokens leaves the tokens working that the backup has as issued. The operator vouches that Revoke is complete.
 	KeepTokens bool `json:",omitempty"`
 	// Revoke lists tokens that were revoked after the backup was made.
 	Revoke []TokenID `json:",omitempty"`
+	// Operator, from Format4 on, is the record of the token that is written with the restore.
+	Operator *Token `json:",omitempty"`
 	// V1ID is set in place of Life by format 1.
 	V1ID uint64 `json:"Era,omitempty"`
 }

@@ -203,6 +203,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	l.setSmallState(saved.State)
 	l.format.set(format)
 	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
+	table.SetFloor(saved.State.TokenFloor)
 	return l, saved, nil
 }
 

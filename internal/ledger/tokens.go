@@ -25,8 +25,8 @@ func (qs *Queries) Revoked(id TokenID) bool { return qs.tokens.Revoked(id) }
 // TokenLife names the latest restore, or is 0 if there was none. New tokens carry it. It takes no lock.
 func (qs *Queries) TokenLife() entry.Incarnation { return qs.tokens.Life() }
 
-// AdminLife names the latest restore that ended every token, or is 0 if there was none. The admin
-// folder's tokens must carry it. It takes no lock.
+// AdminLife names the latest restore that ended the admin folder's tokens, or is 0 if there was none.
+// Those must carry it. It takes no lock.
 func (qs *Queries) AdminLife() entry.Incarnation { return qs.tokens.AdminLife() }
 
 // restoreTokens ends the tokens that a restore can't know to be unrevoked. It needs the lock.
@@ -34,7 +34,9 @@ func (rc *recoverer) restoreTokens(r *Restore) {
 	s := rc.state
 	s.TokenLife = r.Life
 	switch {
-	case r.KeepTokens:
+	case r.KeepTokens && rc.format.get() < Format4:
+	case r.KeepTokens: // the backup says nothing of the tokens that have no record
+		s.AdminLife = r.Life
 	case rc.format.get() < Format3:
 		rc.tokens.EndAllAsFormat2()
 	default:
@@ -42,7 +44,23 @@ func (rc *recoverer) restoreTokens(r *Restore) {
 		rc.tokens.DropAll()
 	}
 	rc.tokens.SetLives(s.TokenLife, s.AdminLife)
+	if r.Operator != nil {
+		rc.tokens.Put(r.Operator)
+	}
 }
+
+// issueToken records a token. From Format4 on, a full table first forgets all that has expired, by the
+// wall clocks and by the outpost's clock too, which no leap moves. It needs the lock.
+func (l *Ledger) issueToken(t *Token) error {
+	if l.format.get() >= Format4 && l.tokens.Full(true) {
+		l.recovery.TokenFloor = max(l.recovery.TokenFloor, min(entry.TimeOf(t.Issued), l.order.Reading))
+		l.tokens.ForgetBefore(l.recovery.TokenFloor)
+	}
+	return l.tokens.Issue(t, l.format.get() >= Format2)
+}
+
+// TokenFloor is a time before which every token counts as expired, whatever the clocks show, or 0. It takes no lock.
+func (qs *Queries) TokenFloor() entry.Time { return qs.tokens.Floor() }
 
 // EndedByRestore reports whether a token that was issued in the given life has
 // lost its record since. It takes no lock.

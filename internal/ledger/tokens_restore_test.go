@@ -1,7 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
@@ -17,7 +20,8 @@ func TestNoLabelSparesATokenFromARestore(t *testing.T) {
 		adminLife entry.Incarnation
 	}{
 		{"by default", ledger.NewestFormat, false, true, 7},
-		{"if tokens are kept", ledger.NewestFormat, true, false, 0},
+		{"if tokens are kept", ledger.NewestFormat, true, false, 7},
+		{"if format 3 kept them", ledger.Format3, true, false, 0},
 		{"but a log of format 2 replays as it did", ledger.Format2, false, false, 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -33,4 +37,38 @@ func TestNoLabelSparesATokenFromARestore(t *testing.T) {
 			want(t, "whether the revocation is kept", e.Revoked(3), true)
 		})
 	}
+}
+
+func TestARestoreListsTheTokenThatItWrites(t *testing.T) {
+	e := newOutpost(t, earth)
+	must(t, e.control(ledger.Control{Restore: &ledger.Restore{Life: 7, Operator: &ledger.Token{ID: 5, Role: "operator"}}}))
+	_, listed := e.Token(5)
+	want(t, "whether it is listed", listed, true)
+}
+
+func TestUsedLinksAndRevocationsMakeRoomOnceTheyHaveExpired(t *testing.T) {
+	e := newOutpost(t, earth)
+	now, label := e.clock.UTC(), strings.Repeat("x", 64<<10)
+	issue := func(id ledger.TokenID, at time.Time, lasts time.Duration) error {
+		return e.control(ledger.Control{IssueToken: &ledger.Token{ID: id, Role: "holder", Label: label, Issued: at, Expires: at.Add(lasts)}})
+	}
+	must(t, issue(3, now, 100*day))
+	for _, id := range []ledger.TokenID{2, 3, 5} { // a used link, its token, and one with no record
+		must(t, e.control(ledger.Control{RevokeToken: id}))
+	}
+	for id := ledger.TokenID(1<<52 | 1); issue(id, now, day) == nil; id += 1 << 52 {
+		must(t, e.control(ledger.Control{RevokeToken: id - 1}))
+		must(t, e.control(ledger.Control{RevokeToken: id}))
+	}
+	want(t, "with only the wall clocks ahead", issue(7, now.Add(200*day), day) != nil, true)
+	e.tick(2 * day)
+	must(t, issue(7, e.clock.UTC(), day))
+	e.untilSnapshot()
+	e.crash()
+	want(t, "the floor", e.TokenFloor(), entry.TimeOf(now.Add(2*day)))
+	var left []ledger.TokenID
+	for token := range e.Tokens(0) {
+		left = append(left, token.ID)
+	}
+	want(t, "the records", fmt.Sprint(left), "[2 3 5 7]")
 }

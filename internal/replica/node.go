@@ -145,10 +145,14 @@ func (n *Node) SetFaults(f folder.Faults) {
 
 // TokenTime is the time by which tokens expire.
 func (n *Node) TokenTime() time.Time {
+	now := n.Wall()
 	if !n.host.folder.Anchor.Wall.IsZero() {
-		return time.Now() // an emulated network's tokens expire in real time, whatever its clocks show
+		now = entry.TimeOf(time.Now()) // an emulated network's tokens expire in real time, whatever its clocks show
 	}
-	return n.Wall().UTC()
+	if l := n.ledger.Load(); l != nil {
+		now = max(now, l.TokenFloor())
+	}
+	return now.UTC()
 }
 
 // HandOver hands over leadership, if this replica has it, ahead of a planned stop.

@@ -119,12 +119,19 @@ func watches(pattern string) bool {
 }
 
 // authenticate checks a request's token, and says who bears it.
-func (s *service) authenticate(header http.Header, who *caller) (problem *rpc.Problem) {
+func (s *service) authenticate(ctx context.Context, header http.Header, who *caller) (problem *rpc.Problem) {
 	who.early = !s.caughtUp.Load()
 	scheme, secret, _ := strings.Cut(header.Get("Authorization"), " ")
 	who.secret, who.forwarded = strings.TrimSpace(secret), header.Get(rpc.HeaderForwarded) != ""
 	if who.secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return rpc.Problemf(api.ReasonNoToken, `every call needs the header "Authorization: Bearer <token>"`)
+	}
+	if who.Claims, problem = s.verify(who.secret, s.node); problem != errEndedByRestore {
+		return problem
+	}
+	// A token of a restore that this replica has yet to apply looks just like one that a restore has ended.
+	if _, err := s.node.Inspect(ctx); err != nil {
+		return errNoLeader
 	}
 	who.Claims, problem = s.verify(who.secret, s.node)
 	return problem

@@ -52,7 +52,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
 	}
-	problem := g.s.authenticate(r.Header, who)
+	problem := g.s.authenticate(ctx, r.Header, who)
 	who.enter()
 	defer who.leave()
 	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0}, &download{w, who}

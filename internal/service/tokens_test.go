@@ -100,3 +100,43 @@ func TestATokenThatComesBeforeARestoreIsAppliedWritesNothing(t *testing.T) {
 	equal(t, "the error of the restore's own token", pay(token.Claims{Life: 7}), nil)
 	equal(t, "the error of a direct token", pay(token.Claims{Direct: true}), nil)
 }
+
+// betweenRestores has applied the first of two restores, and applies the second when a read waits for it.
+type betweenRestores struct {
+	service.Node
+	current, cutOff atomic.Bool
+}
+
+func (n *betweenRestores) Inspect(ctx context.Context) (*ledger.Ledger, error) {
+	if n.cutOff.Load() {
+		return nil, replica.ErrNoMajority
+	}
+	n.current.Store(true)
+	return n.Node.Inspect(ctx)
+}
+
+func (n *betweenRestores) AdminLife() entry.Incarnation {
+	if n.current.Load() {
+		return 7
+	}
+	return 5
+}
+
+func TestAReplicaThatIsBehindCallsNoGoodTokenRevoked(t *testing.T) {
+	t.Parallel()
+	script, node := new(rig.Script), new(betweenRestores)
+	node.cutOff.Store(true)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: func(t testing.TB, r *folder.Replica) service.Node {
+		node.Node = script.Node(t, r)
+		return node
+	}})
+	pay := func(life entry.Incarnation) error {
+		config := client.Config{Token: n.Mint(token.Claims{Role: token.Operator, Life: life}), Pinned: true, MaxAttempts: 1}
+		_, err := n.Client(0, 0, config).Pay(rig.Context(t), payment("k"))
+		return err
+	}
+	wantReason(t, pay(7), api.ReasonNoMajority)
+	node.cutOff.Store(false)
+	equal(t, "the error once it has caught up", pay(7), nil)
+	wantReason(t, pay(5), api.ReasonTokenRevoked)
+}

@@ -38,6 +38,12 @@ type ID uint64
 // OfLink is the even ID of the token's sign-in link. Using the link revokes that ID.
 func (id ID) OfLink() ID { return id &^ 1 }
 
+// OfRestore is the ID of the operator's token that is written with the restore named by life.
+func OfRestore(life entry.Incarnation) ID { return ID(life)<<1 | 1 }
+
+// RestoreLabel is the label under which that token is listed.
+const RestoreLabel = "written by a restore"
+
 func newID() ID {
 	var b [8]byte
 	_, _ = rand.Read(b[:]) // never fails

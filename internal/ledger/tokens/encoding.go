@@ -126,7 +126,7 @@ func (ts *Table) UnmarshalJSON(text []byte) error {
 	err := json.Unmarshal(text, &tokens)
 	for _, t := range tokens {
 		if t != nil {
-			ts.put(t)
+			ts.Put(t)
 		}
 	}
 	return err

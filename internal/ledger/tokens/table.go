@@ -72,6 +72,7 @@ type Table struct {
 	// life is the incarnation that the latest restore began, and adminLife that of the latest
 	// which ended every token. Each is 0 if there was none.
 	life, adminLife atomic.Uint64
+	floor           atomic.Int64
 }
 
 func bucketOf(id ID) int { return int(id >> (64 - bucketBits)) }
@@ -100,7 +101,8 @@ func (ts *Table) Get(id ID) (Token, bool) {
 	return Token{}, false
 }
 
-func (ts *Table) put(t *Token) {
+// Put records a token, whatever the limits.
+func (ts *Table) Put(t *Token) {
 	place := ts.bucket(t.ID)
 	old, at := place.Load().find(t.ID)
 	records := place.Load().data()

@@ -1,7 +1,7 @@
 // Package tokens is an outpost's replicated record of the tokens that it has issued
 // and revoked. It does no I/O. Signing and checking a token's text is in base/token.
 //
-// It guarantees that a revocation is never forgotten, and that reads need no lock.
+// It guarantees that a revocation is kept until its token has expired before the Floor, and that reads need no lock.
 // The caller must make all changes from one goroutine.
 package tokens
 
@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// Limits on an outpost's tokens that are revoked or have not expired.
+// Limits on an outpost's records of tokens and of used links.
 const (
 	Max = 1_000_000
 	// MaxBytes holds from format 2 on. A token takes about 45 bytes and its label.
@@ -41,22 +41,26 @@ func (ts *Table) Issue(t *Token, limitBytes bool) error {
 	if ts.find(t.ID) != nil {
 		return nil
 	}
-	full := func() bool { return ts.count >= Max || limitBytes && ts.bytes >= MaxBytes }
-	if full() {
+	if ts.Full(limitBytes) && ts.Floor() == 0 { // from format 4 on, the caller makes room with ForgetBefore
 		ts.dropExpired(t.Issued)
 	}
-	if full() {
+	if ts.Full(limitBytes) {
 		return fmt.Errorf("this outpost has %d tokens already, in %d MiB with their labels; wait for some to expire", ts.count, ts.bytes>>20)
 	}
-	ts.put(t)
+	ts.Put(t)
 	return nil
+}
+
+// Full reports whether the table has reached its limits.
+func (ts *Table) Full(limitBytes bool) bool {
+	return ts.count >= Max || limitBytes && ts.bytes >= MaxBytes
 }
 
 // Revoke revokes a token, even one that has no record.
 func (ts *Table) Revoke(id ID) {
 	t, _ := ts.Get(id)
 	t.ID, t.Revoked = id, true
-	ts.put(&t)
+	ts.Put(&t)
 }
 
 // Revoked reports whether a token has been revoked.

@@ -104,6 +104,17 @@ func (a *Admin) RenewToken(home entry.Outpost) error {
 
 // RenewTokenFor is RenewToken for an outpost where the restore named by life has ended every token.
 func (a *Admin) RenewTokenFor(home entry.Outpost, life entry.Incarnation) error {
+	return a.ReplaceToken(OperatorClaims(home, life))
+}
+
+// OperatorClaims describes an operator's token that lasts as long as a certificate.
+func OperatorClaims(home entry.Outpost, life entry.Incarnation) token.Claims {
+	return token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(CertificateLife).Truncate(time.Second), Life: life}
+}
+
+// ReplaceToken signs a token, and makes it the folder's own for its outpost.
+func (a *Admin) ReplaceToken(claims token.Claims) error {
+	home := claims.Home
 	old, err := a.currentToken(home)
 	if err == nil && old != nil {
 		err = a.recordReplaced(home, old)
@@ -111,17 +122,17 @@ func (a *Admin) RenewTokenFor(home entry.Outpost, life entry.Incarnation) error 
 	if err != nil {
 		return err
 	}
-	return writeOperatorToken(a.TokenPath(home), a.IssueToken, home, life)
+	return writeOperatorToken(a.TokenPath(home), a.IssueToken, claims)
 }
 
-// WriteOperatorToken is RenewTokenFor on a machine with no admin folder. It gives the file's path.
-func (r *Replica) WriteOperatorToken(life entry.Incarnation) (string, error) {
+// WriteOperatorToken is ReplaceToken on a machine with no admin folder. It gives the file's path.
+func (r *Replica) WriteOperatorToken(claims token.Claims) (string, error) {
 	path := filepath.Join(r.Dir, r.Network.Name(r.Home)+".token")
-	return path, writeOperatorToken(path, r.issueToken, r.Home, life)
+	return path, writeOperatorToken(path, r.issueToken, claims)
 }
 
-func writeOperatorToken(path string, issue func(token.Claims) (string, error), home entry.Outpost, life entry.Incarnation) error {
-	text, err := issue(token.Claims{Role: token.Operator, Home: home, Expires: time.Now().Add(CertificateLife), Life: life})
+func writeOperatorToken(path string, issue func(token.Claims) (string, error), claims token.Claims) error {
+	text, err := issue(claims)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,41 @@
+package tokens
+
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// Revocations and used links would fill the table for good. Once their tokens have expired they
+// can go, but a wrong clock would then revive those. So the caller must refuse every token that expires before the Floor.
+
+// Floor is the expiry before which records have been forgotten, or 0.
+func (ts *Table) Floor() entry.Time { return entry.Time(ts.floor.Load()) }
+
+// SetFloor sets Floor.
+func (ts *Table) SetFloor(floor entry.Time) { ts.floor.Store(int64(floor)) }
+
+// ForgetBefore raises the Floor, and forgets the tokens that expired before it, revoked or not.
+// A used link goes with its token's record. A token that is known only by its revocation stays.
+func (ts *Table) ForgetBefore(floor entry.Time) {
+	ts.SetFloor(floor)
+	expired := func(r record) bool { return !r.expires().IsZero() && r.expires().Before(floor.UTC()) }
+	for i := range ts.buckets {
+		b := ts.buckets[i].Load()
+		var kept []byte
+		var link record
+		for r := range b.all {
+			switch id := token.ID(r.id()); {
+			case id == id.OfLink() && r.expires().IsZero():
+				link = r
+			case expired(r):
+			case link != nil && token.ID(link.id()) == id.OfLink():
+				kept = append(append(kept, link...), r...)
+			default:
+				kept = append(kept, r...)
+			}
+		}
+		if len(kept) < len(b.data()) {
+			ts.replace(&ts.buckets[i], kept)
+		}
+	}
+}
