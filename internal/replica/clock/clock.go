@@ -143,6 +143,7 @@ func (c *Clock) Now(uptime time.Duration) entry.Time {
 func (c *Clock) advance(uptime time.Duration) {
 	elapsed := max(uptime-c.at, 0)
 	c.now, c.at = c.now.Add(elapsed), c.at+elapsed
+	c.catchUp(uptime)
 	wall := c.NearestWall(c.now, uptime)
 	if wall != 0 && wall.Sub(c.now) <= Bound && c.now.Sub(wall) <= SlowBound {
 		c.now = max(wall, c.now.Add(-elapsed/slowdown))

@@ -125,3 +125,14 @@ func TestFirstReading(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatIsSetAfterASurvivorsVoteTakesItsTimeAtOnce(t *testing.T) {
+	c, now := clock.New(start.Add(-time.Minute), 3, time.Minute), start.Add(3*time.Hour)
+	c.Heard(0, now, 0)
+	c.Heard(1, now, 0)
+	c.HeardVote(1, clock.Vote{Time: now}, 0)
+	c.Reach(start, 0) // as its log is replayed
+	if got := c.Reading(0); got != now {
+		t.Errorf("its first reading is %v early", now.Sub(got))
+	}
+}

@@ -38,18 +38,24 @@ func (c *Clock) Vote(uptime time.Duration) Vote {
 	return Vote{c.now, !c.kept}
 }
 
-// HeardVote records another replica's Vote. A clock that has lapsed takes the time of one that
-// has not, if the wall clocks agree with that.
+// HeardVote records another replica's Vote.
 func (c *Clock) HeardVote(slot int, v Vote, uptime time.Duration) {
 	c.peers[slot] = peer{v, uptime, true}
-	if c.kept || c.now == 0 || v.Lapsed || v.Time == 0 {
-		return
+}
+
+// catchUp gives a clock that has lapsed the time of one that has not, if the wall clocks agree with that.
+func (c *Clock) catchUp(uptime time.Duration) {
+	for _, p := range c.peers {
+		age := uptime - p.at
+		if c.kept || p.Lapsed || p.Time == 0 || age > c.keepFor {
+			continue
+		}
+		t := p.Time.Add(age)
+		if wall := c.NearestWall(t, uptime); wall != 0 && wall.Sub(t).Abs() <= c.slack() {
+			c.now = max(c.now, t)
+		}
+		c.kept = c.now.Sub(t).Abs() <= c.slack()
 	}
-	c.advance(uptime)
-	if wall := c.NearestWall(v.Time, uptime); wall != 0 && wall.Sub(v.Time).Abs() <= c.slack() {
-		c.now = max(c.now, v.Time)
-	}
-	c.kept = c.kept || c.now.Sub(v.Time).Abs() <= c.slack()
 }
 
 // poll compares the clock with the highest time that enough others have reached to make a majority.
