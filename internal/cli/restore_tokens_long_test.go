@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -111,8 +112,9 @@ func TestProductionRestoreEndsTheAdminFoldersToken(t *testing.T) {
 	o.run("pay mars:1 earth:1 1.00 --timeout 2m", 0, "Accepted")
 	o.run("pay mars:1 earth:1 2.00"+atMars+"machines/mars-1/mars.token", 0, "Accepted")
 	o.run("pay mars:1 earth:1 3.00 --token-file leaked.token", 1, "ended by a restore")
-	o.run("token list --at mars", 0, "revoked  admin/mars.token")
-	o.run("token list --at mars", 0, token.RestoreLabel)
+	if list := o.run("token list --at mars", 0, token.RestoreLabel); !regexp.MustCompile(`revoked +admin/mars.token`).Match(list) {
+		t.Errorf("the admin folder's token is not listed as revoked:\n%s", list)
+	}
 
 	// A renewal asks the outpost, since the folder's file is from before the restore.
 	o.run("certs renew", 0, "")

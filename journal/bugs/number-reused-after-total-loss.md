@@ -11,6 +11,6 @@ A place taken from the clock was the other idea, but there is only one number fo
 
 What nobody remembers can't be avoided for certain. Two runs of *m* and *n* accounts overlap with a chance of (*m* + *n*) in 56 million, where it was 1.
 
-**Test.** `TestANumberIsNotGivenAgainAfterARestoreThatNobodyRemembers` failed before. The script's other half is [a cursor](cursor-refused-after-second-restore.md).
+**Test.** `TestANumberIsNotGivenAgainAfterARestoreThatNobodyRemembers` failed before. `TestLostAccountsLeaveNoNumberOrTokenToOthers` wanted rising numbers, and now wants them a million apart. The script's other half is [a cursor](cursor-refused-after-second-restore.md).
 
 **Cost.** After a restore, new accounts have eight digits, and each table of accounts may take up to 4 MB more for that outpost. At least a million numbers are left before `no_account_numbers`.

@@ -6,6 +6,6 @@
 
 **Fix.** The restore's command carries its record. Its id follows from the restore's, so revoking the admin folder's file ends it too, wherever it lies.
 
-**Tests.** `TestProductionRestoreEndsTheAdminFoldersToken` has both checks now, and failed before. `TestARestoreListsTheTokenThatItWrites` covers the ledger's part.
+**Tests.** `TestProductionRestoreEndsTheAdminFoldersToken` has both checks now. `TestARestoreListsTheTokenThatItWrites` fails with the record left out.
 
 **Cost.** None.

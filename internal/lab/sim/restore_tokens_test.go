@@ -66,6 +66,7 @@ func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
 	w.recovered(far)
 	w.sim.Run(5 * time.Second)
 	next := open()
-	w.require(first < second && second < next, "the accounts were numbered %d, %d and %d", first.Number(), second.Number(), next.Number())
+	apart := func(a, b entry.Account) bool { return max(a, b)-min(a, b) >= 1_000_000 }
+	w.require(apart(first, second) && apart(second, next) && apart(first, next), "the accounts were numbered %d, %d and %d", first.Number(), second.Number(), next.Number())
 	w.require(kept() && !lost(), "the kept account's token works: %t, and the lost one's: %t", kept(), lost())
 }
