@@ -99,7 +99,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if errors.Is(r.digests.stalled(), errDisputed) {
 		alarm(AlarmDiverged, "the replicas have come to different states and no majority agrees, so payments and reads are turned away; start any that are down, and restart the others one at a time")
 	}
-	if detail := r.time.alarm(r.state.leading.Load()); detail != "" {
+	if detail := r.time.alarm(r.leading.Load()); detail != "" {
 		alarm(AlarmClock, "%s", detail)
 	}
 	if detail := r.space.alarm(); detail != "" {
