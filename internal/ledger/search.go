@@ -78,6 +78,9 @@ type Search struct {
 func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error) {
 	at := qs.current()
 	page := Page{FinalPosition: at.tip.Position}
+	if err := q.includeUndated(at.view, qs.genesis); err != nil {
+		return page, err
+	}
 	done, end, err := q.remaining(at, cursor)
 	if err != nil {
 		return page, err
@@ -98,6 +101,23 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 		page.Next = at.encodeCursor(searchCursor, []entry.Number{done, end})
 	}
 	return page, nil
+}
+
+// includeUndated widens a search to the entries dated at the genesis, if they may be recent. An outpost gives that
+// date for as long as it can't trust its clock, so all that is known is that they came before the stream's next entry.
+func (q *Search) includeUndated(view *streamstore.View, genesis entry.Time) error {
+	undated, err := countAccepted(view, q.Stream, genesis)
+	if err != nil {
+		return err
+	}
+	if undated < view.Count(q.Stream) {
+		next, err := view.Read(q.Stream, undated+1)
+		if err != nil || next[0].AcceptedAt < q.Since {
+			return err
+		}
+	}
+	q.Since = min(q.Since, genesis.Reading())
+	return nil
 }
 
 // remaining gives the entries still to be searched: those after done, up to the end that the first page saw.

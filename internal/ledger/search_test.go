@@ -64,3 +64,20 @@ func TestFindPaymentsGivesRecentMatchesThatTheCallerSees(t *testing.T) {
 func TestPaymentDigestsNeverChange(t *testing.T) {
 	want(t, "digest", ledger.PaymentDigest(account(mars, 42), 310_00, "March salary"), 406725892)
 }
+
+func TestAPaymentDatedAtTheGenesisIsAsOldAsTheNextEntry(t *testing.T) {
+	o, payee := newOutpost(t, earth), account(mars, 1)
+	found := func(since entry.Time) int {
+		page, err := o.FindPayments(ledger.Search{Stream: earth, Since: since, Digests: []uint32{ledger.AnyMemoDigest(payee, 5)}, Sees: func(entry.Account) bool { return true }}, nil, 10)
+		must(t, err)
+		return len(page.Rows)
+	}
+	o.clock = genesis.Reading()
+	o.request(ledger.Request{From: account(earth, 1), To: payee, Amount: 5})
+	const week = 7 * 24 * time.Hour
+	want(t, "with the clock in doubt", found(genesis.Add(week)), 1)
+	o.tick(2 * week)
+	o.request(ledger.Request{From: account(earth, 1), To: payee, Amount: 6})
+	want(t, "just after it is set", found(o.clock.Add(-week)), 1)
+	want(t, "later", found(o.clock.Add(time.Hour)), 0)
+}
