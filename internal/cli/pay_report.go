@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -148,7 +149,11 @@ func (r *runReport) verdict(stuck error) error {
 		if r.allowDuplicate {
 			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate and --allow-duplicate-ref, or rows can be paid twice"
 		}
-		return fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
+		err := fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
+		if badValue(client.Reason(stuck)) { // as a proxy's refusal is, but a usage error would say that nothing was sent
+			return &exitError{exitUnsettled, err}
+		}
+		return err
 	case r.Refused > 0:
 		return fmt.Errorf("%d of %d rows are refused. Fix them and run the same command again, with --retry-refused if the fix was outside the sheet, such as a deposit", r.Refused, r.Rows)
 	}

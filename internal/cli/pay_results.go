@@ -24,7 +24,7 @@ const resultsHeader = "row,reference,status,outcome,id,key,from,to,amount_minor,
 // resultsFile is where --results goes. A file keeps its old content until the new is whole on disk.
 type resultsFile struct {
 	path   string
-	stream *os.File // if it is a terminal or a pipe
+	stream *os.File // if it is a terminal, a pipe or the command's own output
 }
 
 // openResults tries the file before any money moves, so that a bad path costs nothing. It gives nil if there is no path.
@@ -33,7 +33,15 @@ func openResults(path string) (_ *resultsFile, err error) {
 		return nil, nil
 	}
 	f := &resultsFile{path: path}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	info, err := os.Stat(path)
+	for _, own := range []*os.File{os.Stdout, os.Stderr} {
+		// Opening it again would give a second offset, and what the command prints would overwrite the results.
+		if ownInfo, bad := own.Stat(); err == nil && bad == nil && os.SameFile(info, ownInfo) {
+			f.stream = own
+			return f, nil
+		}
+	}
+	if err == nil && !info.Mode().IsRegular() {
 		f.stream, err = os.OpenFile(path, os.O_WRONLY, 0)
 		return f, err
 	}
@@ -67,6 +75,9 @@ func (f *resultsFile) createBeside() (*os.File, error) {
 func (f *resultsFile) write(env *Env, n *network.Network, rows []*payrun.Row, report *runReport) error {
 	if f == nil {
 		return nil
+	}
+	if f.stream == os.Stdout || f.stream == os.Stderr {
+		return writeResults(f.stream, n, rows, report.DryRun)
 	}
 	if f.stream != nil {
 		return errors.Join(writeResults(f.stream, n, rows, report.DryRun), f.stream.Close())

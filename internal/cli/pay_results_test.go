@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/lab/rig"
@@ -51,5 +53,12 @@ func TestReadingASheetEndsWithTheCommand(t *testing.T) {
 	_, err := (&sheetFlags{File: "-"}).read(ctx, &Env{Stdin: stalled}, &payrun.Run{Network: network.Reference()})
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProxysRefusalInMidSheetIsNoUsageError(t *testing.T) {
+	err := (&runReport{New: 1, Unsettled: 1}).verdict(&client.Error{Outcome: api.OutcomeInvalid, Reason: api.ReasonTooLarge})
+	if exit, ok := errors.AsType[*exitError](err); !ok || exit.code != exitUnsettled {
+		t.Errorf("got %#v", err)
 	}
 }

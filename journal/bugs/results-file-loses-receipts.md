@@ -17,3 +17,9 @@ The results go to a new file, which is synced and renamed over the old one. Comp
 ## Cost
 
 The file's folder must be writable, which is tried before any money moves.
+
+## Two more of the kind
+
+A later tester saw that `--results /dev/stdout > file` had its first receipts overwritten by the report. The command's own output is now written through its one
+descriptor, which `payroll.txtar` checks. And a proxy's 404 or 413 in mid-sheet exited with 2, as if nothing had been sent. It now exits with 3
+(`cli.TestAProxysRefusalInMidSheetIsNoUsageError`).
