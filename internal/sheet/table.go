@@ -97,8 +97,9 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 				numbered.Add(r.row, errCommented)
 			}
 			var sum entry.Amount
-			sum, err = take(r.row, cells)
-			totals.add(sum)
+			if sum, err = take(r.row, cells); err == nil {
+				err = totals.add(r.row, sum, r.cells, cells[0])
+			}
 		}
 		if err != nil {
 			problems.Add(r.row, err)
@@ -147,7 +148,7 @@ func isNothing(cell string) bool {
 func (t *table) isSpare(record, cells []string) bool {
 	lacks := func(column int) bool { return isNothing(cells[column]) || isError(cells[column]) }
 	// A look-up fails in every spare row, but with a reference it may have failed to find someone.
-	if !lacks(t.account) || !lacks(t.amount) || !lacks(t.name) || isError(cells[t.account]) && cells[0] != "" || saysOnlyTotal(cells[0]) {
+	if !lacks(t.account) || !lacks(t.amount) || !lacks(t.name) || isError(cells[t.account]) && cells[0] != "" || saysOnlyTotal(cells[0]) || t.isLabelledTotal(record, cells) {
 		return false
 	}
 	// An account in any other cell is what is left of a row that has slid sideways, or has another separator.

@@ -18,6 +18,9 @@ import (
 type textTable struct {
 	header
 	delimited.File
+	// Of the rows so far: how many cells the last had, and whether they all wrote their amounts' cents.
+	width                   int
+	withCents, withoutCents bool
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -69,12 +72,27 @@ func (t *textTable) records(yield func(record) bool) {
 		}
 		if delimited.Trim(cells) && next.err == nil {
 			text := t.Body[start:r.InputOffset()]
-			next.cells, next.err = cells, cmp.Or(t.splitAmount(cells, text), t.shiftedAmount(cells, text))
+			next.cells, next.err = cells, cmp.Or(t.cutShort(cells, text), t.splitAmount(cells, text), t.shiftedAmount(cells, text))
 		}
 		if !yield(next) {
 			return
 		}
 	}
+}
+
+var errCutShort = errors.New("the file ends in the middle of this line, so it may have been cut short; if it is whole, add a line end")
+
+// cutShort is shown each row. It finds a last one that has no line end, and lacks cells or cents that the others have.
+func (t *textTable) cutShort(cells []string, line string) error {
+	place := t.places[t.amount]
+	cents := place < len(cells) && strings.LastIndexAny(cells[place], ".,") == max(len(cells[place])-1-words.Decimals, 0)
+	if !strings.HasSuffix(line, "\n") && (len(cells) < len(t.names) && len(cells) != t.width || place == len(cells)-1 && !cents && t.withCents && !t.withoutCents) {
+		return errCutShort
+	}
+	if t.width = len(cells); place < len(cells) && cells[place] != "" {
+		t.withCents, t.withoutCents = t.withCents || cents, t.withoutCents || !cents
+	}
+	return nil
 }
 
 // An amount that was typed with a comma and no quotes becomes two cells.
@@ -101,11 +119,26 @@ func (t *textTable) splitAmount(cells []string, line string) error {
 	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 }
 
-// shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00.
-// Text before an account can't do that unnoticed, since it would shift the account too.
+func isAmount(cell string) bool {
+	_, err := amount(cell)
+	return err == nil
+}
+
+// shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00, or may have moved
+// into the place of a cell that was left out. A cell before an account can do neither unnoticed, since it would shift the account too.
 func (t *textTable) shiftedAmount(cells []string, line string) error {
-	place := t.places[t.amount]
-	if place == 0 || place+1 >= len(cells) || slices.ContainsFunc(t.accounts, func(column int) bool { return t.places[column] >= place-1 }) {
+	place, afterAccounts := t.places[t.amount], 0
+	for _, column := range t.accounts {
+		afterAccounts = max(afterAccounts, t.places[column]+1)
+	}
+	if place <= afterAccounts || place >= len(cells) {
+		return nil
+	}
+	earlier := cells[min(max(afterAccounts, place-(len(t.names)-len(cells))), place):place]
+	if other := slices.IndexFunc(earlier, isAmount); other >= 0 {
+		return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if a cell before it was left out; give the row as many cells as the header", cells[place], earlier[other])
+	}
+	if place+1 == len(cells) {
 		return nil
 	}
 	later := cells[place+1:]
@@ -114,7 +147,7 @@ func (t *textTable) shiftedAmount(cells []string, line string) error {
 			return nil
 		}
 	}
-	other := slices.IndexFunc(later, func(cell string) bool { _, err := amount(cell); return err == nil })
+	other := slices.IndexFunc(later, isAmount)
 	if other < 0 || strings.Contains(line, cells[place-1]+`"`+string(t.Separator)) {
 		return nil
 	}

@@ -30,26 +30,34 @@ var errFilledTotal = errors.New("it is labelled as a total, but has an account l
 // like an account where one belongs, and either says so or says nothing else.
 // A row that has merely lost its accounts still has a reference or a name.
 func (t *table) isTotal(record, cells []string) bool {
-	key := cells[t.account]
-	if cells[t.amount] == "" || strings.Contains(key, ":") && strings.ContainsFunc(key, unicode.IsDigit) {
-		return false
-	}
 	filled := 0
 	for _, cell := range record {
 		if cell != "" {
 			filled++
 		}
 	}
+	return filled == 1 && cells[t.amount] != "" || t.isLabelledTotal(record, cells)
+}
+
+func (t *table) isLabelledTotal(record, cells []string) bool {
+	key := cells[t.account]
+	if cells[t.amount] == "" || strings.Contains(key, ":") && strings.ContainsFunc(key, unicode.IsDigit) {
+		return false
+	}
 	if slices.ContainsFunc(record, accountShape.MatchString) { // as one payer's subtotal has, but so has a payment that lacks its payee
 		return saysOnlyTotal(cells[0]) || saysOnlyTotal(key)
 	}
-	return filled == 1 || totalLabel.MatchString(cells[0]) || totalLabel.MatchString(key) || cells[0] == "" && slices.ContainsFunc(record, totalLabel.MatchString)
+	return totalLabel.MatchString(cells[0]) || totalLabel.MatchString(key) || cells[0] == "" && slices.ContainsFunc(record, totalLabel.MatchString)
 }
 
 // totals checks the sums that a sheet claims against its rows.
 type totals struct {
 	sum    entry.Total
 	claims []claimedTotal
+	// The rows in all, and those before the last total.
+	rows, rowsBefore int
+	// top is the first row, if it has a total's label.
+	top *claimedTotal
 }
 
 type claimedTotal struct {
@@ -57,11 +65,33 @@ type claimedTotal struct {
 	amount, above entry.Total // above is the sum of all rows above it
 }
 
-func (t *totals) add(a entry.Amount) { t.sum.Add(a) }
+// add counts a row, unless it is a total into which accounts were copied: it has the word, and the sum of the rows above.
+// One row above is enough only if the word is in the first cell, since equal wages may all have it in their memos.
+func (t *totals) add(row int, a entry.Amount, record []string, first string) error {
+	var own, before entry.Total
+	own.Add(a)
+	if len(t.claims) > 0 {
+		before = t.claims[len(t.claims)-1].above
+	}
+	labelled := func(rows int) bool {
+		return rows > 1 && slices.ContainsFunc(record, totalLabel.MatchString) || totalLabel.MatchString(first)
+	}
+	switch {
+	case a == 0:
+	case own == t.sum && labelled(t.rows), own == t.sum.Minus(before) && labelled(t.rows-t.rowsBefore):
+		return errFilledTotal
+	case t.rows == 0 && slices.ContainsFunc(record, totalLabel.MatchString):
+		t.top = &claimedTotal{row: row, amount: own}
+	}
+	t.rows++
+	t.sum.Add(a)
+	return nil
+}
 
 func (t *totals) claim(row int, text string) error {
 	a, err := amount(text)
 	if err == nil {
+		t.rowsBefore = t.rows
 		t.claims = append(t.claims, claimedTotal{row: row, above: t.sum})
 		t.claims[len(t.claims)-1].amount.Add(a)
 	}
@@ -70,6 +100,9 @@ func (t *totals) claim(row int, text string) error {
 
 // check lets a total be that of the whole sheet, of all rows above it, or of those since the last total.
 func (t *totals) check(problems *Problems) {
+	if t.top != nil && t.rows > 2 && t.sum.Minus(t.top.amount) == t.top.amount {
+		problems.Add(t.top.row, errFilledTotal)
+	}
 	var before entry.Total
 	for _, c := range t.claims {
 		section := c.above.Minus(before)

@@ -155,11 +155,14 @@ func shows(shown, text string) bool {
 		return true
 	}
 	bare := shownNumber.FindString(shown)
-	before, _, _ := strings.Cut(shown, bare)
+	before, after, _ := strings.Cut(shown, bare)
+	if strings.Contains(bare, ".") { // a format that spells its groups out, as India's does, leaves their marks before a short number
+		before = strings.TrimRight(before, ",' ")
+	}
 	if a, err := amount(bare); err == nil {
 		bare = words.Amount(a)
 	}
 	// What is left is like 1,250 or 1.25E+03. The library groups with commas, whatever the language.
 	number, err := strconv.ParseFloat(strings.ReplaceAll(bare, ",", ""), 64)
-	return err == nil && strconv.FormatFloat(number, 'f', words.Decimals, 64) == text && !strings.Contains(shown, "%") && !strings.ContainsAny(before, "-−(")
+	return err == nil && strconv.FormatFloat(number, 'f', words.Decimals, 64) == text && xlsx.OnlyCurrency(before, after)
 }

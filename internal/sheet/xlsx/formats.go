@@ -151,7 +151,7 @@ func (s *section) bare() bool { return strings.TrimSpace(s.before+s.within+s.aft
 
 // showsWhole reports whether a section shows a sum of money as it is, with at most a currency beside it.
 func (s *section) showsWhole(number float64) bool {
-	if strings.ContainsAny(s.before+s.after, "0123456789%-−(") || strings.Trim(s.within, ", '\u00a0") != "" {
+	if !OnlyCurrency(s.before, s.after) || strings.Trim(s.within, ", '\u00a0") != "" {
 		return false
 	}
 	if s.kind != digitsSection {

@@ -1,0 +1,67 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+func TestARowThatLacksCellsIsPaidOnlyIfItReadsOneWay(t *testing.T) {
+	const (
+		first      = headings + "a,mars:1,mars:2,310.00,March\n"
+		amountLast = "reference,from,to,amount\na,mars:1,mars:2,310.00\n"
+		hours      = "reference,from,to,memo,amount,hours\na,mars:1,mars:2,March,310.00,38\n"
+	)
+	for text, want := range map[string]string{
+		first + "b,mars:1,mars:3,12":      "cut short",
+		first + "b,mars:1":                "cut short",
+		amountLast + "b,mars:1,mars:3,12": "cut short",
+		"reference,amount,from,to,payee_name\na,1.00,mars:1,mars:2,Ada\nb,2.00,mars:1,mars:1": "cut short",
+		hours + "b,mars:1,mars:3,291.00,40\n":                                                 "ambiguous",
+
+		first + "b,mars:1,mars:3,12\n":                                "",
+		first + "b,mars:1,mars:3,12,March":                            "",
+		amountLast + "b,mars:1,mars:3,12.00":                          "",
+		headings + "a,mars:1,mars:2,310\nb,mars:1,mars:3,12":          "",
+		amountLast + "b,mars:1,mars:3,12.5\nc,mars:1,mars:3,12":       "",
+		hours + "b,mars:1,mars:3,March,291.00\nc,mars:1,mars:3,,12\n": "",
+	} {
+		if _, err := read(text); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+	if got, err := Accounts(strings.NewReader("account,name,balance\nmars:1,Ada,310.00\nmars:2,Bo,12"), network.Reference()); err == nil {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
+	const wages = "a,mars:1,mars:2,310.00,\nb,mars:1,mars:3,100.00,\n"
+	for rows, want := range map[string]string{
+		wages + "Total March,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
+		wages + "c,mars:1,mars:3,410.00,Total for March\n":            "row 4: it is labelled as a total",
+		"Total March,mars:1,mars:3,410.00,\n" + wages:                 "row 2: it is labelled as a total",
+		"c,mars:1,mars:2,5.00,\nSubtotal A,mars:1,mars:2,5.00,\n":     "row 3: it is labelled as a total",
+		wages + "Total March,,,#REF!,\n":                              "row 4: the amount cell has",
+		wages + ",,,#REF!,Total\n":                                    "row 4: the amount cell has",
+		wages + "Total March,,,0.00,\n":                               "row 4: the total is 0.00",
+		wages + "Total fuel,mars:1,mars:3,55.00,\n":                   "",
+		wages + "c,mars:1,mars:3,410.00,\nTotal hours are in May's\n": "",
+	} {
+		if _, err := read(headings + rows); (err == nil) != (want == "") || !strings.HasPrefix(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, want %q", rows, err, want)
+		}
+	}
+}
+
+func TestOnlyACurrencyMayStandBesideAnAmount(t *testing.T) {
+	for _, code := range []string{`0" k"`, `0" cents"`, `0.00"-"`, `"–"0.00`, `0" T€"`, `0"¢"`, `0.00" CR"`} {
+		expectRefusal(t, func(b testBook) { b.format("D6", code) }, "row 6: the amount is shown as")
+		expectRefusal(t, func(b testBook) { b.conditionalFormat("D6", code) }, `row 6: "amount" has a format, or a conditional format`)
+	}
+	for _, code := range []string{`[>=100000]##\,##\,##0.00;##,##0.00`, `0.00" EUR"`, `"US$"0.00`, `0.00" zł"`, `0"円"`, `"Fr. "0".–"`} {
+		expectPayroll(t, code, func(b testBook) { b.format("D6", code) })
+	}
+}
