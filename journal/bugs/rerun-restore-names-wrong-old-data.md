@@ -11,3 +11,5 @@
 **Test.** `cli.TestARestoreNamesAllOldData`.
 
 **Cost.** None.
+
+The script read only one name from the output. Reading them all, it holds.
