@@ -464,7 +464,7 @@ type IssueTokenRequest struct {
 	Lifetime *durationpb.Duration `protobuf:"bytes,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// If set, the same caller repeating the same request gets the same token, not a second one.
 	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
-	// By default a holder has a burst of 100,000 and then 100 a second, and other roles have no limit.
+	// By default a holder has a burst of 200,000 and then 100 a second, and other roles have no limit.
 	// A field that is left at zero takes the holder's default.
 	Share *Share `protobuf:"bytes,7,opt,name=share,proto3" json:"share,omitempty"`
 	// Makes the secret the code of a sign-in link, which is good only for one call of SignIn.

@@ -83,10 +83,10 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 		return Answer{}, nil
 	}
 	ba.own.flush()
-	if b.anyPayer {
-		return ba.formerBatch(b, *k.former)
+	if own, err := ba.formerUse(*k.former); err != nil || own.Reason == KeyReused || !b.anyPayer {
+		return own, err
 	}
-	return ba.formerUse(*k.former)
+	return ba.formerBatch(b, *k.former)
 }
 
 // formerBatch gives KeyReused unless a record in the outpost's scope is an opening's.

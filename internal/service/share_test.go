@@ -444,7 +444,7 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 
 	// Refusals count.
 	start := time.Now()
-	for i := range 10 {
+	for i := range 20 {
 		c := n.Client(0, 0, client.Config{Token: issued.Secret, Pinned: true})
 		equal(t, "the reason", rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t).Answers[0].Reason, api.ReasonFrozen)
 	}
@@ -556,7 +556,7 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 		shares[listed.Id] = fmt.Sprint(listed.Share.GetBurst(), listed.Share.GetPerSecond())
 	}
 	equal(t, "the raised share", shares[raised.Token.Id], "120000 100")
-	equal(t, "the default", shares[plain.Token.Id], "100000 100")
+	equal(t, "the default", shares[plain.Token.Id], "200000 100")
 
 	c := n.Client(0, 0, client.Config{Token: raised.Secret, MaxAttempts: 1})
 	for i := range 12 {

@@ -30,7 +30,7 @@ The command of 3c9c54b reserves under other keys, so it and this one don't see e
 
 ## Cost
 
-A row takes two keys in place of one, and two more look-ups. Both keys count against a token's share, so a holder's default admits 50,000 rows at once in place of
-100,000, and then half as many a second. Each reservation counts as a refusal.
+A row takes two keys in place of one, and two more look-ups. Both keys count against a token's share, so a holder's default burst is doubled, and still admits
+100,000 rows at once. Beyond that, rows go at half the rate. Each reservation counts as a refusal.
 
 Paying 500,000 rows took 17.0 and 22.9 s, against 4.8 and 12.6 s with 3c9c54b, in alternating runs at a load average of about 135. That is only a rough figure.

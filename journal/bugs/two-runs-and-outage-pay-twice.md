@@ -14,8 +14,7 @@ A [check that doesn't finish](sheet-paid-before-all-checked.md) pays nothing, an
 
 `payrun.TestACheckThatDidNotFinishPaysNothing` cuts a long sheet's look-ups off before its last row.
 
-The tester's script holds as it is. Its control pays 90,000 rows with a holder's default share, which now takes a quarter of an hour, so
-[a copy](two-runs-and-outage-pay-twice.patch) gives the tokens a larger burst. That copy holds with and without the outage, and shows the bug on 3c9c54b.
+The tester's script holds as it is.
 
 ## Cost
 

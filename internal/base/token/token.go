@@ -101,8 +101,8 @@ type Share struct {
 const MaxShare = 1_000_000_000
 
 // HolderShare is a holder's share unless an operator sets another. Its burst lets a large
-// payroll through at once.
-var HolderShare = Share{Burst: 100_000, PerSecond: 100}
+// payroll through at once: a sheet of 100,000 rows, each of which is reserved and then paid.
+var HolderShare = Share{Burst: 200_000, PerSecond: 100}
 
 // Answers is the share that applies to the token, or zero if it has no limit.
 func (c *Claims) Answers() Share {
