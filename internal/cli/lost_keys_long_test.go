@@ -145,7 +145,8 @@ func TestARetryAfterARestoreIsToldOnlyWhatIsKnown(t *testing.T) {
 	o.run("balance mars:1 --json", 0, `"frozen":true`)
 	again := o.id(unfreeze + "u3 --allow-duplicate")
 	o.id(lunch + "unsent --allow-duplicate")
-	o.id("account freeze mars:1 --key f3")
+	o.run("account freeze mars:1 --key f3", 1, "possible_duplicate: 2 entries")
+	o.id("account freeze mars:1 --key f3 --allow-duplicate")
 
 	// The unfreeze and the lunch are listed, and the freeze is not.
 	o.awaitHealth(11)

@@ -120,6 +120,9 @@ func (f *resultsFile) replace(old *os.File, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
+	// Anyone may keep a group that they are in, and only root the owner.
+	was := info.Sys().(*syscall.Stat_t)
+	_, _ = fresh.Chown(-1, int(was.Gid)), fresh.Chown(int(was.Uid), -1)
 	_ = fresh.Chmod(info.Mode().Perm()) // some file systems have none
 	if err = errors.Join(fill(fresh), fresh.Sync(), fresh.Close()); err == nil {
 		err = os.Rename(fresh.Name(), f.path)

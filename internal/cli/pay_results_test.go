@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"meridian.example/meridian/api"
@@ -30,7 +32,14 @@ func TestResultsReplaceTheOldFileWhole(t *testing.T) {
 	write(payrun.New)
 	old := rig.Must(os.Open(path))(t)
 	defer old.Close()
+	colleague := cmp.Or(os.Geteuid(), 65534) // only root can give a file away
+	if err := old.Chown(colleague, -1); err != nil {
+		t.Fatal(err)
+	}
 	write(payrun.Replayed)
+	if owner := rig.Must(os.Stat(path))(t).Sys().(*syscall.Stat_t).Uid; int(owner) != colleague {
+		t.Errorf("the file went from user %d to %d", colleague, owner)
+	}
 	if got := string(rig.Must(io.ReadAll(old))(t)); !strings.Contains(got, ",new,accepted,") {
 		t.Errorf("the old file was changed to %q", got)
 	}

@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -119,10 +120,12 @@ func TestRestoreOfABackupMadeInMidClosingDropsNoPayment(t *testing.T) {
 	earth := o.lab().ReplicasAt(0)[0]
 	labtest.Await(o.t, "earth to accept a cut", func() bool { return o.logged(earth, `Accept\":{`) })
 	o.run("fault kill earth", 0, "")
-	o.run("backup create earth-in-mid-closing --replica earth/1", 0, "")
+	// No backup is made now, but a restore takes a copy of the data folder just as it would take one.
+	const midClosing = ".meridian/earth-1/in-mid-closing"
+	o.check(os.CopyFS(o.path(midClosing), os.DirFS(earth.DataDir())))
 
 	o.run("fault delay earth 0", 0, "")
-	o.restoreAll("earth-in-mid-closing", "mars-monday", "ceres-tuesday")
+	o.restoreAll(midClosing, "mars-monday", "ceres-tuesday")
 	o.awaitCalm(openings + 1)
 	o.run("payment "+id+" --json", 0, `"memo":"acknowledged-0"`)
 }

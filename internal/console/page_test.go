@@ -118,6 +118,11 @@ func (p *page) await(selector, want string) {
 	})
 }
 
+// back presses Back a moment later, since a script whose page goes away gives no answer.
+func (p *page) back() {
+	p.eval("setTimeout(() => history.back(), 100)")
+}
+
 func (p *page) click(selector string) {
 	p.t.Helper()
 	p.await(selector, "")

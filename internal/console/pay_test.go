@@ -311,7 +311,7 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 		h := leaveInDoubt(t)
 		h.at(1)
 		h.click("#sign-out")
-		h.eval("history.back()")
+		h.back()
 		h.await("#sign-in", "Sign in")
 		h.until(fmt.Sprintf("location.host === %q", first))
 		signedOut(h)

@@ -117,7 +117,7 @@ func TestBackFromAnotherPathSignsNobodyIn(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
 	h := signIn(t, l, "earth-1:1")
 	h.do(chromedp.Navigate("http://" + l.Replica(0, 0).API + "/healthz"))
-	h.eval("history.back()")
+	h.back()
 	h.await("#sign-in", "Sign in")
 	h.lacks(h.token)
 }

@@ -50,7 +50,11 @@ func (r *Receipt) differs(n *network.Network, e entry.Entry) string {
 	compare("stamp", !r.stamp.IsZero(), exact(entry.Time(e.Stamp).UTC()), exact(r.stamp))
 	compare("time of acceptance", !r.acceptedAt.IsZero(), exact(e.AcceptedAt.UTC()), exact(r.acceptedAt))
 	if r.change != nil {
-		compare("change", true, words.Amount(e.Amount), strings.TrimPrefix(words.Amount(*r.change), "-"))
+		moved := e.Amount
+		if e.From == e.To {
+			moved = 0
+		}
+		compare("change", true, words.Amount(moved), strings.TrimPrefix(words.Amount(*r.change), "-"))
 	}
 	if r.memo != nil {
 		compare("memo", !r.guarded || unguarded(e.Memo) != unguarded(*r.memo), e.Memo, *r.memo)
