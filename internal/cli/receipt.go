@@ -128,10 +128,21 @@ func (r *receipt) report(env *Env, done string) error {
 	case r.Error != "":
 		return errors.New(r.Error)
 	case r.Outcome == api.OutcomeRefused:
-		return fmt.Errorf("refused: %s: %s\nThis key keeps that answer, unless the outpost loses every disk. Once the cause is fixed, try again with a new key", r.Reason, r.Message)
+		return fmt.Errorf("%s: %s: %s\nThis key keeps that answer, unless the outpost loses every disk. Once the cause is fixed, try again with a new key", r.refused(), r.Reason, r.Message)
 	}
 	return &exitError{exitUnsettled, fmt.Errorf("%s: %s: %s\nIt is not settled. Run the same command with --key %s until it is; that can't act twice",
 		r.Outcome, r.Reason, r.Message, shellQuote(r.Key))}
+}
+
+// refused says when the refusal was decided, since its cause may have ended before a replay.
+func (r *receipt) refused() string {
+	switch {
+	case r.Resent:
+		return "refused, to this command or an earlier one with the same key (replayed on a retry)"
+	case r.Replayed:
+		return "already refused (replayed, not decided again)"
+	}
+	return "refused"
 }
 
 // acceptedBut is the error of anything that fails once the request is accepted. Exit code 1 would invite a second payment under a new key.
