@@ -11,6 +11,8 @@
 //	warm     a hint that has the processor fetch memory ahead of its use
 //	words    amounts, times and text as people write them
 //
+// knowntest marks the tests of known issues as expected to fail.
+//
 // These packages import no other folder of internal, and hold no replicated state.
 //
 // Code that runs in a replica must get its threads, timers and randomness from a loop.Runtime,

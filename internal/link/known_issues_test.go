@@ -1,0 +1,111 @@
+//go:build long
+
+package link
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
+)
+
+// expectMiss runs one case of another test in a process of its own, so that the case and its limit stay in one place.
+// Only a missed limit counts as the known issue.
+func expectMiss(t *testing.T, name string, flags ...string) {
+	t.Parallel()
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
+	out, err := exec.CommandContext(t.Context(), self, append(flags, "-test.v", "-test.run", pattern)...).CombinedOutput()
+	said := string(out)
+	held := err == nil && strings.Contains(said, "--- PASS: "+name+" ")
+	missed := strings.Contains(said, "--- FAIL: "+name+" ") && strings.Contains(said, "want at most")
+	if !held && !missed {
+		t.Fatalf("%s did not reach its limit: %v\n%s", name, err, said)
+	}
+	knowntest.ExpectFailure(t, held, "%s: %s", name, strings.Join(regexp.MustCompile(`\w+_test\.go:.*`).FindAllString(said, -1), "\n"))
+}
+
+func TestKnownIssueAFlappingLinkIsFarFromItsFloor(t *testing.T) {
+	expectMiss(t, "TestFullFlap/narrow/both/lit=60,dark=30")
+}
+
+func TestKnownIssueAShortOutageNearTheEndOfABacklogCostsMuch(t *testing.T) {
+	expectMiss(t, "TestFullOutage/narrow/for=2m0s/forward/before=30m0s")
+}
+
+func TestKnownIssueALongOutageJustAfterTheFloorHoldsUpTheLastEntries(t *testing.T) {
+	expectMiss(t, "TestAnyLinkDeliversNearItsFloor/489", "-link-seeds=490")
+}
+
+func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
+	expectMiss(t, "TestFullTrouble/two-links/60-million")
+}
+
+// returnsVerySlow is a narrow channel that has just come back with a backlog, at a twentieth of its stated rate.
+func returnsVerySlow(t *testing.T) *world {
+	t.Parallel()
+	const stated = 250_000
+	w := newWorld(t, pair(marsLight, stated), 1, 1, Options{})
+	w.rate = peakRate / 20
+	w.run(marsLight + 3*time.Minute)
+	w.setChannelDark(bothWays, true)
+	w.run(2 * marsLight)
+	w.grow(earth1, 2e6)
+	w.advise(earth1, earth2, 1<<40, marsAccounts)
+	w.setRate(stated/20, earth2)
+	w.run(marsLight)
+	w.setChannelDark(bothWays, false)
+	return w
+}
+
+// A round trip tells the sender the true rate, and a light time later the oldest entries should be arriving.
+func TestKnownIssueACatchUpStandsStillOnAVerySlowLink(t *testing.T) {
+	const limit = 3*marsLight + 2*time.Minute
+	w := returnsVerySlow(t)
+	far := w.outposts[earth2]
+	before := far.streams().Count(earth1)
+	took := w.until(24*time.Hour, func() bool { return far.streams().Count(earth1) > before })
+	knowntest.ExpectFailure(t, took <= limit, "the backlog's first entry was in order after %v, want at most %v", took, limit)
+}
+
+// The limit is TestFullTrouble's.
+func TestKnownIssueLiveEntriesWaitOnAVerySlowLink(t *testing.T) {
+	const limit = 2*marsLight + 2*time.Minute
+	w := returnsVerySlow(t)
+	w.watch()
+	w.run(3 * time.Hour)
+	far := w.outposts[earth2]
+	late := far.lateness(far.seen, 0.99)
+	knowntest.ExpectFailure(t, late <= limit, "the live p99 is %v beyond light time, want at most %v", late, limit)
+}
+
+// The limit is about what one link needs for a group of each of the four streams.
+func TestKnownIssueFinalityStandsStillWithTwoNarrowLinks(t *testing.T) {
+	t.Parallel()
+	const limit = 10 * time.Minute
+	var longest time.Duration
+	c := conjunction{shrink: 1, loss: 0.02, rate: 250_000, payments: 60e6, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}
+	c.inBlackout = func(w *world) { w.advise(earth1, mars, 1<<40, marsAccounts) }
+	c.during = func(w *world) {
+		w.rate = peakRate / 20
+		inOrder, since := w.outposts[mars].streams().Count(earth1), w.now()+marsLight
+		var each func()
+		each = func() {
+			if n := w.outposts[mars].streams().Count(earth1); n > inOrder {
+				longest, inOrder, since = max(longest, w.now()-since), n, w.now()
+			}
+			w.after(time.Second, each)
+		}
+		each()
+	}
+	c.run(t)
+	knowntest.ExpectFailure(t, longest <= limit, "no more of earth-1's entries came in order for %v, want at most %v", longest, limit)
+}
