@@ -69,9 +69,8 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 		if life, err = adminLife(ctx, outpost); err == nil {
 			err = renewIfEnded(admin, home, life)
 		}
-		// A restore wrote its token for this file, and it may have been left on a replica's machine.
-		if restored := token.OfRestore(life).String(); life != 0 && r.wholeFile && restored != r.ID && !slices.Contains(r.Earlier, restored) {
-			r.Restored = restored
+		if err == nil && life != 0 && r.wholeFile {
+			err = r.findRestored(ctx, env, token.OfRestore(life).String())
 		}
 	}
 	// The named token goes last, since it may be the one that makes these calls.
@@ -95,6 +94,19 @@ func (c *revokeCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(w, "%s now holds a new token.\n", r.Renewed)
 		}
 	})
+}
+
+// findRestored adds the token that the last restore wrote for the file, since it may have been left on a replica's machine.
+func (r *revokeReport) findRestored(ctx context.Context, env *Env, id string) error {
+	tokens, err := listTokens(ctx, env, r.Outpost)
+	switch {
+	case err != nil || id == r.ID || slices.Contains(r.Earlier, id):
+	case slices.ContainsFunc(tokens, func(t tokenReport) bool { return t.ID == id && t.Role != "" }):
+		r.Restored = id
+	default:
+		fmt.Fprintf(env.Stderr, "%s was restored by an earlier release, which kept no record of the token that it wrote. If that was left in a replica's folder, revoke it by its file.\n", r.Outpost)
+	}
+	return err
 }
 
 // renew gives the admin folder a new token if its own is about to be revoked. The file may have been

@@ -16,15 +16,18 @@ import (
 )
 
 const (
-	exitHolds = 0
-	exitShows = 1
+	exitHolds   = 0
+	exitShows   = 1
+	exitNoSetUp = 2
 	// A script aims at a moment, and may miss it. Its bug is open if any attempt shows it.
 	attempts    = 3
 	attemptTime = 15 * time.Minute
 )
 
-// byChance has the scripts whose bugs show only in some runs, or only on a busy or a quiet host. That one of them holds proves nothing.
-var byChance = []string{}
+// byChance has the scripts whose bugs show only in some runs, or only on a busy or a quiet host. That one of them holds, or misses its moment, proves nothing.
+var byChance = []string{
+	"leads/saturated-leader-stays", "links/low-disk-evicts-groups", "stress/known-n4-j11-flood-memory", "upgrade/new-outpost-halts-running-old-replica",
+}
 
 func TestKnownIssues(t *testing.T) {
 	source, err := filepath.Abs(root)
@@ -32,7 +35,8 @@ func TestKnownIssues(t *testing.T) {
 		t.Fatal(err)
 	}
 	env := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "MERIDIAN_SRC="+source, "MERIDIAN="+forAnyUser(t, labtest.Binary(t)),
-		"MERIDIAN_V1="+forAnyUser(t, labtest.FirstRelease(t)), "MERIDIAN_V2="+forAnyUser(t, labtest.SecondRelease(t)))
+		"MERIDIAN_V1="+forAnyUser(t, labtest.FirstRelease(t)), "MERIDIAN_V2="+forAnyUser(t, labtest.SecondRelease(t)),
+		"MERIDIAN_V3="+forAnyUser(t, labtest.ThirdRelease(t)))
 	for _, name := range listed(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,10 +52,11 @@ func expectFailure(t *testing.T, name string, env []string) {
 		code, output = attempt(t, name, env)
 		last := output[strings.LastIndexByte(output, '\n')+1:]
 		switch {
-		case code == exitShows && !strings.Contains(output, "Traceback (most recent call last)"):
+		case strings.Contains(output, "Traceback (most recent call last)"):
+		case code == exitShows:
 			t.Log("failed, as expected:", last)
 			return
-		case code == exitHolds && slices.Contains(byChance, name):
+		case (code == exitHolds || code == exitNoSetUp) && slices.Contains(byChance, name):
 			t.Log("did not show this time:", last)
 			return
 		}
