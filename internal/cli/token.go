@@ -74,7 +74,7 @@ type issueCommand struct {
 	ReadOnly  bool    `help:"The holder may look but not pay."`
 	Label     string  `placeholder:"TEXT" help:"A note on whom it is for."`
 	Expires   span    `default:"90d" aliases:"ttl" placeholder:"90d" help:"How long it lasts, on your clock."`
-	Burst     *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 100000; other roles have no limit unless given one."`
+	Burst     *uint64 `placeholder:"200000" help:"How many payments it may make at once. A holder's default is 200000; other roles have no limit unless given one."`
 	PerSecond *uint64 `aliases:"rate" placeholder:"100" help:"How many it may make a second once its burst is spent. A holder's default is 100."`
 	Link      bool    `help:"Give a link that signs in to the console once, in place of the token."`
 	Out       string  `placeholder:"FILE" help:"Write it to a new file that only you can read, in place of printing it."`

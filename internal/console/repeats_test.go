@@ -78,6 +78,20 @@ func TestTheQuestionCountsEveryLikePaymentOfABusyAccount(t *testing.T) {
 	staff.await("#paid", "The account has 5 payments")
 }
 
+// The search of a very busy account uses up the token's share, more than once.
+func TestAPaymentWaitsOutTheCostOfItsOwnSearch(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	h := signIn(t, l, "earth-1:1")
+	h.intercept(`if (name === "GetStatement" && JSON.parse(body).limit >= 500) return Response.json({entries: [], next_page: "more"});
+		if ((name === "FindPayments" || name === "Pay") && (window.limited = !window.limited)) {
+			const debug = {reason: "rate_limited", retry_after: "0.1s"};
+			return Response.json({code: "resource_exhausted", message: "rate_limited: wait", details: [{type: "meridian.v1.Problem", debug}]}, {status: 429});
+		}`)
+	h.payTen("")
+	h.await("#paid", "Accepted.")
+	h.paid(1)
+}
+
 func TestAPaymentThatWasRefusedBeforeARestoreCanBeMade(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
 	holders := map[string]holder{"rent": signIn(t, l, "earth-1:1"), "another memo": signIn(t, l, "earth-1:2")}

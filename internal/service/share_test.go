@@ -460,7 +460,7 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 
 	// A gateway has no such limit.
 	gateway := triesOnce(n, n.Mint(token.Claims{Role: token.Gateway}))
-	for i := range 12 {
+	for i := range 22 {
 		rig.Must(gateway.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint("g", i), api.MaxBatch, 1)))(t)
 	}
 }
@@ -545,7 +545,7 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 	}
 	var raised *api.IssueTokenResponse
 	eventually(t, "a new outpost to reach format 2", func() bool {
-		raised, _ = issue(&api.Share{Burst: 120_000})
+		raised, _ = issue(&api.Share{Burst: 220_000})
 		return raised != nil
 	})
 	plain := rig.Must(issue(nil))(t)
@@ -555,11 +555,11 @@ func TestAnOperatorSetsAShare(t *testing.T) {
 	for _, listed := range rig.Must(operator.ListTokens(rig.Context(t), &api.ListTokensRequest{}))(t).Tokens {
 		shares[listed.Id] = fmt.Sprint(listed.Share.GetBurst(), listed.Share.GetPerSecond())
 	}
-	equal(t, "the raised share", shares[raised.Token.Id], "120000 100")
+	equal(t, "the raised share", shares[raised.Token.Id], "220000 100")
 	equal(t, "the default", shares[plain.Token.Id], "200000 100")
 
 	c := n.Client(0, 0, client.Config{Token: raised.Secret, MaxAttempts: 1})
-	for i := range 12 {
+	for i := range 22 {
 		rig.Must(c.PayBatch(rig.Context(t), batchFrom("earth-1:1", fmt.Sprint(i), api.MaxBatch, 1)))(t)
 	}
 	_, err = c.PayBatch(rig.Context(t), batchFrom("earth-1:1", "over", api.MaxBatch, 1))

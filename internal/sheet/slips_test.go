@@ -41,6 +41,8 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 	const wages = "a,mars:1,mars:2,310.00,\nb,mars:1,mars:3,100.00,\n"
 	for rows, want := range map[string]string{
 		wages + "Total March,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
+		wages + "total-march,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
+		wages + "Total\u00a0March,mars:1,mars:3,410.00,\n":            "row 4: it is labelled as a total",
 		wages + "c,mars:1,mars:3,410.00,Total for March\n":            "row 4: it is labelled as a total",
 		"Total March,mars:1,mars:3,410.00,\n" + wages:                 "row 2: it is labelled as a total",
 		"c,mars:1,mars:2,5.00,\nSubtotal A,mars:1,mars:2,5.00,\n":     "row 3: it is labelled as a total",

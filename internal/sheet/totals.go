@@ -13,7 +13,14 @@ import (
 )
 
 // totalLabel matches a cell that has "total" as a word of its own.
-var totalLabel = regexp.MustCompile(`(?i)(^|\s)((sub|grand)-?)?(totals?|totale|sum|(zwischen|gesamt|end)?summ[ae]|somm[ae]|suma|gesamt(betrag)?|totaal|razem|итого?|всего)($|[\s:,.])|合計|合计|总计|小計|小计|합계`)
+var totalLabel = totalBetween(`\s`, `[\s:,.]`)
+
+// joinedTotal also matches the likes of total-march. A reference may look so, so it counts only beside a sum.
+var joinedTotal = totalBetween(`\PL`, `\PL`)
+
+func totalBetween(before, after string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(^|` + before + `)((sub|grand)-?)?(totals?|totale|sum|(zwischen|gesamt|end)?summ[ae]|somm[ae]|suma|gesamt(betrag)?|totaal|razem|итого?|всего)($|` + after + `)|合計|合计|总计|小計|小计|합계`)
+}
 
 // bareTotalLabel matches a cell that says "total" and nothing else.
 var bareTotalLabel = regexp.MustCompile(`(?i)^(grand|sub)?[ -]?(totals?|sum|summ[ae]|somm[ae]|gesamt(summe)?|totaal|итого|合計|合计) ?:?$`)
@@ -74,13 +81,13 @@ func (t *totals) add(row int, a entry.Amount, record []string, first string) err
 		before = t.claims[len(t.claims)-1].above
 	}
 	labelled := func(rows int) bool {
-		return rows > 1 && slices.ContainsFunc(record, totalLabel.MatchString) || totalLabel.MatchString(first)
+		return rows > 1 && slices.ContainsFunc(record, joinedTotal.MatchString) || joinedTotal.MatchString(first)
 	}
 	switch {
 	case a == 0:
 	case own == t.sum && labelled(t.rows), own == t.sum.Minus(before) && labelled(t.rows-t.rowsBefore):
 		return errFilledTotal
-	case t.rows == 0 && slices.ContainsFunc(record, totalLabel.MatchString):
+	case t.rows == 0 && slices.ContainsFunc(record, joinedTotal.MatchString):
 		t.top = &claimedTotal{row: row, amount: own}
 	}
 	t.rows++

@@ -16,3 +16,5 @@ They can't be remade as a tail is. A tail is remade only when the stream ends wi
 Each such payment therefore needs a person. `backup compare` lists them, and nothing is deleted. It can't write their keys, since only hashes of keys are stored. With a backup from before the fork, or none, the stop doesn't arise.
 
 A fork needs every disk of an outpost put back by hand, or a vouch for an old one.
+
+A tester, a model, agreed that both sides can't be kept, but not that the stop is always needed. If a survivor has one side as final, the choice is forced, and the restore could go on and list the other side. That has not been tried.

@@ -15,3 +15,5 @@ So Mars must either call an entry final that can be lost, or not call one final 
 ## What was fixed around it
 
 The loss is now confined to entries that no copy has, and those after them in the same stream. [Tails](tail-lost-on-second-restore.md) and [pieces behind a gap](restore-discards-entries-behind-gap.md) are kept, and [a payment that spent a lost credit](known-n12-j2-spent-advice.md) stands. No surviving outpost's history changes. More replicas, or replicas at several sites, make the loss less likely.
+
+A tester, a model, tried to refute both arguments, and could not.

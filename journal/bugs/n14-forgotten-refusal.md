@@ -16,3 +16,5 @@ key, since any key could be K. If it pays, it contradicts the first history.
 | Send refusals to peers when the links are lit | It narrows the window and can't close it, and any holder could fill a link with refusals |
 
 A look-up of such a key says `key_may_be_lost`, and never that it is unused.
+
+A tester, a model, found that the argument holds for bare keys only. If a request named the incarnation under which it was first sent, an unknown key from an older one could get `key_may_be_lost`. That needs a new field from every client, and has not been tried.

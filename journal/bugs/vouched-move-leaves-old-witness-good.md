@@ -1,6 +1,6 @@
 # After a vouch for a moved replica, its old machine and the absent peer can serve without the later payments
 
-Still open. No fix exists that lets two of three replicas serve.
+Still open. We know of no fix that lets any two of three replicas serve, but see the end.
 
 **Found by** a tester, which was a model, in the fix for [stale witnesses](stale-witness-after-move.md). C is down. A is moved, and truthfully vouched for. A and B acknowledge 20 payments.
 B goes down, C returns after all, and A is started on its old machine, which has not rebooted. They serve, and payments are lost. The last release does the same.
@@ -22,3 +22,5 @@ since all that differs happened while neither ran. In the second they are a majo
 So it is the operator's word that must cover it. The vouch says that the absent peer is gone for good, and here it was not. The runbook and the promises now say what that asks. That is no fix.
 
 **Test.** `TestKnownIssueOldMachineAndAPeerThatMissedAVouchServe` passes while it shows.
+
+**A tester, a model, found a way that this overlooks:** a lease. A witness could expire some time after its process stops, and a vouch for a moved replica wait that long. The price is a vouch after any long stop with a peer dead. It has not been tried, so a fix may exist after all.

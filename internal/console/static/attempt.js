@@ -28,8 +28,22 @@ function keyOf(session, { to, amount_minor }, n) {
   return `console-${session.outposts.indexOf(homeOf(to))}.${to.split(":")[1]}-${amount_minor}-${n}`;
 }
 
+// The search of a busy account can use up the token's share. To start again would only use it up again.
+const SHARE_WAITS = 3, LONGEST_SHARE_WAIT_SECONDS = 30;
+
+async function patiently(session, ...call) {
+  for (let waits = 0; ; waits++) {
+    try {
+      return await session.call(...call);
+    } catch (failure) {
+      if (failure.reason !== "rate_limited" || waits === SHARE_WAITS || failure.retryAfter > LONGEST_SHARE_WAIT_SECONDS) throw failure;
+      await new Promise((resolve) => setTimeout(resolve, 1000 * (failure.retryAfter || 1)));
+    }
+  }
+}
+
 async function answerTo(session, payer, key) {
-  const { results } = await session.call("LookUpKeys", { keys: [{ payer, key }] });
+  const { results } = await patiently(session, "LookUpKeys", { keys: [{ payer, key }] });
   return results[0];
 }
 
@@ -50,7 +64,7 @@ async function nextKey(session, payment, spent) {
 async function search(session, { from, to, amount_minor }) {
   const request = { outpost: session.home, within: `${RECENT_SECONDS}s`, like: { from, to, amount_minor } }, found = [];
   do {
-    const { entries, next_page } = await session.call("FindPayments", request);
+    const { entries, next_page } = await patiently(session, "FindPayments", request);
     found.push(...entries);
     request.page = next_page;
   } while (request.page);
@@ -62,7 +76,7 @@ const newestFirst = (entries) => [...new Map(entries.map((e) => [e.id, e])).valu
 // matchesOf gives the payments that this one may repeat: like ones of the last few days, and the
 // account's latest however old, since a doubt can last as long as an outage.
 async function matchesOf(session, payment, known) {
-  const { entries, next_page } = await session.call("GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
+  const { entries, next_page } = await patiently(session, "GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
   const seen = [...entries, ...(next_page ? await search(session, payment) : []), ...(known ? [known] : [])];
   return newestFirst(seen.filter((e) => e.kind === "payment" && e.from === payment.from))
     .filter((e, i) => e.to === payment.to && e.amount_minor === payment.amount_minor && (i === 0 || session.now - instant(e.accepted_at) < RECENT_SECONDS));
@@ -93,8 +107,8 @@ export async function send(session, attempt, sending, spent = 0) {
   const { payment, others } = attempt;
   let { key } = attempt, inDoubt = Boolean(key);
   const ask = async (ids) => question(session, { payment, others, key: inDoubt ? key : undefined },
-    await Promise.all(ids.map(async (id) => (await session.call("GetPayment", { id })).entry)));
-  const pay = (more) => session.call("Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
+    await Promise.all(ids.map(async (id) => (await patiently(session, "GetPayment", { id })).entry)));
+  const pay = (more) => patiently(session, "Pay", { ...payment, key, ...more }, (failure) => { inDoubt ||= failure.doubtful; });
   // The key turns out to have an answer, which is not this payment's acceptance.
   const taken = async () => {
     const verdict = await review(session, { payment, others, key });

@@ -21,6 +21,9 @@ func (ts *Table) ForgetBefore(floor entry.Time) {
 	expired := func(r record) bool { return !r.expires().IsZero() && r.expires().Before(floor.UTC()) }
 	for i := range ts.buckets {
 		b := ts.buckets[i].Load()
+		if b == nil || b.earliest.IsZero() || !b.earliest.Before(floor.UTC()) {
+			continue
+		}
 		var kept []byte
 		var link record
 		for r := range b.all {

@@ -18,6 +18,8 @@ type bucket struct {
 	// expires is the earliest expiry of a token that is not revoked. expiring says that there is such a token.
 	expires  time.Time
 	expiring bool
+	// earliest is the same with the revoked tokens, or zero if no record has an expiry.
+	earliest time.Time
 }
 
 func newBucket(records []byte) *bucket {
@@ -25,6 +27,9 @@ func newBucket(records []byte) *bucket {
 	for r := range b.all {
 		if b.count++; !r.revoked() && (!b.expiring || r.expires().Before(b.expires)) {
 			b.expires, b.expiring = r.expires(), true
+		}
+		if e := r.expires(); !e.IsZero() && (b.earliest.IsZero() || e.Before(b.earliest)) {
+			b.earliest = e
 		}
 	}
 	return b

@@ -102,3 +102,18 @@ func TestDamageInMemoryOutlastsLaterChanges(t *testing.T) {
 		t.Error("a revocation vanished unnoticed")
 	}
 }
+
+// A full table is asked to forget at every IssueToken, under the ledger's lock.
+func TestForgettingNothingCopiesNothing(t *testing.T) {
+	now := time.Date(2031, 1, 1, 0, 0, 0, 0, time.UTC)
+	var s Table
+	for i := range uint64(1000) {
+		s.Put(&Token{ID: ID(i<<52 | 1), Expires: now.Add(time.Hour), Revoked: i%2 == 0})
+	}
+	if copies := testing.AllocsPerRun(1, func() { s.ForgetBefore(entry.TimeOf(now)) }); copies > 0 || s.Len() != 1000 {
+		t.Errorf("it made %v allocations, and kept %d tokens", copies, s.Len())
+	}
+	if s.ForgetBefore(entry.TimeOf(now.Add(2 * time.Hour))); s.Len() != 0 {
+		t.Errorf("%d expired tokens are kept", s.Len())
+	}
+}
