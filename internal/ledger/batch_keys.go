@@ -75,7 +75,7 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 			k.unused[n], k.rows[n] = k.unused[i], row
 			n++
 		case record.Fields != b.fields:
-			return ba.keys.reused(b.rows[row].From, record)
+			return ba.keys.reused(b.rows[row].From, &k.unused[i], record)
 		}
 	}
 	k.unused, k.rows = k.unused[:n], k.rows[:n]
@@ -99,7 +99,7 @@ func (ba *batchApplier) formerBatch(b *loggedBatch, former keys.Record) (Answer,
 			return Answer{}, err
 		}
 	}
-	return ba.keys.reused(b.rows[0].From, former)
+	return ba.keys.reused(b.rows[0].From, new(b.keyOf(entry.NewAccount(ba.keys.home, 0))), former)
 }
 
 // formerUse gives KeyReused if a batch of an earlier format may have paid from one of the payers under

@@ -153,7 +153,7 @@ func (ba *batchApplier) answerRow(a *Answer, key *keys.Key, row []loggedRequest,
 	switch {
 	case err != nil:
 	case found:
-		*a, err = ba.keys.replay(record, o.fields, row)
+		*a, err = ba.keys.replay(key, record, o.fields, row)
 	case guarding:
 		*a, err = ba.keys.checkDuplicate(&o.Request)
 	}

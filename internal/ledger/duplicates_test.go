@@ -260,7 +260,7 @@ func TestARefusalOnASalvagedDiskGivesWayToAPayment(t *testing.T) {
 			if c.atomic {
 				batch.Atomic, batch.Key = true, "batch"
 			}
-			neverPaid := ledger.Request{Key: "never", From: payer, To: account(earth, 2), Amount: 9 * opening}
+			neverPaid := ledger.Request{Key: "never", From: payer, To: account(earth, 2), Amount: 9 * opening, PayeeName: c.payeeName}
 			lost, o := newOutpost(t, mars), newOutpost(t, mars)
 			want(t, "on the salvaged disk", o.submit(batch)[0].Reason, ledger.InsufficientFunds)
 			o.request(neverPaid)

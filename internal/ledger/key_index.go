@@ -68,16 +68,16 @@ func (ix *keyIndex) recall(key *keys.Key, fields uint64, rows []loggedRequest) (
 	if err != nil || !found {
 		return Answer{}, err
 	}
-	return ix.replay(record, fields, rows)
+	return ix.replay(key, record, fields, rows)
 }
 
 func (ix *keyIndex) find(key *keys.Key) (keys.Record, bool, error) { return ix.findBy(key, ix.Get) }
 
 // replay answers rows whose key has a record.
-func (ix *keyIndex) replay(record keys.Record, fields uint64, rows []loggedRequest) (Answer, error) {
+func (ix *keyIndex) replay(key *keys.Key, record keys.Record, fields uint64, rows []loggedRequest) (Answer, error) {
 	switch {
 	case record.Fields != fields:
-		return ix.reused(rows[0].scope(), record)
+		return ix.reused(rows[0].scope(), key, record)
 	case record.Code != 0:
 		return ix.replayRefusal(record, rows)
 	}
@@ -85,7 +85,7 @@ func (ix *keyIndex) replay(record keys.Record, fields uint64, rows []loggedReque
 }
 
 // reused answers a request whose key has the record of other fields.
-func (ix *keyIndex) reused(scope entry.Account, record keys.Record) (Answer, error) {
+func (ix *keyIndex) reused(scope entry.Account, key *keys.Key, record keys.Record) (Answer, error) {
 	answer := Answer{Outcome: Invalid, Reason: KeyReused}
 	if ix.format.get() < Format3 {
 		return answer, nil
@@ -94,7 +94,7 @@ func (ix *keyIndex) reused(scope entry.Account, record keys.Record) (Answer, err
 		answer.Number = entry.Number(record.Number)
 		return answer, nil
 	}
-	stands, err := ix.refusalStands(scope, record)
+	stands, err := ix.refusalStands(scope, key, record)
 	if stands {
 		answer.FirstRefusal = Reason(record.Code)
 	}
@@ -106,7 +106,10 @@ func (ix *keyIndex) record(key *keys.Key, fields uint64, rows []loggedRequest, a
 	if a.Outcome == Accepted {
 		record.Number = ix.Drops.serial(a.Number)
 	} else {
-		record.Number = ix.newRefusal(a.Number, fields, rows).pack()
+		r := ix.newRefusal(a.Number, fields, rows)
+		if record.Number = r.pack(); !r.plain && len(rows) == 1 && ix.format.get() >= Format4 {
+			ix.Put(new(key.Annex(guardedAnnex)), keys.Record{Fields: rows[0].guardedFields(), Code: record.Code})
+		}
 	}
 	ix.Put(key, record)
 }

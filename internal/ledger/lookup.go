@@ -59,9 +59,10 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 	}
 	qs.mu.RLock()
 	at := qs.moment()
-	record, found, err := qs.keys.findBy(new(keys.Make(payer, key)), qs.keys.Lookup)
+	place := keys.Make(payer, key)
+	record, found, err := qs.keys.findBy(&place, qs.keys.Lookup)
 	if record.Code != 0 {
-		if found, err = qs.keys.refusalStands(payer, record); !found {
+		if found, err = qs.keys.refusalStands(payer, &place, record); !found {
 			record = keys.Record{}
 		}
 	}

@@ -27,6 +27,9 @@ type refusal struct {
 	mark uint64
 }
 
+// guardedAnnex has the fingerprint of the guarded fields, for a single request's refusal that is not plain.
+const guardedAnnex = 253
+
 // markShift leaves room for more generations than a stream can have runs.
 const markShift = 52
 
@@ -100,14 +103,21 @@ func (ix *keyIndex) replayRefusal(record keys.Record, rows []loggedRequest) (Ans
 }
 
 // refusalStands reports whether a refusal is known not to have been paid, for a
-// caller that has no request to compare. It needs the read lock.
-func (ix *keyIndex) refusalStands(scope entry.Account, record keys.Record) (bool, error) {
+// caller that has no request to compare. The record is the one under key. It needs the read lock.
+func (ix *keyIndex) refusalStands(scope entry.Account, key *keys.Key, record keys.Record) (bool, error) {
 	k, r := &ix.Keyless, unpackRefusal(record.Number)
 	if doubt := ix.inDoubt(record); doubt || !k.changedSince(r) {
 		return !doubt, nil
 	}
-	if !r.plain || k.Next != 0 {
+	if k.Next != 0 {
 		return false, nil
+	}
+	if !r.plain {
+		annex, found, err := ix.Lookup(new(key.Annex(guardedAnnex)))
+		if err != nil || !found {
+			return false, err
+		}
+		record = annex
 	}
 	_, guarded, err := ix.Lookup(new(guardSeries{scope, k.Generation, record.Fields}.key(0)))
 	return !guarded, err
