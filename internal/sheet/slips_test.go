@@ -39,6 +39,7 @@ func TestARowThatLacksCellsIsPaidOnlyIfItReadsOneWay(t *testing.T) {
 
 func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 	const wages = "a,mars:1,mars:2,310.00,\nb,mars:1,mars:3,100.00,\n"
+	const section = "Total B,mars:1,mars:4,30.00,\nc,mars:1,mars:4,10.00,\nd,mars:1,mars:5,20.00,\n"
 	for rows, want := range map[string]string{
 		wages + "Total March,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
 		wages + "total-march,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
@@ -46,6 +47,9 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 		wages + "c,mars:1,mars:3,410.00,Total for March\n":            "row 4: it is labelled as a total",
 		"Total March,mars:1,mars:3,410.00,\n" + wages:                 "row 2: it is labelled as a total",
 		"c,mars:1,mars:2,5.00,\nSubtotal A,mars:1,mars:2,5.00,\n":     "row 3: it is labelled as a total",
+		"Total A,mars:1,mars:3,410.00,\n" + wages + section:           "2 rows",
+		"Total fuel,mars:1,mars:3,55.00,\n" + wages + section:         "row 5: it is labelled as a total",
+		"Total fuel,mars:1,mars:3,310.00,\n" + wages:                  "",
 		wages + "Total March,,,#REF!,\n":                              "row 4: the amount cell has",
 		wages + ",,,#REF!,Total\n":                                    "row 4: the amount cell has",
 		wages + "Total March,,,0.00,\n":                               "row 4: the total is 0.00",

@@ -63,8 +63,46 @@ type totals struct {
 	claims []claimedTotal
 	// The rows in all, and those before the last total.
 	rows, rowsBefore int
-	// top is the first row, if it has a total's label.
-	top *claimedTotal
+	// top is the first row, if it has a total's label, and head is the latest row since the last total whose reference has one.
+	top, head *heading
+	// filled has the rows that turned out to be the sums of their sections.
+	filled []int
+	// plain is the last reference that had no label, with its digits made alike.
+	plain string
+}
+
+// labels reports whether a reference has a total's label. Most differ only in their digits, and the match takes longer than the rest of a row.
+func (t *totals) labels(reference string) bool {
+	shape := strings.Map(func(r rune) rune {
+		if unicode.IsDigit(r) {
+			return '0'
+		}
+		return r
+	}, reference)
+	if shape != t.plain && joinedTotal.MatchString(shape) {
+		return true
+	}
+	t.plain = shape
+	return false
+}
+
+// heading is a row with accounts and a total's label, which may be the sum of the rows below it.
+type heading struct {
+	row             int
+	amount, through entry.Total // through is the sum of all rows down to this one
+	least           int         // how many rows the sheet must have by then for the sum to count
+}
+
+// sums reports whether h is the sum of the rows since.
+func (t *totals) sums(h *heading) bool {
+	return h != nil && t.rows >= h.least && t.sum.Minus(h.through) == h.amount
+}
+
+func (t *totals) endSection() {
+	if t.sums(t.head) {
+		t.filled = append(t.filled, t.head.row)
+	}
+	t.head = nil
 }
 
 type claimedTotal struct {
@@ -87,8 +125,12 @@ func (t *totals) add(row int, a entry.Amount, record []string, first string) err
 	case a == 0:
 	case own == t.sum && labelled(t.rows), own == t.sum.Minus(before) && labelled(t.rows-t.rowsBefore):
 		return errFilledTotal
-	case t.rows == 0 && slices.ContainsFunc(record, joinedTotal.MatchString):
-		t.top = &claimedTotal{row: row, amount: own}
+	case t.labels(first), t.rows == 0 && slices.ContainsFunc(record, joinedTotal.MatchString):
+		t.endSection()
+		t.head = &heading{row: row, amount: own, through: t.sum, least: t.rows + 3}
+		if t.head.through.Add(a); t.rows == 0 {
+			t.top = t.head
+		}
 	}
 	t.rows++
 	t.sum.Add(a)
@@ -98,6 +140,7 @@ func (t *totals) add(row int, a entry.Amount, record []string, first string) err
 func (t *totals) claim(row int, text string) error {
 	a, err := amount(text)
 	if err == nil {
+		t.endSection()
 		t.rowsBefore = t.rows
 		t.claims = append(t.claims, claimedTotal{row: row, above: t.sum})
 		t.claims[len(t.claims)-1].amount.Add(a)
@@ -107,8 +150,11 @@ func (t *totals) claim(row int, text string) error {
 
 // check lets a total be that of the whole sheet, of all rows above it, or of those since the last total.
 func (t *totals) check(problems *Problems) {
-	if t.top != nil && t.rows > 2 && t.sum.Minus(t.top.amount) == t.top.amount {
+	if t.endSection(); t.sums(t.top) && !slices.Contains(t.filled, t.top.row) {
 		problems.Add(t.top.row, errFilledTotal)
+	}
+	for _, row := range t.filled {
+		problems.Add(row, errFilledTotal)
 	}
 	var before entry.Total
 	for _, c := range t.claims {
