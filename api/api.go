@@ -51,6 +51,15 @@ func StateRank(state string) int {
 	return slices.Index([]string{StateAccepted, StateIncoming, StateSpendable, StateFinal}, state)
 }
 
+// How one outpost is heard at another. OutpostStatus.News says what each means.
+const (
+	NewsCurrent     = "current"
+	NewsLate        = "late"
+	NewsGap         = "gap"
+	NewsConjunction = "conjunction"
+	NewsDark        = "dark"
+)
+
 // Roles of a token.
 const (
 	RoleHolder   = "holder"

@@ -884,7 +884,10 @@ type GetStatementRequest struct {
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The last page's next_page. It carries the period, and is refused for another
 	// period, account, outpost or network.
-	Page          string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	Page string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	// List only the payments to the account that are "incoming", in the order in which they will
+	// become final, up to the limit. It takes no period, and there is no next page.
+	Incoming      bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +955,13 @@ func (x *GetStatementRequest) GetPage() string {
 		return x.Page
 	}
 	return ""
+}
+
+func (x *GetStatementRequest) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
 }
 
 type Statement struct {
@@ -1972,13 +1982,14 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x0fcleared_through\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12*\n" +
 	"\x11spent_ahead_minor\x18\r \x01(\tR\x0fspentAheadMinorB\x12\n" +
 	"\x10_available_minorB\x11\n" +
-	"\x0f_as_of_position\"\xad\x01\n" +
+	"\x0f_as_of_position\"\xc9\x01\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05since\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\tR\x04page\"\x9a\x02\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\x12\x1a\n" +
+	"\bincoming\x18\x06 \x01(\bR\bincoming\"\x9a\x02\n" +
 	"\tStatement\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12%\n" +

@@ -616,7 +616,7 @@ func (x *ReplicaStatus) GetStalled() *durationpb.Duration {
 type OutpostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// False if no announcement of it has arrived yet. Only overdue and gap_until are then set.
+	// False if no announcement of it has arrived yet. Only news, due_at, conjunction_of, light_time, overdue and gap_until are then set.
 	Heard bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Its clock when it sent the announcement, and the time since.
 	Clock *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -636,7 +636,7 @@ type OutpostStatus struct {
 	// Another outpost has it once every outpost reads format 4.
 	FinalThrough *timestamppb.Timestamp `protobuf:"bytes,60,opt,name=final_through,json=finalThrough,proto3" json:"final_through,omitempty"`
 	// The outpost whose watermark is the frontier. One that can't finalize at all, for lack of
-	// a majority, a recovery or a fork, names itself.
+	// a majority, a recovery or a fork, names itself. So does the one that answers, while it hears no other.
 	HeldBackBy string                  `protobuf:"bytes,12,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
 	Streams    []*OutpostStatus_Stream `protobuf:"bytes,13,rep,name=streams,proto3" json:"streams,omitempty"`
 	Lead       *durationpb.Duration    `protobuf:"bytes,14,opt,name=lead,proto3" json:"lead,omitempty"`
@@ -650,10 +650,25 @@ type OutpostStatus struct {
 	ReadsFormat uint32 `protobuf:"varint,30,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	// Its restores from backup, oldest first. Known only at the outpost itself.
 	Restorations []*Restoration `protobuf:"bytes,31,rep,name=restorations,proto3" json:"restorations,omitempty"`
-	// How much later its next announcement is than delays and the contact plan's gaps explain.
+	// How much later its next announcement is than delays, the contact plan's gaps and planned conjunctions explain.
 	Overdue *durationpb.Duration `protobuf:"bytes,40,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Set while a planned gap keeps its announcements from arriving here: when the next is due.
 	GapUntil *timestamppb.Timestamp `protobuf:"bytes,41,opt,name=gap_until,json=gapUntil,proto3" json:"gap_until,omitempty"`
+	// How it is heard here:
+	//
+	//	"current": as delays allow, or less than five minutes later.
+	//	"late": its announcements keep coming, later than that, as they do by a detour.
+	//	"gap" or "conjunction": a plan explains its silence.
+	//	"dark": no plan does, and nothing new has come for five minutes.
+	//
+	// The outpost that answers is "current", unless all the others are silent for one cause that lies with it.
+	News string `protobuf:"bytes,43,opt,name=news,proto3" json:"news,omitempty"`
+	// In a gap or a conjunction, when news is next due.
+	DueAt *timestamppb.Timestamp `protobuf:"bytes,44,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// In a conjunction, whose it is: its own, the answering outpost's, or that of the only relay between them.
+	ConjunctionOf string `protobuf:"bytes,45,opt,name=conjunction_of,json=conjunctionOf,proto3" json:"conjunction_of,omitempty"`
+	// From there to here, by the quickest way and the delays as they are now known.
+	LightTime *durationpb.Duration `protobuf:"bytes,46,opt,name=light_time,json=lightTime,proto3" json:"light_time,omitempty"`
 	// Set while a promise of it is out: it stamps nothing before then.
 	PromisedUntil *timestamppb.Timestamp `protobuf:"bytes,42,opt,name=promised_until,json=promisedUntil,proto3" json:"promised_until,omitempty"`
 	// Set while advices let all its accounts spend the credits that are stamped up to then, ahead of their entries.
@@ -851,6 +866,34 @@ func (x *OutpostStatus) GetOverdue() *durationpb.Duration {
 func (x *OutpostStatus) GetGapUntil() *timestamppb.Timestamp {
 	if x != nil {
 		return x.GapUntil
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetNews() string {
+	if x != nil {
+		return x.News
+	}
+	return ""
+}
+
+func (x *OutpostStatus) GetDueAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DueAt
+	}
+	return nil
+}
+
+func (x *OutpostStatus) GetConjunctionOf() string {
+	if x != nil {
+		return x.ConjunctionOf
+	}
+	return ""
+}
+
+func (x *OutpostStatus) GetLightTime() *durationpb.Duration {
+	if x != nil {
+		return x.LightTime
 	}
 	return nil
 }
@@ -1467,7 +1510,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\x95\f\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\xbd\r\n" +
 	"\rOutpostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x120\n" +
@@ -1494,7 +1537,12 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\freads_format\x18\x1e \x01(\rR\vreadsFormat\x12<\n" +
 	"\frestorations\x18\x1f \x03(\v2\x18.meridian.v1.RestorationR\frestorations\x123\n" +
 	"\aoverdue\x18( \x01(\v2\x19.google.protobuf.DurationR\aoverdue\x127\n" +
-	"\tgap_until\x18) \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x12A\n" +
+	"\tgap_until\x18) \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x12\x12\n" +
+	"\x04news\x18+ \x01(\tR\x04news\x121\n" +
+	"\x06due_at\x18, \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAt\x12%\n" +
+	"\x0econjunction_of\x18- \x01(\tR\rconjunctionOf\x128\n" +
+	"\n" +
+	"light_time\x18. \x01(\v2\x19.google.protobuf.DurationR\tlightTime\x12A\n" +
 	"\x0epromised_until\x18* \x01(\v2\x1a.google.protobuf.TimestampR\rpromisedUntil\x12C\n" +
 	"\x0fcleared_through\x182 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclearedThrough\x12;\n" +
 	"\aadvices\x183 \x03(\v2!.meridian.v1.OutpostStatus.AdviceR\aadvices\x1a\xb7\x01\n" +
@@ -1606,22 +1654,24 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	7,  // 25: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
 	15, // 26: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
 	14, // 27: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 28: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	14, // 29: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	13, // 30: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	14, // 31: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 32: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	15, // 33: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	15, // 34: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	15, // 35: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	14, // 36: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	15, // 37: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	14, // 38: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 28: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	15, // 29: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	14, // 30: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	14, // 31: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	13, // 32: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	14, // 33: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 34: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	15, // 35: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	15, // 36: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	15, // 37: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	14, // 38: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	15, // 39: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	14, // 40: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

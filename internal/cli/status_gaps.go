@@ -62,7 +62,7 @@ func (r *statusReport) linkState(l linkReport) string {
 	return "up"
 }
 
-// gapNotes names the contacts that did not come, the outposts in a planned gap, and the promises that are out.
+// gapNotes names the contacts that did not come, and the promises that are out.
 func (r *statusReport) gapNotes() (notes []string) {
 	for _, l := range r.PlannedLinks {
 		if l.Missed > missedAfter {
@@ -70,9 +70,6 @@ func (r *statusReport) gapNotes() (notes []string) {
 		}
 	}
 	for _, o := range r.Outposts {
-		if !o.GapUntil.IsZero() {
-			notes = append(notes, fmt.Sprintf("%s is in a planned gap, and is next due to be heard at %s at %s.", o.Name, o.ReportedBy, words.Time(o.GapUntil)))
-		}
 		if !o.PromisedUntil.IsZero() {
 			notes = append(notes, fmt.Sprintf("%s has promised to stamp nothing before %s, so its new payments are not final until then.", o.Name, words.Time(o.PromisedUntil)))
 		}

@@ -58,6 +58,8 @@ type outpostReport struct {
 	// GapUntil is when ReportedBy is next due to hear of it, during a planned gap.
 	GapUntil      time.Time `json:"gap_until,omitzero"`
 	PromisedUntil time.Time `json:"promised_until,omitzero"`
+	// Unheard lists the outposts whose news is not current there, if it was reached. It lists itself if the cause lies with it.
+	Unheard []unheardReport `json:"unheard,omitempty"`
 	// ClearedThrough is the stamp up to which advices let all its accounts spend. Advices are those that it writes.
 	ClearedThrough time.Time      `json:"cleared_through,omitzero"`
 	Advices        []adviceReport `json:"advices,omitempty"`
@@ -182,6 +184,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 		if out.Reached {
 			best := slices.MaxFunc(said[o.Name], byAuthority)
 			out.takeStatus(best.Outposts[i])
+			out.takeUnheard(best)
 			out.takeReplicas(best, said[o.Name])
 			out.findCuts(best, said[o.Name], answers)
 			report.takeLinks(best)

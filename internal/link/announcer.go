@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -24,6 +25,7 @@ const (
 type announcer struct {
 	reports    []*report
 	arrived    []time.Duration    // when each report came
+	renewed    []time.Duration    // when each outpost's status last changed here
 	watermarks []*StreamWatermark // by StreamWatermark.slot
 	growth     [][]sample         // each stream's length at its home
 	// latest is each stream's watermark with the highest clock. Any goroutine may read it.
@@ -37,7 +39,7 @@ type sample struct {
 
 func newAnnouncer(outposts int) *announcer {
 	return &announcer{
-		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts),
+		reports: make([]*report, outposts), arrived: make([]time.Duration, outposts), renewed: make([]time.Duration, outposts),
 		watermarks: make([]*StreamWatermark, 2*outposts), growth: make([][]sample, outposts),
 		latest: make([]atomic.Pointer[StreamWatermark], outposts),
 	}
@@ -47,6 +49,11 @@ func newAnnouncer(outposts int) *announcer {
 func (a *announcer) hearReport(r *report, now time.Duration) bool {
 	if !r.newerThan(a.reports[r.from]) {
 		return false
+	}
+	if old := a.reports[r.from]; old == nil { // a relay may have kept it for weeks
+		a.renewed[r.from] = r.made
+	} else if !bytes.Equal(old.status, r.status) {
+		a.renewed[r.from] = now
 	}
 	a.reports[r.from], a.arrived[r.from] = r, now
 	g := a.growth[r.from]

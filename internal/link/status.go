@@ -45,6 +45,8 @@ type OutpostStatus struct {
 	Peer PeerStatus
 	Age  time.Duration  // light time included
 	Held []entry.Number // by stream, without a gap
+	// Quiet is the time since its status last changed here.
+	Quiet time.Duration
 	// Contacts is the version of its contact plan.
 	Contacts contacts.Version
 }
@@ -93,7 +95,7 @@ func (l *Links) publishStatus(now time.Duration) {
 		if r == nil || r.from == l.Home {
 			continue
 		}
-		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made, Contacts: r.contacts}
+		o := OutpostStatus{Peer: r.asPeerStatus(), Age: now - r.made, Quiet: now - l.announcer.renewed[r.from], Contacts: r.contacts}
 		for _, held := range r.held {
 			o.Held = append(o.Held, held.Prefix())
 		}

@@ -29,10 +29,17 @@ func (r *Replica) Status() *api.Status {
 		s.Replicas = append(s.Replicas, r.describeReplica(&members[slot], &verdicts[slot], g.Apart[slot], wrongClocks[slot]))
 	}
 	s.Replica = s.Replicas[r.slot]
-	for i, silence := range gaps.Outposts {
+	for i, news := range gaps.Outposts {
 		o := r.describeOutpost(entry.Outpost(i), &outposts[i], here.Clock)
-		o.Overdue, o.GapUntil = durationpb.New(silence.Missed), entry.Timestamp(silence.Until)
+		o.Overdue, o.GapUntil = durationpb.New(news.Missed), entry.Timestamp(news.Until)
+		o.News, o.DueAt, o.LightTime = news.State, entry.Timestamp(news.Due), durationpb.New(news.Light)
+		if news.State == api.NewsConjunction {
+			o.ConjunctionOf = r.net.Name(news.Of)
+		}
 		s.Outposts = append(s.Outposts, o)
+	}
+	if own := s.Outposts[r.home]; own.News != api.NewsCurrent && own.HeldBackBy != "" {
+		own.HeldBackBy = own.Name
 	}
 	s.FinalPosition, s.FinalHash = s.Outposts[r.home].FinalPosition, s.Outposts[r.home].FinalHash
 	for i, stream := range s.Outposts[r.home].Streams {

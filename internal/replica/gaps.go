@@ -10,8 +10,8 @@ import (
 
 // Gaps tells planned gaps from outages, as one replica sees them.
 type Gaps struct {
-	// Outposts has the silence of every other outpost, by index.
-	Outposts []contacts.Silence
+	// Outposts has the verdict on every outpost, by index.
+	Outposts []News
 	// Watermarks says how late each stream's watermark is here, beyond what delays and planned gaps explain.
 	Watermarks []time.Duration
 	// Links has every link of the network that the contact plan speaks for now.
@@ -30,14 +30,7 @@ type PlannedLink struct {
 // Gaps compares the result of Outposts with the contact plan.
 func (r *Replica) Gaps(outposts []OutpostStatus) Gaps {
 	o := r.outlook(outposts)
-	var g Gaps
-	for s := range entry.Outpost(len(outposts)) {
-		var silence contacts.Silence
-		if s != r.home {
-			silence = o.silence(s, o.lastHeard(s))
-		}
-		g.Outposts = append(g.Outposts, silence)
-	}
+	g := Gaps{Outposts: o.allNews()}
 	for s, watermark := range outposts[r.home].Watermarks {
 		g.Watermarks = append(g.Watermarks, o.Silence(entry.Outpost(s), r.home, entry.Time(watermark)).Late)
 	}

@@ -37,7 +37,7 @@ func (r *Replica) outposts() []OutpostStatus {
 	own := r.ownStatus(r.announcer.summary())
 	for _, heard := range r.links.Status().Outposts {
 		if o, err := decodePeerStatus(heard.Peer.Data, len(all)); err == nil {
-			o.Age = max(own.Clock.Sub(o.Clock), 0)
+			o.Age, o.Arrived = max(own.Clock.Sub(o.Clock), 0), own.Clock.Add(-heard.Quiet)
 			all[heard.Peer.From] = o.OutpostStatus
 		}
 	}

@@ -53,6 +53,8 @@ type OutpostStatus struct {
 	// Clock is the outpost's clock when the status left it, and Age is the mission time since.
 	Clock entry.Time
 	Age   time.Duration
+	// Arrived is this outpost's clock when the status came.
+	Arrived entry.Time
 
 	Leader        int // -1 if there is none
 	Roles         []string
