@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,7 +24,7 @@ type certsCommand struct {
 type renewCommand struct{}
 
 func (*renewCommand) Help() string {
-	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. Old certificates and tokens stay good until they expire, so this ends no leak: 'meridian token revoke' does.
+	return `Writes a new tls.pem into each process's folder beside the admin folder, and a new operator's token for each outpost into the admin folder. For a process on another machine, copy its tls.pem over the one there. It takes effect at the next handshake, with no restart. A replica's folder also gets its secrets.toml again, to copy if the one there lacks a link's key. Old certificates and tokens stay good until they expire, so this ends no leak: 'meridian token revoke' does.
 
 Example:
 
@@ -57,7 +58,9 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 	}
 	for _, r := range l.Replicas() {
 		dir := folder.ReplicaDir(l.Dir(), l.Network, r.Home, r.Slot)
-		if err := renew(r.Name, dir, func() error { return l.Admin.RenewCertificate(dir, r.Home, r.Slot) }); err != nil {
+		if err := renew(r.Name, dir, func() error {
+			return errors.Join(l.Admin.WriteSecrets(dir, r.Home, r.Slot), l.Admin.RenewCertificate(dir, r.Home, r.Slot))
+		}); err != nil {
 			return err
 		}
 	}

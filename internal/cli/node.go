@@ -94,27 +94,34 @@ func switchboard(local *folder.Replica) console.Switchboard {
 const rereadEvery = time.Second
 
 // followAddresses passes the network file to the running replica, and to moves, whenever the file changes.
+// One that a start would refuse raises an alarm.
 func followAddresses(ctx context.Context, local *folder.Replica, node *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
 	current, complaint := local.Network, ""
 	for rpc.Pause(ctx, rereadEvery) {
 		next, err := local.RereadNetwork()
-		if err == nil && reflect.DeepEqual(next, current) {
-			continue
-		}
-		if err == nil {
+		changed := err == nil && !reflect.DeepEqual(next, current)
+		if changed {
 			err = node.SetAddresses(next)
 		}
 		if err != nil {
 			if err.Error() != complaint {
 				log.Warn("keeping the addresses from before", "err", err)
+				node.ScrubFolder()
 			}
 			complaint = err.Error()
+			continue
+		}
+		if complaint != "" {
+			complaint = ""
+			node.ScrubFolder()
+		}
+		if !changed {
 			continue
 		}
 		log.Info("took up the addresses in a changed network file; its own, and any other change, need a restart")
 		select {
 		case moves <- next:
-			current, complaint = next, ""
+			current = next
 		case <-ctx.Done():
 		}
 	}

@@ -26,7 +26,7 @@ Example:
 }
 
 func (c *receiverCommand) Run(ctx context.Context, env *Env) error {
-	outpost, err := c.load(env.Dir)
+	outpost, id, err := c.load(env.Dir)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,10 @@ func (c *receiverCommand) Run(ctx context.Context, env *Env) error {
 	go r.SendHeartbeats(ctx)
 	log.Info("started", "address", outpost.Receiver, "version", version())
 	for complaint := ""; rpc.Pause(ctx, rereadEvery); {
-		next, err := c.load(env.Dir)
+		next, nextID, err := c.load(env.Dir)
+		if err == nil && nextID != id {
+			err = fmt.Errorf("the network file is now that of the network %s, and this receiver serves %s", nextID, id)
+		}
 		if err != nil && err.Error() != complaint {
 			complaint = err.Error()
 			log.Warn("keeping the addresses from before", "err", err)
@@ -52,18 +55,19 @@ func (c *receiverCommand) Run(ctx context.Context, env *Env) error {
 	return r.Close()
 }
 
-func (c *receiverCommand) load(dir string) (network.Outpost, error) {
+// load gives the outpost, and its network's id.
+func (c *receiverCommand) load(dir string) (network.Outpost, string, error) {
 	path := filepath.Join(dir, folder.NetworkFile)
 	n, err := network.Load(path)
 	if err != nil {
-		return network.Outpost{}, err
+		return network.Outpost{}, "", err
 	}
 	home, err := n.Outpost(c.Outpost)
 	if err = errors.Join(err, n.CheckAddresses()); err != nil {
-		return network.Outpost{}, fmt.Errorf("network file %s: %w", path, err)
+		return network.Outpost{}, "", fmt.Errorf("network file %s: %w", path, err)
 	}
 	if n.Outposts[home].Receiver == "" {
-		return network.Outpost{}, fmt.Errorf(`%s gives %s no receiver; add receiver = "host:port" under its name, in every folder's copy`, path, c.Outpost)
+		return network.Outpost{}, "", fmt.Errorf(`%s gives %s no receiver; add receiver = "host:port" under its name, in every folder's copy`, path, c.Outpost)
 	}
-	return n.Outposts[home], nil
+	return n.Outposts[home], n.ID, nil
 }

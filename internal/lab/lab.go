@@ -102,7 +102,7 @@ type Replica struct {
 func (l *Lab) Replica(home entry.Outpost, slot int) Replica {
 	at := l.Network.Outposts[home].Replicas[slot]
 	r := Replica{Home: home, Slot: slot, Name: l.Network.ReplicaName(home, slot), API: at.API, link: at.Link}
-	if dir := folder.ReplicaDir(l.root, l.Network, home, slot); folder.HasSecrets(dir) { // a renewal leaves a folder with only a certificate
+	if dir := folder.ReplicaDir(l.root, l.Network, home, slot); folder.HasNetwork(dir) { // a renewal leaves a folder with only a certificate and keys
 		r.Dir = dir
 	}
 	return r

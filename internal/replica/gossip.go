@@ -58,7 +58,7 @@ func (g *gossip) survey() *MemberStatus {
 	}
 	g.host.Describe(s)
 	if was := g.surveyed.Swap(s); s.CertTrouble != was.CertTrouble && s.CertTrouble != "" {
-		g.log.Error("the certificate file can't be used, so the last good certificate stays", "err", s.CertTrouble)
+		g.log.Error("the certificate file can't be used", "err", s.CertTrouble)
 	}
 	return s
 }

@@ -26,9 +26,10 @@ import (
 // disks that the Replica is given, and turns its callbacks into blocking calls.
 type Node struct {
 	*Replica
-	host      *host
-	runtime   *loop.Real
-	transport *tcp.Transport
+	host        *host
+	runtime     *loop.Real
+	transport   *tcp.Transport
+	scrubFolder func()
 	// resources are closed in reverse order.
 	resources []io.Closer
 
@@ -77,7 +78,9 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
-	loop.Every(n.runtime.NewLoop("folder"), scrubFolderEvery, func() { n.host.scrubFolder(log) })
+	scrubs := n.runtime.NewLoop("folder")
+	n.scrubFolder = loop.Trigger(scrubs, func() { n.host.scrubFolder(log) })
+	loop.Every(scrubs, scrubFolderEvery, n.scrubFolder)
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
@@ -107,6 +110,9 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 	n.host.socket.SetAddresses(moved)
 	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.home].Replicas))
 }
+
+// ScrubFolder finds out soon whether the replica could start again, and raises or clears the alarm for that.
+func (n *Node) ScrubFolder() { n.scrubFolder() }
 
 // Status is Replica.Status with what only the socket knows: which datagrams really left.
 func (n *Node) Status() *api.Status {

@@ -121,7 +121,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	}
 	for _, replica := range replicas {
 		if replica.CertTrouble != "" {
-			alarm(AlarmCertificates, "replica %d keeps its last good certificate, and can't use the new one: %s", replica.Slot+1, replica.CertTrouble)
+			alarm(AlarmCertificates, "replica %d has a certificate file that can't be used: %s", replica.Slot+1, replica.CertTrouble)
 		}
 	}
 	return o

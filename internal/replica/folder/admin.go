@@ -126,21 +126,33 @@ func (a *Admin) SetNetwork(n *network.Network) error {
 // WriteReplica writes or rewrites all of a replica's folder but its data. With
 // no data, the replica joins its outpost as an empty one.
 func (a *Admin) WriteReplica(dir string, home entry.Outpost, slot int) error {
-	n := a.Network
-	secrets := replicaSecrets{Network: identity(n), Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
-	for _, l := range n.Links {
-		if name := n.FormatLink(l.ID()); l.From == home || l.To == home {
-			secrets.LinkKeys[name] = a.derive("link " + name)
-		}
-	}
 	shared := []string{NetworkFile, openingsFile}
-	if n.Emulator != nil {
+	if a.Network.Emulator != nil {
 		shared = append(shared, anchorFile)
 	}
-	if err := a.writeFolder(dir, secrets, shared); err != nil {
+	if err := a.writeFolder(dir, a.secretsOf(home, slot), shared); err != nil {
 		return err
 	}
 	return a.RenewCertificate(dir, home, slot)
+}
+
+// secretsOf has a key for every link that home could have, so that adding one takes only the network file.
+func (a *Admin) secretsOf(home entry.Outpost, slot int) replicaSecrets {
+	n := a.Network
+	secrets := replicaSecrets{Network: identity(n), Outpost: n.Name(home), Replica: slot + 1, TokenKey: a.TokenKey(home), LinkKeys: map[string]key{}}
+	for far := range entry.Outpost(len(n.Outposts)) {
+		for _, id := range []network.LinkID{{From: home, To: far}, {From: far, To: home}} {
+			if name := n.FormatLink(id); far != home {
+				secrets.LinkKeys[name] = a.derive("link " + name)
+			}
+		}
+	}
+	return secrets
+}
+
+// WriteSecrets puts a replica's keys in its folder. They never change, but releases up to format 3 wrote only those of the listed links.
+func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot int) error {
+	return WriteTOML(filepath.Join(dir, secretsFile), a.secretsOf(home, slot))
 }
 
 // RenewCertificate puts a new certificate in a replica's folder. A replica

@@ -115,6 +115,6 @@ func LoadEmulator(dir string) (*Emulator, error) {
 	if e.Network, err = loadNetwork(dir, secrets.Network); err != nil {
 		return nil, err
 	}
-	e.TLS, err = loadTLS(dir, emulatorName, "", 0)
+	e.TLS, err = loadTLS(dir, emulatorName, e.Network.Emulator.Control, "", 0)
 	return e, err
 }

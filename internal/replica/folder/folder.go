@@ -59,6 +59,9 @@ func ReceiverDir(root string, o network.Outpost) string {
 // HasSecrets reports whether dir is a replica's, the emulator's or the admin folder.
 func HasSecrets(dir string) bool { return present(vfs.Default, dir, secretsFile) }
 
+// HasNetwork reports whether dir has a network file, as every folder that a process runs from does.
+func HasNetwork(dir string) bool { return present(vfs.Default, dir, NetworkFile) }
+
 // key is a secret, kept in hex.
 type key [32]byte
 

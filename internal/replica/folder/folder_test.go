@@ -129,6 +129,14 @@ func TestMutualTLSIsScopedToTheOutpost(t *testing.T) {
 	}
 }
 
+func (a *Admin) certificateFor(t *testing.T, r *Replica, address string) []byte {
+	dir := t.TempDir()
+	if err := a.writeCertificate(dir, r.TLS.name, address); err != nil {
+		t.Fatal(err)
+	}
+	return must(os.ReadFile(filepath.Join(dir, CertFile)))
+}
+
 func TestARenewedCertificateIsUsedAtOnce(t *testing.T) {
 	admin := create(t)
 	r := admin.load(network.Luna, 0)
@@ -137,9 +145,18 @@ func TestARenewedCertificateIsUsedAtOnce(t *testing.T) {
 		"half a file":       []byte("half a file"),
 		"another replica's": must(os.ReadFile(admin.load(network.Luna, 1).TLS.path)),
 		"another network's": must(os.ReadFile(create(t).load(network.Luna, 0).TLS.path)),
+		"another host's":    admin.certificateFor(t, r, "elsewhere.example:1"),
 	} {
 		if err := os.WriteFile(r.TLS.path, text, 0o600); err != nil || r.TLS.certificate() != old {
 			t.Fatalf("%s displaced the certificate: %v", what, err)
+		}
+		// Only with another host's can it still vote, and then it must say what is wrong.
+		if restarted, err := Load(r.Dir); (err == nil) != (what == "another host's") {
+			t.Errorf("a start with %s gave %v", what, err)
+		} else if err == nil {
+			if _, err := restarted.TLS.Check(); err == nil {
+				t.Errorf("%s was not reported after a start", what)
+			}
 		}
 		if _, err := r.TLS.Check(); err == nil {
 			t.Errorf("%s was not reported", what)
@@ -159,7 +176,7 @@ func TestLoadRefusesWhatWouldMisleadAReplica(t *testing.T) {
 		{NetworkFile, "speed = 1.0", "speed = 60", "without an [emulator]"},
 		{secretsFile, "version = 1", "version = 2", disk.ErrVersion.Error()},
 		{secretsFile, "replica = 1", "replica = 4", "no replica 4"},
-		{secretsFile, "mars>ceres", "mars>luna", "no key for the link mars>ceres"},
+		{secretsFile, "mars>ceres", "mars>venus", "no key for the link mars>ceres"},
 		{openingsFile, "Depot", "Dep0t", disk.ErrCorrupt.Error()},
 	} {
 		path := filepath.Join(dir, c.file)
@@ -172,6 +189,34 @@ func TestLoadRefusesWhatWouldMisleadAReplica(t *testing.T) {
 	}
 	if _, err := Load(admin.Dir); err == nil || !strings.Contains(err.Error(), "not a replica's folder") {
 		t.Errorf("the admin folder: got %v", err)
+	}
+}
+
+func TestALinkCanBeAdded(t *testing.T) {
+	admin := create(t)
+	mars, luna := admin.load(network.Mars, 0), admin.load(network.Luna, 0)
+	n := admin.Network.Clone()
+	added := n.Links[0]
+	added.From, added.To = network.Mars, network.Luna
+	n.Links = append(n.Links, added)
+	for _, r := range []*Replica{mars, luna} {
+		err := WriteNetwork(r.Dir, n)
+		if _, reread := r.RereadNetwork(); errors.Join(err, reread, r.Scrub()) != nil {
+			t.Fatal(err, reread, r.Scrub())
+		}
+	}
+	if sent, heard := must(Load(mars.Dir)).LinkKeys[added.ID()], must(Load(luna.Dir)).LinkKeys[added.ID()]; sent != heard || sent == [32]byte{} {
+		t.Errorf("its ends have the keys %x and %x", sent, heard)
+	}
+
+	// The third release wrote no key for it.
+	change(t, filepath.Join(mars.Dir, secretsFile), func(text []byte) []byte { return bytes.Replace(text, []byte("'mars>luna'"), []byte("#"), 1) })
+	if _, err := mars.RereadNetwork(); err == nil || !strings.Contains(err.Error(), "no key for the link mars>luna") {
+		t.Errorf("a file that stops the next start gave %v", err)
+	}
+	err := admin.WriteSecrets(mars.Dir, mars.Home, mars.Slot)
+	if _, reread := mars.RereadNetwork(); err != nil || reread != nil {
+		t.Errorf("with the secrets written again: %v, %v", err, reread)
 	}
 }
 

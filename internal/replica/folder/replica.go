@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -58,22 +59,18 @@ func loadSettings(dir string) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	var secrets replicaSecrets
-	err = ReadTOML(filepath.Join(dir, secretsFile), &secrets)
-	if errors.Is(err, os.ErrNotExist) || err == nil && secrets.Outpost == "" {
-		return nil, fmt.Errorf("%s is %w; point --dir at one that `meridian init` wrote, such as mars-1", dir, ErrNotReplica)
-	}
+	secrets, err := readSecrets(dir)
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder), Slot: secrets.Replica - 1, TokenKey: secrets.TokenKey}
+	r := &Replica{Dir: dir, DataDir: filepath.Join(dir, DataFolder)}
 	if r.Network, err = loadNetwork(dir, secrets.Network); err != nil {
 		return nil, err
 	}
 	if err := r.adopt(secrets); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, secretsFile), err)
+		return nil, err
 	}
-	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Network.Name(r.Home), len(r.Peers())); err != nil {
+	if r.TLS, err = loadTLS(dir, peerName(secrets.Outpost, r.Slot), r.Self().API, r.Network.Name(r.Home), len(r.Peers())); err != nil {
 		return nil, err
 	}
 	if r.Network.Emulator != nil {
@@ -82,7 +79,22 @@ func loadSettings(dir string) (*Replica, error) {
 	return r, err
 }
 
+func readSecrets(dir string) (secrets replicaSecrets, err error) {
+	err = ReadTOML(filepath.Join(dir, secretsFile), &secrets)
+	if errors.Is(err, os.ErrNotExist) || err == nil && secrets.Outpost == "" {
+		err = fmt.Errorf("%s is %w; point --dir at one that `meridian init` wrote, such as mars-1", dir, ErrNotReplica)
+	}
+	return secrets, err
+}
+
+// adopt takes the replica's place in its network, and the keys for that, from secrets.
 func (r *Replica) adopt(secrets replicaSecrets) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", filepath.Join(r.Dir, secretsFile), err)
+		}
+	}()
+	r.Slot, r.TokenKey = secrets.Replica-1, secrets.TokenKey
 	if r.Home, err = r.Network.Outpost(secrets.Outpost); err != nil {
 		return err
 	}
@@ -94,16 +106,25 @@ func (r *Replica) adopt(secrets replicaSecrets) (err error) {
 	for _, id := range links {
 		k, ok := secrets.LinkKeys[r.Network.FormatLink(id)]
 		if !ok {
-			return fmt.Errorf("it has no key for the link %s, which the network file lists", r.Network.FormatLink(id))
+			return fmt.Errorf("it has no key for the link %s, which the network file lists; `meridian certs renew` writes a file that has it", r.Network.FormatLink(id))
 		}
 		r.LinkKeys[id] = k
 	}
 	return err
 }
 
-// RereadNetwork gives the network as the folder's file has it now.
+// RereadNetwork gives the network as the folder's file has it now, if the replica could start with that.
 func (r *Replica) RereadNetwork() (*network.Network, error) {
-	return loadNetwork(r.Dir, identity(r.Network))
+	n, err := loadNetwork(r.Dir, identity(r.Network))
+	if err != nil || reflect.DeepEqual(n.Links, r.Network.Links) {
+		return n, err
+	}
+	next := Replica{Dir: r.Dir, Network: n}
+	secrets, err := readSecrets(r.Dir)
+	if err == nil {
+		err = next.adopt(secrets)
+	}
+	return n, err
 }
 
 // Peers are the addresses of the outpost's replicas by slot, this one included.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,7 +33,13 @@ func (r *Replica) Scrub() error {
 	if err != nil {
 		return err
 	}
-	if next.Name() != r.Name() || next.TokenKey != r.TokenKey || !reflect.DeepEqual(next.LinkKeys, r.LinkKeys) {
+	same := next.Name() == r.Name() && next.TokenKey == r.TokenKey
+	for id, was := range r.LinkKeys {
+		if now, listed := next.LinkKeys[id]; listed && now != was {
+			same = false
+		}
+	}
+	if !same {
 		return fmt.Errorf("%s is not what the replica started with", filepath.Join(r.Dir, secretsFile))
 	}
 	return nil

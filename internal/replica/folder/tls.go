@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,7 +21,8 @@ const CertFile = "tls.pem"
 type TLS struct {
 	path     string
 	roots    *x509.CertPool
-	name     string // that the certificate must carry
+	name     string // that peers expect the certificate to carry
+	host     string // and that clients do
 	outpost  string
 	replicas int
 
@@ -50,12 +53,13 @@ func LoadCA(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func loadTLS(dir, name, outpost string, replicas int) (*TLS, error) {
+func loadTLS(dir, name, address, outpost string, replicas int) (*TLS, error) {
 	roots, err := LoadCA(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
-	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, name: name, outpost: outpost, replicas: replicas}
+	host, _, _ := net.SplitHostPort(address)
+	t := &TLS{path: filepath.Join(dir, CertFile), roots: roots, name: name, host: host, outpost: outpost, replicas: replicas}
 	return t, t.reload()
 }
 
@@ -65,14 +69,33 @@ func (t *TLS) reload() error {
 		return err
 	}
 	cert, err := tls.X509KeyPair(text, text)
-	// A renewal that peers would refuse must not displace a certificate that they accept.
-	if err == nil && t.cert != nil {
-		_, err = cert.Leaf.Verify(x509.VerifyOptions{Roots: t.roots, DNSName: t.name})
+	if err == nil {
+		err = t.admit(cert.Leaf)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", t.path, err)
 	}
 	t.text, t.cert = text, &cert
+	return nil
+}
+
+// admit refuses another process's certificate, and a renewal that peers or clients would refuse where they accept the one in use.
+// A start overlooks the dates and the host. A replica that clients can't call still votes, and Check reports it.
+func (t *TLS) admit(leaf *x509.Certificate) error {
+	_, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots, DNSName: t.name})
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && t.cert == nil {
+		return leaf.VerifyHostname(t.name)
+	}
+	if err == nil && t.cert != nil && t.checkHost(t.cert.Leaf) == nil {
+		err = t.checkHost(leaf)
+	}
+	return err
+}
+
+func (t *TLS) checkHost(leaf *x509.Certificate) error {
+	if leaf.VerifyHostname(t.host) != nil {
+		return fmt.Errorf("it doesn't name %s, so clients would refuse it; renew it from an admin folder whose network file has that address", t.host)
+	}
 	return nil
 }
 
@@ -83,12 +106,16 @@ func (t *TLS) certificate() *tls.Certificate {
 	return t.cert
 }
 
-// Check gives when the certificate now in use runs out. Its error says why the
-// one in the folder is not that certificate, and can't be used.
+// Check gives when the certificate now in use runs out. Its error says what is
+// wrong with the one in the folder.
 func (t *TLS) Check() (expires time.Time, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	err = t.reload()
+	if err = t.reload(); err != nil {
+		err = fmt.Errorf("the last good certificate stays in place of %w", err)
+	} else if err = t.checkHost(t.cert.Leaf); err != nil {
+		err = fmt.Errorf("%s: %w", t.path, err)
+	}
 	return t.cert.Leaf.NotAfter, err
 }
 
