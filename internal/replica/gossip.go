@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"slices"
@@ -142,22 +143,27 @@ func (g *gossip) wrongClocks(replicas []MemberStatus) []time.Duration {
 
 // readFormat is the newest format that every replica has said it reads. One that was never heard may run any release.
 func (g *gossip) readFormat() ledger.Format {
-	return g.formatOf(func(*MemberStatus) bool { return true })
+	return g.formatOf(func(int) int { return int(ledger.Format1) })
 }
 
-// heardFormat is like readFormat, but leaves out the replicas that were never heard.
+// heardFormat is like readFormat, but goes by the hello of a replica that has not said, and leaves it out if there was none.
+// A new outpost's first leader has had one from every replica (R10), though their descriptions may come later.
 func (g *gossip) heardFormat() ledger.Format {
-	return g.formatOf(func(s *MemberStatus) bool { return s.Role != "" })
+	reads := g.groupStatus().Reads
+	return g.formatOf(func(slot int) int { return cmp.Or(reads[slot], int(ledger.NewestFormat)) })
 }
 
-func (g *gossip) formatOf(counts func(*MemberStatus) bool) ledger.Format {
+// formatOf is the newest format that all replicas read, given that of one which has not described itself.
+func (g *gossip) formatOf(undescribed func(slot int) int) ledger.Format {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	format := ledger.NewestFormat
-	for i := range g.latest {
-		if s := &g.latest[i]; counts(s) {
-			format = min(format, max(ledger.Format(s.ReadsFormat), ledger.Format1))
+	for slot := range g.latest {
+		reads := int(g.latest[slot].ReadsFormat)
+		if g.latest[slot].Role == "" {
+			reads = undescribed(slot)
 		}
+		format = min(format, max(ledger.Format(reads), ledger.Format1))
 	}
 	return format
 }

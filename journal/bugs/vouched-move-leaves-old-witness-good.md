@@ -1,6 +1,6 @@
 # After a vouch for a moved replica, its old machine and the absent peer can serve without the later payments
 
-Still open. We know of no fix that lets any two of three replicas serve, but see the end.
+Still open. No fix lets any two of three replicas serve.
 
 **Found by** a tester, which was a model, in the fix for [stale witnesses](stale-witness-after-move.md). C is down. A is moved, and truthfully vouched for. A and B acknowledge 20 payments.
 B goes down, C returns after all, and A is started on its old machine, which has not rebooted. They serve, and payments are lost. The last release does the same.
@@ -23,4 +23,15 @@ So it is the operator's word that must cover it. The vouch says that the absent 
 
 **Test.** `TestKnownIssueOldMachineAndAPeerThatMissedAVouchServe` passes while it shows.
 
-**A tester, a model, found a way that this overlooks:** a lease. A witness could expire some time after its process stops, and a vouch for a moved replica wait that long. The price is a vouch after any long stop with a peer dead. It has not been tried, so a fix may exist after all.
+## A lease
+
+A tester, a model, saw that the table overlooks time. A witness could expire some time L after its replica last had a majority, and a vouch could wait for L. We worked this through and did not build it.
+It would turn the test, and leave the loss:
+
+- **Old A need never stop.** Let A and C serve throughout, cut off from B. A's disk is copied while the outpost is idle, started beside B, and vouched for. A and C see just what they would if B had died,
+  so they renew each other's leases and must serve. A's copy and B see just what they would if A had been moved and C had died, so after any L they must serve too. No clock tells these apart.
+- **A suspended machine doesn't count the time.** A virtual machine that is paused, copied and later resumed may show that none has passed. No other promise rests on a clock, for this reason.
+- **It asks for more vouches.** With one peer dead, any stop longer than L would need one, and a vouch is the only step that can lose payments. A vouch after a plain reboot would wait L as well,
+  since a clone can't be told from the machine that it was made from.
+
+So the only rule that closes the whole kind is to have no vouch, and then a reboot beside a dead peer ends in a restore, beside which old A and C serve just the same.

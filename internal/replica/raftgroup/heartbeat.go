@@ -22,6 +22,19 @@ func newRun(random uint64) uint64 { return random&^3 | 4 }
 
 func readsFormat4(run uint64) bool { return run != 0 && run%4 == 0 }
 
+// leastFormat is a format that the process of a run reads, or 0 for no run.
+func leastFormat(run uint64) int {
+	switch {
+	case run == 0:
+		return 0
+	case readsFormat4(run):
+		return 4
+	case run%2 == 0:
+		return 3
+	}
+	return 1
+}
+
 func (p *peer) readsHeartbeats() bool { return p.hello.run != 0 && p.hello.run%2 == 0 }
 
 // beat runs once a round.

@@ -40,6 +40,8 @@ type Status struct {
 	CutOff bool
 	// Up says, by slot, whose heartbeats are heard.
 	Up [maxReplicas]bool
+	// Reads has, by slot, a format that the peer's last hello shows it to read, or 0. It is known before the peer can have backed an election.
+	Reads [maxReplicas]int
 	// Apart has, by slot, a bit for each replica that this slot doesn't hear although another does.
 	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
@@ -101,6 +103,7 @@ func (g *Group) publish() {
 	s.Why = g.why(s)
 	for slot := range g.peers {
 		s.Up[slot], s.Apart[slot] = !g.isPeer(slot) || g.isUp(slot), g.apart(slot)
+		s.Reads[slot] = leastFormat(g.peers[slot].hello.run)
 		if p := &g.peers[slot]; g.isPeer(slot) && p.refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.refusal), "; ")
 		}
