@@ -1,7 +1,6 @@
-// Package table maps accounts to values. A look-up is two array reads, which
-// matters because every entry makes several.
-// Account numbers may be sparse: the cost is 256 bytes for each run of
-// 64 numbers in use.
+// Package table maps accounts to values. Where numbers are dense a look-up is two array
+// reads, which matters because every entry makes several. Arrays would be mostly empty for
+// sparse numbers, so they have a budget, and a hash table takes the accounts that don't fit.
 package table
 
 import (
@@ -12,23 +11,32 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-const pageSize = 64
+const (
+	pageSize = 64
+	// The arrays' budget, in cells of 4 bytes. Dense numbers need one for each account, and
+	// spareCells lets those come in any order, or begin at a high number.
+	spareCells      = 1 << 19
+	cellsPerAccount = 4
+)
 
 // Table holds a T for each account in it. The zero Table is empty.
 type Table[T any] struct {
 	pages    [entry.MaxOutposts][]int32 // account number / pageSize -> page in slots, from 1
 	slots    [][pageSize]int32          // index in values, from 1
+	cells    int                        // in pages and slots
+	sparse   map[entry.Account]int32    // like slots, for the accounts that had no room there
 	accounts []entry.Account
 	values   List[T]
 }
 
 // slot is the account's index in values, from 1, or 0.
 func (t *Table[T]) slot(a entry.Account) int32 {
-	pages, page := t.pages[a.Home()], a.Number()/pageSize
-	if int(page) >= len(pages) || pages[page] == 0 {
-		return 0
+	if pages, page := t.pages[a.Home()], a.Number()/pageSize; int(page) < len(pages) && pages[page] != 0 {
+		if slot := t.slots[pages[page]-1][a%pageSize]; slot != 0 {
+			return slot
+		}
 	}
-	return t.slots[pages[page]-1][a%pageSize]
+	return t.sparse[a]
 }
 
 // Find gives the account's value, or nil. A Table that may be frozen must not be changed through it.
@@ -58,17 +66,31 @@ func (t *Table[T]) Accounts() []entry.Account { return t.accounts }
 func (t *Table[T]) Values() *List[T] { return &t.values }
 
 func (t *Table[T]) add(a entry.Account) {
-	pages, page := &t.pages[a.Home()], int(a.Number()/pageSize)
-	if page >= len(*pages) {
-		*pages = append(*pages, make([]int32, page+1-len(*pages))...)
-	}
-	if (*pages)[page] == 0 {
-		t.slots = append(t.slots, [pageSize]int32{})
-		(*pages)[page] = int32(len(t.slots))
-	}
 	t.accounts = append(t.accounts, a)
 	t.values.Extend(t.Len())
-	t.slots[(*pages)[page]-1][a%pageSize] = int32(t.Len())
+	if page := t.page(a); page != nil {
+		page[a%pageSize] = int32(t.Len())
+		return
+	}
+	if t.sparse == nil {
+		t.sparse = map[entry.Account]int32{}
+	}
+	t.sparse[a] = int32(t.Len())
+}
+
+// page gives the account's page of slots, and adds it if the budget allows.
+func (t *Table[T]) page(a entry.Account) *[pageSize]int32 {
+	pages, page := &t.pages[a.Home()], int(a.Number()/pageSize)
+	if page >= len(*pages) || (*pages)[page] == 0 {
+		longer := max(page+1-len(*pages), 0)
+		if t.cells+longer+pageSize > spareCells+cellsPerAccount*t.Len() {
+			return nil
+		}
+		t.cells += longer + pageSize
+		*pages, t.slots = append(*pages, make([]int32, longer)...), append(t.slots, [pageSize]int32{})
+		(*pages)[page] = int32(len(t.slots))
+	}
+	return &t.slots[(*pages)[page]-1]
 }
 
 // Len is the number of accounts.

@@ -74,3 +74,28 @@ func TestOverdraftStopsTheHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestHighNumbersAtManyOutpostsTakeLittleMemory(t *testing.T) {
+	var fs Flows
+	want := map[entry.Account]entry.Amount{}
+	for _, number := range []uint32{entry.MaxAccountNumber / 3, entry.MaxAccountNumber, 1, entry.MaxAccountNumber - 1, entry.MaxAccountNumber / 3} {
+		for home := range entry.Outpost(entry.MaxOutposts) {
+			from, to := entry.NewAccount(home, number), entry.NewAccount(0, 7)
+			fs.Add(home, []entry.Entry{{From: from, To: to, Amount: 1}})
+			want[from]--
+			want[to]++
+		}
+	}
+	flows, listed := fs.Take(), 0
+	for _, f := range flows {
+		if f.Net() != want[f.Account] || len(flows) != len(want) {
+			t.Fatalf("one of %d flows, for %d accounts, is %v", len(flows), len(want), f)
+		}
+	}
+	for _, pages := range fs.index.pages {
+		listed += 4 * len(pages)
+	}
+	if listed > 4<<20 {
+		t.Errorf("the pages of %d accounts take %d MiB to list", len(want), listed>>20)
+	}
+}

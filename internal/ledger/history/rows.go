@@ -18,6 +18,8 @@ type rowIndex struct {
 	// pages has the first row of each page, or 0 for a new page, or scattered. The first page of
 	// rows belongs to no account.
 	pages [entry.MaxOutposts][]uint32
+	// listed is the length of all those lists.
+	listed int
 	// owners has the accounts of each 64 rows.
 	owners []rowOwners
 	single table.Table[uint32]
@@ -41,13 +43,17 @@ const (
 	// of one step, which count only after it.
 	spareRows      = 400_000
 	rowsPerAccount = 2
+	// maxListed is as many pages as one outpost can have. It is fixed, so that a page which was left out never gets rows later.
+	maxListed = (entry.MaxAccountNumber + 1) / pageRows
 )
 
 // row gives the account's row, and adds one if need be.
 func (x *rowIndex) row(a entry.Account) uint32 {
 	pages, page := &x.pages[a.Home()], int(a.Number()/pageRows)
-	if page >= len(*pages) {
-		*pages = append(*pages, make([]uint32, page+1-len(*pages))...)
+	if longer := page + 1 - len(*pages); x.listed+longer > maxListed {
+		return x.singleRow(a)
+	} else if longer > 0 {
+		*pages, x.listed = append(*pages, make([]uint32, longer)...), x.listed+longer
 	}
 	first := &(*pages)[page]
 	if *first == 0 {
@@ -58,6 +64,10 @@ func (x *rowIndex) row(a entry.Account) uint32 {
 	if *first != scattered {
 		return *first + uint32(a%pageRows)
 	}
+	return x.singleRow(a)
+}
+
+func (x *rowIndex) singleRow(a entry.Account) uint32 {
 	row := x.single.At(a)
 	if *row == 0 {
 		if x.filling == 0 || len(x.owners[x.filling].single) == pageRows {
