@@ -14,8 +14,10 @@ import (
 
 // An I/O error on a read may be a bad sector, which only a rebuild mends. It may also pass, or come from storage that
 // all the replicas share. So the replica closes its folder and reads the file again and again. If that ever works, it
-// carries on. It gives up its data only after rereads failures in a row, during all of which the others were well
-// or only waited to hear from it. Even then it goes on reading until they have admitted it afresh.
+// carries on. It gives up its data only after rereads failures in a row, during all of which the others were well.
+// Even then it goes on reading until they have admitted it afresh.
+//
+// A peer that has rebooted is not well, however long it waits: it may be an old copy of what only this disk still holds (R10).
 const (
 	rereadEvery = time.Second
 	rereads     = 5
@@ -42,7 +44,7 @@ func (g *Group) ReadFailed(err error, machineStopped bool) {
 		r.onFiles(func() {
 			failed := !g.folder.readable(UnreadableFile(err))
 			r.post(func() {
-				if r.rereading.Store(false); failed && g.othersAreWell(standingCurrent) {
+				if r.rereading.Store(false); failed && g.othersAreWell() {
 					g.fail(err)
 				}
 			})
@@ -67,7 +69,7 @@ func (g *Group) reread(cause error, failures int) {
 			case readable:
 				g.unreadable, g.rejoin = nil, nil
 				g.reopen(func() error { return nil })
-			case g.rejoin != nil || !g.othersAreWell(standingUnsure):
+			case g.rejoin != nil || !g.othersAreWell():
 				g.reread(cause, 0)
 			case failures+1 < rereads:
 				g.reread(cause, failures+1)
@@ -80,16 +82,22 @@ func (g *Group) reread(cause error, failures int) {
 	})
 }
 
-// othersAreWell reports whether a majority without this replica is of voters whose disks have at least that standing, and
+// othersAreWell reports whether a majority without this replica is of voters whose disks are current, and
 // that are not blocked. To ask that of all the others would have two replicas of five wait for each other.
-func (g *Group) othersAreWell(least standing) bool {
+func (g *Group) othersAreWell() bool {
 	well := 0
 	for slot := range g.peers {
-		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing >= least && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
+		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
 			well++
 		}
 	}
 	return well > len(g.peers)/2
+}
+
+// hidesFrom reports whether a rejoining replica must not tell a peer that it is empty. One that can't be read may yet hold
+// what the peer has forgotten, until its removal has been committed.
+func (g *Group) hidesFrom(h *hello) bool {
+	return UnreadableFile(g.rejoin.cause) != "" && h.standing == standingUnsure && h.members[g.config.Slot].ticket != g.rejoin.ticket
 }
 
 // readable reports whether the disk gives all of a file without an I/O error.

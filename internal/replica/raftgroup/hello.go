@@ -151,7 +151,7 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
 		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
 		h.writing, h.stalled = r.writing, r.watchdog.stalled
-	case g.rejoin != nil:
+	case g.rejoin != nil && !g.hidesFrom(&p.hello):
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
 		if len(p.hello.members) > 0 {
 			h.replaces = p.hello.members[g.config.Slot].id

@@ -134,7 +134,7 @@ func (g *Group) why(s *Status) string {
 	case g.rejoin != nil:
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
 	case g.unreadable != nil:
-		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well", g.unreadable)
+		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
 	case r.node == nil && r.witnessed:

@@ -143,14 +143,46 @@ func TestHandOverPassesOverAFollowerThatIsReplaying(t *testing.T) {
 	}
 }
 
-func TestRebootedPeersDoNotWaitForAnUnreadableDisk(t *testing.T) {
+func TestRebootedPeersWaitForAnUnreadableDiskUntilAVouch(t *testing.T) {
 	eachSize(t, []int{3, 5}, func(_ *testing.T, c *cluster) {
 		c.cutPower(c.nodes...)
 		c.nodes[0].badSector = dataDir + "/snapshot"
 		c.start(c.nodes...)
-		c.awaitLeader()
+		c.requireNoService(c.nodes...)
+		for _, n := range c.nodes[1:] {
+			c.vouch(n)
+		}
 		c.converge()
 	})
+}
+
+// Two replicas hold some entries. One comes back on an old copy, and the other can't be read for a while.
+func TestPassingReadErrorsDoNotLetAnOldCopyServe(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		c := startedCluster(t, 1, 3)
+		old, f := c.leader(), c.followers()
+		holder, behind := f[0], f[1]
+		copied := c.copyDisk(old)
+		c.intercept = func(_, to *node, _ func()) bool { return to == behind }
+		c.commit(20)
+		c.kill(holder)
+		holder.badSector = dataDir + "/snapshot"
+		if givenUp { // the others are current and well, but can't commit its removal
+			c.intercept, c.drop = nil, func(_, to *node, msg []byte) bool { return to == behind && raftgroup.IsRaftMessage(msg) }
+			c.start(holder)
+			c.await(10*time.Second, "it to give up", holder.is(raftgroup.RoleRejoining))
+		}
+		c.cutPower(old, behind)
+		old.disk, c.intercept, c.drop = copied, nil, nil
+		c.start(old, behind)
+		if !givenUp {
+			c.start(holder)
+		}
+		c.sim.Run(time.Minute)
+		c.require(c.leader() == nil, "two disks that lack acknowledged entries have elected a leader")
+		holder.badSector = ""
+		c.converge()
+	}
 }
 
 func TestUnreadableReplicaOutlastsAnEmptyLearner(t *testing.T) {
