@@ -185,8 +185,10 @@ type LoadContactsResponse struct {
 	Notes []string `protobuf:"bytes,2,rep,name=notes,proto3" json:"notes,omitempty"`
 	// The favor's promise that reaches furthest ahead. Unset if it will make none.
 	LongestPromise *PlannedPromise `protobuf:"bytes,3,opt,name=longest_promise,json=longestPromise,proto3" json:"longest_promise,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the plan ends of the one that it replaces, in sentences for the operator: contacts that are not over, and a favor.
+	Drops         []string `protobuf:"bytes,4,rep,name=drops,proto3" json:"drops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadContactsResponse) Reset() {
@@ -236,6 +238,13 @@ func (x *LoadContactsResponse) GetNotes() []string {
 func (x *LoadContactsResponse) GetLongestPromise() *PlannedPromise {
 	if x != nil {
 		return x.LongestPromise
+	}
+	return nil
+}
+
+func (x *LoadContactsResponse) GetDrops() []string {
+	if x != nil {
+		return x.Drops
 	}
 	return nil
 }
@@ -691,11 +700,12 @@ const file_meridian_v1_contacts_proto_rawDesc = "" +
 	"\x05Favor\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x121\n" +
 	"\x06notice\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12/\n" +
-	"\x05drain\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"\xa0\x01\n" +
+	"\x05drain\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05drain\"\xb6\x01\n" +
 	"\x14LoadContactsResponse\x12,\n" +
 	"\x04plan\x18\x01 \x01(\v2\x18.meridian.v1.ContactPlanR\x04plan\x12\x14\n" +
 	"\x05notes\x18\x02 \x03(\tR\x05notes\x12D\n" +
-	"\x0flongest_promise\x18\x03 \x01(\v2\x1b.meridian.v1.PlannedPromiseR\x0elongestPromise\"\x97\x01\n" +
+	"\x0flongest_promise\x18\x03 \x01(\v2\x1b.meridian.v1.PlannedPromiseR\x0elongestPromise\x12\x14\n" +
+	"\x05drops\x18\x04 \x03(\tR\x05drops\"\x97\x01\n" +
 	"\x0ePlannedPromise\x12\x18\n" +
 	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x129\n" +
 	"\n" +

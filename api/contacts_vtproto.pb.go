@@ -211,6 +211,15 @@ func (m *LoadContactsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Drops) > 0 {
+		for iNdEx := len(m.Drops) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Drops[iNdEx])
+			copy(dAtA[i:], m.Drops[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Drops[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.LongestPromise != nil {
 		size, err := m.LongestPromise.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -735,6 +744,12 @@ func (m *LoadContactsResponse) SizeVT() (n int) {
 	if m.LongestPromise != nil {
 		l = m.LongestPromise.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Drops) > 0 {
+		for _, s := range m.Drops {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1558,6 +1573,42 @@ func (m *LoadContactsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.LongestPromise.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drops", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Drops = append(m.Drops, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1060,6 +1060,8 @@ type ListConjunctionsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Plans         []*Plan                `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
 	FinalPosition uint64                 `protobuf:"varint,2,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	// The outposts that reach the rest only through this one, and so are dark whenever it is.
+	CutOff        []string `protobuf:"bytes,3,rep,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1108,13 @@ func (x *ListConjunctionsResponse) GetFinalPosition() uint64 {
 		return x.FinalPosition
 	}
 	return 0
+}
+
+func (x *ListConjunctionsResponse) GetCutOff() []string {
+	if x != nil {
+		return x.CutOff
+	}
+	return nil
 }
 
 type CancelConjunctionRequest struct {
@@ -1418,10 +1427,11 @@ const file_meridian_v1_operations_proto_rawDesc = "" +
 	"\x06notice\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06notice\x12/\n" +
 	"\x05drain\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05drain\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\"\x19\n" +
-	"\x17ListConjunctionsRequest\"j\n" +
+	"\x17ListConjunctionsRequest\"\x83\x01\n" +
 	"\x18ListConjunctionsResponse\x12'\n" +
 	"\x05plans\x18\x01 \x03(\v2\x11.meridian.v1.PlanR\x05plans\x12%\n" +
-	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\"<\n" +
+	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x17\n" +
+	"\acut_off\x18\x03 \x03(\tR\x06cutOff\"<\n" +
 	"\x18CancelConjunctionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"Q\n" +

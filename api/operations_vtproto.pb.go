@@ -1009,6 +1009,15 @@ func (m *ListConjunctionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CutOff) > 0 {
+		for iNdEx := len(m.CutOff) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CutOff[iNdEx])
+			copy(dAtA[i:], m.CutOff[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CutOff[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.FinalPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalPosition))
 		i--
@@ -1613,6 +1622,12 @@ func (m *ListConjunctionsResponse) SizeVT() (n int) {
 	}
 	if m.FinalPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalPosition))
+	}
+	if len(m.CutOff) > 0 {
+		for _, s := range m.CutOff {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4248,6 +4263,42 @@ func (m *ListConjunctionsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CutOff = append(m.CutOff, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

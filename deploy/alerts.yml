@@ -36,11 +36,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting, so one more failure may stop its outpost"
 
-      # The metric has the shortest light time and the contact plan's gaps taken off
-      # already, and a planned conjunction's promise keeps it at zero. An hour leaves
-      # room for a detour round a dark link.
+      # The metric has the shortest light time, the contact plan's gaps and planned
+      # conjunctions taken off already. An hour leaves room for a detour round a dark
+      # link. An outpost that is gaining on a backlog is not stalled.
       - alert: MeridianFinalityStalled
-        expr: min by (outpost, stream) (meridian_watermark_overdue_seconds) > 3600
+        expr: |
+          min by (outpost, stream) (meridian_watermark_overdue_seconds) > 3600
+          unless on (outpost) max by (outpost) (delta(meridian_finality_lag_seconds[15m])) < -900
         for: 5m
         labels: {severity: page}
         annotations:
@@ -54,6 +56,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.outpost }} has heard nothing from {{ $labels.from }} in {{ $value | humanizeDuration }} of booked contact"
+
+      - alert: MeridianContactPlanEnding
+        expr: max by (outpost) (meridian_alarm{kind="contact_plan"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The contact plan at {{ $labels.outpost }} needs replacing; `meridian status` says why"
 
       - alert: MeridianFork
         expr: max by (outpost) (meridian_alarm{kind="fork"}) == 1

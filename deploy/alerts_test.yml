@@ -68,6 +68,30 @@ tests:
       - {eval_time: 16h, alertname: MeridianContactMissed, exp_alerts: []}
       - {eval_time: 16h, alertname: MeridianFinalityStalled, exp_alerts: []}
 
+  - name: an outpost works through a backlog for three hours, and then stands still
+    interval: 1m
+    input_series:
+      - {series: 'meridian_finality_lag_seconds{instance="m1", outpost="mars"}', values: 1200000-5000x180 300060+60x60}
+      - {series: 'meridian_watermark_overdue_seconds{instance="m1", outpost="mars", stream="earth"}', values: 0+60x241}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: MeridianFinalityStalled, exp_alerts: []}
+      - eval_time: 4h
+        alertname: MeridianFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: page, outpost: mars, stream: earth}
+            exp_annotations: {summary: "earth holds finality back at mars, by 4h 0m 0s more than the links explain"}
+
+  - name: a contact plan is running out
+    interval: 1m
+    input_series:
+      - {series: 'meridian_alarm{instance="m1", outpost="mars", kind="contact_plan"}', values: 0x5 1x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: MeridianContactPlanEnding
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: mars}
+            exp_annotations: {summary: "The contact plan at mars needs replacing; `meridian status` says why"}
+
   - name: a pass of two hours never comes, and the next one does
     interval: 1m
     input_series:

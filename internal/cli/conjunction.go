@@ -25,7 +25,7 @@ type conjunctionCommand struct {
 }
 
 func (*conjunctionCommand) Help() string {
-	return `Without a plan, nothing becomes final anywhere while one outpost is dark. With one, only that outpost waits. All times are mission time.
+	return `Without a plan, nothing becomes final anywhere while one outpost is dark. With one, only that outpost waits, unless it is another's only relay. All times are mission time.
 
 Examples:
 
@@ -102,7 +102,11 @@ func (c *planCommand) Run(ctx context.Context, env *Env) error {
 	case min(plan.Until.Sub(plan.PromiseAt), plan.Until.Sub(now)) > ledger.MaxPromise:
 		return fmt.Errorf("a promise can't be taken back, so it may reach at most %d days ahead, notice and drain included; shorten --for", ledger.MaxPromise/(24*time.Hour))
 	}
-	plan.explain(env.Stderr, now, status)
+	known, err := outpost.ListConjunctions(ctx, &api.ListConjunctionsRequest{})
+	if err != nil {
+		return err
+	}
+	plan.explain(env.Stderr, now, status, known.CutOff)
 	if err := c.confirm(ctx, env, "Plan it?"); err != nil {
 		return err
 	}
@@ -126,10 +130,10 @@ func (c *planCommand) Run(ctx context.Context, env *Env) error {
 }
 
 // explain says who will wait, and until when.
-func (p *planReport) explain(w io.Writer, now time.Time, status *api.Status) {
+func (p *planReport) explain(w io.Writer, now time.Time, status *api.Status, cutOff []string) {
 	var others []string
 	for _, o := range status.Outposts {
-		if o.Name != p.Outpost {
+		if o.Name != p.Outpost && !slices.Contains(cutOff, o.Name) {
 			others = append(others, o.Name)
 		}
 	}
@@ -144,11 +148,16 @@ Who waits:
   Payments from %[1]s, from the promise on: final only after %[7]s, up to %[8]s later,
     even if the links never go dark. They are still accepted, and spendable at once within %[1]s.
   Payments to %[1]s: spendable there only once its links are back.
-Who doesn't:
-  Payments among %[9]s become final as usual.
-
 `, p.Outpost, words.Time(now), words.Time(p.Start), words.Time(p.End), roughSeconds(p.End.Sub(p.Start).Seconds()),
-		when, words.Time(p.Until), roughSeconds(p.Until.Sub(promise).Seconds()), strings.Join(others, ", "))
+		when, words.Time(p.Until), roughSeconds(p.Until.Sub(promise).Seconds()))
+	if len(cutOff) == 0 {
+		fmt.Fprintf(w, "Who doesn't:\n  Payments among %s become final as usual.\n\n", strings.Join(others, ", "))
+	} else {
+		fmt.Fprintf(w, `  Everyone: the only way between %[2]s and %[3]s is through %[1]s, so nothing is final anywhere in the blackout.
+    To keep %[3]s finalizing, plan the same blackout for %[2]s too, with the light time to %[1]s added to --notice.
+
+`, p.Outpost, strings.Join(cutOff, ", "), strings.Join(others, ", "))
+	}
 	if !p.Start.After(now) {
 		fmt.Fprint(w, "If the links are dark already, the promise can't get out, and everyone waits as without a plan.\n\n")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,7 +75,7 @@ type loadContactsCommand struct {
 }
 
 func (*loadContactsCommand) Help() string {
-	return `A plan with a mistake is refused with its line, and changes nothing. With --favor, it shows the longest promise and asks before loading.
+	return `A plan with a mistake is refused with its line, and changes nothing. It asks first if it would drop contacts of the present plan that are not over, or its favor. With --favor, it shows the longest promise and asks.
 
 Examples:
 
@@ -109,7 +110,8 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 		return usagef("--start: %w", err)
 	}
 	request.Start = timestamppb.New(start)
-	if c.DryRun || request.Favor != nil && !c.Yes {
+	asked := false
+	if c.DryRun || !c.Yes {
 		preview, err := outpost.PreviewContacts(ctx, request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.File, err)
@@ -118,9 +120,11 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 		if c.DryRun {
 			return env.Print(r, func(w io.Writer) { r.writeLoad(w); fmt.Fprintln(w, "This was a dry run, so nothing was changed.") })
 		}
-		r.writeLoad(env.Stderr)
-		if err := c.confirm(ctx, env, "Load it?"); err != nil {
-			return err
+		if asked = request.Favor != nil || len(r.Drops) > 0; asked {
+			r.writeLoad(env.Stderr)
+			if err := c.confirm(ctx, env, "Load it?"); err != nil {
+				return err
+			}
 		}
 	}
 	loaded, err := outpost.LoadContacts(ctx, request)
@@ -129,7 +133,7 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 	}
 	r := newLoadReport(name, loaded)
 	return env.Print(r, func(w io.Writer) {
-		if request.Favor == nil || c.Yes { // otherwise it was shown with the question
+		if !asked { // otherwise it was shown with the question
 			r.writeLoad(w)
 		}
 		fmt.Fprintf(w, "The plan spreads from %s by itself. `meridian contacts show%s` says who has it.\n", name, env.dirFlag())
@@ -138,14 +142,14 @@ func (c *loadContactsCommand) Run(ctx context.Context, env *Env) error {
 
 func newLoadReport(outpost string, loaded *api.LoadContactsResponse) *contactsReport {
 	r := newContactsReport(outpost, loaded.Plan)
-	r.Notes, r.LongestPromise = loaded.Notes, newPromiseReport(loaded.LongestPromise)
+	r.Notes, r.Drops, r.LongestPromise = loaded.Notes, loaded.Drops, newPromiseReport(loaded.LongestPromise)
 	return r
 }
 
 func (r *contactsReport) writeLoad(w io.Writer) {
 	r.writeLinks(w)
 	fmt.Fprintln(w)
-	for _, note := range r.Notes {
+	for _, note := range slices.Concat(r.Notes, r.Drops) {
 		fmt.Fprintln(w, note)
 	}
 	if r.Favor.Outpost != "" {

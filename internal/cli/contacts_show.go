@@ -60,6 +60,7 @@ type contactsReport struct {
 	LongestPromise promiseReport       `json:"longest_promise,omitzero"`
 	Unconfirmed    []string            `json:"unconfirmed"`
 	Notes          []string            `json:"notes,omitempty"`
+	Drops          []string            `json:"drops,omitempty"`
 }
 
 type plannedLinkReport struct {

@@ -105,6 +105,15 @@ func TestACreditSpentOnAnAdviceIsNeverCountedAgain(t *testing.T) {
 
 	x.m.step(x.e.entries(accountsEach + 1))
 	want(t, "the credit, held and not final", x.m.row(earth, accountsEach+1).State, ledger.StateSpendable)
+	payer := x.m.row(earth, accountsEach+1).From
+	statement, err := x.m.Statement(payer, ledger.Period{}, nil, 1)
+	must(t, err)
+	want(t, "the credit in its payer's statement", statement.Rows[0].State, ledger.StateSpendable)
+	start, err := x.m.FeedCursor(ledger.Bound{})
+	must(t, err)
+	feed, err := x.m.Feed(payer, start, 10)
+	must(t, err)
+	want(t, "the credit in its payer's feed", feed.Rows[len(feed.Rows)-1].State, ledger.StateSpendable)
 	x.wantMoney(50, 50, 250)
 	x.end(50)
 }

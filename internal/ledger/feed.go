@@ -69,6 +69,7 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 		}
 		err = drain(seen, func(s entry.Outpost) (_, _ entry.Number) { return unbounded, at.view.Count(s) })
 	}
+	qs.markCleared(at, page.Rows)
 	page.Next = at.encodeCursor(tag, numbers)
 	return page, err
 }

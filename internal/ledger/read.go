@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -68,15 +69,35 @@ func (qs *Queries) PaymentByKey(payer entry.Account, key string) (Found, error) 
 	return at.payment(qs.home, number)
 }
 
-// paymentAt finds an entry of any stream. Only the entry tells whose advice may have cleared it.
+// paymentAt finds an entry of any stream.
 func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found, error) {
 	found, err := at.payment(s, n)
-	if row := &found.Row; err == nil && row.State == StateIncoming {
-		if _, payee, unknown := qs.about(row.To); unknown == nil && payee.lineage.ID() == at.lineage.ID() {
-			return payee.payment(s, n)
+	rows := []Row{found.Row}
+	qs.markCleared(at, rows)
+	found.Row = rows[0]
+	return found, err
+}
+
+// markCleared makes the incoming rows of a moment spendable if their payees can spend them (R15). Only the rows
+// tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
+func (qs *Queries) markCleared(at moment, rows []Row) {
+	if !slices.ContainsFunc(rows, qs.awaitedHere) {
+		return
+	}
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	if qs.recovery.Lineage.ID() != at.lineage.ID() {
+		return
+	}
+	for i, row := range rows {
+		if qs.awaitedHere(row) && (row.Number <= qs.streams.tip.Counts[row.Outpost] || row.Stamp <= qs.accounts.Ahead(row.To).Through) {
+			rows[i].State = StateSpendable
 		}
 	}
-	return found, err
+}
+
+func (qs *Queries) awaitedHere(row Row) bool {
+	return row.State == StateIncoming && !row.To.None() && row.To.Home() == qs.home
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {

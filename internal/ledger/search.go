@@ -97,6 +97,7 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 	if err != nil {
 		return page, err
 	}
+	qs.markCleared(at, page.Rows)
 	if done < end {
 		page.Next = at.encodeCursor(searchCursor, []entry.Number{done, end})
 	}

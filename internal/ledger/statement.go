@@ -149,5 +149,6 @@ func (qs *Queries) Statement(id entry.Account, period Period, cursor []byte, lim
 		page.Rows, upTo[row.Outpost] = append(page.Rows, row), row.Number-1
 		copy(shown, place)
 	}
+	qs.markCleared(at, page.Rows)
 	return page, nil
 }

@@ -27,6 +27,7 @@ type receiver struct {
 	opener    *frame.Opener
 	litSince  time.Duration
 	lastHeard time.Duration // starts at the present, so that a new process takes the link as lit
+	everHeard bool
 	assembler stripes.Assembler
 	delayGauge
 	roll roll
@@ -128,7 +129,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 		r.litSince, r.ahead = now, nil
 		r.opener.Outage()
 	}
-	r.lastHeard = now
+	r.lastHeard, r.everHeard = now, true
 	if shard.Lane == frame.Beacon {
 		return nil, r.hearBeacon(shard, now)
 	}

@@ -7,10 +7,10 @@ import (
 )
 
 // Unheard is the mission time since this replica last got a datagram straight from an outpost, or since
-// it started. That outpost must have a link to this one. Any goroutine may call it.
-func (l *Links) Unheard(from entry.Outpost) time.Duration {
+// it started if it has heard none. That outpost must have a link to this one. Any goroutine may call it.
+func (l *Links) Unheard(from entry.Outpost) (_ time.Duration, heard bool) {
 	r := l.in[from]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return l.now() - r.lastHeard
+	return l.now() - r.lastHeard, r.everHeard
 }

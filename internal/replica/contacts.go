@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/link"
 )
@@ -18,6 +21,28 @@ func (r *Replica) LackingContacts(version contacts.Version) (lacking []entry.Out
 		}
 	}
 	return lacking
+}
+
+// planWarning is how long before a contact plan ends the alarm goes up, so that daily passes can still carry
+// the next one. A plan of under eight days has the alarm in its last quarter.
+const planWarning = 48 * time.Hour
+
+// runningOut says that a contact plan is about to end or has ended, if so.
+func runningOut(p *contacts.Plan, now entry.Time) string {
+	from, _ := p.Period()
+	end := p.RunsOut()
+	if end == contacts.Forever || now < end.Add(-min(planWarning, end.Sub(from)/4)) {
+		return ""
+	}
+	tense, favor := "ends", ""
+	if now >= end {
+		tense = "ended"
+	}
+	if _, ok := p.Favor(); ok {
+		favor = ", and its favor has no gaps to promise across"
+	}
+	return fmt.Sprintf("the contact plan %s at %s; from then on its links are expected to be always up%s; run `meridian contacts load` with the next plan, or `meridian contacts clear`",
+		tense, words.Time(end.UTC()), favor)
 }
 
 // adoptContacts commits a plan that the links have brought. If that fails, they offer it again.

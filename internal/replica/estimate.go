@@ -134,7 +134,7 @@ func holdsUpFinality(a Alarm) bool { return stopsFinality(a) || a.Kind == AlarmC
 
 // behind reports whether an outpost's last status had an older watermark of s than distance and plans explain.
 func (o *outlook) behind(s, at entry.Outpost) bool {
-	then := o.Forecast
+	then := o.withBlackouts()
 	then.Now = o.statuses[at].Clock
 	sent := max(entry.Time(o.watermark(s, at)), entry.TimeOf(o.net.Genesis))
 	for _, dark := range []entry.Outpost{s, at} {
@@ -172,9 +172,11 @@ func (o *outlook) route(from, to entry.Outpost, t entry.Time) contacts.Route {
 	if from == to {
 		return contacts.Route{Arrival: t}
 	}
+	f := o.withBlackouts()
+	f.Blackouts = slices.DeleteFunc(f.Blackouts, func(b contacts.Blackout) bool { return b.Of == from || b.Of == to })
 	for {
 		t = o.nextLit(o.nextLit(t, from), to) // a third outpost can keep it meanwhile
-		way := o.Route(from, to, t)
+		way := f.Route(from, to, t)
 		if way.Wait == 0 {
 			return way
 		}
@@ -185,6 +187,17 @@ func (o *outlook) route(from, to entry.Outpost, t entry.Time) contacts.Route {
 			return way
 		}
 	}
+}
+
+// withBlackouts is the forecast with every outpost's planned conjunctions, since any of them may be a relay.
+func (o *outlook) withBlackouts() contacts.Forecast {
+	f := o.Forecast
+	for s := range entry.Outpost(len(o.statuses)) {
+		for p := range o.blackouts(s) {
+			f.Blackouts = append(f.Blackouts, contacts.Blackout{Of: s, Start: p.Start, End: p.End})
+		}
+	}
+	return f
 }
 
 // watermark is stream s's usable watermark at an outpost, or 0 if that is not known.
@@ -243,7 +256,7 @@ func (o *outlook) favorPasses(s entry.Outpost, stamp entry.Stamp, latest entry.T
 
 // lost reports whether a promise of s should have come here by now, and has not.
 func (o *outlook) lost(s entry.Outpost, made entry.Time, until entry.Stamp) bool {
-	due := o.Route(s, o.home, o.nextLit(made, o.home)).Arrival
+	due := o.withBlackouts().Route(s, o.home, made).Arrival
 	return o.Now.Add(-promiseLateAfter) > due && o.watermark(s, o.home) < until
 }
 
@@ -295,7 +308,7 @@ func (o *outlook) overdue(s entry.Outpost) bool {
 	if lit := o.nextLit(sent.Add(overdueAfter), s, o.home); lit > sent.Add(overdueAfter) {
 		sent = lit
 	}
-	return s != o.home && o.silence(s, sent).Missed > overdueAfter
+	return s != o.home && !o.heardInGap(s) && o.withBlackouts().Silence(s, o.home, sent).Missed > overdueAfter
 }
 
 func (o *outlook) lastHeard(s entry.Outpost) entry.Time {
@@ -325,11 +338,14 @@ func (o *outlook) blackouts(outposts ...entry.Outpost) iter.Seq[ledger.Plan] {
 	}
 }
 
-// litDespite reports whether a fresh status shows that s's blackout never began, or ended early.
+// litDespite reports whether a fresh status shows that s's blackout never began, or ended early. Once it
+// is over, one from about its end or later shows neither, and the plan still explains the silence of farther outposts.
 func (o *outlook) litDespite(s entry.Outpost, p ledger.Plan) bool {
 	for peer := range entry.Outpost(len(o.statuses)) {
 		crossed := peer != o.home && (peer == s || o.home == s)
-		if crossed && o.lastHeard(peer) > p.Start.Add(overdueAfter) && o.fresh(peer) {
+		sent := o.lastHeard(peer)
+		during := sent > p.Start.Add(overdueAfter) && (o.Now < p.End || sent < p.End.Add(-overdueAfter))
+		if crossed && during && o.fresh(peer) {
 			return true
 		}
 	}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,4 +155,69 @@ func steady(net *network.Network) []OutpostStatus {
 func estimateAt(net *network.Network, statuses []OutpostStatus, age time.Duration, at entry.Outpost) Estimate {
 	o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Earth1, statuses}
 	return o.estimate(ledger.Row{Entry: entry.Entry{Stamp: entry.Stamp(noon.Add(-age)), AcceptedAt: noon.Add(-age)}}, at)
+}
+
+// hourDark gives Mars a planned blackout of an hour that ended some time before noon.
+func hourDark(statuses []OutpostStatus, ago time.Duration) ledger.Plan {
+	p := ledger.NewPlan(noon.Add(-ago-time.Hour), time.Hour, time.Minute, 4*time.Hour)
+	statuses[network.Mars].Plans = []ledger.Plan{p}
+	return p
+}
+
+func TestABlackoutThatEndsOnTimeStillExplainsFartherOutposts(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	statuses, fromCeres := steady(net), net.LightTime(network.Ceres, network.Mars)
+	p := hourDark(statuses, fromCeres+time.Minute)
+	statuses[network.Mars].Clock, statuses[network.Ceres].Clock, statuses[network.Earth1].Clock = noon, noon.Add(-fromCeres), p.Start
+	o := outlook{contacts.Forecast{Links: net.Links, Now: noon}, net, network.Mars, statuses}
+	if o.overdue(network.Earth1) {
+		t.Error("Earth is overdue before light from the blackout's end can have come")
+	}
+	if o.Now = noon.Add(10 * time.Minute); !o.overdue(network.Earth1) {
+		t.Error("Earth is not overdue after that")
+	}
+}
+
+func TestAnEstimateAllowsForTheBlackoutOfTheOnlyRelay(t *testing.T) {
+	net := network.Reference()
+	net.Genesis = noon.Add(-30 * 24 * time.Hour).UTC()
+	net.Links = slices.DeleteFunc(net.Links, func(l network.Link) bool {
+		return (l.From == network.Ceres || l.To == network.Ceres) && l.From != network.Mars && l.To != network.Mars
+	})
+	statuses, fromMars := steady(net), net.LightTime(network.Mars, network.Earth1)
+	p := hourDark(statuses, -10*time.Minute)
+	statuses[network.Mars].Clock, statuses[network.Ceres].Clock = p.Start, p.Start.Add(-net.LightTime(network.Ceres, network.Mars))
+	for _, s := range []entry.Outpost{network.Mars, network.Ceres} {
+		for stream := range statuses {
+			statuses[s].Watermarks[stream] = entry.Stamp(statuses[s].Clock.Add(-net.LightTime(entry.Outpost(stream), s)))
+		}
+	}
+	statuses[network.Earth1].Watermarks[network.Mars] = entry.Stamp(p.Until)
+	want := p.End.Add(net.LightTime(network.Ceres, network.Mars) + fromMars + handling)
+	if e := estimateAt(net, statuses, 0, network.Earth1); e.At != want || e.Silent != nil {
+		t.Errorf("got %+v, want %d", e, want)
+	}
+}
+
+func TestAPlanThatIsRunningOutIsNamed(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		end, now entry.Time
+		want     string
+	}{
+		"three days to go": {noon.Add(20 * day), noon.Add(17 * day), ""},
+		"one day to go":    {noon.Add(20 * day), noon.Add(19 * day), "plan ends at"},
+		"half of a day's":  {noon.Add(day), noon.Add(day / 2), ""},
+		"over":             {noon.Add(day), noon.Add(9 * day), "plan ended at"},
+		"one with no end":  {contacts.Forever, noon.Add(9 * day), ""},
+	} {
+		p, err := contacts.New(noon, []contacts.Contact{{Link: network.LinkID{To: 1}, Start: noon, End: c.end, Rate: 5000}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := runningOut(p, c.now); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+			t.Errorf("%s: %q", name, got)
+		}
+	}
 }

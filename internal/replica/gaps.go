@@ -12,7 +12,7 @@ import (
 type Gaps struct {
 	// Outposts has the verdict on every outpost, by index.
 	Outposts []News
-	// Watermarks says how late each stream's watermark is here, beyond what delays and planned gaps explain.
+	// Watermarks says how late each stream's watermark is here, beyond what delays, planned gaps and planned conjunctions explain.
 	Watermarks []time.Duration
 	// Links has every link of the network that the contact plan speaks for now.
 	Links []PlannedLink
@@ -32,7 +32,7 @@ func (r *Replica) Gaps(outposts []OutpostStatus) Gaps {
 	o := r.outlook(outposts)
 	g := Gaps{Outposts: o.allNews()}
 	for s, watermark := range outposts[r.home].Watermarks {
-		g.Watermarks = append(g.Watermarks, o.Silence(entry.Outpost(s), r.home, entry.Time(watermark)).Late)
+		g.Watermarks = append(g.Watermarks, o.withBlackouts().Silence(entry.Outpost(s), r.home, entry.Time(watermark)).Late)
 	}
 	for _, l := range o.Links {
 		if !o.Plan.Covers(l.ID(), o.Now) {
@@ -43,7 +43,7 @@ func (r *Replica) Gaps(outposts []OutpostStatus) Gaps {
 			planned.GapUntil = next
 		}
 		if l.To == r.home {
-			planned.Missed = o.missed(l, r.links.Unheard(l.From))
+			planned.Missed = o.missed(l, r.heard(o.Now).unheard(l.From, o.Now))
 		}
 		g.Links = append(g.Links, planned)
 	}

@@ -27,6 +27,7 @@ type gossip struct {
 	log         *slog.Logger
 	groupStatus func() raftgroup.Status
 	vote        func() clock.Vote
+	hearing     func() Hearing
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
@@ -72,7 +73,7 @@ func (g *gossip) self() MemberStatus {
 		summary := l.Summary()
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
-	s.Wall, s.Clock = g.host.Wall(), g.vote()
+	s.Wall, s.Clock, s.Hearing = g.host.Wall(), g.vote(), g.hearing()
 	return s
 }
 

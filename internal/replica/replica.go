@@ -33,6 +33,7 @@ type Replica struct {
 	announcer  *announcer
 	closer     *closer
 	gossip     *gossip
+	hearing    hearing
 	time       *timekeeper
 	space      *diskSpace
 }

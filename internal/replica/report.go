@@ -81,6 +81,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if s.Unreadable != "" {
 			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
 		}
+		if detail := runningOut(s.Contacts, o.Clock); detail != "" {
+			alarm(AlarmContacts, "%s", detail)
+		}
 		if s.Owed > 0 {
 			alarm(AlarmCovered, "a restore lost credits that had been spent, and brought in %s to cover them; `meridian verify` lists the accounts; "+
 				"collect it from the payers, and withdraw it here with the memo %q", words.Amount(s.Owed), entry.SettlementMemo)

@@ -24,8 +24,10 @@ func (w *linkWatch) look(now time.Duration) health.Links {
 	seen := health.Links{Looks: w.last.Looks + 1, Heard: make([]uint64, len(w.net.Outposts))}
 	copy(seen.Heard, w.last.Heard)
 	for _, l := range w.net.Links {
-		if l.To == w.home && w.links.Unheard(l.From) < w.net.Mission(now-w.at) {
-			seen.Heard[l.From]++
+		if l.To == w.home {
+			if unheard, _ := w.links.Unheard(l.From); unheard < w.net.Mission(now-w.at) {
+				seen.Heard[l.From]++
+			}
 		}
 		if l.From == w.home && w.links.Unanswered(l.To) > 0 {
 			seen.Unanswered = append(seen.Unanswered, l.To)

@@ -41,7 +41,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, vote: r.time.vote, onReplica: r.time.heardOf, onReplicas: r.space.update,
+		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	state.heardFormat = r.gossip.heardFormat
 	r.digests = &digests{

@@ -39,6 +39,8 @@ type MemberStatus struct {
 	Wall entry.Time
 	// Clock is its view of the outpost's clock.
 	Clock clock.Vote `json:",omitzero"`
+	// Hearing is empty with no contact plan.
+	Hearing Hearing `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
 	CPU    health.CPU    `json:"-"`
 	Faults health.Faults `json:"-"`
@@ -114,10 +116,11 @@ const (
 	AlarmUnclaimed    AlarmKind = "unclaimed"
 	AlarmReceiver     AlarmKind = "receiver"
 	AlarmSlowReplica  AlarmKind = "slow_replica"
+	AlarmContacts     AlarmKind = "contact_plan"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

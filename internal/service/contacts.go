@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -12,16 +13,18 @@ import (
 	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 )
 
 // PreviewContacts is a call of its own, since an earlier release would ignore a new field and load the plan.
-func (s *service) PreviewContacts(_ context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
+func (s *service) PreviewContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	plan, out, err := s.readContacts(in)
 	if err != nil {
+		return nil, err
+	}
+	if out.Drops, err = s.drops(ctx, plan); err != nil {
 		return nil, err
 	}
 	out.Plan = s.describeContacts(plan)
@@ -36,6 +39,9 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 		return nil, err
 	}
 	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.LoadContactsResponse, error) {
+		if out.Drops, err = s.drops(ctx, plan); err != nil {
+			return nil, err
+		}
 		logged := &api.LoadContactsRequest{Key: in.Key, Start: cmp.Or(in.Start, stamp(s.node.Now())), Favor: in.Favor, LongestPromise: in.LongestPromise} // the file is too large for the log
 		if err := s.control(ctx, procedure, logged, ledger.Control{Call: call, LoadContacts: plan.Encoded()}); err != nil {
 			return nil, err
@@ -66,11 +72,46 @@ func (s *service) readContacts(in *api.LoadContactsRequest) (*contacts.Plan, *ap
 	if plan, err = s.withFavor(plan, in.Favor); err != nil {
 		return nil, nil, malformed("favor: %v", err)
 	}
-	if _, until := plan.Period(); until <= now && !slices.ContainsFunc(plan.Links(), func(id network.LinkID) bool { return plan.Covers(id, now) }) {
+	if _, until := plan.Period(); !plan.Lasts(now) {
 		notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
 	}
 	promise, err := s.longestPromise(plan, in, now)
 	return plan, &api.LoadContactsResponse{Notes: notes, LongestPromise: promise}, err
+}
+
+// drops says what loading a plan would end of the outpost's present one.
+func (s *service) drops(ctx context.Context, next *contacts.Plan) ([]string, error) {
+	return inspect(ctx, s, func(l *ledger.Ledger) (drops []string, _ error) {
+		old, now := l.Summary().Contacts, s.node.Now()
+		dropped := old.DroppedBy(next, now)
+		for _, id := range old.Links() {
+			count := 0
+			for count < len(dropped) && dropped[count].Link == id {
+				count++
+			}
+			if count > 0 {
+				drops = append(drops, s.describeDropped(dropped[:count]))
+				dropped = dropped[count:]
+			}
+		}
+		if was, ok := old.Favor(); ok && old.Lasts(now) {
+			if is, ok := next.Favor(); !ok || is.Outpost != was.Outpost {
+				drops = append(drops, fmt.Sprintf("It drops the present plan's favor, so %s will wait through the others' gaps again.", s.net.Name(was.Outpost)))
+			}
+		}
+		return drops, nil
+	})
+}
+
+// describeDropped takes contacts of one link, in order.
+func (s *service) describeDropped(list []contacts.Contact) string {
+	first, last := list[0], list[len(list)-1]
+	until := "on"
+	if last.End != contacts.Forever {
+		until = "to " + words.Time(last.End.UTC())
+	}
+	return fmt.Sprintf("It drops %d of the present plan's contacts on %s>%s, from %s %s.",
+		len(list), s.net.Name(first.Link.From), s.net.Name(first.Link.To), words.Time(first.Start.UTC()), until)
 }
 
 // ClearContacts loads a plan with no contacts, so that the clearing spreads as any plan does.

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/service/rpc"
@@ -101,8 +102,12 @@ func (s *service) PlanConjunction(ctx context.Context, in *api.PlanConjunctionRe
 }
 
 func (s *service) ListConjunctions(ctx context.Context, _ *api.ListConjunctionsRequest) (*api.ListConjunctionsResponse, error) {
+	var cutOff []string
+	for _, o := range contacts.CutOffBy(s.net, s.home) {
+		cutOff = append(cutOff, s.net.Name(o))
+	}
 	return inspect(ctx, s, func(l *ledger.Ledger) (*api.ListConjunctionsResponse, error) {
-		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), replica.DescribePlan)}, nil
+		return &api.ListConjunctionsResponse{FinalPosition: uint64(l.FinalPosition()), Plans: each(l.Plans(), replica.DescribePlan), CutOff: cutOff}, nil
 	})
 }
 

@@ -46,10 +46,11 @@ func (s *service) pageLabel(account entry.Account) label {
 }
 
 // encode gives "" if there is no place. It leaves out the label while a replica
-// of the outpost may run a release that can't read one.
+// of the outpost may run a release that can't read one, unless it has a period: the next request may
+// rely on the label for that, and a refusal is better than a page from outside it.
 func (c cursor) encode(format ledger.Format) string {
 	var buf []byte
-	if len(c.place) > 0 && format >= ledger.Format3 {
+	if len(c.place) > 0 && (format >= ledger.Format3 || c.period != ledger.Period{}) {
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint([]byte{labelTag}, c.network), c.outpost), c.account), c.search)
 		for _, b := range []ledger.Bound{c.period.Since, c.period.Until} {
 			buf = wire.Uint(wire.Uint(wire.Uint(buf, uint64(b.Position)), uint64(b.Stamp)), uint64(b.Accepted))

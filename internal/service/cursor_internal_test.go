@@ -26,3 +26,14 @@ func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageKeepsItsPeriodInEveryFormat(t *testing.T) {
+	open := (&service{net: &network.Network{ID: "real"}}).pageLabel(1)
+	march := open
+	march.period.Since.Position = 4
+	for format := ledger.Format1; format <= ledger.NewestFormat; format++ {
+		if at, err := resume(cursor{march, []byte("s")}.encode(format), open); err != nil || at.period != march.period {
+			t.Errorf("in format %d the next page is of %+v: %v", format, at.period, err)
+		}
+	}
+}

@@ -190,7 +190,9 @@ func (c statusCollector) plannedLinks(g gauges, status *api.Status) {
 		case l.From:
 			g.flag("link_planned_gap", "Whether the contact plan has the link in a gap.", p.GetGapUntil() != nil, "to", to)
 		case l.To:
-			g.seconds("contact_missed_seconds", "Booked mission time since a link to this outpost was last heard.", p.GetMissed(), "from", from)
+			if p != nil && status.HasMajority { // a replica that is starting knows neither the plan nor what the others have heard
+				g.seconds("contact_missed_seconds", "Booked mission time since a link to this outpost was last heard.", p.Missed, "from", from)
+			}
 		}
 	}
 }

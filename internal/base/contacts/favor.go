@@ -94,7 +94,7 @@ type Duty struct {
 // and once the plan has ended.
 func (f Forecast) Duty(of entry.Outpost, t entry.Time) Duty {
 	favor, ok := f.Plan.Favor()
-	if !ok || !f.Plan.lasts(t) {
+	if !ok || !f.Plan.Lasts(t) {
 		return Duty{}
 	}
 	now, soon := f.Route(of, favor.Outpost, t), f.Route(of, favor.Outpost, t.Add(favor.Notice))
@@ -106,8 +106,8 @@ func (f Forecast) Duty(of entry.Outpost, t entry.Time) Duty {
 	return d
 }
 
-// lasts reports whether the plan speaks for any link at t or later.
-func (p *Plan) lasts(t entry.Time) bool {
+// Lasts reports whether the plan speaks for any link at t or later.
+func (p *Plan) Lasts(t entry.Time) bool {
 	if t < p.until {
 		return true
 	}
@@ -143,17 +143,16 @@ func (p *Plan) LongestPromise(n *network.Network, now entry.Time) (longest Promi
 	}
 	asPlanned := Forecast{Plan: p, Links: n.Links, Now: Forever}
 	for of := range entry.Outpost(len(n.Outposts)) {
-		// A promise is longest when it is first due, which is a notice before a route closes.
+		// While the routes stay as they are, a promise's end stands still, so it reaches furthest at first.
 		for ready := now.Add(favor.Notice); ready != Forever; {
-			at := ready.Add(-favor.Notice)
-			if next := (Promise{of, at, p.PromiseLimit(n.Links, of, at)}); next.Reach() > longest.Reach() {
-				longest = next
+			var best routes
+			asPlanned.search(&best, of, nowhere, ready)
+			if at := ready.Add(-favor.Notice); best[favor.Outpost].Wait > 0 {
+				if next := (Promise{of, at, p.PromiseLimit(n.Links, of, at)}); next.Reach() > longest.Reach() {
+					longest = next
+				}
 			}
-			route := asPlanned.Route(of, favor.Outpost, ready)
-			if route.Arrival == Forever {
-				break
-			}
-			ready = route.closes
+			ready = asPlanned.nextChange(&best, ready)
 		}
 	}
 	return longest

@@ -15,6 +15,14 @@ type Forecast struct {
 	// contacts that are under way at Now.
 	Links []network.Link
 	Now   entry.Time
+	// Blackouts override the plan.
+	Blackouts []Blackout
+}
+
+// Blackout is a period in which all of an outpost's links are expected to be dark.
+type Blackout struct {
+	Of         entry.Outpost
+	Start, End entry.Time
 }
 
 // Route is the quickest way for a datagram from one outpost to another.
@@ -31,7 +39,7 @@ type Route struct {
 
 // Route finds the quickest way for a datagram that is ready at t. It may wait at relays.
 func (f Forecast) Route(from, to entry.Outpost, t entry.Time) Route {
-	var best [entry.MaxOutposts + 1]Route
+	var best routes
 	f.search(&best, from, to, t)
 	return best[to]
 }
@@ -39,8 +47,11 @@ func (f Forecast) Route(from, to entry.Outpost, t entry.Time) Route {
 // nowhere is an outpost that no link reaches, so a search for it finds the way to all the others.
 const nowhere = entry.MaxOutposts
 
+// routes has a route to each outpost.
+type routes [nowhere + 1]Route
+
 // search fills in the best routes, nearest first, until it has the one to an outpost.
-func (f Forecast) search(best *[nowhere + 1]Route, from, to entry.Outpost, t entry.Time) {
+func (f Forecast) search(best *routes, from, to entry.Outpost, t entry.Time) {
 	var done [len(best)]bool
 	for o := range best {
 		best[o].Arrival = Forever
@@ -66,7 +77,7 @@ func (f Forecast) search(best *[nowhere + 1]Route, from, to entry.Outpost, t ent
 func (f Forecast) extend(r Route, link *network.Link, best Route) Route {
 	// A later contact with a shorter delay can overtake an earlier one.
 	for t := r.Arrival; t < best.Arrival; {
-		c := f.Plan.Window(*link, t)
+		c := f.window(link, t)
 		if c.Start <= f.Now && f.Now < c.End {
 			c.Delay, c.Rate = link.Delay, link.Rate
 		}
@@ -81,7 +92,54 @@ func (f Forecast) extend(r Route, link *network.Link, best Route) Route {
 	return best
 }
 
-// Silence says how much of the time since something was last heard the plan fails to explain.
+// window is Plan.Window without the blackouts at either end of the link.
+func (f Forecast) window(link *network.Link, t entry.Time) Contact {
+	c := f.Plan.Window(*link, t)
+	for _, b := range f.Blackouts {
+		switch leaves := max(t, c.Start); {
+		case b.Of != link.From && b.Of != link.To || b.End <= leaves:
+		case b.Start <= leaves:
+			c = f.window(link, b.End)
+			c.Start = max(c.Start, b.End)
+			return c
+		default:
+			c.End = min(c.End, b.Start)
+		}
+	}
+	return c
+}
+
+// nextChange is a time after t before which the best routes at t all stay the best, or Forever. A route
+// gives way when one of its contacts ends, and also when it becomes quicker to wait for another contact.
+func (f Forecast) nextChange(best *routes, t entry.Time) entry.Time {
+	next := Forever
+	// reaches notes when a datagram must be ready for a route to arrive at some time.
+	reaches := func(r *Route, arrival entry.Time) {
+		if ready := arrival.Add(-r.Delay); arrival != Forever && ready >= t {
+			next = min(next, max(ready, t+1)) // a tie at t is over a moment later
+		}
+	}
+	for i := range f.Links {
+		link := &f.Links[i]
+		near, far := &best[link.From], &best[link.To]
+		if near.Arrival == Forever {
+			continue
+		}
+		c := f.window(link, near.Arrival)
+		reaches(near, c.End)
+		if leaves := max(near.Arrival, c.Start); leaves > t.Add(near.Delay) { // this way waits, so others can fall behind it
+			reaches(near, leaves)
+			reaches(far, leaves.Add(c.Delay))
+		}
+		for c.End != Forever && c.End.Add(-far.Delay) < next { // as can this one behind a later contact with a shorter delay
+			c = f.window(link, c.End)
+			reaches(far, c.Start.Add(c.Delay))
+		}
+	}
+	return next
+}
+
+// Silence says how much of the time since something was last heard the plan and the blackouts fail to explain.
 type Silence struct {
 	// Late is the booked time from which something newer should have arrived by now. With no plan, that
 	// is all of the silence beyond the light time.
@@ -97,10 +155,11 @@ const maxSilentRoutes = 256
 
 // Silence judges how long one outpost has gone unheard at another, given when the newest thing heard was sent.
 func (f Forecast) Silence(from, to entry.Outpost, sent entry.Time) (s Silence) {
-	pastGap := false
+	pastGap, lit := false, f
+	lit.Blackouts = nil
 	for range maxSilentRoutes {
 		r := f.Route(from, to, sent)
-		if r.Wait > 0 && !pastGap {
+		if r.Wait > 0 && !pastGap && (f.Blackouts == nil || lit.Route(from, to, sent).Wait > 0) {
 			pastGap, s.Missed = true, 0
 		}
 		if r.Arrival > f.Now {

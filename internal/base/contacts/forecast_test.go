@@ -1,6 +1,8 @@
 package contacts
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,6 +146,69 @@ func TestNoPromiseReachesFurtherThanTheLongest(t *testing.T) {
 					t.Fatalf("%s: outpost %d may promise %v ahead", name, of, until.Sub(at))
 				}
 			}
+		}
+	}
+}
+
+// Here a detour is often open, so routes change without a contact of theirs ending.
+func TestTheLongestPromiseBoundsEveryPromiseOfRandomPlans(t *testing.T) {
+	n := &network.Network{Outposts: make([]network.Outpost, 4)}
+	for pair, minutes := range [][3]int{{0, 1, 22}, {0, 2, 24}, {1, 2, 20}, {2, 3, 3}, {1, 3, 9}} {
+		a, b, delay := entry.Outpost(minutes[0]), entry.Outpost(minutes[1]), time.Duration(minutes[2])*time.Minute
+		n.Links = append(n.Links, network.Link{From: b, To: a, Delay: delay, Rate: 5000})
+		if pair >= 2 {
+			n.Links = append(n.Links, network.Link{From: a, To: b, Delay: delay, Rate: 5000})
+		}
+	}
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		upTo := func(minutes int) time.Duration { return time.Duration(1+rng.IntN(minutes)) * time.Minute }
+		var list []Contact
+		for i, l := range n.Links {
+			for at := clock(0); at < clock(6) && (i == 0 || seed>>(i%4)&1 == 1); {
+				start := at.Add(upTo(60))
+				at = start.Add(upTo(90))
+				list = append(list, Contact{l.ID(), start, at, 5000, l.Delay/2 + upTo(15)})
+			}
+		}
+		p, err := New(clock(0), list)
+		if err == nil {
+			p, err = p.Favoring(Favor{Notice: upTo(20), Drain: upTo(30)})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		longest := p.LongestPromise(n, clock(0))
+		for at := clock(0); at < clock(9); at = at.Add(59 * time.Second) {
+			for of := range entry.Outpost(4) {
+				if reach := p.PromiseLimit(n.Links, of, at).Sub(at); reach > longest.Reach() {
+					t.Fatalf("seed %d: outpost %d may promise %v ahead, and the longest promise is %v", seed, of, reach, longest.Reach())
+				}
+			}
+		}
+	}
+}
+
+func TestABlackoutOfARelayHoldsARouteUpAndExplainsItsSilence(t *testing.T) {
+	f := Forecast{Links: relayed(t).Links, Now: clock(5), Blackouts: []Blackout{{1, clock(2), clock(6)}}}
+	if r := f.Route(0, 2, clock(3)); r.Arrival != clock(6.5) {
+		t.Errorf("the route is %+v", r)
+	}
+	for sent, want := range map[float64]time.Duration{1.75: 0, 0.75: time.Hour} {
+		if got := f.Silence(0, 2, clock(sent)); got != (Silence{want, want, clock(6.25)}) {
+			t.Errorf("last heard from %v o'clock: %+v, want %v late", sent, got, want)
+		}
+	}
+}
+
+func TestWhomABlackoutCutsOff(t *testing.T) {
+	chain := &network.Network{Outposts: make([]network.Outpost, 4)}
+	for o := range entry.Outpost(3) {
+		chain.Links = append(chain.Links, network.Link{From: o, To: o + 1}, network.Link{From: o + 1, To: o})
+	}
+	for dark, want := range [][]entry.Outpost{nil, {0}, {3}, nil} {
+		if got := CutOffBy(chain, entry.Outpost(dark)); !slices.Equal(got, want) {
+			t.Errorf("outpost %d cuts off %v, want %v", dark, got, want)
 		}
 	}
 }

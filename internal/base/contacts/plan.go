@@ -180,7 +180,7 @@ func (p *Plan) Window(link network.Link, t entry.Time) Contact {
 func (p *Plan) Arrivals(n *network.Network, from entry.Outpost, t entry.Time) []entry.Time {
 	asPlanned := Forecast{Plan: p, Links: n.Links, Now: Forever} // no contact is under way then
 	arrivals := make([]entry.Time, len(n.Outposts))
-	var best [nowhere + 1]Route
+	var best routes
 	asPlanned.search(&best, from, nowhere, t)
 	for to := range arrivals {
 		arrivals[to] = best[to].Arrival

@@ -25,6 +25,7 @@ const ALARMS = {
   upgrade_needed: "It has been sent data that only a newer release can read.",
   covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
+  contact_plan: "Its contact plan is about to end, has ended or needs loading again.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
   slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",
 };

@@ -116,6 +116,30 @@ func TestAPassThatDoesNotComeIsAnOutage(t *testing.T) {
 	w.finish()
 }
 
+func TestAMissedPassOutlastsARestartOfEveryReplicaInTurn(t *testing.T) {
+	w, p := passingWorld(t, 3, contacts.Favor{})
+	w.darken(far, p.end(0), p.start(2))
+	w.passUntil(p.end(1).Add(farAway + time.Minute))
+	leader, second, last := w.roles(near)
+	for _, m := range []*machine{second, last, leader} {
+		m.kill()
+		m.start()
+		w.sim.Run(time.Second)
+	}
+	w.require(w.missionTime() < p.start(2), "the restarts outlasted the gap")
+	w.require((w.missed()-passFor).Abs() < 30*time.Second, "the missed pass shows as %v", w.missed())
+	w.finish()
+}
+
+func TestNoWatermarkIsOverdueInAnOutpostsOwnPlannedConjunction(t *testing.T) {
+	w, p := plannedWorld(t, 0, 0)
+	w.passUntil(p.End)
+	leader, _, _ := w.roles(far)
+	late := leader.replica.Gaps(leader.replica.Outposts()).Watermarks[near]
+	w.require(late < farAway+30*time.Second, "near's watermark is %v overdue", late) // what was in flight may be lost
+	w.finish()
+}
+
 func TestEstimatesFollowContactsThatAreNeverUpTogether(t *testing.T) {
 	w := distantWorld(t, fastLink)
 	at := func(start entry.Time) func(int) entry.Time {
