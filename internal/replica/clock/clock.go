@@ -45,7 +45,8 @@ type Clock struct {
 	// reached is the highest time that Reach was given, which needs no vote.
 	reached entry.Time
 	// excess is how far now was beyond the majority's clocks when they were last known, or 0 if it was near them.
-	excess time.Duration
+	excess  time.Duration
+	dissent dissent
 	// kept says that the clock is known not to have missed any time while its machine was off.
 	kept bool
 
@@ -124,6 +125,9 @@ func (c *Clock) Reading(uptime time.Duration) entry.Time {
 	now := c.Now(uptime)
 	if c.Set() && now.Sub(c.reached) > c.slack() && !c.poll(uptime) {
 		return 0 // the uptime may have jumped, which also makes every vote look old
+	}
+	if c.outvotedInDoubt() {
+		return 0
 	}
 	return now
 }

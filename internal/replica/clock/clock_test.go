@@ -136,3 +136,25 @@ func TestAClockThatIsSetAfterASurvivorsVoteTakesItsTimeAtOnce(t *testing.T) {
 		t.Errorf("its first reading is %v early", now.Sub(got))
 	}
 }
+
+func TestAVoteThatWaitedThroughAPauseDatesNothing(t *testing.T) {
+	const pause, keepFor, beat = 70 * time.Second, 2 * time.Second, 100 * time.Millisecond
+	for name, ownJump := range map[string]time.Duration{"a right clock": 0, "one whose uptime jumps too": year} {
+		c := clock.New(start.Add(-time.Minute), 3, keepFor)
+		c.Reach(start, 0)
+		c.Now(pause + ownJump)
+		c.HeardVote(1, clock.Vote{Time: start}, pause+ownJump)
+		var reading entry.Time
+		for since := pause; since < pause+4*keepFor; since += beat {
+			if since > pause+keepFor+beat { // the follower wakes later
+				c.HeardVote(1, clock.Vote{Time: start.Add(since)}, since+ownJump)
+			}
+			if reading = c.Reading(since + ownJump); reading != 0 && reading != start.Add(since) {
+				t.Fatalf("%s: %v after the pause it reads %v off", name, since-pause, reading.Sub(start.Add(since)))
+			}
+		}
+		if reading == 0 {
+			t.Errorf("%s: it never reads again", name)
+		}
+	}
+}

@@ -27,6 +27,19 @@ type peer struct {
 	heard bool
 }
 
+// dissent is a spell in which every poll has outvoted the clock.
+type dissent struct {
+	on bool
+	// since is the uptime at which it began, and last that of the latest vote.
+	since, last time.Duration
+}
+
+// outvotedInDoubt reports whether the clock is outvoted only by votes that may be old. A vote counts from when it
+// is read, so one that waited through a pause makes a right clock look ahead by that pause, until the next comes.
+func (c *Clock) outvotedInDoubt() bool {
+	return c.excess > 0 && (!c.dissent.on || c.dissent.last-c.dissent.since < c.keepFor)
+}
+
 // slack is how far clocks may differ and still agree. It allows for the delay of a heartbeat.
 func (c *Clock) slack() time.Duration { return max(time.Minute, c.keepFor) }
 
@@ -41,6 +54,7 @@ func (c *Clock) Vote(uptime time.Duration) Vote {
 // HeardVote records another replica's Vote.
 func (c *Clock) HeardVote(slot int, v Vote, uptime time.Duration) {
 	c.peers[slot] = peer{v, uptime, true}
+	c.dissent.last = uptime
 }
 
 // catchUp gives a clock that has lapsed the time of one that has not, if the wall clocks agree with that.
@@ -75,11 +89,16 @@ func (c *Clock) poll(uptime time.Duration) bool {
 	}
 	others := len(c.peers) / 2
 	if others == 0 || len(votes) < others {
+		c.dissent.on = false
 		return others == 0
 	}
 	slices.Sort(votes)
 	if c.excess = c.now.Sub(max(votes[len(votes)-others], c.reached)); c.excess <= c.slack() {
 		c.excess = 0
 	}
+	if !c.dissent.on {
+		c.dissent.since = uptime
+	}
+	c.dissent.on = c.excess > 0
 	return true
 }
