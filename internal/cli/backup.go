@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -171,7 +172,7 @@ var errIncomplete = errors.New("its outpost is being restored or has halted, so 
 
 // checkRestoreEnded fails if a copy is of an outpost that stopped in the middle of a restore.
 func checkRestoreEnded(ctx context.Context, r *folder.Replica, b folder.Backup) error {
-	return replica.Inspect(ctx, r, b, func(l *ledger.Ledger) error {
+	return replica.Inspect(ctx, r, b, filepath.Dir(b.Data), func(l *ledger.Ledger) error {
 		if s := l.Summary(); s.Recovering || s.CatchingUp {
 			return errIncomplete
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sort"
 	"strings"
@@ -72,7 +73,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	}
 	out := env.newListing(export.Encoder{Network: r.Network, ByID: true}, c.Format, false)
 	text, result := !env.JSON && (c.Format == "" || c.Format == "text"), comparison{Outpost: b.Outpost}
-	err = replica.Inspect(ctx, r, b, func(old *ledger.Ledger) (err error) {
+	err = replica.Inspect(ctx, r, b, os.TempDir(), func(old *ledger.Ledger) (err error) {
 		if result.Shared, err = sharedEntries(ctx, r, old, outpost, closing.FromFirstIDs(firsts)); err != nil {
 			return err
 		}

@@ -79,7 +79,12 @@ func TestNoBackupIsMadeDuringARestore(t *testing.T) {
 	o.run("fault restore mars", 0, "")
 	o.awaitBackup("after", "mars/1")
 	o.run("fault stop mars", 0, "")
-	o.run("backup create stopped --replica mars/1", 0, "No majority")
+	stopped := o.command("backup create stopped --replica mars/1")
+	stopped.Env = append(stopped.Environ(), "TMPDIR="+o.path("missing")) // a system's disk is often smaller than the data
+	if out, err := stopped.CombinedOutput(); err != nil || !strings.Contains(string(out), "No majority") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	o.run("backup verify stopped", 0, "is whole")
 }
 
 func TestOneReplicaThatCannotBeAskedStopsNoBackup(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 )
 
 // Inspect calls read with the ledger of a backup of r's outpost, as of the last
-// command that it has. It works in a temporary copy, and only reads the backup.
-func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, read func(*ledger.Ledger) error) (err error) {
-	scratch, err := os.MkdirTemp("", "meridian-copy-")
+// command that it has. It works in a temporary copy under room, and only reads the backup.
+func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, room string, read func(*ledger.Ledger) error) (err error) {
+	scratch, err := os.MkdirTemp(room, "meridian-copy-")
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func Inspect(ctx context.Context, r *folder.Replica, b folder.Backup, read func(
 		defer func() { err = errors.Join(err, l.Close()) }()
 	}
 	if err != nil {
-		return fmt.Errorf("read %s through a copy in %s: %w", b.Data, os.TempDir(), err)
+		return fmt.Errorf("read %s through a copy in %s: %w", b.Data, room, err)
 	}
 	return read(l)
 }

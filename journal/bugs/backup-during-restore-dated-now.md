@@ -11,4 +11,4 @@ If its copy shows the start of a restore, the log is applied in a temporary fold
 
 **Test.** `cli.TestNoBackupIsMadeDuringARestore`, running and stopped.
 
-**Cost.** No backup during a restore or a halt. The data folder of a stopped replica can still be compared and restored from. A backup with no majority soon after a restore needs room for a second copy in `$TMPDIR`.
+**Cost.** No backup during a restore or a halt. The data folder of a stopped replica can still be compared and restored from. A backup with no majority soon after a restore needs room for a second copy [beside the first](salvage-needs-tmp-room.md).

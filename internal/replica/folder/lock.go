@@ -44,6 +44,7 @@ func Lock(dir string) (unlock func(), err error) {
 	}
 	info, err := f.Stat()
 	if err == nil {
+		_ = ownLike(path, dir) // the lock holds even where root may not give files away
 		err = syscall.FcntlFlock(f.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
 	}
 	if err != nil {

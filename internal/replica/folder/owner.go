@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -34,7 +35,8 @@ func (o owner) write(path string) error {
 
 func (o owner) mark(data string) error {
 	for _, name := range ownerFiles {
-		if err := o.write(filepath.Join(data, name)); err != nil {
+		path := filepath.Join(data, name)
+		if err := cmp.Or(o.write(path), ownLike(path, data)); err != nil {
 			return err
 		}
 	}
@@ -132,7 +134,10 @@ func (r *Replica) claim(unproven func() error) error {
 	case marks == len(ownerFiles) || err != nil:
 		return err
 	}
-	if err = makeDir(r.DataDir); err == nil {
+	if !present(vfs.Default, r.DataDir, "") {
+		err = cmp.Or(makeDir(r.DataDir), ownLike(r.DataDir, r.Dir))
+	}
+	if err == nil {
 		err = r.owner().mark(r.DataDir)
 	}
 	if errors.Is(err, syscall.ENOSPC) { // a replica on a full disk still votes, and is marked at its next start

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/network"
 )
 
 func TestAFileThatRootReplacesKeepsItsOwner(t *testing.T) {
@@ -32,6 +34,22 @@ func TestDataThatRootRestoresBelongsToItsFoldersOwner(t *testing.T) {
 	}
 	requireOwner(t, filepath.Join(data, "log"), service)
 	requireOwner(t, filepath.Join(data, "log", "segment"), service)
+}
+
+func TestWhatRootAddsToAReplicasFolderBelongsToItsOwner(t *testing.T) {
+	r, service := create(t).load(network.Mars, 0), serviceUser()
+	if err := errors.Join(os.RemoveAll(r.DataDir), os.Chown(r.Dir, service, -1)); err != nil {
+		t.Fatal(err)
+	}
+	defer must(Lock(r.Dir))()
+	if err := r.AdoptData(); err != nil {
+		t.Fatal(err)
+	}
+	requireOwner(t, filepath.Join(r.Dir, lockFile), service)
+	requireOwner(t, r.DataDir, service)
+	for _, name := range ownerFiles {
+		requireOwner(t, filepath.Join(r.DataDir, name), service)
+	}
 }
 
 // serviceUser is another user if the test runs as root. Anyone else can only write files as themselves.
