@@ -116,6 +116,9 @@ func (s *sender) appendReport(payload []byte, r *report, now time.Duration) []by
 	if s.format.Load() >= rollCallFormat {
 		payload = r.appendMissed(payload)
 	}
+	if s.format.Load() >= verdictsFormat {
+		payload = r.appendVerdicts(payload)
+	}
 	return payload
 }
 

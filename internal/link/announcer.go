@@ -120,7 +120,9 @@ func (l *Links) report(h *Holdings, now time.Duration) *report {
 	}
 	for _, in := range l.in {
 		if in != nil {
-			r.inbound = append(r.inbound, in.inboundState(now))
+			state := in.inboundState(now)
+			state.litInGap = l.verdicts.standing(in.link.ID())
+			r.inbound = append(r.inbound, state)
 		}
 	}
 	return r

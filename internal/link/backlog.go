@@ -9,7 +9,7 @@ import (
 )
 
 // backlogLane is one link's state for sending what the far end lacks. Whole runs of blocks go as
-// groups (groups.go), and the rest as stripes (plan.go).
+// groups (groups.go), and the rest as stripes (plan.go) until it is overdue (overdue.go).
 type backlogLane struct {
 	job        *int // identifies the work on the build loop, if there is any
 	planDue    bool

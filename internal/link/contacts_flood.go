@@ -49,9 +49,10 @@ func (r *report) appendContactsVersion(dst []byte) []byte {
 	return r.contacts.Append(append(dst, tagContactsVersion))
 }
 
-// contactsCopy is how far one link has come with sending a plan.
+// contactsCopy is how far one link has come with sending a plan. It outlasts a gap, since a plan may need many passes.
 type contactsCopy struct {
 	version contacts.Version
+	first   int // the chunk with which rounds begin. It is random, so that leaders that each last less than one send them all
 	rotation
 }
 
@@ -61,11 +62,12 @@ func (s *sender) appendContactsChunks(payload []byte, now time.Duration) []byte 
 	if plan == nil || s.far() == nil || !plan.Version().After(s.far().contacts) {
 		return payload
 	}
+	count := chunksIn(len(plan.Encoded()))
 	if c.version != plan.Version() {
-		c.version, c.rotation = plan.Version(), rotation{}
+		*c = contactsCopy{version: plan.Version(), first: int(s.Runtime.Uint64() % uint64(count))}
 	}
-	return s.rotate(&c.rotation, contactsShares, chunksIn(len(plan.Encoded())), func(dst []byte, i int) []byte {
-		return appendChunk(dst, plan, i)
+	return s.rotate(&c.rotation, contactsShares, count, func(dst []byte, i int) []byte {
+		return appendChunk(dst, plan, (c.first+i)%count)
 	}, payload, now)
 }
 

@@ -92,3 +92,30 @@ func (o *outpost) adoptContacts(p *contacts.Plan) {
 		}
 	})
 }
+
+// A pass has room for about a third of the plan.
+func TestAPlanCrossesInSeveralPassesUnderAnyLeaders(t *testing.T) {
+	t.Parallel()
+	for _, failovers := range []bool{false, true} {
+		w := newWorld(t, pair(time.Minute, 16_000), 1, 1, Options{})
+		w.rate = 0
+		w.run(3 * time.Minute) // for the far end's first report
+		var list []contacts.Contact
+		for i := range time.Duration(6000) {
+			start := clockOrigin.Add(i*10*time.Minute + i*i%997*time.Millisecond)
+			list = append(list, contacts.Contact{Link: outward, Start: start, End: start.Add(time.Minute + i%991*time.Millisecond), Rate: 16_000, Delay: time.Minute})
+		}
+		near := w.outposts[earth1]
+		near.holdings.Contacts = newPlan(t, clockOrigin, list).Replacing(nil, earth1, clockOrigin)
+		w.follow(newPlan(t, 0, shifted(list, -time.Duration(clockOrigin))))
+		arrived := w.havePlan(near.holdings.Contacts, earth2)
+		for passes := 0; !arrived(); passes++ {
+			if w.run(10 * time.Minute); failovers {
+				near.killLeader(failoverGap)
+			}
+			if passes > 30 {
+				t.Fatalf("%d bytes have not crossed in %d passes", len(near.holdings.Contacts.Encoded()), passes)
+			}
+		}
+	}
+}

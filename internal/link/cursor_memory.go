@@ -55,11 +55,11 @@ func readLinkMemory(r *wire.Reader, written time.Duration) linkMemory {
 }
 
 // rememberGroups copies what a cursor keeps of the groups that have been sent on a long link: their
-// names, their next positions and their flights.
+// names, their next positions and their flights. Any link's partial groups are kept, since another leader might cut others.
 func (s *sender) rememberGroups() (groups []*sentGroup) {
 	doubts := s.doubts()
 	for _, g := range s.groups {
-		if !s.long() || g.next == 0 || len(groups) == kept.MaxGroups {
+		if !s.long() && !g.cell.Partial() || g.next == 0 || len(groups) == kept.MaxGroups {
 			continue
 		}
 		c := &sentGroup{layout: g.layout, next: g.next}
@@ -104,13 +104,12 @@ func appendGroups(dst []byte, groups []*sentGroup, now time.Duration) []byte {
 func readGroups(r *wire.Reader, outposts int, written time.Duration) (groups []*sentGroup) {
 	seconds := func() time.Duration { return time.Duration(r.Below(uint64(maxAge/time.Second))) * time.Second }
 	for range r.Below(kept.MaxGroups + 1) {
-		var encoded [group.NameBytes]byte
-		copy(encoded[:], r.Fixed(len(encoded)))
-		name, ok := group.ReadName(encoded)
+		name, rest, ok := group.ReadName(r.Rest)
 		if !ok || int(name.Stream) >= outposts {
 			r.Fail()
 			return nil
 		}
+		r.Rest = rest
 		g := &sentGroup{layout: &group.Layout{Name: name}, next: int(r.Below(erasure.Positions + 1))}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 			f := &policy.Flight{Shards: int(r.Below(math.MaxInt32))}

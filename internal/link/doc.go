@@ -14,7 +14,8 @@
 // parity sized to the link's measured loss. The receiver rebuilds lost datagrams from the parity
 // (packages stripes and erasure).
 //
-// The bulk of a backlog goes in groups instead, of which every shard that arrives counts (R18).
+// The bulk of a backlog goes in groups instead, of which every shard that arrives counts (R18). So does
+// anything that stripes have not delivered in a round trip (overdue.go).
 // Package group cuts and codes them, package policy chooses which to send (groups.go, order.go), and package
 // kept stores them at the far end (keeper.go). What is lost of a stripe shows as a gap in a report, and
 // is sent again (plan.go). state.go says how far a sender trusts its link.
@@ -35,7 +36,7 @@
 // # How a contact plan is followed
 //
 // The plan gives each link's passes and gaps (schedule.go). A link rests in a gap, unless it is found
-// to be lit (passes.go), and routes count the waits at relays (relays.go). A wrong plan costs only
+// to be lit (passes.go, verdicts.go), and routes count the waits at relays (relays.go). A wrong plan costs only
 // time.
 //
 // # What the caller must do

@@ -12,13 +12,14 @@ import (
 //
 // The difference between our clock and a beacon's is the delay plus the skew between the two
 // outposts' clocks. While both directions are lit, beacons give that difference for each, and the
-// skew cancels in their sum. The skew is remembered. So the first beacon after a blackout gives the
+// skew cancels in their sum. The skew is remembered. So the first beacons after a blackout give the
 // new delay, a light time before any round trip could.
 type delayGauge struct {
 	// ahead is how far the last few beacons' clocks were ahead of this process's time. The highest
 	// counts, because a queue or a stall can only make a beacon late.
 	ahead    []time.Duration
 	beaconAt time.Duration // when the last came
+	lastSent entry.Time    // its clock
 	skew     time.Duration // how far the sender's clock is ahead of ours
 	skewSeen bool
 	// ownAhead is how far our outpost's clock was ahead of this process's time, and jumpedTo is its
@@ -38,12 +39,19 @@ func (g *delayGauge) seen(now time.Duration) entry.Time {
 	return entry.Time(now + slices.Max(g.ahead))
 }
 
+// onTime reports whether a beacon took as long to come as the one before. Those that waited for a paused
+// process are read all at once, and say nothing of the link.
+func (r *receiver) onTime(b beacon, now time.Duration) bool {
+	sentApart, cameApart := b.clock.Sub(r.lastSent), now-r.beaconAt
+	r.lastSent, r.beaconAt = b.clock, now
+	return (cameApart - sentApart).Abs() <= min(sentApart, r.timing.round)/2
+}
+
 // measureDelay takes a beacon that came when our outpost's clock read clock.
 func (r *receiver) measureDelay(b beacon, clock entry.Time, now time.Duration) {
 	const keep = 3
 	g := &r.delayGauge
 	g.ahead = append(g.ahead[max(len(g.ahead)-keep+1, 0):], time.Duration(b.clock)-now)
-	g.beaconAt = now
 	if clock == 0 {
 		return
 	}
@@ -70,18 +78,22 @@ func (r *receiver) hearBeacon(shard frame.Shard, now time.Duration) error {
 		return nil
 	}
 	b, err := readBeacon(shard.Bytes)
-	if err == nil {
-		r.measureDelay(b, r.clock(), now)
-		r.reverse, r.reverseAt = b.reverse, now
+	if err != nil {
+		return err
 	}
-	return err
+	r.reverse, r.reverseAt = b.reverse, now
+	r.followPace(b.pace)
+	if r.onTime(b, now) {
+		r.measureDelay(b, r.clock(), now)
+	}
+	return nil
 }
 
 // measurement is what the gauges show. The caller holds the lock.
 func (r *receiver) measurement(now time.Duration) measurement {
 	m := unmeasured
 	// Beacons that stop while the link is lit tell their sender that its address is dead (aim.go).
-	if now-r.beaconAt <= time.Duration(missedCallsAt(min(r.opener.Loss().Rate, knockLoss)))*r.beaconEvery || now-r.lastHeard > r.silence {
+	if now-r.beaconAt <= time.Duration(missedCallsAt(min(r.opener.Loss().Rate, knockLoss)))*r.timing.round || now-r.lastHeard > r.silence {
 		m.seen = r.seen(now)
 	}
 	if r.delay > 0 {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	groupsFormat = 3
+	groupsFormat, partialGroupsFormat = 3, 4
 	// The smallest group has 1/groupSizes of the blocks of the largest, and up to 1/urgentSizes it is
 	// urgent.
 	groupSizes, urgentSizes = 64, 8
@@ -45,6 +45,7 @@ type groupLane struct {
 	cutAt       int  // policy.Repeats at the last cut
 	repeating   bool // it has started the backlog over in this silence
 	landedBy    *report
+	swamped     bool        // a group of this backlog was sent all that it lacked, and got under half
 	rested      []spans.Set // by stream: what was held when the last planned gap ended
 }
 
@@ -64,8 +65,13 @@ func (g *sentGroup) begun(doubts []policy.Span) bool {
 
 func (s *sender) groupShardSize() int { return (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1 }
 
-func (s *sender) estimatedShards(blocks int) int {
-	return min(s.ShardsFor(int(s.use.bytesPerEntry()*float64(blocks*block.Size))), group.MaxShards)
+func (s *sender) estimatedShards(entries entry.Number) int {
+	return min(s.ShardsFor(int(s.use.bytesPerEntry()*float64(entries))+1), group.MaxShards)
+}
+
+// largestGroup estimates the shards of a group of the most blocks.
+func (s *sender) largestGroup() int {
+	return s.estimatedShards(entry.Number(s.Options.GroupBlocks * block.Size))
 }
 
 func (s *sender) runShards() int {
@@ -78,7 +84,7 @@ func (s *sender) weave() int {
 	if s.schedule.covers(s.link.ID(), s.now()) { // every pass starts with a backlog, whose oldest entries should not wait for the rest
 		span = min(span, s.airtime(s.lacking())/weavesPerPass)
 	}
-	byDelay := span / max(s.airtime(s.estimatedShards(s.Options.GroupBlocks)), 1)
+	byDelay := span / max(s.airtime(s.largestGroup()), 1)
 	// A fast link must also have enough queued to outlast the reading of a group.
 	return min(max(min(int(byDelay)+1, s.narrowWeave()), int(s.timing.tick/2/max(s.airtime(maxRun), 1)), 2), maxWeave)
 }
@@ -102,9 +108,9 @@ func (s *sender) sendable(g *sentGroup) bool {
 		s.held[stream].Covers(g.cell.Entries()) && !s.farHolds(stream).Covers(g.cell.Entries())
 }
 
-// regroup cuts the unsent part of each stream into groups, and returns the entries that are in any
-// group. A group that has begun keeps its cell. The others may join into larger ones.
-func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
+// regroup cuts the unsent part of each stream into groups, and then what is overdue of the rest, by stream.
+// It returns the entries that are in any group. A group that has begun keeps its cell. The others may join into larger ones.
+func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []spans.Set) {
 	grouped = make([]spans.Set, len(s.in))
 	idle, doubts := map[group.Cell]*sentGroup{}, s.doubts()
 	// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
@@ -118,7 +124,9 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 		if !s.sendable(g) {
 			return true
 		}
-		if !g.begun(doubts) {
+		// The oldest entries keep their cell too, if it would otherwise change with every entry that their stream gains.
+		oldest := g.cell.Partial() && g.layout != nil && g.cell.Entries().First <= s.farHolds(g.cell.Stream).Prefix()+1
+		if !g.begun(doubts) && !oldest {
 			idle[g.cell] = g
 			return true
 		}
@@ -130,21 +138,27 @@ func (s *sender) regroup(unsent []selection) (grouped []spans.Set) {
 	}
 	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.Options.GroupBlocks, Oversize: s.oversize}
 	portions := slices.Repeat([]portion{{to: 1}}, len(s.in))
-	for _, sel := range unsent {
-		if portions[sel.stream] = sel.portion; s.format.Load() < groupsFormat {
-			continue
-		}
-		grouped[sel.stream] = spans.Of(grouped[sel.stream]...)
-		for _, cell := range grid.Cut(sel.stream, grid.Widen(sel.entries).Within(s.held[sel.stream]).Minus(grouped[sel.stream])) {
+	add := func(stream entry.Outpost, cells []group.Cell) {
+		for _, cell := range cells {
 			g := idle[cell]
 			if g == nil {
 				g = s.newGroup(cell)
 			}
-			s.groups, grouped[sel.stream] = append(s.groups, g), append(grouped[sel.stream], cell.Entries())
+			s.groups, grouped[stream] = append(s.groups, g), append(grouped[stream], cell.Entries())
 		}
+		grouped[stream] = spans.Of(grouped[stream]...)
 	}
 	for stream := range grouped {
 		grouped[stream] = spans.Of(grouped[stream]...)
+	}
+	for _, sel := range unsent {
+		stream := sel.stream
+		if portions[stream] = sel.portion; s.format.Load() >= groupsFormat {
+			add(stream, grid.Cut(stream, grid.Widen(sel.entries).Within(s.held[stream]).Minus(grouped[stream])))
+		}
+		if s.format.Load() >= partialGroupsFormat {
+			add(stream, grid.CutRest(stream, s.overdueRuns(stream, unsure[stream].Minus(grouped[stream]))))
+		}
 	}
 	for _, g := range s.groups {
 		g.Urgent = g.Urgent && !afresh || s.urgent(g.cell)
@@ -162,7 +176,7 @@ func (s *sender) urgent(c group.Cell) bool {
 }
 
 func (s *sender) newGroup(cell group.Cell) *sentGroup {
-	return &sentGroup{cell: cell, Group: policy.Group{Lacks: s.estimatedShards(cell.Blocks())}}
+	return &sentGroup{cell: cell, Group: policy.Group{Lacks: s.estimatedShards(cell.Size())}}
 }
 
 // landGroups gives the groups what a new report says of them.
@@ -191,6 +205,7 @@ func (s *sender) landGroups(now time.Duration) {
 		case far.held[g.cell.Stream].Covers(g.cell.Entries()) || lacks(g.layout.Name) == 0:
 			g.Report(0, landed)
 		case s.long() || !underWay: // a short link's report has some of the shards in flight, which would count twice
+			s.swamped = s.swamped || !underWay && g.Counted(s.doubts()) >= float64(g.Lacks) && lacks(g.layout.Name) > g.Lacks/2
 			g.Report(lacks(g.layout.Name), landed)
 		}
 	}
@@ -238,6 +253,7 @@ func (s *sender) feedGroups(now time.Duration) {
 	for i, g := range s.groups {
 		ruled[i] = &g.Group
 	}
+	s.paced.RunGap.Store(int64(s.runGap(ruled, link)))
 	choice := s.policy.Next(ruled, link, now)
 	if s.lastReason = choice.Reason; choice.Reason == policy.Nothing {
 		return
@@ -254,6 +270,15 @@ func (s *sender) feedGroups(now time.Duration) {
 	default:
 		s.sendRun(g, choice, link)
 	}
+}
+
+// runGap spreads a small backlog over a round trip, on a short link that has dropped most of it. A link that is
+// far slower than stated takes only a queue's worth from each burst. On a long one, extras fill that time.
+func (s *sender) runGap(groups []*policy.Group, link policy.Link) time.Duration {
+	if s.swamped = s.swamped && len(groups) > 0; !s.swamped || s.long() {
+		return 0
+	}
+	return s.roundTrip() / time.Duration(max(link.Need(groups), 1))
 }
 
 func (s *sender) source() group.Source {
@@ -273,7 +298,7 @@ func (s *sender) survey(g *sentGroup) {
 			if s.dropIfUnread(g, err) {
 				return
 			}
-			s.use.observe(entry.Number(g.cell.Blocks()*block.Size), layout.Shards*source.ShardSize)
+			s.use.observe(g.cell.Size(), layout.Bytes())
 			g.layout, g.Lacks = layout, layout.Shards
 			if far := s.far(); far != nil {
 				g.Lacks = far.kept.byHash()(layout.Name)
@@ -318,7 +343,7 @@ func (s *sender) sendRun(g *sentGroup, choice policy.Choice, link policy.Link) {
 			}
 			f := g.Sent(choice, link, run.Count, s.now())
 			g.next = run.First + run.Count
-			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: source.ShardSize, Data: shards, Group: layout.Name, First: run.First}}
+			st := &pace.Job{Stripe: &stripes.Stripe{Lane: frame.Group, Size: len(shards) / run.Count, Data: shards, Group: layout.Name, First: run.First}}
 			st.Sent = func(left policy.Span, shards int) {
 				f.Span, f.Shards = left, shards
 				s.backlogLeft()
@@ -335,7 +360,7 @@ func (s *sender) groupsUnderWay() (entries uint64) {
 	for _, g := range s.groups {
 		if g.layout != nil {
 			short := max(float64(g.Lacks)-arrives*g.Counted(doubts), 0)
-			entries += uint64((1 - short/float64(g.layout.Shards)) * float64(g.cell.Blocks()*block.Size))
+			entries += uint64((1 - short/float64(g.layout.Shards)) * float64(g.cell.Size()))
 		}
 	}
 	return entries

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Shards wait in memory until the next tick or until there are flushBytes of them. Beyond
+	// Shards wait in memory until the next tick or until there are flushBytes of them, unless their group is small. Beyond
 	// maxArrivalBytes the disk has fallen behind, and they are dropped.
 	flushBytes, maxArrivalBytes = 1 << 20, 24 << 20
 	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
@@ -81,7 +81,7 @@ func (k *keeper) add(shard frame.Shard, now time.Duration) {
 	}
 	a.bytes = append(a.bytes, shard.Bytes...)
 	shard.Bytes = a.bytes[len(a.bytes)-len(shard.Bytes):]
-	if a.shards = append(a.shards, shard); len(a.bytes) > flushBytes {
+	if a.shards = append(a.shards, shard); len(a.bytes) > flushBytes || shard.Group.Blocks() == 1 {
 		k.wake()
 	}
 }
@@ -121,7 +121,7 @@ func (k *keeper) work() {
 		}
 	}
 	k.spare = arrivals{shards: a.shards[:0], bytes: a.bytes[:0]}
-	if err := k.store.Flush(k.diskLimit()); err != nil {
+	if err := k.store.Flush(k.diskLimit(), now); err != nil {
 		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
 	}
 	if !k.handing.Load() && k.inbox.hasRoom() {
@@ -157,7 +157,7 @@ func (k *keeper) wanted(g *kept.Group, view *keeperView, now time.Duration) bool
 }
 
 // handOn rebuilds one group. Woven groups finish at about the same time, and the store must park any
-// that comes early. So each waits a little for earlier ones of its stream that are still arriving.
+// that comes early. So each of several blocks waits a little for earlier ones of its stream that are still arriving.
 func (k *keeper) handOn(view *keeperView, now time.Duration) {
 	first := slices.Repeat([]*kept.Group{nil}, len(view.held))
 	var ready []*kept.Group
@@ -172,7 +172,7 @@ func (k *keeper) handOn(view *keeperView, now time.Duration) {
 		}
 	}
 	i := slices.IndexFunc(ready, func(g *kept.Group) bool {
-		return g == first[g.Stream] || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
+		return g == first[g.Stream] || g.Blocks() == 1 || first[g.Stream].Lacks > 0 && now-g.Touched > k.timing.flood
 	})
 	if i < 0 {
 		return

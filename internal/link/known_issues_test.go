@@ -49,33 +49,6 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	expectMiss(t, "TestFullTrouble/two-links/60-million")
 }
 
-// returnsVerySlow is a narrow channel that has just come back with a backlog, at a twentieth of its stated rate.
-func returnsVerySlow(t *testing.T) *world {
-	t.Parallel()
-	const stated = 250_000
-	w := newWorld(t, pair(marsLight, stated), 1, 1, Options{})
-	w.rate = peakRate / 20
-	w.run(marsLight + 3*time.Minute)
-	w.setChannelDark(bothWays, true)
-	w.run(2 * marsLight)
-	w.grow(earth1, 2e6)
-	w.advise(earth1, earth2, 1<<40, marsAccounts)
-	w.setRate(stated/20, earth2)
-	w.run(marsLight)
-	w.setChannelDark(bothWays, false)
-	return w
-}
-
-// A round trip tells the sender the true rate, and a light time later the oldest entries should be arriving.
-func TestKnownIssueACatchUpStandsStillOnAVerySlowLink(t *testing.T) {
-	const limit = 3*marsLight + 2*time.Minute
-	w := returnsVerySlow(t)
-	far := w.outposts[earth2]
-	before := far.streams().Count(earth1)
-	took := w.until(24*time.Hour, func() bool { return far.streams().Count(earth1) > before })
-	knowntest.ExpectFailure(t, took <= limit, "the backlog's first entry was in order after %v, want at most %v", took, limit)
-}
-
 // The limit is TestFullTrouble's.
 func TestKnownIssueLiveEntriesWaitOnAVerySlowLink(t *testing.T) {
 	const limit = 2*marsLight + 2*time.Minute

@@ -138,3 +138,35 @@ func TestASlowLinkIsFoundInOtherConditions(t *testing.T) {
 		})
 	}
 }
+
+// holdBack is a pause at the far end of the outward link. What is sent at first waits in its socket, and the rest is lost.
+func (w *world) holdBack(buffered, pause time.Duration) {
+	var waiting [][]byte
+	w.tap = func(id network.LinkID, datagram []byte) {
+		if id == outward {
+			waiting = append(waiting, datagram)
+		}
+	}
+	w.models[outward].Weather.Dark = true
+	w.run(buffered)
+	w.tap = nil
+	w.run(pause - buffered)
+	w.models[outward].Weather.Dark = false
+	for _, datagram := range waiting {
+		w.outposts[outward.To].arrive(network.ToReceiver, datagram)
+	}
+}
+
+func TestBeaconsThatWaitedOutAPauseChangeNoDelay(t *testing.T) {
+	t.Parallel()
+	const delay, rate = 5 * time.Minute, 500_000
+	w := newWorld(t, pair(delay, rate), 1, 1, Options{})
+	w.rate = 0
+	w.run(3 * delay)
+	w.holdBack(2*time.Minute, 30*time.Minute)
+	for end := w.now() + 3*delay; w.now() < end && !t.Failed(); w.run(10 * time.Second) {
+		for _, o := range w.outposts {
+			o.knows(outward, delay, rate)
+		}
+	}
+}

@@ -89,9 +89,8 @@ type Links struct {
 	out         []*sender
 	announcer   *announcer
 	routes      *routes
-	schedule    schedule                         // as of the last tick
-	misplanned  map[network.LinkID]time.Duration // see judgePlan
-	judged      contacts.Version                 // the plan that misplanned and the senders' drives speak of
+	schedule    schedule // as of the last tick
+	verdicts    verdicts
 	learned     map[network.LinkID]*learned
 	live        liveSource
 	streams     Streams // as of the last call of refreshHeld
@@ -125,7 +124,7 @@ func Start(c Config) *Links {
 		Config: c, timing: newTiming(c.Network),
 		control: c.Runtime.NewLoop("link"), building: c.Runtime.NewLoop("link-build"), repairing: c.Runtime.NewLoop("link-repair"),
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
-		learned: map[network.LinkID]*learned{}, misplanned: map[network.LinkID]time.Duration{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
+		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -93,7 +94,6 @@ type liveLane struct {
 	nextFlush   time.Duration
 	announcing
 	standbyLoad
-	contactsCopy   contactsCopy
 	adviceRotation rotation
 }
 
@@ -168,6 +168,9 @@ func (s *sender) flushLive(now time.Duration) {
 	if s.starved() { // parity makes even announcements dear, and the backlog must get the rest
 		const share, mostFloods = 50, 2
 		s.nextFlush = max(s.nextFlush, now+min(share*s.airtime(k+parity), mostFloods*s.timing.flood))
+	} else if !s.long() && s.busy() { // fewer and larger stripes need less of it
+		const share = 8
+		s.nextFlush = max(s.nextFlush, now+min(share*pace.Transmission(parity*(st.Size+frame.Overhead+network.HeaderBytes), s.paced.Rate()), busyTicks*s.timing.tick))
 	}
 	s.sending = st
 	s.launch(st, f, func() {

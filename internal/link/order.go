@@ -121,5 +121,5 @@ func (s *sender) narrowWeave() int {
 			unsent++
 		}
 	}
-	return max(unsent/3, least, s.takenIn(30*time.Second)/max(s.estimatedShards(s.Options.GroupBlocks), 1))
+	return max(unsent/3, least, s.takenIn(30*time.Second)/s.largestGroup())
 }

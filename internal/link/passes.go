@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/pace"
@@ -31,51 +30,6 @@ func (l *Links) evidence(id network.LinkID, now time.Duration) (belief, bool) {
 	inside := seen.since >= began || seen.asOf-began > l.timing.silence
 	seen.since = max(seen.since, began)
 	return seen, inside && !l.schedule.gap(id, seen.asOf)
-}
-
-// forgetVerdicts gives a new plan a fresh start, whatever was wrong with the last.
-func (l *Links) forgetVerdicts(plan *contacts.Plan) {
-	if plan.Version() == l.judged {
-		return
-	}
-	l.judged = plan.Version()
-	clear(l.misplanned)
-	for _, s := range l.out {
-		s.overdrive = overdrive{}
-	}
-}
-
-// judgePlan stops obeying the plan on a channel that is heard well inside a planned gap. It is obeyed
-// again once a whole gap has passed with no light, and the next pass has been heard.
-func (l *Links) judgePlan(now time.Duration) {
-	plan := l.schedule
-	if plan.ignored = nil; plan.contacts == nil {
-		return
-	}
-	for _, link := range l.Network.Links {
-		id, back := link.ID(), network.LinkID{From: link.To, To: link.From}
-		seen, _ := l.lastObserved(id, now)
-		wrongAt, wrong := l.misplanned[id]
-		if !seen.lit || !wrong && !plan.gap(id, seen.asOf) {
-			continue
-		}
-		began := plan.began(id, seen.asOf)
-		if !plan.gap(id, seen.asOf) {
-			if began > -pending && plan.began(id, began-1) > wrongAt {
-				delete(l.misplanned, id)
-			}
-		} else if seen.asOf-max(seen.since, began) > 2*l.timing.silenceOn(link) {
-			if !wrong && link.To == l.Home {
-				l.Log.Warn("a link is lit in a planned gap, so its gaps are ignored until the plan is right again", "from", l.Network.Name(link.From))
-			}
-			for _, s := range l.out {
-				if !wrong { // the link's sender may hear of this only by way of other links that rest
-					s.nextFlood = now
-				}
-			}
-			l.misplanned[id], l.misplanned[back] = max(wrongAt, seen.asOf), max(l.misplanned[back], seen.asOf)
-		}
-	}
 }
 
 // missedPass is the end of the opposite link's last pass, if that was dark. A gap is no outage, so

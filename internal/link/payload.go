@@ -39,6 +39,9 @@ const (
 	tagAdviceChunk byte = 14
 )
 
+// tagVerdicts follows a report, from format 4.
+const tagVerdicts byte = 10
+
 type payload struct {
 	pieces     []block.Piece
 	watermarks []StreamWatermark
@@ -137,6 +140,8 @@ func readPayload(data []byte, outposts int, written time.Duration) (payload, err
 			p.lastReport(r).readMeasurements(r)
 		case tagMissed:
 			p.lastReport(r).readMissed(r)
+		case tagVerdicts:
+			p.lastReport(r).readVerdicts(r)
 		case tagKept:
 			p.lastReport(r).kept = readKeptReport(r)
 		case tagStage:

@@ -33,7 +33,7 @@ func (s *sender) plan(now time.Duration) {
 		return // the far end would refuse unlabelled payloads, which would cost a round trip
 	}
 	var lacking, unsent []selection
-	flights := make([]*flown, len(s.in))
+	flights, unsure := make([]*flown, len(s.in)), make([]spans.Set, len(s.in))
 	for i := range s.aged {
 		stream := entry.Outpost(i)
 		if !s.maySend(stream) {
@@ -42,15 +42,17 @@ func (s *sender) plan(now time.Duration) {
 		if entries := s.due(stream).Minus(s.farHolds(stream)); len(entries) > 0 {
 			sel := selection{stream: stream, entries: entries, portion: s.portionOf(stream)}
 			lacking, flights[stream] = append(lacking, sel), s.inFlight(stream, -pending)
-			trusted := flights[stream].all()
+			trusted := flights[stream]
 			if s.state == silent { // no flight is likely to land, so groups take over from all but the latest live ones
-				trusted = s.inFlight(stream, now-s.spacing())[liveCopy]
+				trusted = &flown{liveCopy: s.inFlight(stream, now-s.spacing())[liveCopy]}
 			}
-			sel.entries = entries.Minus(trusted)
+			// Spare copies follow each other for as long as a link is in doubt, so what is overdue doesn't wait for them.
+			unsure[stream] = entries.Minus(trusted[liveCopy]).Minus(trusted[backlogCopy])
+			sel.entries = unsure[stream].Minus(trusted[spareCopy])
 			unsent = append(unsent, sel)
 		}
 	}
-	grouped := s.regroup(unsent)
+	grouped := s.regroup(unsent, unsure)
 	starved := s.starved()
 	if !starved || s.batching == nil {
 		s.batch, s.batching = s.aged, s.aged

@@ -14,17 +14,17 @@ import (
 
 // receiver is this replica's end of one inbound link. It collects shards into stripes.
 type receiver struct {
-	link        network.Link
-	silence     time.Duration
-	lightTime   atomic.Int64  // the link's, as well as the control loop knows it
-	longerBy    time.Duration // than the opposite link's delay, in the network file
-	clock       func() entry.Time
-	keeper      *keeper
-	beaconEvery time.Duration
-	callers     int // the far end's replicas
+	link      network.Link
+	timing    timing
+	lightTime atomic.Int64  // the link's, as well as the control loop knows it
+	longerBy  time.Duration // than the opposite link's delay, in the network file
+	clock     func() entry.Time
+	keeper    *keeper
+	callers   int // the far end's replicas
 
 	mu        sync.Mutex
 	opener    *frame.Opener
+	silence   time.Duration // after which the link is dark
 	litSince  time.Duration
 	lastHeard time.Duration // starts at the present, so that a new process takes the link as lit
 	everHeard bool
@@ -39,15 +39,23 @@ type receiver struct {
 func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 	now := l.now()
 	r := &receiver{
-		link: link, clock: l.Clock, keeper: l.keeper, beaconEvery: l.timing.round, callers: len(l.Network.Outposts[link.From].Replicas), silence: l.timing.silenceOn(link), litSince: now, lastHeard: now,
+		link: link, clock: l.Clock, keeper: l.keeper, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
-	r.assembler.Patience = r.silence
+	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
 	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
 		r.longerBy = link.Delay - opposite.Delay
 	}
 	return r
+}
+
+// followPace allows for the pauses between the datagrams of a sender that goes slower than the network file says.
+func (r *receiver) followPace(pace int64) {
+	link := r.link
+	link.Rate = min(link.Rate, pace)
+	r.silence = r.timing.silenceOn(link)
+	r.assembler.Patience = r.silence
 }
 
 // outageRun is the longest run of losses that counts towards a link's loss, and so gets parity. A
@@ -67,10 +75,10 @@ func priorLoss(link network.Link) erasure.Loss {
 func (r *receiver) inboundState(now time.Duration) inboundState {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, loss: r.opener.Loss(), measurement: r.measurement(now)}
-	if now-r.lastHeard > r.silence {
+	h := inboundState{from: r.link.From, lit: true, lasted: now - r.litSince, quiet: now - r.lastHeard, loss: r.opener.Loss(), measurement: r.measurement(now)}
+	if h.quiet > r.silence {
 		r.assembler.Clear()
-		h.lit, h.lasted, h.loss = false, now-r.lastHeard, priorLoss(r.link).Clamp()
+		h.lit, h.lasted, h.loss = false, h.quiet, priorLoss(r.link).Clamp()
 	}
 	h.missed = r.roll.missed(r.callers, h.loss.Rate)
 	return h

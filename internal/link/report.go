@@ -35,8 +35,12 @@ type inboundState struct {
 	from   entry.Outpost
 	lit    bool
 	lasted time.Duration // for how long that had been so
+	// quiet is how long ago the last datagram came. It doesn't travel.
+	quiet  time.Duration
 	loss   erasure.Loss
 	missed slots // the far replicas whose calls don't arrive
+	// litInGap is when the link last proved the report's contact plan wrong, or 0. It travels in a record of its own.
+	litInGap entry.Time
 	measurement
 }
 

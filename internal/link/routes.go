@@ -22,18 +22,23 @@ func (b belief) outage() bool { return !b.lit && !b.gap }
 
 // lastObserved is a link's state as its receiver last saw it.
 func (l *Links) lastObserved(id network.LinkID, now time.Duration) (b belief, ok bool) {
+	h, at, ok := l.lastState(id, now)
+	return belief{lit: h.lit, since: at - h.lasted, asOf: at}, ok
+}
+
+// lastState is the newest word of a link's receiver, and when what was then arriving had been sent.
+func (l *Links) lastState(id network.LinkID, now time.Duration) (h inboundState, at time.Duration, ok bool) {
 	link, ok := l.Network.Link(id)
 	if !ok {
-		return b, false
+		return h, 0, false
 	}
-	h, at := inboundState{}, now
+	at = now
 	if in := l.in[id.From]; id.To == l.Home && in != nil {
 		h = in.inboundState(now)
 	} else if h, ok = l.announcer.reports[id.To].inboundState(id.From); ok {
 		at = l.announcer.reports[id.To].made
 	}
-	at -= l.conditions(link, now).delay
-	return belief{lit: h.lit, since: at - h.lasted, asOf: at}, ok
+	return h, at - l.conditions(link, now).delay, ok
 }
 
 // believe decides whether a link is lit. It is dark in a planned gap.

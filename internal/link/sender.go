@@ -32,8 +32,10 @@ type sender struct {
 	trust
 	overdrive
 	caller
-	missedAt   atomic.Int64 // see Unanswered
-	nextBeacon time.Duration
+	ages         ages
+	contactsCopy contactsCopy
+	missedAt     atomic.Int64 // see Unanswered
+	nextBeacon   time.Duration
 	leaderState
 }
 

@@ -48,6 +48,7 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 		s.belief = b
 	}
 	s.followLoss(now)
+	s.noteHeld(now)
 	s.weighSilences(now)
 	switch missed, ok := s.missedPass(now); {
 	case s.belief.outage():

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"errors"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -54,4 +55,21 @@ func (f fakeStreams) Piece(s entry.Outpost, first, last entry.Number, _ bool) (b
 		return block.Piece{}, errors.New("not held")
 	}
 	return p, nil
+}
+
+// wordyStreams has pieces that are some times longer.
+type wordyStreams struct {
+	fakeStreams
+	times int
+}
+
+func (w wordyStreams) AppendPiece(dst []byte, s entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error) {
+	p, err := w.Piece(s, first, last, false)
+	return p.Append(dst), p.Last(), err
+}
+
+func (w wordyStreams) Piece(s entry.Outpost, first, last entry.Number, plain bool) (block.Piece, error) {
+	p, err := w.fakeStreams.Piece(s, first, last, plain)
+	p.Data = bytes.Repeat(p.Data, w.times)
+	return p, err
 }

@@ -63,7 +63,7 @@ func (l *Links) tick() {
 	l.followContacts(h, now)
 	l.followAdvices(h)
 	l.forgetVerdicts(h.Contacts)
-	l.schedule = newSchedule(h.Contacts, l.misplanned, l.Clock(), now)
+	l.schedule = newSchedule(h.Contacts, l.verdicts.misplanned, l.Clock(), now)
 	takingOver := l.leading && !l.live.started
 	if takingOver {
 		l.resume(h, now)

@@ -50,6 +50,7 @@ type world struct {
 	models   map[network.LinkID]*emulator.Model
 	outposts []*outpost
 	rate     float64          // entries a second, over all outposts
+	wordy    int              // how many times more bytes than usual its entries take, for their memos
 	format   byte             // that every outpost says it reads
 	moved    *network.Network // the network file, once it has changed
 	tap      func(network.LinkID, []byte)
@@ -190,6 +191,9 @@ func (w *world) send(id network.LinkID, to network.Destination, datagram []byte)
 func (o *outpost) Holdings() *Holdings {
 	h := o.holdings
 	h.Status = o.withEntrance(h.Status)
+	if o.wordy > 1 {
+		h.Streams = wordyStreams{o.streams(), o.wordy}
+	}
 	return &h
 }
 
@@ -238,7 +242,7 @@ func (o *outpost) commit(in Inbound) {
 	streams, now := slices.Clone(o.streams()), o.now()
 	for _, p := range in.Pieces {
 		want := fakePiece(p.Stream, p.First, p.Last())
-		if !bytes.Equal(p.Data, want.Data) {
+		if !bytes.Equal(p.Data, bytes.Repeat(want.Data, max(o.wordy, 1))) {
 			o.t.Fatalf("%d got a damaged piece of stream %d", o.id, p.Stream)
 		}
 		if p.Chain != want.Chain {

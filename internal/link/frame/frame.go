@@ -54,7 +54,7 @@ const (
 
 	// Overhead is what a datagram adds to its shard.
 	Overhead = clearBytes + headerBytes + tagBytes
-	// GroupOverhead is the same in the Group lane.
+	// GroupOverhead is the same in the Group lane, for a whole cell.
 	GroupOverhead = shortBytes + groupBytes + tagBytes
 	// MaxShard is the size of the largest shard.
 	MaxShard = (network.MaxDatagram - Overhead) &^ 1
@@ -160,7 +160,7 @@ func (s *Sealer) Seal(shard Shard) []byte {
 		s.session, s.counter = s.random.Uint64(), 0
 		s.aead = s.key.session(s.session)
 	}
-	d, open, nonce := make([]byte, 0, Overhead+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
+	d, open, nonce := make([]byte, 0, max(Overhead, GroupOverhead+group.PartialBytes)+len(shard.Bytes)), clearBytes, s.nonce.of(s.session, s.counter)
 	if shard.Lane == Group {
 		open, s.shorts = shortBytes, s.shorts+1
 		d = binary.LittleEndian.AppendUint32(append(d, shortVersion, byte(s.key.Link.From), byte(s.session)), s.counter)
@@ -283,9 +283,9 @@ func (o *Opener) sessionOfShort(datagram []byte, _ time.Duration) (s *session, c
 }
 
 func readGroupShard(session uint64, plain []byte) (Shard, error) {
-	name, ok := group.ReadName([group.NameBytes]byte(plain[2:]))
-	s := Shard{Lane: Group, Session: session, Index: int(binary.LittleEndian.Uint16(plain)), Group: name, Bytes: plain[groupBytes:]}
-	if !ok || !name.Has(s.Index) || len(s.Bytes)%2 != 0 {
+	name, shard, ok := group.ReadName(plain[2:])
+	s := Shard{Lane: Group, Session: session, Index: int(binary.LittleEndian.Uint16(plain)), Group: name, Bytes: shard}
+	if !ok || !name.Has(s.Index) || len(s.Bytes) == 0 || len(s.Bytes)%2 != 0 {
 		return Shard{}, wire.ErrMalformed
 	}
 	return s, nil

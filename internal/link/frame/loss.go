@@ -13,6 +13,9 @@ const (
 	// A run of losses that is rareRun times the usual is a hiccup and is not counted, unless such runs take
 	// over 1/rareShare of the datagrams. Parity for one would be paid long after it (journal/catch-up.md).
 	rareRun, rareShare = 32, 64
+	// A link that carries a small share of what it is sent loses nothing but long runs. They count once
+	// swampingRuns in a row have each outweighed what was heard since the last.
+	swampingRuns = 3
 )
 
 // tally counts datagrams and losses. squares is the sum of the squared lengths of runs of losses.
@@ -28,7 +31,9 @@ type meter struct {
 	run          float64
 	age          float64 // datagrams since the link last changed
 	nextRare     float64 // how many must be heard before another hiccup is left out
-	outageRun    int     // a run of more losses than this is an outage, not loss
+	outageRun    int     // a run of more losses than this is an outage, not loss, unless such runs are the rule
+	heard        float64 // datagrams since the last such run
+	swamping     int     // how many of them in a row were longer than what was heard before them
 }
 
 func newMeter(prior erasure.Loss, outageRun int) meter {
@@ -42,8 +47,14 @@ func (m *meter) count(heard bool) {
 		m.run++
 		return
 	}
+	m.heard++
 	if m.nextRare--; int(m.run) > m.outageRun {
-		m.run = 0
+		if m.swamping++; m.run < m.heard {
+			m.swamping = 0
+		}
+		if m.heard = 0; m.swamping < swampingRuns {
+			m.run = 0
+		}
 	} else if m.run > rareRun*m.past.dispersion() && m.nextRare < 0 {
 		m.run, m.nextRare = 0, rareShare*m.run
 	}

@@ -1,6 +1,6 @@
 // Package group cuts a backlog into groups, and makes their shards.
 //
-// A group is a run of one stream's whole blocks. Any k distinct shards of it give it back, whoever
+// A group is a run of one stream's whole blocks, or a part of one block. Any k distinct shards of it give it back, whoever
 // sent them and whenever. Groups lie on a fixed grid, so that every sender cuts alike with no
 // agreement. Their names hash their bytes, so the shards of senders that hold the same entries in
 // other bytes are never mixed.
@@ -27,15 +27,28 @@ type Cell struct {
 	Stream entry.Outpost
 	// Middle is twice the number of the block at the cell's middle, so its lowest set bit is the size.
 	Middle uint32
+	// Head and Tail are how many entries a cell of one block leaves out at each end.
+	Head, Tail uint16
 }
 
-// Blocks is the cell's size.
+// Partial reports whether the cell is less than a block.
+func (c Cell) Partial() bool { return c.Head != 0 || c.Tail != 0 }
+
+// cellAt is the cell of some blocks, from a given one.
+func cellAt(stream entry.Outpost, at, blocks uint64) Cell {
+	return Cell{Stream: stream, Middle: uint32(2*at + blocks)}
+}
+
+// Blocks is how many blocks the cell has, or has a part of.
 func (c Cell) Blocks() int { return int(c.Middle & -c.Middle) }
+
+// Size is how many entries it has.
+func (c Cell) Size() entry.Number { return c.Entries().Last - c.Entries().First + 1 }
 
 // Entries is the numbers of the cell's entries.
 func (c Cell) Entries() entry.Range {
 	middle, size := entry.Number(c.Middle), entry.Number(c.Blocks())
-	return entry.Range{First: (middle-size)/2*block.Size + 1, Last: (middle + size) / 2 * block.Size}
+	return entry.Range{First: (middle-size)/2*block.Size + 1 + entry.Number(c.Head), Last: (middle+size)/2*block.Size - entry.Number(c.Tail)}
 }
 
 // Grid says which cells may be groups.
@@ -51,13 +64,33 @@ func (g Grid) Cut(stream entry.Outpost, entries spans.Set) (cells []Cell) {
 		at, end := block.Of(r.First+block.Size-1), min(block.Of(r.Last+1), 1<<31)
 		for at < end {
 			size := min(uint64(1)<<bits.TrailingZeros64(at|uint64(g.Most)), 1<<(bits.Len64(end-at)-1))
-			for size > 1 && g.Oversize[Cell{stream, uint32(2*at + size)}] {
+			for size > 1 && g.Oversize[cellAt(stream, at, size)] {
 				size /= 2
 			}
-			if c := (Cell{stream, uint32(2*at + size)}); size >= uint64(g.Least) && !g.Oversize[c] {
+			least := uint64(g.Least)
+			if c := cellAt(stream, at, size); !g.Oversize[c] && (size >= least || g.Oversize[cellAt(stream, at-at%least, least)]) {
 				cells = append(cells, c)
 			}
 			at += size
+		}
+	}
+	return cells
+}
+
+// CutRest lists cells for entries that are too few for Cut: one for each run of them within a block.
+func (g Grid) CutRest(stream entry.Outpost, entries spans.Set) (cells []Cell) {
+	for _, r := range entries {
+		for r.First <= r.Last && block.Of(r.First) < 1<<31 {
+			c := cellAt(stream, block.Of(r.First), 1)
+			whole := c.Entries()
+			c.Head, c.Tail = uint16(r.First-whole.First), uint16(whole.Last-min(r.Last, whole.Last))
+			for g.Oversize[c] && c.Head+c.Tail < block.Size-1 {
+				c.Tail += (block.Size - c.Head - c.Tail) / 2
+			}
+			if !g.Oversize[c] {
+				cells = append(cells, c)
+			}
+			r.First = c.Entries().Last + 1
 		}
 	}
 	return cells
@@ -83,22 +116,43 @@ type Name struct {
 	Hash   uint32 // of their bytes
 }
 
-// NameBytes is the size of an encoded Name.
-const NameBytes = 11
+// An encoded Name has NameBytes, and PartialBytes more if its cell is partial. The count of its shards then has partialFlag added.
+const (
+	NameBytes    = 11
+	PartialBytes = 4
+	partialFlag  = 1 << 15
+)
 
 // Append appends the name's encoding.
 func (n Name) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(append(dst, byte(n.Stream)), n.Middle)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(dst, uint16(n.Shards)), n.Hash)
+	le, shards := binary.LittleEndian, uint16(n.Shards)
+	if n.Partial() {
+		shards += partialFlag
+	}
+	dst = le.AppendUint32(le.AppendUint16(le.AppendUint32(append(dst, byte(n.Stream)), n.Middle), shards), n.Hash)
+	if n.Partial() {
+		dst = le.AppendUint16(le.AppendUint16(dst, n.Head), n.Tail)
+	}
+	return dst
 }
 
 // ReadName reads what Append wrote, and reports whether it can name a group.
-func ReadName(src [NameBytes]byte) (Name, bool) {
-	n := Name{
-		Cell:   Cell{entry.Outpost(src[0]), binary.LittleEndian.Uint32(src[1:])},
-		Shards: int(binary.LittleEndian.Uint16(src[5:])), Hash: binary.LittleEndian.Uint32(src[7:]),
+func ReadName(src []byte) (n Name, rest []byte, ok bool) {
+	if len(src) < NameBytes {
+		return n, nil, false
 	}
-	return n, n.Middle != 0 && n.Shards > 0 && n.Shards <= MaxShards
+	le, rest := binary.LittleEndian, src[NameBytes:]
+	n = Name{Cell: Cell{Stream: entry.Outpost(src[0]), Middle: le.Uint32(src[1:])}, Shards: int(le.Uint16(src[5:])), Hash: le.Uint32(src[7:])}
+	if n.Shards >= partialFlag {
+		if len(rest) < PartialBytes {
+			return n, nil, false
+		}
+		n.Shards, n.Head, n.Tail, rest = n.Shards-partialFlag, le.Uint16(rest), le.Uint16(rest[2:]), rest[PartialBytes:]
+		if !n.Partial() || n.Blocks() != 1 || int(n.Head)+int(n.Tail) >= block.Size {
+			return n, nil, false
+		}
+	}
+	return n, rest, n.Middle != 0 && n.Shards > 0 && n.Shards <= MaxShards
 }
 
 // Has reports whether the group has a shard at a position.

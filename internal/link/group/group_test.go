@@ -17,7 +17,7 @@ import (
 
 func TestCutTakesTheLargestAlignedCells(t *testing.T) {
 	entries := spans.Set{{First: 3*block.Size - 7, Last: 41*block.Size + 9}}
-	grid := Grid{Least: 2, Most: 16, Oversize: map[Cell]bool{{1, 2*32 + 8}: true}}
+	grid := Grid{Least: 2, Most: 16, Oversize: map[Cell]bool{{Stream: 1, Middle: 2*32 + 8}: true}}
 	var got [][2]int
 	for _, c := range grid.Cut(1, entries) {
 		got = append(got, [2]int{int(block.Of(c.Entries().First)), c.Blocks()})
@@ -43,7 +43,7 @@ func sourceOf(seed *byte, size int) Source {
 func TestRunsFromSeveralLinksGiveTheGroupBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		source := sourceOf(new(byte), rapid.IntRange(1, 200).Draw(t, "size"))
-		layout, err := source.Survey(Cell{0, 24})
+		layout, err := source.Survey(Cell{Middle: 24})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,7 +72,7 @@ func TestRunsFromSeveralLinksGiveTheGroupBack(t *testing.T) {
 func TestAGroupThatChangesOrIsTooLargeIsRefused(t *testing.T) {
 	var seed byte
 	source := sourceOf(&seed, 100)
-	layout, _ := source.Survey(Cell{0, 8})
+	layout, _ := source.Survey(Cell{Middle: 8})
 	seed++
 	if _, err := source.Shards(layout, layout.NextRun(layout.Shards, 4, 0)); !errors.Is(err, ErrChanged) {
 		t.Errorf("parity of other bytes gives %v", err)
@@ -80,7 +80,38 @@ func TestAGroupThatChangesOrIsTooLargeIsRefused(t *testing.T) {
 	if _, err := sourceOf(&seed, 101).Shards(layout, Run{0, 4}); !errors.Is(err, ErrChanged) {
 		t.Errorf("data of other sizes gives %v", err)
 	}
-	if _, err := sourceOf(&seed, 16*MaxShards/8).Survey(Cell{0, 8}); !errors.Is(err, ErrOversize) {
+	if _, err := sourceOf(&seed, 16*MaxShards/8).Survey(Cell{Middle: 8}); !errors.Is(err, ErrOversize) {
 		t.Errorf("a cell that is too large gives %v", err)
+	}
+}
+
+func TestEveryEntryHasACellHoweverLargeItsBlock(t *testing.T) {
+	const size = block.Size
+	grid := Grid{Least: 4, Most: 4, Oversize: map[Cell]bool{{Middle: 4}: true, {Middle: 2}: true, {Middle: 9}: true}}
+	var got []entry.Range
+	for _, c := range slices.Concat(grid.Cut(0, spans.Set{{First: 1, Last: 4 * size}}), grid.CutRest(0, spans.Set{{First: 4 * size, Last: 5*size + 7}})) {
+		name := Name{Cell: c, Shards: MaxShards, Hash: 9}
+		if read, rest, ok := ReadName(name.Append(nil)); read != name || len(rest) > 0 || !ok {
+			t.Errorf("%+v is read as %+v", name, read)
+		}
+		got = append(got, c.Entries())
+	}
+	var want []entry.Range
+	for _, r := range [][2]entry.Number{
+		{1, size}, {size + 1, 2 * size}, {2*size + 1, 4 * size},
+		{4 * size, 4 * size}, {4*size + 1, 4.5 * size}, {4.5*size + 1, 5 * size}, {5*size + 1, 5*size + 7},
+	} {
+		want = append(want, entry.Range{First: r[0], Last: r[1]})
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("cut %v, want %v", got, want)
+	}
+}
+
+func TestOnlyAPartOfOneBlockNamesAPartialCell(t *testing.T) {
+	for _, c := range []Cell{{Middle: 2, Head: 1}, {Middle: 1, Head: block.Size - 1, Tail: 1}, {Middle: 1, Head: 1 << 15, Tail: 1 << 15}} {
+		if _, _, ok := ReadName(Name{Cell: c, Shards: 1}.Append(nil)); ok {
+			t.Errorf("%+v is read", c)
+		}
 	}
 }

@@ -20,18 +20,22 @@ var (
 type Source struct {
 	// Record appends the record of a piece that has entry first, and gives its last entry.
 	Record    func(dst []byte, stream entry.Outpost, first, last entry.Number) ([]byte, entry.Number, error)
-	Trailer   []byte // ends every group
-	ShardSize int
+	Trailer   []byte  // ends every group
+	ShardSize int     // the most that a datagram has room for beside the name of a whole cell
 	Buffer    *[]byte // kept from one call to the next
 }
 
 // Layout is a group that has been read once. It never changes.
 type Layout struct {
 	Name
+	shardSize int
 	// records lets data shards be read without the rest of the group. Its last item is the trailer.
-	// It may be nil.
+	// It may be nil, and shardSize is then unknown.
 	records []record
 }
+
+// Bytes is the size of the group's data shards.
+func (l *Layout) Bytes() int { return l.Shards * l.shardSize }
 
 type record struct {
 	first  entry.Number
@@ -41,33 +45,38 @@ type record struct {
 // Survey reads the group in a cell.
 func (s Source) Survey(c Cell) (*Layout, error) {
 	l, data, all := &Layout{}, (*s.Buffer)[:0], c.Entries()
+	if l.shardSize = s.ShardSize; c.Partial() {
+		l.shardSize -= PartialBytes
+	}
 	for next := all.First; next <= all.Last; next++ {
 		l.records = append(l.records, record{next, len(data)})
 		var err error
 		if data, next, err = s.Record(data, c.Stream, next, all.Last); err != nil {
 			return nil, err
 		}
-		if len(data)+len(s.Trailer) > MaxShards*s.ShardSize {
+		if len(data)+len(s.Trailer) > MaxShards*l.shardSize {
 			return nil, ErrOversize
 		}
 	}
 	l.records = append(l.records, record{all.Last + 1, len(data)})
-	data = s.finish(data, 0)
-	l.Name, *s.Buffer = Name{c, len(data) / s.ShardSize, Hash(data, s.ShardSize)}, data
+	if c.Partial() { // a few entries need no full datagrams
+		l.shardSize = min(l.shardSize, (len(data)+len(s.Trailer)+1)&^1)
+	}
+	data = s.finish(data, 0, l.shardSize)
+	l.Name, *s.Buffer = Name{c, len(data) / l.shardSize, Hash(data, l.shardSize)}, data
 	return l, nil
 }
 
 // finish adds the trailer and the padding to data, which starts at an offset in its group.
-func (s Source) finish(data []byte, offset int) []byte {
+func (s Source) finish(data []byte, offset, shardSize int) []byte {
 	data = append(data, s.Trailer...)
-	return append(data, make([]byte, s.ShardSize-1-(offset+len(data)+s.ShardSize-1)%s.ShardSize)...)
+	return append(data, make([]byte, shardSize-1-(offset+len(data)+shardSize-1)%shardSize)...)
 }
 
 // Shards makes the shards of a Run.
 func (s Source) Shards(l *Layout, r Run) ([]byte, error) {
-	from, to := r.First*s.ShardSize, (r.First+r.Count)*s.ShardSize
 	if r.First < l.Shards && l.records != nil {
-		return s.readPart(l, from, to)
+		return s.readPart(l, r.First*l.shardSize, (r.First+r.Count)*l.shardSize)
 	}
 	switch now, err := s.Survey(l.Cell); {
 	case err != nil:
@@ -75,9 +84,9 @@ func (s Source) Shards(l *Layout, r Run) ([]byte, error) {
 	case now.Name != l.Name:
 		return nil, ErrChanged
 	case r.First < l.Shards:
-		return slices.Clone((*s.Buffer)[from:to]), nil
+		return slices.Clone((*s.Buffer)[r.First*now.shardSize:][:r.Count*now.shardSize]), nil
 	default:
-		return erasure.Extend(*s.Buffer, s.ShardSize, r.First, r.Count), nil
+		return erasure.Extend(*s.Buffer, now.shardSize, r.First, r.Count), nil
 	}
 }
 
@@ -93,7 +102,7 @@ func (s Source) readPart(l *Layout, from, to int) (_ []byte, err error) {
 			return nil, ErrChanged
 		}
 	}
-	if *s.Buffer = s.finish(data, start); start+len(*s.Buffer) < to {
+	if *s.Buffer = s.finish(data, start, l.shardSize); start+len(*s.Buffer) < to {
 		return nil, ErrChanged
 	}
 	return slices.Clone((*s.Buffer)[from-start : to-start]), nil

@@ -5,6 +5,7 @@
 package kept
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -29,6 +30,8 @@ const (
 	// maxUnwritten bounds the shards that wait in memory for a disk that can't be written. It holds five of the
 	// largest groups.
 	maxUnwritten = 32 << 20
+	// A group that has had no shard for this long may have been given up by its sender. It is two of the longest round trips.
+	abandoned = 160 * time.Minute
 )
 
 // ErrDamaged means that a group could not be rebuilt, and lacks shards again.
@@ -46,12 +49,15 @@ func (k Key) fileName() string {
 
 func parseFileName(name string) (Key, bool) {
 	b, err := hex.DecodeString(name)
-	if err != nil || len(b) != 1+group.NameBytes+2 || b[0] != version {
+	if err != nil || len(b) == 0 || b[0] != version {
 		return Key{}, false
 	}
-	n, ok := group.ReadName([group.NameBytes]byte(b[1:]))
-	k := Key{n, int(binary.LittleEndian.Uint16(b[1+group.NameBytes:]))}
-	return k, ok && k.ShardSize > 0 && k.ShardSize%2 == 0 && k.ShardSize < 1<<11
+	n, size, ok := group.ReadName(b[1:])
+	if !ok || len(size) != 2 {
+		return Key{}, false
+	}
+	k := Key{n, int(binary.LittleEndian.Uint16(size))}
+	return k, k.ShardSize > 0 && k.ShardSize%2 == 0 && k.ShardSize < 1<<11
 }
 
 // Group is what is kept of one group.
@@ -125,29 +131,40 @@ func (s *Store) Add(name group.Name, position int, shard []byte, now time.Durati
 	}
 }
 
-// Flush writes what was added. It first drops the stalest groups, until the rest fit in limit bytes
-// and MaxGroups. What can't be written stays in memory. If that is too much, the groups that are
-// furthest from whole are dropped, so that the others still finish.
-func (s *Store) Flush(limit int64) (err error) {
-	for len(s.Groups) > MaxGroups || len(s.Groups) > 0 && s.Bytes() > limit {
-		stalest := slices.MinFunc(s.Groups, func(a, b *Group) int { return int(a.Touched - b.Touched) })
-		s.Drop(func(g *Group) bool { return g == stalest })
-	}
+// Flush writes what was added. It first drops groups until the rest fit in limit bytes and MaxGroups. What
+// can't be written stays in memory, and if that is too much, more are dropped.
+func (s *Store) Flush(limit int64, now time.Duration) (err error) {
+	s.keepWithin(s.Groups, limit, now, (*Group).bytes)
 	var stuck []*Group
 	for _, g := range s.Groups {
 		if failed := s.write(g); failed != nil {
 			err, stuck = failed, append(stuck, g)
 		}
 	}
-	slices.SortStableFunc(stuck, func(a, b *Group) int { return a.Lacks - b.Lacks })
-	unwritten := 0
-	for _, g := range stuck {
-		if unwritten += len(g.unwritten); unwritten > maxUnwritten {
-			s.Drop(func(other *Group) bool { return other == g })
-		}
-	}
+	s.keepWithin(stuck, maxUnwritten, now, func(g *Group) int64 { return int64(len(g.unwritten)) })
 	return err
 }
+
+// keepWithin drops some groups until the rest take at most limit. The abandoned go first, and then those that
+// are furthest from whole, so that the others still finish.
+func (s *Store) keepWithin(groups []*Group, limit int64, now time.Duration, size func(*Group) int64) {
+	for _, g := range groups {
+		limit -= size(g)
+	}
+	if limit >= 0 && len(groups) <= MaxGroups {
+		return
+	}
+	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b *Group) int {
+		return cmp.Or(cmp.Compare(min(a.Touched, now-abandoned), min(b.Touched, now-abandoned)), b.Lacks-a.Lacks)
+	})
+	dropped := map[*Group]bool{}
+	for ; len(groups) > MaxGroups || len(groups) > 0 && limit < 0; groups = groups[1:] {
+		limit, dropped[groups[0]] = limit+size(groups[0]), true
+	}
+	s.Drop(func(g *Group) bool { return dropped[g] })
+}
+
+func (g *Group) bytes() int64 { return g.written + int64(len(g.unwritten)) }
 
 func (s *Store) write(g *Group) error {
 	if len(g.unwritten) == 0 {
@@ -173,7 +190,7 @@ func (s *Store) write(g *Group) error {
 // Bytes is the size of all that is kept.
 func (s *Store) Bytes() (bytes int64) {
 	for _, g := range s.Groups {
-		bytes += g.written + int64(len(g.unwritten))
+		bytes += g.bytes()
 	}
 	return bytes
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +35,7 @@ func (g sample) arrive(t *testing.T, s *Store, from, count int, now time.Duratio
 	for at := 64 + from; at < 64+from+count; at++ {
 		s.Add(g.Name, at, erasure.Extend(g.data, size, at, 1), now)
 	}
-	if err := s.Flush(roomy); err != nil {
+	if err := s.Flush(roomy, 0); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -107,31 +108,38 @@ func TestGroupsFinishInMemoryWhileTheFolderCannotBeWritten(t *testing.T) {
 	}
 	s, g := Open(vfs.Default, dir, 0), newSample(1)
 	for at := 64; at < 64+shards; at++ {
-		if s.Add(g.Name, at, erasure.Extend(g.data, size, at, 1), 0); s.Flush(roomy) == nil {
+		if s.Add(g.Name, at, erasure.Extend(g.data, size, at, 1), 0); s.Flush(roomy, 0) == nil {
 			t.Fatal("a plain file was written to as a folder")
 		}
 	}
 	for n := range 3 * maxUnwritten / 2000 {
 		s.Add(group.Name{Cell: group.Cell{Middle: 100 + uint32(n%24)}, Shards: group.MaxShards}, n/24, make([]byte, 2000), 0)
 	}
-	if _ = s.Flush(roomy); len(s.Groups) == 0 || s.Bytes() > maxUnwritten {
+	if _ = s.Flush(roomy, 0); len(s.Groups) == 0 || s.Bytes() > maxUnwritten {
 		t.Fatalf("it keeps %d groups in %d bytes", len(s.Groups), s.Bytes())
 	}
 	g.rebuilds(t, s)
 }
 
-func TestTheStalestGroupsGoAtTheBound(t *testing.T) {
+func TestAbandonedGroupsGoAtTheBoundAndThenThoseThatLackMost(t *testing.T) {
 	s := Open(vfs.NewMem(), "shards", 0)
-	for n, touched := range []time.Duration{5, 1, 9} {
-		newSample(byte(n)).arrive(t, s, 0, 10, touched)
+	const now = 2 * abandoned
+	for n, g := range []struct {
+		has int
+		ago time.Duration
+	}{{15, time.Hour}, {5, 0}, {19, abandoned + 1}, {10, time.Minute}} {
+		newSample(byte(n)).arrive(t, s, 0, g.has, now-g.ago)
 	}
-	if err := s.Flush(s.Bytes() - 1); err != nil || len(s.Groups) != 2 || s.Groups[0].Touched != 5 || s.Groups[1].Touched != 9 {
-		t.Errorf("kept %+v, %v", s.Groups, err)
+	for _, want := range [][]int{{5, 15, 10}, {5, 10}, {5}} {
+		err := s.Flush(s.Bytes()-1, now)
+		if !slices.EqualFunc(s.Groups, want, func(g *Group, lacks int) bool { return g.Lacks == lacks }) || err != nil {
+			t.Fatalf("kept %+v, %v, want those that lack %v", s.Groups, err, want)
+		}
 	}
 	for n := range uint32(2 * MaxGroups) {
 		s.Add(group.Name{Cell: group.Cell{Middle: n + 1}, Shards: 2}, 0, []byte{1, 2}, 10)
 	}
-	if err := s.Flush(roomy); err != nil || len(s.Groups) != MaxGroups {
+	if err := s.Flush(roomy, 0); err != nil || len(s.Groups) != MaxGroups {
 		t.Errorf("kept %d groups, %v", len(s.Groups), err)
 	}
 }

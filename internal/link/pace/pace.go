@@ -82,6 +82,7 @@ type Link struct {
 	Parity  atomic.Uint64                 // how many of those were parity
 	Waiting atomic.Int64                  // shards queued in backlog stripes
 	Runs    atomic.Int64                  // queued in the Group lane
+	RunGap  atomic.Int64                  // the least mission time between the shards of groups
 	To      atomic.Pointer[[]network.Destination]
 
 	pacer              *Pacer
@@ -91,6 +92,7 @@ type Link struct {
 	// Runs take turns, a shard each. A fixed order could fall in step with a full queue that drops every nth
 	// datagram, so they are shuffled for each round.
 	turn          int
+	runsDue       time.Duration // when the next of their shards may leave
 	shuffle       *rand.Rand
 	stripes       uint16
 	clock         time.Duration // what has been sent keeps the link busy until this time
@@ -189,10 +191,13 @@ func (p *Pacer) run() {
 			}
 			p.send(o, st, now)
 		}
-		for _, lane := range o.lanes {
+		for _, lane := range o.lanes[:frame.Backlog+1] {
 			if len(lane) > 0 {
 				next = min(next, max(o.clock, lane[0].due))
 			}
+		}
+		if len(o.lanes[frame.Group]) > 0 {
+			next = min(next, max(o.clock, o.runsDue))
 		}
 	}
 	if l.Flush != nil {
@@ -213,6 +218,9 @@ func (p *Pacer) run() {
 // choose puts the live lane first, up to its share, and then backlog stripes, up to theirs.
 func (o *Link) choose(now time.Duration) *Job {
 	live, backlog, runs := o.lanes[frame.Live], o.lanes[frame.Backlog], o.lanes[frame.Group]
+	if o.runsDue > now {
+		runs = nil
+	}
 	switch {
 	// A live shard keeps its place within a burst. At the head of each it would always get through a full queue.
 	case len(live) > 0 && (live[0].due <= o.clock && o.liveAllowance >= 0 || live[0].due <= now && len(backlog)+len(runs) == 0):
@@ -281,6 +289,7 @@ func (p *Pacer) send(o *Link, st *Job, now time.Duration) {
 	switch airtime := Transmission(bytes, o.Rate()); {
 	case st.Lane == frame.Group:
 		o.stripesAhead = max(o.stripesAhead-airtime, 0)
+		o.runsDue = max(o.runsDue, now-p.config.Network.Mission(maxCatch)) + time.Duration(o.RunGap.Load())
 	case st.Lane == frame.Backlog && len(o.lanes[frame.Group]) > 0:
 		o.stripesAhead += airtime
 	}

@@ -161,6 +161,14 @@ func (l Link) need(g *Group, deviations float64) float64 {
 // whole is a group's need if nothing were in flight.
 func (l Link) whole(g *Group) int { return int(math.Ceil(l.need(g, enough))) }
 
+// Need is how many shards must be sent for some groups to be whole, if nothing were in flight.
+func (l Link) Need(groups []*Group) (shards int) {
+	for _, g := range groups {
+		shards += l.whole(g)
+	}
+	return shards
+}
+
 // shortfall is how many more shards a group needs, beyond those in flight.
 func (l Link) shortfall(g *Group) int {
 	if counted := g.Counted(l.Silences); counted < l.need(g, barely) || g.queued() > 0 {
