@@ -155,7 +155,7 @@ inline follow(p, b) {
 #define ADOPTS(p) (RULE(ADOPT) && HEARD(p).accepted && !OUTPOSTS(||, REFUTES, p))
 
 #define CUTS(p) ((ALL & ~HEARD(p).survivors) & ~(!RULE(RECUT_RETIRED) * LINEAGE(p).retired))
-#define NEEDS(p) (HEARD(p).needs | HEARD(p).final)
+#define NEEDS(p) (HEARD(p).needs | RULE(NEEDS_COVER_FINAL) * HEARD(p).final)
 #define OFFERED(p, e) (RULE(GATHER) && HAS(HEARD(p).held & STREAMS(CUTS(p)) & ~at[p].held, e) && WITHIN(entry[e].earlier, at[p].held))
 #define ENOUGH(p) (!PROMISED(p).retires || !RULE(MAJORITY) || 2 * SIZE(HEARD(p).survivors) > N - SIZE(LINEAGE(p).retired))
 #define ANSWERED(p) (at[p].promised && PROMISED(p).closer == p && !PROMISED(p).value && HEARD(p).from == QUORUM(at[p].promised))
@@ -171,7 +171,7 @@ inline follow(p, b) {
  */
 #define AT_HAND(p) ((NEEDS(p) & ~STREAMS(CUTS(p))) | (at[p].held & STREAMS(CUTS(p))))
 #define NEWLY_SHORT(p, e) (HAS(at[p].held & ~PROMISED(p).held, e) && HAS(CUTS(p), entry[e].stream) && !WITHIN(entry[e].spends, AT_HAND(p)))
-#define TOO_NEW(p) (RULE(BID_AGAIN) && (COPIES || retirable[0]) && ANY_ENTRY(NEWLY_SHORT, p))
+#define TOO_NEW(p) (RULE(BID_AGAIN) && RULE(NEEDS_COVER_FINAL) && (COPIES || retirable[0]) && ANY_ENTRY(NEWLY_SHORT, p))
 #define MUST_BID_AGAIN(p) (ANSWERED(p) && ENOUGH(p) && !ADOPTS(p) && GATHERED(p) && TOO_NEW(p))
 #define CAN_PROPOSE(p) (ANSWERED(p) && ENOUGH(p) && (ADOPTS(p) -> HOLDS_ENOUGH(p, HEARD(p).accepted) : GATHERED(p) && !TOO_NEW(p)))
 

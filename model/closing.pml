@@ -23,7 +23,7 @@
 #define FINALIZE(e) STEP(CAN_FINALIZE(me, e) -> finalize(me, e))
 #define ADVISE(e) STEP(CAN_ADVISE(me, e) -> advise(me, e))
 #define MAY_INFORM(over) OUTPOSTS(||, UNKNOWN, over)
-#define MAY_BID (ballots < ROWS && !HAS(sealed, at[me].lineage))
+#define MAY_BID (ballots < mostBallots && !HAS(sealed, at[me].lineage))
 #define BID_IF(guard, over, wins, informed) STEP(guard -> other = over; bid(me, other, wins, informed))
 #define BID(must, over) \
 	BID_IF(must && MAY_BID, over, true, false) \
@@ -38,7 +38,8 @@
 
 /*
  * A backup holds nothing, or some lineage and a prefix of the final history that went with it.
- * So does a last disk, once its tail is set aside. What is made again from that is an ordinary payment.
+ * So does a last disk, once its tail is set aside. What is made again from that is an ordinary payment,
+ * or else it is made in place, as a cover is.
  */
 #define MAY_LOSE (TURN('l') && HAS(losable[losses], HOME(me)) && (me < N || at[me].up))
 #define MAY_COPY (me == N && lives[0] == 1)

@@ -20,8 +20,9 @@
  * list likewise who may lose its disks and who may be retired. The three lists
  * interleave freely, or as ORDER begins: "ppl" is two payments and then a loss. An event
  * with a capital letter waits until no closing is under way. ADVICE=1 allows one credit advice, which is an "a".
+ * BALLOTS can lower the bound on ballots, which is ROWS.
  */
-hidden byte payers[4], losable[12], retirable[4], order[12], advising;
+hidden byte payers[4], losable[12], retirable[4], order[12], advising, mostBallots;
 c_code {
 	static void readSets(const char *name, uchar *sets) {
 		for (const char *c = getenv(name); c && *c; c++) {
@@ -36,6 +37,7 @@ inline readScenario() {
 		readSets("LOSES", losable);
 		readSets("RETIRES", retirable);
 		advising = readNumber("ADVICE", 0);
+		mostBallots = readNumber("BALLOTS", 7);
 		strncpy((char *)order, getenv("ORDER") ? getenv("ORDER") : "", sizeof order);
 	}
 }
@@ -231,3 +233,4 @@ hidden byte i, j, n, set, stamp, other, missing, host;
 #define OWN_WATERMARK 30
 #define WITHDRAW 31
 #define KEEP_UNFUNDED 32
+#define NEEDS_COVER_FINAL 33 /* and BID_AGAIN with it, which is a second guard against the same fault */

@@ -19,7 +19,7 @@ type settlementCommand struct {
 }
 
 func (*settlementCommand) Help() string {
-	return `Sums the final payments between each pair of outposts. Gross is what one side's accounts paid the other's, and net is that less what came back. A payment counts in the period in which it was accepted, or with --by stamp in that of its stamp. It needs an auditor's or operator's token.
+	return `Sums the final payments between each pair of outposts. Gross is what one side's accounts paid the other's, with any covers that a restore made in their place, and net is that less what came back. A payment counts in the period in which it was accepted, or with --by stamp in that of its stamp. It needs an auditor's or operator's token.
 
 Examples:
 

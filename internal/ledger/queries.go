@@ -95,10 +95,10 @@ func (qs *Queries) Bytes() (history, keys int64) {
 	return history, qs.keys.Bytes()
 }
 
-// Rehearse is history.Rehearse from the end of the final history. It may take as long as making those entries final.
-func (qs *Queries) Rehearse(counts []entry.Number, spendable []entry.Stamp) ([]history.Shortfall, error) {
+// Rehearse plays r from the end of the final history. It may take as long as making those entries final.
+func (qs *Queries) Rehearse(r history.Rehearsal) ([]history.Shortfall, error) {
 	qs.mu.Lock()
 	at, balances := qs.moment(), qs.accounts.OpenBalances(qs.mu.RLocker())
 	qs.mu.Unlock()
-	return history.Rehearse(at.view, at.tip.Point, balances, counts, spendable)
+	return r.Play(at.view, at.tip.Point, balances)
 }

@@ -138,7 +138,7 @@ type HistoryPage struct {
 
 // Settlement is the payments between outposts in a period.
 type Settlement struct {
-	// Gross[a][b] is all that accounts of a paid to accounts of b.
+	// Gross[a][b] is all that accounts of a paid to accounts of b, with the covers that a made for them.
 	Gross [][]entry.Total
 	// First and Last are the positions covered. Last is First-1 if there are none.
 	// By acceptance time, entries of other periods can lie between them.

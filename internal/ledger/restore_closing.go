@@ -17,7 +17,7 @@ func (rc *recoverer) move(m *closing.Move) error {
 	case s.Halted || !s.Closing.Allows(m, s.Lineage):
 		return nil
 	case m.Learn != nil:
-		return rc.learn(m.Learn, m.Covers)
+		return rc.learn(m)
 	case m.Doubt != nil:
 		held, same, err := m.Doubt.Compare(rc.streams.view)
 		if err != nil || !held || same {
@@ -56,15 +56,15 @@ func (rc *recoverer) move(m *closing.Move) error {
 const superseded = "another copy of this outpost has been restored, so this one must not go on"
 
 // learn gives effect to the next closing. A survivor is an outpost that is not being restored.
-func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
-	s := rc.state
+func (rc *recoverer) learn(m *closing.Move) error {
+	s, c := rc.state, m.Learn
 	keep, floor, survivor := rc.uncut(), history.Endless, !s.Closing.Recovering
 	relied, _ := rc.adviser.reliedOn()
 	if c.Spendable != nil { // it makes up for what was relied on
 		relied = rc.streams.tip.Counts
 	}
 	for _, cut := range c.Cuts {
-		keep[cut.Stream], floor = cut.Count, min(floor, cmp.Or(cut.CoveredAfter, cut.Floor))
+		keep[cut.Stream], floor = cut.Count, min(floor, cmp.Or(cut.OpensAfter, cut.Floor))
 		if survivor && (cut.Stream == rc.home || cut.Count < relied[cut.Stream]) {
 			rc.mu.Lock()
 			defer rc.mu.Unlock()
@@ -99,18 +99,18 @@ func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
 			return err
 		}
 		if !s.Closing.Opens(c, rc.home) {
-			rc.tailOutlives(cut)
+			rc.tailOutlives(c, cut)
 		}
 	}
 	if s.Closing.Opens(c, rc.home) {
 		s.Shown, s.Unchecked, s.Doubts = max(c.Shown, 1), nil, 0
-		if err := rc.openWith(covers, c.Proposed); err != nil {
+		s.skipLostNumbers(rc.accounts.HighestAccount)
+		if err := rc.openWith(m); err != nil {
 			return err
 		}
 		if s.Tail == nil { // or else its entries come first
 			rc.reopenUnclaimed()
 		}
-		s.skipLostNumbers(rc.accounts.HighestAccount)
 	}
 	rc.adviser.followCovers(c)
 	s.Closing.Learn(c, rc.home)
@@ -122,29 +122,30 @@ func (rc *recoverer) learn(c *closing.Closing, covers []entry.Entry) error {
 // heardAfter is the watermarks that a cut gives its stream, of which so many entries are held.
 func heardAfter(cut closing.Cut, held entry.Number) order.Heard {
 	floor := []entry.Watermark{{Count: cut.Count + cut.Covers, Time: cut.Floor}}
+	if cut.InPlace { // only its new incarnation can say how many entries lie below the floor
+		floor[0].Time = cut.OpensAfter
+	}
 	switch {
 	case held < cut.Count:
 		return order.Heard{Waiting: floor}
 	case cut.Covers > 0:
-		return order.Heard{Usable: cut.CoveredAfter, Waiting: floor}
+		return order.Heard{Usable: cut.OpensAfter, Waiting: floor}
 	}
-	return order.Heard{Usable: cut.Floor}
+	return order.Heard{Usable: floor[0].Time}
 }
 
-// openWith begins the outpost's new incarnation with the covers that its closing asks for. It needs the lock.
-func (rc *recoverer) openWith(covers []entry.Entry, proposed entry.Time) error {
-	last, _, err := rc.streams.view.Get(rc.home, rc.streams.ownCount())
-	if err != nil || len(covers) == 0 {
+// openWith begins the outpost's new incarnation with the covers, and the part of its tail, that a move brings. It needs the lock.
+func (rc *recoverer) openWith(m *closing.Move) error {
+	tail, err := rc.renumberTail(m.Tail)
+	if err != nil || len(tail)+len(m.Covers) == 0 {
 		return err
 	}
-	// The credit was accepted at about that time. No clock of this life has a part in it, since a last
-	// disk may hold a move that the other replicas made again.
-	for i := range covers {
-		covers[i].AcceptedAt = max(last.AcceptedAt, min(entry.Time(covers[i].Stamp), proposed).Reading())
-		rc.order.Observe(covers[i].AcceptedAt)
-	}
-	rc.putBack(covers)
-	rc.log.Warn("credits that had been spent are lost, and are covered", "accounts", len(covers))
+	cut, _ := m.Learn.Cut(rc.home)
+	entries := cut.Opening(tail, m.Covers)
+	rc.order.Observe(entries[len(entries)-1].AcceptedAt)
+	rc.putBack(entries)
+	rc.state.Restorations[len(rc.state.Restorations)-1].Remade = entry.Number(len(tail))
+	rc.log.Warn("credits that had been spent were missing", "covers", len(m.Covers), "made_again", len(tail))
 	return nil
 }
 
@@ -156,7 +157,7 @@ func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	rc.order.Promise = entry.Watermark{}
 	s.KeysUpTo = min(s.KeysUpTo, cut.Count)
 	last, _, err := rc.streams.view.Get(rc.home, cut.Count)
-	rc.order.Observe(last.AcceptedAt) // times of acceptance never fall within a stream
+	rc.order.Observe(max(last.AcceptedAt, cut.Dated)) // times of acceptance never fall within a stream
 	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
 	if cut.Keyless != 0 {
 		r.Proposed = c.Proposed
@@ -205,7 +206,7 @@ func (rc *recoverer) answer() closing.Answer {
 			heard.Time = rc.order.Watermark
 		}
 		relied := cmp.Or(rc.order.Heard[stream].Broken, entry.Watermark{Count: rc.streams.view.Count(stream), Time: rc.order.Heard[stream].Usable})
-		a.Heard, a.Relied = append(a.Heard, heard), append(a.Relied, relied)
+		a.Heard, a.Relied, a.Clocks = append(a.Heard, heard), append(a.Relied, relied), append(a.Clocks, rc.order.Heard[stream].Clock)
 	}
 	return a
 }

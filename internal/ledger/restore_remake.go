@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // tailPlace says how much of a tail the own stream has again, and under which numbers.
@@ -51,17 +52,23 @@ func (p *tailPlace) move(kept entry.Number, passed int) dropped {
 	return p.Drops.with(kept, p.After+entry.Number(passed))[len(p.Drops)]
 }
 
-// placeTail finds the tail's entries in the stream, be it under their own ids or as an earlier life made them again.
-func (rc *recoverer) placeTail(t *tail) (*tailPlace, error) {
+// goesOn reports whether there is more to make again, after a stream of so many entries. That must end with what the rest follows.
+func (p *tailPlace) goesOn(count entry.Number) bool {
+	return p.last == count && p.held < len(p.Entries) && !p.Covered
+}
+
+// place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
+func (t *tail) place(at moment, count entry.Number) (*tailPlace, error) {
 	p := &tailPlace{tail: t, last: t.After, renumbered: map[entry.Account]entry.Account{}}
-	for p.held < len(t.Entries) {
-		entries, err := rc.streams.view.Read(rc.home, p.last+1)
+	for p.held < len(t.Entries) && p.last < count {
+		entries, err := at.view.Read(at.home, p.last+1)
 		if err != nil || len(entries) == 0 {
 			return p, err
 		}
+		entries = entries[:min(entry.Number(len(entries)), count-p.last)]
 		for i := 0; i < len(entries) && p.held < len(t.Entries); i++ {
 			e, want := entries[i], t.Entries[p.held]
-			if e != want && rc.state.Lineage.BeginsWithTail(rc.home, p.last+1) {
+			if e != want && at.lineage.BeginsWithTail(at.home, p.last+1) {
 				if want = p.next(); want.Kind == entry.Open && want.To.None() {
 					want.To = e.To
 				}
@@ -76,6 +83,57 @@ func (rc *recoverer) placeTail(t *tail) (*tailPlace, error) {
 	return p, nil
 }
 
+// TailAfter is closing.Leader's. It stops where remake would, and at any opening of an account that was paid.
+func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	t, at, count := qs.recovery.Tail, qs.moment(), c.Needs[qs.home].Count
+	if t == nil {
+		return nil, nil
+	}
+	p, err := t.place(at, count)
+	if err != nil || !p.goesOn(count) {
+		return nil, err
+	}
+	kept := make([]entry.Stamp, qs.outposts) // an opening beyond these may yet be dropped
+	for s := range kept {
+		last, _, err := at.view.Get(entry.Outpost(s), c.Needs[s].Count)
+		if kept[s] = last.Stamp; err != nil {
+			return nil, err
+		}
+	}
+	for paid := qs.accounts.PaidButNotOpen(); p.held < len(t.Entries); p.held++ {
+		e := p.next()
+		if e.Kind == entry.Open {
+			e.To = t.Entries[p.held].To
+		}
+		payee := qs.accounts.Known(e.To)
+		if e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||
+			e.Kind == entry.Payment && e.To.Home() != qs.home && (payee == nil || payee.Opened > min(kept[e.To.Home()], e.Stamp-1)) {
+			break
+		}
+		rest = append(rest, e)
+	}
+	return rest, nil
+}
+
+// renumberTail gives the tail's next n entries as they are made again, but for their stamps. It needs the lock.
+func (rc *recoverer) renumberTail(n int) (entries []entry.Entry, _ error) {
+	if n == 0 {
+		return nil, nil
+	}
+	p, err := rc.state.Tail.place(rc.streams.moment(rc.state.Lineage), rc.streams.ownCount())
+	for err == nil && len(entries) < n && p.held < len(p.Entries) {
+		e := p.next()
+		if e.Kind == entry.Open && e.To.None() {
+			e.To = rc.state.numberAccount(rc.accounts)
+		}
+		p.take(&e)
+		entries = append(entries, e)
+	}
+	return entries, err
+}
+
 // endTail gives the tail its keys back, as far as the stream agrees with it, and makes the rest of it again. It
 // waits until the credits that the tail spends are final. It needs the lock, and authorize is that of new requests.
 func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
@@ -83,7 +141,7 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 	if t == nil || s.Closing.Frozen() || s.Shown != 0 || s.Halted {
 		return nil
 	}
-	p, err := rc.placeTail(t)
+	p, err := t.place(rc.streams.moment(s.Lineage), rc.streams.ownCount())
 	if err != nil {
 		return err
 	}
@@ -94,9 +152,9 @@ func (rc *recoverer) endTail(authorize func(*loggedRequest) Reason) error {
 		rc.keys.Keyless.rewind(t.After)
 		rc.keys.Keyless.add(p.last, r.Recovered)
 	}
-	if p.last == cut { // only if the stream ends with what the rest follows
+	if p.goesOn(cut) {
 		rc.remake(p, authorize)
-		r.Remade = entry.Number(p.held - found)
+		r.Remade += entry.Number(p.held - found)
 	}
 	if p.split != 0 { // an atomic batch may lie on both sides, and only its guards can then stop its retry
 		rc.keys.Keyless.add(p.split, max(p.last, cut))

@@ -44,6 +44,8 @@ type tail struct {
 	Told closing.Tail `json:",omitzero"`
 	// Keyed is the number up to which entries that come back will get their keys from it. It is 0 before Format4.
 	Keyed entry.Number `json:",omitempty"`
+	// Covered means that a closing which knew nothing of it has made covers. It then only gives keys back.
+	Covered bool `json:",omitempty"`
 }
 
 func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)) }
@@ -88,6 +90,9 @@ func (rc *recoverer) setTailAside() error {
 	}
 	if rc.format.get() >= Format4 {
 		t.Told, t.Keyed = closing.Tail{Last: t.end(), Leads: t.end()}, t.end()
+		if relied := rc.accounts.Relied; relied != nil {
+			t.Told.Advised = relied.Through
+		}
 	}
 	rc.mu.Lock()
 	s.Tail = t
@@ -99,8 +104,14 @@ func (rc *recoverer) setTailAside() error {
 
 // tailOutlives follows a cut that opened another life than this one. That life may have come from
 // the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
-func (rc *recoverer) tailOutlives(cut closing.Cut) {
+// But if that life had no tail, covers may stand in for the tail's payments, which must then not be made again.
+func (rc *recoverer) tailOutlives(c *closing.Closing, cut closing.Cut) {
 	s := rc.state
+	if s.Tail != nil && cut.Remade == 0 && slices.ContainsFunc(c.Cuts, func(cut closing.Cut) bool { return cut.OpensAfter != 0 }) {
+		t := *s.Tail
+		t.Covered, t.Told.Last = true, 0
+		s.Tail = &t
+	}
 	if s.Tail != nil && (cut.Count < s.Tail.After || rc.format.get() < Format4) {
 		rc.log.Warn("the last disk's newest entries are dropped, since an earlier restore went on without them", "entries", len(s.Tail.Entries))
 		s.Tail = nil
@@ -114,12 +125,12 @@ func (rc *recoverer) followTail() error {
 		return nil
 	}
 	t, count := *rc.state.Tail, rc.streams.ownCount()
-	p, err := rc.placeTail(&t)
+	p, err := t.place(rc.streams.moment(rc.state.Lineage), count)
 	if err != nil {
 		return err
 	}
 	rest, proved := t.Entries[p.held:], false
-	if t.Told.Last = count + entry.Number(len(rest)); p.last != count || len(rest) == 0 {
+	if t.Told.Last = count + entry.Number(len(rest)); !p.goesOn(count) {
 		t.Told.Last = 0
 	}
 	t.Keyed = max(p.last, t.Told.Last)

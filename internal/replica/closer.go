@@ -137,7 +137,8 @@ func (c *closer) move() {
 	}
 	leader := closing.Leader{
 		Home: c.home, Lineage: s.Lineage, Rank: s.Rank, Peers: peers,
-		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(), Rehearse: l.Rehearse,
+		Streams: s.View, Unchecked: s.Unchecked, HeldAtPromise: s.HeldAtPromise, Refuted: s.Refuted, Random: c.random, Wall: c.wall(),
+		Rehearse: l.Rehearse, TailAfter: l.TailAfter,
 	}
 	move, wait, err := leader.Next()
 	if c.check(err) != nil {

@@ -25,13 +25,13 @@ Listing the covers in the closing is simpler. But a closing travels in every rep
 
 ## What the model found
 
-An old copy of a restored outpost may still run, and spend a credit that a survivor made after its promise. The rehearsal leaves that credit out, so it seemed lost, and would have been covered although it exists. The cut at the first overdraft had hidden this. Now the closer covers only for entries that it held when it bid, and otherwise bids again. The weakened rule `BID_AGAIN` shows it, and `closing.TestTheLeadersNextMove` has the case. It takes the place of the weakened rule `NEEDS_COVER_FINAL`, whose scenario the second bid now mends too. That rule itself stays, in the model and the code.
+An old copy of a restored outpost may still run, and spend a credit that a survivor made after its promise. The rehearsal leaves that credit out, so it seemed lost, and would have been covered although it exists. The cut at the first overdraft had hidden this. Now the closer covers only for entries that it held when it bid, and otherwise bids again. The weakened rule `BID_AGAIN` shows it, and `closing.TestTheLeadersNextMove` has the case. The second bid also guards against the fault that `NEEDS_COVER_FINAL` is for, so that weakened rule leaves out both.
 
 ## Tests
 
 The Spin model has covers now, and no longer excuses a closing that can't end. Its weakened rules `COVER` and `KEEP_UNFUNDED` each break a property. Two more, which stamped a cover too early or after the advice, need three payments. Their searches had not ended after a quarter of an hour, and were dropped. So was the rule of answering as if an advice were final, which covers replace. It has one cover for each closing and no amounts, so the sums and the sharing among streams are tested only in Go.
 
-`sim.TestOutpostsAreLostJustAfterAnAdviceWasSpent` and `sim.TestTwoRestoresCoverAPaymentWhoseCreditIsLost` had asserted the losses, and now assert that nothing is cut and that the covers are exact. `sim.TestCoversOutlastTheOutpostThatMakesThem` loses an outpost again at three points. The random restores no longer restore an outpost that has spent, or forgive a payment whose credit is lost. They reject a cover that exceeds the account's lost credits, or that follows the loss of one outpost alone. An answer whose advice may have counted a lost credit of that account is no longer judged against the final history, as those of lost outposts never were. `sim.TestRandomLossesOfEveryHolder` aims at covers: 141 of 320 runs had some.
+`sim.TestOutpostsAreLostJustAfterAnAdviceWasSpent` and `sim.TestTwoRestoresCoverAPaymentWhoseCreditIsLost` had asserted the losses, and now assert that nothing is cut and that the covers are exact. `sim.TestCoversOutlastTheOutpostThatMakesThem` loses an outpost again at three points. The random restores no longer restore an outpost that has spent, or forgive a payment whose credit is lost. They reject a cover that exceeds the account's lost credits, or that follows the loss of one outpost alone. The checks were too loose at first, and [have been tightened](cover-tests-were-eased.md). `sim.TestRandomLossesOfEveryHolder` aims at covers: 141 of 320 runs had some.
 
 ## Cost
 

@@ -24,6 +24,8 @@ type Attempt struct {
 	Called, Returned int64
 	// Floor is the Checker's Floor when it was called.
 	Floor entry.Position
+	// lost is as in BalanceRead.
+	lost entry.Amount
 }
 
 // attemptsPerPart is how many attempts Settle holds in memory at once.

@@ -34,6 +34,7 @@ const (
 	RuleSpendable    Rule = "spendable"    // a credit from another outpost is spent only once it is final or advised, and no advice passes a dark outpost
 	RuleLoss         Rule = "loss"         // a restore loses only entries that no surviving outpost held and that its backup lacks
 	RuleUniqueID     Rule = "unique-id"    // an id never names two payments
+	RuleDates        Rule = "dates"        // a restore dates nothing in a period that was final, and no cover after its spending
 	RuleLinearizable Rule = "linearizable" // calls at an outpost take effect in one order that agrees with time
 )
 
@@ -61,10 +62,10 @@ type Checker struct {
 	watched   map[entry.Account]*watchedAccount
 	// restores has the time from each loss of an outpost until it served again.
 	restores []period
-	// lostCredits is the most that each account can have lost of credits from other outposts.
-	lostCredits map[entry.Account]entry.Amount
-	findings    []Finding
-	broken      map[Rule]int
+	// mayHaveSpent is by debit, with no incarnation: the lost credits that an advice may have counted when it was made.
+	mayHaveSpent map[entry.ID]entry.Amount
+	findings     []Finding
+	broken       map[Rule]int
 }
 
 // New returns a Checker that has seen nothing.

@@ -122,7 +122,7 @@ func (r *replay) run(ctx context.Context) error {
 		if err := r.reader.next(&e); err != nil {
 			return r.finish(err)
 		}
-		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.from.None() && e.amount > entry.MaxAmount {
+		if int(e.stream) >= len(r.streams) || !e.kind.Valid() || e.amount < 0 || e.from.None() && e.kind != entry.Cover && e.amount > entry.MaxAmount {
 			r.fail(RuleFormat, "a %s comes from %s", r.describe(e.fields()), r.network.Name(e.stream))
 			continue
 		}

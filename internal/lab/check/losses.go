@@ -17,8 +17,9 @@ type Outcome struct {
 	Remade int
 	// Reopened accounts had been paid by another outpost, and lost their openings.
 	Reopened int
-	// Covers stand in for credits that were spent and lost.
-	Covers int
+	// Covers stand in for credits that were spent and lost, and Covered is their sum.
+	Covers  int
+	Covered entry.Amount
 	// Duplicates is the answers of possible_duplicate.
 	Duplicates int
 	// Views is the reads, and Excused those that may have shown a lost entry.
@@ -31,9 +32,12 @@ type lossReview struct {
 	name     func(entry.Outpost, entry.Number) entry.ID
 	streams  [][]Fields
 	suspects []suspect
-	// spentOrAdvised is by payee: see findLostCredits.
-	spentOrAdvised map[entry.Account][]suspect
-	outcome        Outcome
+	// history has no memos, and earliestFrom is its earliestDates.
+	history      []record
+	earliestFrom []entry.Time
+	// lostCredits is by payee: see findLostCredits.
+	lostCredits map[entry.Account][]suspect
+	outcome     Outcome
 }
 
 // suspect is a request that made, or may have made, an entry that was then lost.
@@ -78,6 +82,7 @@ func (lr *lossReview) read(packed []byte) error {
 	for reader := newPackedReader(bytes.NewReader(packed)); ; {
 		var e record
 		if err := reader.next(&e); errors.Is(err, io.EOF) {
+			lr.earliestFrom = earliestDates(lr.history)
 			return nil
 		} else if err != nil {
 			return err
@@ -86,6 +91,8 @@ func (lr *lossReview) read(packed []byte) error {
 			continue // Histories reports it
 		}
 		lr.streams[e.stream] = append(lr.streams[e.stream], e.fields())
+		e.memo = nil
+		lr.history = append(lr.history, e)
 	}
 }
 

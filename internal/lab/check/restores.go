@@ -39,6 +39,7 @@ type Life struct {
 	backup            Backup
 	copies            []Copy // of its stream, as it ended
 	parts             []part // likewise
+	held              [entry.MaxOutposts]entry.Number
 	views             []View
 	replies           []*reply
 }
@@ -61,6 +62,11 @@ func (l *Life) HeldBy(holder *Life, ranges ...entry.Range) {
 		l.parts = append(l.parts, part{holder, r})
 	}
 	slices.SortFunc(l.parts, func(a, b part) int { return cmp.Compare(a.First, b.First) })
+}
+
+// Holds records that the life has had so many entries of a stream.
+func (l *Life) Holds(stream entry.Outpost, count entry.Number) {
+	l.held[stream] = max(l.held[stream], count)
 }
 
 // Backup describes what a life was restored from. The zero Backup promises nothing.
@@ -96,6 +102,8 @@ type View struct {
 	Balance entry.Amount
 	// Hash is the history's at Final.
 	Hash entry.Hash
+	// FinalBefore is a time before which it showed every outpost's entries as final, or 0.
+	FinalBefore entry.Time
 	// Asked is an id that the outpost had given before the read began, or zero. Found is its entry, if any.
 	Asked entry.ID
 	Found *Fields

@@ -40,10 +40,11 @@ type accountState struct {
 }
 
 // shown is the lowest that the final position and the advised time can be. left is the credits
-// from other outposts that the account had spent when its advice was withdrawn, or 0.
+// from other outposts that the account had spent when its advice was withdrawn, or 0. By up to
+// lost, the advice may differ from the history, which lacks lost credits and has covers.
 type shown struct {
 	Reach
-	left entry.Amount
+	left, lost entry.Amount
 }
 
 func (w *watchedAccount) model(account entry.Account, restores []period) porcupine.Model {
@@ -87,7 +88,7 @@ func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 		}
 		for _, at := range sp.stages[s.readAt : s.applied+1] {
 			meets := func(r period) bool { return max(r.from, at.from, s.readFrom) <= min(r.until, at.until, by) }
-			if slices.ContainsFunc(sp.restores, meets) && !yield(shown{Reach{Final: s.Final}, max(-at.local, 0)}) {
+			if slices.ContainsFunc(sp.restores, meets) && !yield(shown{Reach: Reach{Final: s.Final}, left: max(-at.local, 0)}) {
 				return
 			}
 		}
@@ -95,7 +96,7 @@ func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 }
 
 func (sp *specification) read(s accountState, read BalanceRead) (bool, accountState) {
-	now, final := shown{Reach: Reach{read.Final, read.Cleared}}, sp.creditsAt(Reach{Final: read.Final})
+	now, final := shown{Reach: Reach{read.Final, read.Cleared}, lost: read.lost}, sp.creditsAt(Reach{Final: read.Final})
 	if read.Final < s.Final || read.Available != sp.stages[s.applied].local+final+read.Ahead {
 		return false, s
 	}
@@ -103,7 +104,8 @@ func (sp *specification) read(s accountState, read BalanceRead) (bool, accountSt
 		if now.left = 0; read.Cleared == 0 && read.Available >= 0 && was.left > final {
 			now.left = was.left
 		}
-		if credits := sp.creditsAt(now.Reach); credits >= sp.creditsAt(was.Reach) && final+read.Ahead == max(credits, now.left) {
+		credits := sp.creditsAt(now.Reach)
+		if off := final + read.Ahead - max(credits, now.left); credits >= sp.creditsAt(was.Reach) && max(off, -off) <= read.lost {
 			if s.shown = now; sp.restores != nil {
 				s.readAt, s.readFrom = s.applied, max(s.readFrom, read.Called)
 			}
@@ -119,10 +121,10 @@ func (sp *specification) pay(s accountState, t *Attempt) (bool, accountState) {
 	local := sp.stages[s.applied].local
 	if t.Accepted() {
 		s.applied++
-		return t.Number == sp.payments[s.applied-1].Number && (t.From != sp.account || local+sp.creditsAt(t.reach()) >= t.Amount), s
+		return t.Number == sp.payments[s.applied-1].Number && (t.From != sp.account || local+sp.creditsAt(t.reach())+t.lost >= t.Amount), s
 	}
 	for was := range sp.possible(s, t.Returned) {
-		if local+max(sp.creditsAt(Reach{max(was.Final, t.Floor), was.Cleared}), was.left) < t.Amount {
+		if local+max(sp.creditsAt(Reach{max(was.Final, t.Floor), was.Cleared})-was.lost, was.left) < t.Amount {
 			return true, s
 		}
 	}

@@ -136,7 +136,7 @@ func (r *replay) checkSpendable(ctx context.Context, debit *record, payer *accou
 	// A lost credit may have been within an advice's reach, while what stands in for it is not.
 	var lost entry.Amount
 	if reach.Cleared != 0 {
-		lost = r.lostCredits[debit.from]
+		lost = r.mayHaveSpent[entry.ID{Stream: debit.stream, Number: r.streams[debit.stream].count}]
 	}
 	if short := payer.unconfirmed - payer.balance - lost; short > 0 {
 		r.fail(RuleSpendable, "%s spends %d that %s got after position %d and stamp %d, which was then all that was final or advised",

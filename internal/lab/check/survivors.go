@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -26,25 +25,6 @@ func (lr *lossReview) doubts(l *Life) (from []int64) {
 func countBefore(times []int64, at int64) int {
 	n, _ := slices.BinarySearch(times, at)
 	return n
-}
-
-// findLostCredits lists the lost credits that their payee's home can have had final or advised. Two
-// outposts held each of those, so a second outpost was lost while it existed.
-func (lr *lossReview) findLostCredits() {
-	lr.spentOrAdvised = map[entry.Account][]suspect{}
-	lives := slices.Concat(lr.lives...)
-	for _, s := range lr.suspects {
-		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() && slices.ContainsFunc(lives, func(l *Life) bool {
-			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until
-		}) {
-			lr.spentOrAdvised[s.To] = append(lr.spentOrAdvised[s.To], s)
-		}
-	}
-}
-
-// advisedLost reports whether the advice in an answer about an account may have counted a credit that is lost.
-func (lr *lossReview) advisedLost(account entry.Account, cleared entry.Stamp, called, returned int64) bool {
-	return cleared != 0 && slices.ContainsFunc(lr.spentOrAdvised[account], func(s suspect) bool { return s.from < returned && called < s.until })
 }
 
 // showing is a final position in an answer. Lost entries may have made up some of it.
@@ -85,28 +65,7 @@ func (lr *lossReview) submit() {
 	}
 	lr.submitReopenings()
 	lr.submitCovers()
-}
-
-// submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
-func (lr *lossReview) submitCovers() {
-	lost := map[entry.Account]entry.Amount{}
-	for account, credits := range lr.spentOrAdvised {
-		for _, s := range credits {
-			lost[account] += s.Amount
-		}
-	}
-	lr.checker.lostCredits = maps.Clone(lost)
-	for home, stream := range lr.streams {
-		for i, f := range stream {
-			if f.Kind != entry.Cover {
-				continue
-			}
-			if lost[f.To] -= f.Amount; lost[f.To] >= 0 {
-				lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
-				lr.outcome.Covers++
-			}
-		}
-	}
+	lr.checkCoverDates()
 }
 
 // submitReopenings passes on entries that no client asks for: the empty opening of an account
@@ -155,9 +114,11 @@ func (lr *lossReview) submitView(l *Life, v *View, sound bool) {
 	}
 	lr.checker.SawHash(lr.checker.network.Name(l.home), v.Final, v.Hash)
 	lr.checker.SawBalance(l.home, v.Final, v.Account, v.Balance)
-	if !lr.advisedLost(v.Account, v.Cleared, v.Called, v.Returned) {
-		lr.checker.ReadBalance(v.Account, v.BalanceRead)
+	if v.Cleared != 0 {
+		v.lost = lr.lostWhile(v.Account, v.Called, v.Returned)
 	}
+	lr.checker.ReadBalance(v.Account, v.BalanceRead)
+	lr.checkPeriod(l, v)
 }
 
 // submitRequest passes on a request's one payment, and each life's refusal of it.
@@ -166,8 +127,13 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 	decided := func(p *reply) bool { return sound(p) && !p.Invalid && (!p.Replayed || q.sends[0].to == p.by) }
 	if p := q.firstKept(); p != nil {
 		t := &Attempt{Key: q.key, Fields: *lr.entry(p.ID), Answer: Answer{Number: p.ID.Number, Final: p.Final, Cleared: p.Cleared}, Called: q.sends[0].at, Returned: p.Returned}
-		if !decided(p) || lr.advisedLost(q.From, p.Cleared, t.Called, t.Returned) {
+		if !decided(p) {
 			t.Final = math.MaxInt64 // nothing says which credits were final then
+		}
+		if lost := lr.lostWhile(q.From, t.Called, t.Returned); lost > 0 {
+			if lr.checker.mayHaveSpent[entry.ID{Stream: p.by.home, Number: t.Number}] = lost; p.Cleared != 0 {
+				t.lost = lost
+			}
 		}
 		lr.checker.Acknowledged(p.by.home, t.reach(), Receipt{t.Number, t.Fields})
 		lr.checker.recordPayment(t)

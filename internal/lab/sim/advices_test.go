@@ -210,6 +210,7 @@ func (w *world) requireCovered(amount entry.Amount) {
 	w.require(amount == 0, "the covers are short by %d", amount)
 	w.requireOneLedger()
 	w.requireVerified()
+	w.requireSettled()
 }
 
 // Both holders of the wages are lost, and one of them again at some point of their closing.

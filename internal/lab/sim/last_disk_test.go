@@ -110,12 +110,12 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 	}
 }
 
-// lastDiskWithTail has far acknowledge a batch whose commit one disk never learns of, and gives that disk's machine.
+// lastDiskWithTail has an outpost acknowledge a batch whose commit one disk never learns of, and gives that disk's machine.
 func (w *world) lastDiskWithTail(b *ledger.Batch) (last *machine, first ledger.Answer) {
 	w.opened = nil
-	_, last, other := w.roles(far)
+	_, last, other := w.roles(homeOf(b))
 	other.isolate(true)
-	first = w.payUnchecked(far, b)
+	first = w.payUnchecked(homeOf(b), b)
 	last.cutPower()
 	other.isolate(false)
 	return last, first
@@ -124,7 +124,7 @@ func (w *world) lastDiskWithTail(b *ledger.Batch) (last *machine, first ledger.A
 // requireKeys requires that each row of a batch is replayed, from a number on.
 func (w *world) requireKeys(b *ledger.Batch, first entry.Number) ledger.Receipt {
 	w.t.Helper()
-	receipt, err := w.offer(far, b)
+	receipt, err := w.offer(homeOf(b), b)
 	w.must(err)
 	for i, a := range receipt.Answers {
 		w.require(a.Outcome == ledger.Accepted && a.Replayed && a.Number == first+entry.Number(i), "row %d gets %+v", i, a)

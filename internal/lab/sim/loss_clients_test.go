@@ -103,6 +103,19 @@ func (c *lossClients) look(m *machine) {
 }
 
 func fill(v *check.View, l *ledger.Ledger) error {
+	// A period that ends at the newest final entry's date, or at the frontier, is often final.
+	s := l.Summary()
+	newest, _, err := s.View.Get(v.Account.Home(), s.Final.Counts[v.Account.Home()])
+	if err != nil {
+		return err
+	}
+	for _, end := range []entry.Time{newest.AcceptedAt, entry.Time(s.Frontier)} {
+		if coverage, err := l.Coverage(end-1, nil); err != nil {
+			return err
+		} else if coverage.Final {
+			v.FinalBefore = max(v.FinalBefore, end)
+		}
+	}
 	b, err := l.Balance(v.Account)
 	if err != nil {
 		return err

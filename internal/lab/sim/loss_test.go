@@ -200,6 +200,9 @@ func (s *lossStorm) observe() {
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
+		for stream := range entry.Outpost(len(s.sites)) {
+			s.users.lives[m].Holds(stream, now.View.Count(stream))
+		}
 		s.users.lives[m].Knew(branchOf(now.Lineage)...)
 		if accepted := now.Answer.Accepted; accepted != nil {
 			s.users.lives[m].Knew(accepted.ID)
@@ -577,5 +580,11 @@ func (s *lossStorm) judge() check.Outcome {
 	outcome, err := s.users.evidence.Settle(s.export(s.outposts[0][0]), lineage.Name)
 	s.must(err)
 	s.finish()
+	owed := outcome.Covered
+	for _, site := range s.sites {
+		owed -= site.known.Owed
+	}
+	s.require(owed == 0, "the alarms miss %d of the covers", owed)
+	s.requireSettled()
 	return outcome
 }

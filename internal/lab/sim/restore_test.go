@@ -345,15 +345,15 @@ func TestRestoreFromABackupThatHoldsLostEntries(t *testing.T) {
 	}
 }
 
-// Only its payer's and its payee's outposts need hold a credit for it to be spent.
-func TestTwoRestoresCoverAPaymentWhoseCreditIsLost(t *testing.T) {
-	w := calmWorld(t)
+// spendALostCredit has near pay an account of far, which spends all that it has. Both are then lost and
+// restored, and third has the spending, whose number it gives, but not the credit.
+func (w *world) spendALostCredit(payee entry.Account, beforeRestores func()) entry.Number {
 	backups := map[entry.Outpost]*vfs.MemFS{near: w.backUp(near), far: w.backUp(far)}
 	toThird := func(from entry.Outpost) *emulator.Weather {
 		return &w.links[network.LinkID{From: from, To: third}].Weather
 	}
 	toThird(near).Dark, toThird(far).Dark = true, true
-	payee, credits := entry.NewAccount(far, 1), w.heldAt(third, near)
+	credits := w.heldAt(third, near)
 	w.wait(w.pay(w.richAccount(near), payee, poor))
 	w.await(10*time.Second, "the credit to be final", func() bool { return w.leader(far).own().FinalPosition == w.total() })
 
@@ -369,11 +369,19 @@ func TestTwoRestoresCoverAPaymentWhoseCreditIsLost(t *testing.T) {
 	w.sim.Run(time.Second)
 	w.require(w.heldAt(third, far) == debit && w.heldAt(third, near) == credits, "the test did not part the payment from its credit")
 
+	beforeRestores()
 	w.restore(near, backups[near], ledger.Restore{Rank: 1})
 	w.restore(far, backups[far], ledger.Restore{Rank: 1})
-	w.heal()
+	toThird(near).Dark, toThird(far).Dark = false, false
 	w.count[near], w.count[far] = w.recovered(near).Recovered, w.recovered(far).Recovered
 	w.require(w.count[near] == credits && w.count[far] == debit, "near kept %d entries and far %d", w.count[near], w.count[far])
+	return debit
+}
+
+// Only its payer's and its payee's outposts need hold a credit for it to be spent.
+func TestTwoRestoresCoverAPaymentWhoseCreditIsLost(t *testing.T) {
+	w, payee := calmWorld(t), entry.NewAccount(far, 1)
+	w.spendALostCredit(payee, func() {})
 	w.requireCovered(poor)
 	for _, m := range w.machines() {
 		b, err := w.ledgerOf(m).Balance(payee)

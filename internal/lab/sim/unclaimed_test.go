@@ -59,6 +59,45 @@ func (w *world) loseAPaidOpening() entry.Account {
 	return payee
 }
 
+// A survivor that pays an account holds its opening. That opening follows a payment whose credit is gone, and must be kept all the same.
+func TestASurvivorsPaymentKeepsItsPayeesOpening(t *testing.T) {
+	w := calmWorld(t)
+	for _, from := range []entry.Outpost{near, far} {
+		w.links[network.LinkID{From: from, To: third}].Weather.Dark = true
+	}
+	spender := entry.NewAccount(far, 1)
+	w.wait(w.pay(w.richAccount(near), spender, poor))
+	w.await(10*time.Second, "the credit to be final", func() bool { return w.leader(far).own().FinalPosition == w.total() })
+	sent := w.tapFar(third)
+	w.wait(w.pay(spender, w.richAccount(third), 2*poor))
+	payee := w.openUnchecked(far)
+	w.sim.Run(100 * ms)
+	w.destroy(near)
+	w.destroy(far)
+	for _, datagram := range sent() {
+		w.inject(third, 0, datagram)
+	}
+	w.sim.Run(time.Second)
+	paid := w.requestUnchecked(third, w.payment(w.richAccount(third), payee, unclaimedAmount))
+	w.require(paid.Outcome == ledger.Accepted, "the survivor's payment got %+v", paid)
+
+	w.restore(near, nil, ledger.Restore{})
+	w.restore(far, nil, ledger.Restore{})
+	w.heal()
+	w.recovered(near)
+	w.require(w.recovered(far).Recovered == w.count[far], "the opening was cut")
+	w.requireCovered(poor)
+	for _, m := range w.machines() {
+		b, err := w.ledgerOf(m).Balance(payee)
+		w.require(err == nil && b.Final == unclaimedAmount && b.Name != entry.UnclaimedName && !m.alarmed(replica.AlarmUnclaimed), "%v shows %+v, %v", m, b, err)
+	}
+	w.require(w.openUnchecked(far) != payee, "its number was given out again")
+	w.destroy(third)
+	w.restore(third, nil, ledger.Restore{})
+	w.require(w.recovered(third).Recovered == paid.Number, "a restore of the payer cut the payment")
+	w.requireCovered(poor)
+}
+
 // requireVerified judges the history as `meridian verify` does.
 func (w *world) requireVerified() {
 	w.t.Helper()

@@ -26,7 +26,7 @@ type Answer struct {
 	// Keyed is the number up to which it has, or will have, its entries' keys.
 	Keyed entry.Number
 
-	// The fields from Final to Spendable are set only while it has promised a ballot. Final is the
+	// The fields from Final to Clocks are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
 	// has heard of in each stream. An advice that a debit has relied on counts as final (R15).
 	Final      []entry.Number
@@ -35,10 +35,12 @@ type Answer struct {
 	// Relied is the watermark that it relies on for each stream. If an entry has broken one of the
 	// stream's watermarks, it is the first that was broken.
 	Relied []entry.Watermark
-	// Earlier releases don't send these three. Settled is Final without the advice, and Frontier is where finality
+	// Earlier releases don't send the rest. Settled is Final without the advice, and Frontier is where finality
 	// has stopped. Spendable is the highest stamp of a credit from elsewhere that its entries can have spent.
 	Settled             []entry.Number
 	Frontier, Spendable entry.Stamp
+	// Clocks is by stream: the time before which it holds all that was accepted.
+	Clocks []entry.Time
 
 	// Teaches is the closings at the end of its lineage that some peer still lacks. After is the
 	// ID of the lineage that they follow.
@@ -54,6 +56,8 @@ type Tail struct {
 	Last entry.Number
 	// Leads is the highest number up to which they may be the ones that were committed.
 	Leads entry.Number
+	// Advised is the stamp of an advice that they may have spent on, or 0.
+	Advised entry.Stamp `json:",omitempty"`
 }
 
 // Bridges reports whether the tail may fill a gap between a stream's count and its entry next.
@@ -91,14 +95,15 @@ func (a *Answer) Append(dst []byte) []byte {
 
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
 func (a *Answer) appendFormat4(dst []byte) []byte {
-	dst = wire.Uint(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Keyed)
+	dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Tail.Advised), a.Keyed)
 	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
-	for _, count := range a.Settled {
-		dst = wire.Uint(dst, count)
+	for s, count := range a.Settled {
+		dst = wire.Int(wire.Uint(dst, count), a.Clocks[s])
 	}
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
-			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.CoveredAfter), cut.Keyless)
+			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.OpensAfter), cut.Keyless)
+			dst = wire.Int(wire.Bool(dst, cut.InPlace), cut.Dated)
 		}
 		dst = wire.Bool(dst, c.Spendable != nil)
 		for _, stamp := range c.Spendable {
@@ -109,15 +114,16 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 }
 
 func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
-	a.Tail, a.Keyed = Tail{Last: readCount(r), Leads: readCount(r)}, readCount(r)
+	a.Tail, a.Keyed = Tail{Last: readCount(r), Leads: readCount(r), Advised: entry.Stamp(r.Int())}, readCount(r)
 	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
 	for range r.Below(uint64(outposts) + 1) {
-		a.Settled = append(a.Settled, readCount(r))
+		a.Settled, a.Clocks = append(a.Settled, readCount(r)), append(a.Clocks, entry.Time(r.Int()))
 	}
 	for _, c := range a.closings() {
 		for i := range c.Cuts {
 			cut := &c.Cuts[i]
-			cut.Remade, cut.Covers, cut.CoveredAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
+			cut.Remade, cut.Covers, cut.OpensAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
+			cut.InPlace, cut.Dated = r.Bool(), entry.Time(r.Int())
 		}
 		for present := r.Bool(); present && len(c.Spendable) < outposts; {
 			c.Spendable = append(c.Spendable, entry.Stamp(r.Int()))

@@ -22,42 +22,48 @@ import (
 // place makes a cover for each shortfall, by cut and in order, or reports that there is no room.
 // after is by cut: the stamp that its covers must lie above.
 //
-// Each is stamped as late as it can be, which leaves the history before the lost credit as it
-// was shown. It goes to a stream that is known to have lost entries, if one has room.
+// Each is stamped and dated as late as it can be, which leaves the history and the periods before the lost credit as they were shown.
+// It goes to a stream whose clock had not passed the spending, and then to one that is known to have lost entries, if such a one has room.
 func place(short []history.Shortfall, cuts []Cut, after []entry.Stamp) (covers [][]entry.Entry, ok bool) {
-	var hosts, others []int
-	for i, cut := range cuts {
-		if cut.Issued > cut.Count {
-			hosts = append(hosts, i)
-		} else {
-			others = append(others, i)
-		}
-	}
-	hosts = append(hosts, others...)
 	covers = make([][]entry.Entry, len(cuts))
 	slices.SortFunc(short, func(a, b history.Shortfall) int {
 		return cmp.Or(cmp.Compare(b.By, a.By), cmp.Compare(b.Account, a.Account))
 	})
 	for _, s := range short {
-		placed := false
-		for _, i := range hosts {
+		host, best := -1, entry.Entry{}
+		for i, cut := range cuts {
 			stamp := s.By
 			if n := len(covers[i]); n > 0 {
 				stamp = min(stamp, covers[i][n-1].Stamp-1)
 			}
-			if placed = stamp > after[i]; placed {
-				covers[i] = append(covers[i], entry.Entry{Kind: entry.Cover, Stamp: stamp, To: s.Account, Amount: s.Amount, Memo: entry.CoverMemo})
-				break
+			if stamp > after[i] && (host < 0 || cut.fitness(&s) > cuts[host].fitness(&s)) {
+				host, best = i, coverFor(&s, stamp)
 			}
 		}
-		if !placed {
+		if host < 0 {
 			return nil, false
 		}
+		covers[host] = append(covers[host], best)
 	}
 	for _, list := range covers {
 		slices.Reverse(list)
 	}
 	return covers, true
+}
+
+func coverFor(s *history.Shortfall, stamp entry.Stamp) entry.Entry {
+	return entry.Entry{Kind: entry.Cover, Stamp: stamp, AcceptedAt: min(s.Spent, entry.Time(stamp).Reading()), To: s.Account, Amount: s.Amount, Memo: entry.CoverMemo}
+}
+
+// fitness is the higher, the likelier it is that the cut's stream had the credit that s lacks.
+func (cut Cut) fitness(s *history.Shortfall) (score int) {
+	if cut.Dated <= s.Spent {
+		score += 2
+	}
+	if cut.Issued > cut.Count {
+		score++
+	}
+	return score
 }
 
 // cover completes a closing that has its cuts and its needs. If it can't, it gives what to do instead.
@@ -70,8 +76,16 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 			relies = relies || slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return p.Final[cut.Stream] > cut.Count })
 		}
 	}
-	short, err := l.Rehearse(c.counts(), spendable)
-	if err != nil || short == nil && !relies {
+	after := make([]entry.Stamp, len(c.Cuts))
+	for i, cut := range c.Cuts {
+		last, _, err := l.Streams.Get(cut.Stream, cut.Count)
+		if err != nil {
+			return nil, Wait{}, err
+		}
+		after[i] = max(frontier, last.Stamp, entry.Stamp(cut.Dated)-1)
+	}
+	tails, short, err := l.rehearseForTails(c, history.Rehearsal{Counts: c.counts(), Spendable: spendable}, after)
+	if err != nil || short == nil && !relies && tails.count == 0 {
 		return nil, Wait{}, err
 	}
 	c.Spendable = spendable
@@ -84,15 +98,8 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 	}) {
 		return &Move{Promise: l.outbid(l.self().Promised)}, Wait{}, nil
 	}
-	after := make([]entry.Stamp, len(c.Cuts))
-	for i, cut := range c.Cuts {
-		last, _, err := l.Streams.Get(cut.Stream, cut.Count)
-		if err != nil {
-			return nil, Wait{}, err
-		}
-		after[i] = max(frontier, last.Stamp)
-	}
-	covers, ok := place(short, c.Cuts, after)
+	early, _ := splitAt(short, tails.after)
+	covers, ok := place(early, c.Cuts, after)
 	if !ok {
 		return nil, l.await(Unfunded, func(o entry.Outpost, _ *Peer) bool {
 			return slices.ContainsFunc(short, func(s history.Shortfall) bool { return s.Account.Home() == o })
@@ -100,33 +107,59 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 	}
 	for i, list := range covers {
 		if cut := &c.Cuts[i]; list != nil {
-			cut.Covers, cut.CoveredAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
+			cut.Covers, cut.OpensAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
+		} else if tails.count > 0 && cut.Remade != 0 {
+			cut.InPlace, cut.OpensAfter = true, after[i]
 		}
+	}
+	if tails.count > 1 { // it has to see the others first, so it is left waiting for the next closing
+		c.Cuts[tails.first].Opens = NewLife(l.Random())
 	}
 	return nil, Wait{}, nil
 }
 
-// learn gives the move that learns a decided closing, with the covers that it asks of this outpost.
+// splitAt parts the shortfalls that need money by a stamp from the others.
+func splitAt(short []history.Shortfall, stamp entry.Stamp) (early, late []history.Shortfall) {
+	for _, s := range short {
+		if s.By <= stamp {
+			early = append(early, s)
+		} else {
+			late = append(late, s)
+		}
+	}
+	return early, late
+}
+
+// learn gives the move that learns a decided closing, with the entries that it asks of this outpost.
 func (l *Leader) learn(c *Closing) (*Move, Wait, error) {
 	own := slices.IndexFunc(c.Cuts, func(cut Cut) bool { return cut.Stream == l.Home })
-	if !l.self().Opens(c, l.Home) || c.Cuts[own].Covers == 0 {
+	if !l.self().Opens(c, l.Home) || c.Cuts[own].OpensAfter == 0 {
 		return &Move{Learn: c}, Wait{}, nil
-	}
-	short, err := l.Rehearse(c.counts(), c.Spendable)
-	if err != nil {
-		return nil, Wait{}, err
 	}
 	after := make([]entry.Stamp, len(c.Cuts))
 	for i, cut := range c.Cuts {
-		if after[i] = cut.CoveredAfter; cut.Covers == 0 {
-			after[i] = history.Endless
-		}
+		after[i] = cmp.Or(cut.OpensAfter, history.Endless)
 	}
-	covers, ok := place(short, c.Cuts, after)
-	if !ok || entry.Number(len(covers[own])) != c.Cuts[own].Covers { // its final history is not one that the closer's leads to
-		return nil, Wait{Reason: Disputed, Outposts: []entry.Outpost{l.Home}}, nil
+	tails := tailsOf(c, after, func(cut Cut) bool { return cut.InPlace })
+	r := history.Rehearsal{Counts: c.counts(), Home: l.Home, Spendable: c.Spendable, Split: tails.after}
+	if c.Cuts[own].InPlace {
+		return l.openInPlace(c, c.Cuts[own], r, tails.count == 1)
+	}
+	short, err := l.Rehearse(r)
+	if err != nil {
+		return nil, Wait{}, err
+	}
+	early, _ := splitAt(short, tails.after)
+	covers, ok := place(early, c.Cuts, after)
+	if !ok || entry.Number(len(covers[own])) != c.Cuts[own].Covers {
+		return l.disputed()
 	}
 	return &Move{Learn: c, Covers: covers[own]}, Wait{}, nil
+}
+
+// disputed is for an outpost whose final history is not one that the closer's leads to.
+func (l *Leader) disputed() (*Move, Wait, error) {
+	return nil, Wait{Reason: Disputed, Outposts: []entry.Outpost{l.Home}}, nil
 }
 
 func (c *Closing) counts() (counts []entry.Number) {

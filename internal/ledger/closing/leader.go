@@ -45,8 +45,10 @@ type Leader struct {
 	Random  func() uint64
 	// Wall is the wall clock. It dates a closing, and decides nothing else.
 	Wall entry.Time
-	// Rehearse is history.Rehearse from the end of the final history.
-	Rehearse func(counts []entry.Number, spendable []entry.Stamp) ([]history.Shortfall, error)
+	// Rehearse plays a rehearsal from the end of the final history.
+	Rehearse func(history.Rehearsal) ([]history.Shortfall, error)
+	// TailAfter gives the entries of this outpost's tail that follow its cut in a closing, as far as they are sure to be made again.
+	TailAfter func(*Closing) ([]entry.Entry, error)
 }
 
 // Reason says what a closing is waiting for.
@@ -246,6 +248,9 @@ func (e Evidence) Compare(streams Streams) (held, same bool, err error) {
 func (l *Leader) accept(p *Proposal) (*Move, Wait, error) {
 	// An outpost that is about to serve again also needs every credit that its kept entries spend.
 	opening := l.self().Opens(&p.Closing, l.Home)
+	if cut, _ := p.Cut(l.Home); opening && cut.Remade == 0 && l.self().Tail.Last > cut.Count { // an earlier release's closer sees no tails
+		return &Move{Promise: l.outbid(l.self().Promised)}, Wait{}, nil
+	}
 	var lacking []entry.Outpost
 	for i, need := range p.Needs {
 		s := entry.Outpost(i)

@@ -32,8 +32,8 @@ func (c counts) Get(s entry.Outpost, n entry.Number) (entry.Entry, bool, error) 
 }
 
 // short is a rehearsal with that result.
-func short(list ...history.Shortfall) func([]entry.Number, []entry.Stamp) ([]history.Shortfall, error) {
-	return func([]entry.Number, []entry.Stamp) ([]history.Shortfall, error) { return slices.Clone(list), nil }
+func short(list ...history.Shortfall) func(history.Rehearsal) ([]history.Shortfall, error) {
+	return func(history.Rehearsal) ([]history.Shortfall, error) { return slices.Clone(list), nil }
 }
 
 func marsCall(round uint64) Call {
@@ -68,7 +68,7 @@ func promised(home entry.Outpost) *Leader {
 	for _, p := range l.Peers {
 		p.Promised, p.AtPromise = marsCall(2), entry.Watermark{Count: 5, Time: 55}
 		p.Final, p.FinalStamp = []entry.Number{3, 3, 3}, 30
-		p.Settled, p.Frontier, p.Spendable, p.Stamping = p.Final, 35, 30, 60
+		p.Settled, p.Frontier, p.Spendable, p.Stamping, p.Clocks = p.Final, 35, 30, 60, make([]entry.Time, 3)
 		p.Heard = slices.Repeat([]entry.Watermark{{Count: 5, Time: 50}}, 3)
 		p.Relied = slices.Clone(p.Heard)
 	}
@@ -145,6 +145,12 @@ func TestTheLeadersNextMove(t *testing.T) {
 		}, nil, waitFor(Gathering, mars)},
 		{"it bids again before it covers for an entry that came after its bid", promised(mars), func(l *Leader) {
 			l.Rehearse, l.HeldAtPromise = short(history.Shortfall{Account: entry.NewAccount(mars, 1), Amount: 1, By: 49}), []entry.Number{5, 4, 5}
+		}, &Move{Promise: new(marsCall(3))}, Wait{}},
+		{"it outbids a closer that has overlooked its tail", promised(mars), func(l *Leader) {
+			for _, p := range l.Peers {
+				p.Promised.Closer = earth
+			}
+			l.Peers[earth].Accepted, l.Peers[mars].Tail.Last = &Proposal{l.Peers[earth].Promised.Ballot, decided}, 6
 		}, &Move{Promise: new(marsCall(3))}, Wait{}},
 		{"it stops if a cover has no room", promised(mars), func(l *Leader) {
 			l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), Amount: 1, By: 50})

@@ -17,18 +17,23 @@ type Cut struct {
 	Count entry.Number
 	Opens entry.Incarnation
 	// Floor is at or above every kept stamp and every watermark that anyone used. The new
-	// incarnation stamps all but its covers above it.
+	// incarnation stamps all above it but the entries that it opens with.
 	Floor entry.Stamp
 	// Issued is the highest number that the old incarnation is known to have given out. It may have given out more.
 	Issued entry.Number
 
 	// The rest is 0 before format 4.
 
-	// Covers is how many covers the new incarnation begins with. They lie above CoveredAfter, and not above Floor.
-	Covers       entry.Number `json:",omitempty"`
-	CoveredAfter entry.Stamp  `json:",omitempty"`
-	// Remade is how many entries of a last disk's tail it is to make again after those.
-	Remade entry.Number `json:",omitempty"`
+	// Covers is how many covers the new incarnation opens with. They lie above OpensAfter, and not above Floor.
+	Covers     entry.Number `json:",omitempty"`
+	OpensAfter entry.Stamp  `json:",omitempty"`
+	// Remade is how many entries of a last disk's tail it is to make again. InPlace means that it opens with
+	// those, above OpensAfter, and with covers that only it can count.
+	Remade  entry.Number `json:",omitempty"`
+	InPlace bool         `json:",omitempty"`
+	// Dated is a time that the old incarnation's clock is known to have reached. Periods before it may be final,
+	// so the new one dates nothing earlier. It is left out while some outpost doesn't read format 4.
+	Dated entry.Time `json:",omitempty"`
 	// Keyless is the first number whose key the new incarnation lacks. It is only reported, so it is left out
 	// while some outpost doesn't read format 4.
 	Keyless entry.Number `json:",omitempty"`
@@ -44,7 +49,7 @@ type Prefix struct {
 type Closing struct {
 	// ID is random, and never 0.
 	ID uint64
-	// Proposed is the closer's wall clock, which may be wrong. It dates the restore and its covers.
+	// Proposed is the closer's wall clock, which may be wrong. It dates the restore, and no entry.
 	Proposed entry.Time
 	Cuts     []Cut
 	// Needs is by stream. For a stream that is cut, it is the part that is kept. For any other, it
@@ -115,12 +120,17 @@ func (l Lineage) Kept(stream entry.Outpost) entry.Number {
 
 // Incarnation gives the incarnation that a stream's number n belongs to.
 func (l Lineage) Incarnation(stream entry.Outpost, n entry.Number) entry.Incarnation {
+	return l.opening(stream, n).Opens
+}
+
+// opening gives the cut that opened the incarnation of a stream's number n. It is zero for the first.
+func (l Lineage) opening(stream entry.Outpost, n entry.Number) Cut {
 	for i := len(l) - 1; i >= 0; i-- {
 		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
-			return cut.Opens
+			return cut
 		}
 	}
-	return 0
+	return Cut{}
 }
 
 // Current gives the incarnation that a stream's next entries belong to.
@@ -130,12 +140,7 @@ func (l Lineage) Current(stream entry.Outpost) entry.Incarnation {
 
 // BeginsWithTail reports whether a stream's number n belongs to an incarnation that was to make a tail again.
 func (l Lineage) BeginsWithTail(stream entry.Outpost, n entry.Number) bool {
-	for i := len(l) - 1; i >= 0; i-- {
-		if cut, ok := l[i].Cut(stream); ok && cut.Count < n {
-			return cut.Remade != 0
-		}
-	}
-	return false
+	return l.opening(stream, n).Remade != 0
 }
 
 // NeedsFormat4 reports whether c has a part that earlier formats lack.

@@ -122,9 +122,9 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		if err != nil {
 			return nil, Wait{}, err
 		}
-		c.Cuts, newest = append(c.Cuts, l.cut(s, counts[s], last.Stamp)), max(newest, last.Stamp)
+		c.Cuts, newest = append(c.Cuts, l.cut(s, counts[s], &last)), max(newest, last.Stamp, l.Peers[s].Tail.Advised)
 	}
-	if len(lost) == len(l.Peers) { // nobody remembers, so any kept entry may have been final
+	if len(lost) == len(l.Peers) { // nobody remembers, so any kept entry may have been final, and any advice spent
 		c.Shown = newest
 	}
 	c.Shown = min(c.Shown, l.lostWatermark(c.Cuts))
@@ -169,8 +169,9 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 		}
 		// An entry that is final anywhere stays, whatever watermark it broke.
 		relied := entry.Watermark{Count: max(p.Relied[s].Count, final), Time: p.Relied[s].Time}
-		for _, w := range []entry.Watermark{{Count: p.Final[s], Time: p.FinalStamp - 1}, relied} {
-			if w.Count >= count {
+		for i, w := range []entry.Watermark{relied, {Count: p.Final[s], Time: p.FinalStamp - 1}} {
+			// Nobody could count the entries that were made in place, so an advice doesn't.
+			if w.Count >= count || i > 0 && l.Lineage.opening(s, w.Count+1).InPlace && w.Time <= l.Lineage.opening(s, w.Count+1).Floor {
 				continue
 			}
 			next, _, err := l.Streams.Get(s, w.Count+1)
@@ -185,13 +186,23 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 	return count, nil
 }
 
-func (l *Leader) cut(s entry.Outpost, count entry.Number, last entry.Stamp) Cut {
-	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
+func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut {
+	before := l.Lineage.opening(s, math.MaxUint64)
+	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last.Stamp, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
+	if before.InPlace { // its floor gave no watermark
+		cut.Floor = max(cut.Floor, before.Floor)
+	}
 	for _, p := range l.Peers {
 		cut.Floor, cut.Issued = max(cut.Floor, p.Heard[s].Time, p.FinalStamp), max(cut.Issued, p.Heard[s].Count)
 	}
-	if !slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Before4 }) {
-		cut.Keyless = min(l.Peers[s].Keyed, count) + 1
+	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Before4 }) {
+		return cut
+	}
+	cut.Keyless, cut.Dated = min(l.Peers[s].Keyed, count)+1, max(last.AcceptedAt, before.Dated)
+	for _, p := range l.Peers {
+		if int(s) < len(p.Clocks) {
+			cut.Dated = max(cut.Dated, p.Clocks[s])
+		}
 	}
 	return cut
 }

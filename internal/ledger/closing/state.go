@@ -56,7 +56,7 @@ func (s *State) Frozen() bool { return s.Recovering || s.HasPromised() }
 // HasPromised reports whether the outpost has promised any ballot for the next closing.
 func (s *State) HasPromised() bool { return s.Promised.Round > 0 }
 
-// Move is a step of the protocol at one outpost. One field is set, besides Lineage, Covers and Shared.
+// Move is a step of the protocol at one outpost. One field is set, besides Lineage, Covers, Tail and Shared.
 type Move struct {
 	// Lineage is the ID of the lineage that the leader knew.
 	Lineage uint64 `json:",omitempty"`
@@ -65,8 +65,9 @@ type Move struct {
 	Accept  *Proposal `json:",omitempty"`
 	// Learn is the next closing, which has been decided.
 	Learn *Closing `json:",omitempty"`
-	// Covers are those that it opens this outpost's incarnation with. They have no time of acceptance yet.
+	// Covers, and the next Tail entries of the tail, are what it opens this outpost's incarnation with. See Cut.Opening.
 	Covers []entry.Entry `json:",omitempty"`
+	Tail   int           `json:",omitempty"`
 	// Superseded means that another copy of this outpost has been restored, so this one must halt.
 	Superseded bool `json:",omitempty"`
 	// Missed is how many closings a peer knows. Some were decided without this copy of the

@@ -33,9 +33,9 @@ func (a *Archive) GrossAt(streams Streams, tip Point, s entry.Outpost, count ent
 	return gross, nil
 }
 
-// addPayment counts an entry in its stream's sums by the payee's outpost.
+// addPayment counts an entry in its stream's sums by the payee's outpost. A cover counts as the payment that it stands in for.
 func addPayment(gross []entry.Total, kind entry.Kind, to entry.Account, amount entry.Amount) {
-	if kind == entry.Payment && int(to.Home()) < len(gross) {
+	if (kind == entry.Payment || kind == entry.Cover) && int(to.Home()) < len(gross) {
 		gross[to.Home()].Add(amount)
 	}
 }

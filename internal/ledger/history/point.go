@@ -17,7 +17,7 @@ type Point struct {
 	Stamp entry.Stamp
 	// Counts says how many entries of each stream are at or before Position.
 	Counts []entry.Number
-	// Gross[a*len(Counts)+b] is all that accounts of outpost a have paid to accounts of b.
+	// Gross[a*len(Counts)+b] is all that outpost a has paid or covered to accounts of b.
 	Gross []entry.Total
 	// Digest is the state of the running SHA-256, as Go marshals it.
 	Digest []byte

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -14,46 +15,83 @@ type Shortfall struct {
 	Account entry.Account
 	Amount  entry.Amount
 	By      entry.Stamp
+	// Spent is when the first entry that needs it was accepted. InTail is that entry's place in the Tail, from 1, or 0.
+	Spent  entry.Time
+	InTail int
 }
 
-// Rehearse plays the history forward from a point, over the first counts entries of each stream, and
-// lists the accounts that would be overdrawn, in order. balances has the balances at that point.
-//
-// spendable is by outpost: the highest stamp of a credit from elsewhere that its entries can have spent.
-// A later credit makes up for nothing, since its home would count that money twice.
-func Rehearse(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount], counts []entry.Number, spendable []entry.Stamp) (short []Shortfall, _ error) {
-	var accounts table.Table[struct {
-		money entry.Amount
-		short int // its place in the result, from 1
-	}]
+// Rehearsal is a history that is yet to be made final.
+type Rehearsal struct {
+	// Counts is how many entries it has of each stream. Those of Tail follow in the stream Home.
+	Counts []entry.Number
+	Tail   []entry.Entry
+	Home   entry.Outpost
+	// Spendable is by outpost: the highest stamp of a credit from elsewhere that its entries can have spent.
+	// A later credit makes up for nothing, since its home would count that money twice.
+	Spendable []entry.Stamp
+	// What an account needs by the stamp Split, what it needs later, and what the Tail needs are separate shortfalls.
+	Split entry.Stamp
+}
+
+// Play lists the shortfalls in order. It goes forward from a point, at which the accounts have those balances.
+func (r Rehearsal) Play(streams Streams, from Point, balances iter.Seq2[entry.Account, entry.Amount]) ([]Shortfall, error) {
+	p := play{Rehearsal: r}
 	for id, balance := range balances {
-		accounts.At(id).money = balance
+		p.accounts.At(id).money = balance
 	}
 	merge, err := NewMerge(streams, from.Counts, func(func()) bool { return false })
 	if err != nil {
 		return nil, err
 	}
-	for !merge.reached(counts) {
+	for !merge.reached(r.Counts) {
 		items, err := merge.Items(Endless, block.Size)
-		if err != nil || len(items) == 0 {
-			return short, err
+		if err != nil {
+			return nil, err
+		} else if len(items) == 0 {
+			break
 		}
-		for _, it := range slices.DeleteFunc(items, func(it Item) bool { return it.Number > counts[it.Outpost] }) {
-			payer := accounts.At(it.From)
-			if payer.money -= it.Amount; payer.money < 0 && !it.From.None() {
-				if payer.short == 0 {
-					short = append(short, Shortfall{Account: it.From, By: min(it.Stamp-1, spendable[it.Outpost])})
-					payer.short = len(short)
-				}
-				short[payer.short-1].Amount -= payer.money
-				payer.money = 0
-			}
-			if home := it.To.Home(); home == it.Outpost || int(home) < len(spendable) && it.Stamp <= spendable[home] {
-				accounts.At(it.To).money += it.Amount
-			}
+		for _, it := range slices.DeleteFunc(items, func(it Item) bool { return it.Number > r.Counts[it.Outpost] }) {
+			p.tailBefore(it.Stamp, it.Outpost)
+			p.apply(it.Entry, it.Outpost, 0)
 		}
 	}
-	return short, nil
+	p.tailBefore(Endless, 0)
+	return p.short, nil
+}
+
+// play is a Rehearsal under way, which has applied so much of its Tail.
+type play struct {
+	Rehearsal
+	applied  int
+	short    []Shortfall
+	accounts table.Table[struct {
+		money entry.Amount
+		short int // the place of its latest shortfall, from 1
+	}]
+}
+
+// tailBefore applies the entries of the Tail that sort before a stream's stamp.
+func (p *play) tailBefore(stamp entry.Stamp, stream entry.Outpost) {
+	for p.applied < len(p.Tail) && cmp.Or(cmp.Compare(p.Tail[p.applied].Stamp, stamp), cmp.Compare(p.Home, stream)) < 0 {
+		p.applied++
+		p.apply(&p.Tail[p.applied-1], p.Home, p.applied)
+	}
+}
+
+func (p *play) apply(e *entry.Entry, stream entry.Outpost, inTail int) {
+	payer := p.accounts.At(e.From)
+	if payer.money -= e.Amount; payer.money < 0 && !e.From.None() {
+		s := Shortfall{Account: e.From, By: min(e.Stamp-1, p.Spendable[stream]), Spent: e.AcceptedAt, InTail: inTail}
+		if i := payer.short - 1; i < 0 || p.short[i].By <= p.Split && p.Split < s.By || p.short[i].InTail == 0 && inTail != 0 {
+			p.short = append(p.short, s)
+			payer.short = len(p.short)
+		}
+		p.short[payer.short-1].Amount -= payer.money
+		payer.money = 0
+	}
+	if home := e.To.Home(); home == stream || int(home) < len(p.Spendable) && e.Stamp <= p.Spendable[home] {
+		p.accounts.At(e.To).money += e.Amount
+	}
 }
 
 // reached reports whether the merge has passed that many entries of every stream.

@@ -1,0 +1,128 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// findLostCredits lists the lost credits that their payee's home can have had final or advised. A second
+// outpost held each of those, and was lost while it existed.
+func (lr *lossReview) findLostCredits() {
+	lr.lostCredits, lr.checker.mayHaveSpent = map[entry.Account][]suspect{}, map[entry.ID]entry.Amount{}
+	lives := slices.Concat(lr.lives...)
+	for _, s := range lr.suspects {
+		if s.Kind == entry.Payment && s.From.Home() != s.To.Home() && slices.ContainsFunc(lives, func(l *Life) bool {
+			return l.home != s.by.home && l.ended != never && s.from < l.ended && l.ended < s.until && l.held[s.by.home] >= lr.leastNumber(&s)
+		}) {
+			lr.lostCredits[s.To] = append(lr.lostCredits[s.To], s)
+		}
+	}
+}
+
+// leastNumber is the number of a lost entry. One that got no answer follows all that its life had answered for before.
+func (lr *lossReview) leastNumber(s *suspect) entry.Number {
+	if s.id.Number != 0 {
+		return s.id.Number
+	}
+	var before entry.Number
+	for _, p := range s.by.replies {
+		if p.Returned < s.from {
+			before = max(before, p.ID.Number)
+		}
+	}
+	return before + 1
+}
+
+// lostWhile sums an account's lost credits that an advice may have counted between two times.
+func (lr *lossReview) lostWhile(account entry.Account, called, returned int64) (sum entry.Amount) {
+	counted := map[*request]bool{}
+	for _, s := range lr.lostCredits[account] {
+		if s.from < returned && called < s.until && !counted[s.request] {
+			sum, counted[s.request] = sum+s.Amount, true
+		}
+	}
+	return sum
+}
+
+// submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
+// A credit that a last disk made again is not lost, so money is conserved.
+func (lr *lossReview) submitCovers() {
+	lost := map[entry.Account]entry.Amount{}
+	for account, credits := range lr.lostCredits {
+		for _, s := range credits {
+			if s.id.Number == 0 || !lr.remade(&s) {
+				lost[account] += s.Amount
+			}
+		}
+	}
+	for home, stream := range lr.streams {
+		for i, f := range stream {
+			if f.Kind != entry.Cover {
+				continue
+			}
+			if lost[f.To] -= f.Amount; lost[f.To] < 0 {
+				lr.checker.Fail(RuleConservation, "%s brings %s %d more than it has lost", lr.checker.id(entry.Outpost(home), entry.Number(i+1)), lr.checker.network.FormatAccount(f.To), -lost[f.To])
+				continue
+			}
+			lr.checker.Acknowledged(entry.Outpost(home), Reach{Final: math.MaxInt64}, Receipt{entry.Number(i + 1), f})
+			lr.outcome.Covers, lr.outcome.Covered = lr.outcome.Covers+1, lr.outcome.Covered+f.Amount
+		}
+	}
+}
+
+// checkCoverDates requires that dates never fall within a stream or pass their stamps, and that no cover is dated after the
+// debit that needs it. Only a clock that its own stream had already shown may put it later.
+func (lr *lossReview) checkCoverDates() {
+	latest, counts := make([]entry.Time, len(lr.streams)), make([]entry.Number, len(lr.streams))
+	balances, unspent := map[entry.Account]entry.Amount{}, map[entry.Account][]record{}
+	for _, e := range lr.history {
+		counts[e.stream]++
+		if e.accepted < latest[e.stream] || entry.Stamp(e.accepted) > e.stamp {
+			lr.checker.Fail(RuleDates, "%s is dated %d, after an entry dated %d, and has stamp %d", lr.checker.id(e.stream, counts[e.stream]), e.accepted, latest[e.stream], e.stamp)
+		}
+		latest[e.stream] = e.accepted
+		if e.kind == entry.Cover {
+			if e.accepted > lr.shownClock(e.stream, counts[e.stream]) {
+				unspent[e.to] = append(unspent[e.to], e)
+				continue
+			}
+		}
+		for balances[e.from] -= e.amount; balances[e.from] < 0 && len(unspent[e.from]) > 0; unspent[e.from] = unspent[e.from][1:] {
+			cover := unspent[e.from][0]
+			if balances[e.from] += cover.amount; cover.accepted > e.accepted {
+				lr.checker.Fail(RuleDates, "%s is dated %d, and spends a cover that is dated %d", lr.checker.id(e.stream, counts[e.stream]), e.accepted, cover.accepted)
+			}
+		}
+		balances[e.to] += e.amount
+	}
+}
+
+// shownClock is the time that a stream's clock had reached before the incarnation of its number n.
+func (lr *lossReview) shownClock(stream entry.Outpost, n entry.Number) (shown entry.Time) {
+	for _, c := range lr.checker.Lineage {
+		if cut, ok := c.Cut(stream); ok && cut.Count < n {
+			shown = cut.Dated
+		}
+	}
+	return shown
+}
+
+// checkPeriod requires that no later entry is dated in a period that a read showed as final.
+func (lr *lossReview) checkPeriod(l *Life, v *View) {
+	if int(v.Final) < len(lr.earliestFrom) && lr.earliestFrom[v.Final] < v.FinalBefore {
+		lr.checker.Fail(RuleDates, "%s showed all before %d as final by position %d, and a later entry is dated %d",
+			lr.checker.network.Name(l.home), v.FinalBefore, v.Final, lr.earliestFrom[v.Final])
+	}
+}
+
+// earliestDates gives, for each index of a history, the earliest date from there on.
+func earliestDates(history []record) []entry.Time {
+	dates, earliest := make([]entry.Time, len(history)), entry.Time(never)
+	for i := len(history) - 1; i >= 0; i-- {
+		earliest = min(earliest, history[i].accepted)
+		dates[i] = earliest
+	}
+	return dates
+}

@@ -1,0 +1,250 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
+
+var payers = []entry.Outpost{near, third}
+
+// wages is a run in which far is behind, and spends on an advice what the other two have paid its first account.
+type wages struct {
+	*world
+	earner  entry.Account
+	batches map[entry.Outpost]*ledger.Batch
+	// last has a machine whose disk ends with a batch, and doesn't know that to be committed.
+	last  map[entry.Outpost]*machine
+	disks map[entry.Outpost]*vfs.MemFS
+	// older is near's backup from just before its batch.
+	older *vfs.MemFS
+}
+
+// payWages has each payer open an account, fund it, and pay a wage from it, all in one batch.
+func (w *world) payWages(inTail ...entry.Outpost) *wages {
+	s := &wages{w, entry.NewAccount(far, 1), map[entry.Outpost]*ledger.Batch{}, map[entry.Outpost]*machine{}, map[entry.Outpost]*vfs.MemFS{}, nil}
+	w.opened = nil
+	w.blackout(far, true)
+	w.stall(far)
+	for _, payer := range payers {
+		w.payUnchecked(payer, w.bulk(payer, 200))
+	}
+	w.pass(time.Minute)
+	s.older = w.backUp(near)
+	for _, payer := range payers {
+		till := entry.NewAccount(payer, 7777)
+		s.send(slices.Contains(inTail, payer),
+			w.payment(w.richAccount(payer), w.richAccount(far), 1),
+			ledger.Request{Kind: entry.Open, To: entry.NewAccount(payer, 0), Memo: "Numbered", Key: w.newKey()},
+			ledger.Request{Kind: entry.Open, To: till, Memo: "Till", Key: w.newKey()},
+			w.payment(w.richAccount(payer), till, wage), w.payment(till, s.earner, wage))
+	}
+	w.pass(3 * time.Minute)
+	w.blackout(far, false)
+	w.await(w.net.Wall(6*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
+	return s
+}
+
+func (s *wages) send(inTail bool, rows ...ledger.Request) {
+	b := &ledger.Batch{Requests: rows}
+	home := homeOf(b)
+	if s.batches[home] = b; inTail {
+		s.last[home], _ = s.lastDiskWithTail(b)
+	} else {
+		s.payUnchecked(home, b)
+	}
+}
+
+func (s *wages) spend(inTail bool) {
+	s.send(inTail, s.payment(s.earner, s.richAccount(far), poor+2*wage))
+}
+
+// lose destroys outposts, and keeps their last disks.
+func (s *wages) lose(lost ...entry.Outpost) {
+	for _, home := range lost {
+		if m := s.last[home]; m != nil {
+			s.disks[home] = s.salvageLastDisk(m)
+		}
+		s.destroy(home)
+	}
+	s.pass(2 * lightTime)
+	clear(s.stalled)
+}
+
+func (s *wages) bringBack(lost ...entry.Outpost) {
+	for _, home := range lost {
+		s.restore(home, s.disks[home], ledger.Restore{})
+	}
+}
+
+// requirePaidOnce requires that the earner has spent all, that each tail is kept with its keys, and that only the other wages are covered.
+func (s *wages) requirePaidOnce() {
+	s.t.Helper()
+	var owed entry.Amount
+	for home := range entry.Outpost(len(s.outposts)) {
+		if s.await(2*time.Minute, "every outpost to serve", func() bool {
+			return s.leader(home) != nil && s.inspect(s.leader(home)).Summary().Serves()
+		}); home != far && s.disks[home] == nil {
+			owed += wage
+		}
+	}
+	s.sim.Run(time.Second)
+	s.requireCovered(owed)
+	b := s.balanceOf(s.earner)
+	s.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+	for home := range s.disks {
+		receipt, err := s.offer(home, s.batches[home])
+		s.must(err)
+		for i, a := range receipt.Answers {
+			found, err := s.ledgerOf(s.leader(home)).Payment(home, a.Number)
+			r := s.batches[home].Requests[i]
+			s.require(err == nil && a.Replayed && found.Row.Kind == r.Kind && found.Row.Amount == r.Amount, "row %d of outpost %d gets %+v, which is %+v", i, home, a, found.Row)
+		}
+	}
+}
+
+func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ tails, lost []entry.Outpost }{
+		{[]entry.Outpost{near}, payers},
+		{[]entry.Outpost{third}, payers},
+		{payers, payers},
+		{[]entry.Outpost{near}, []entry.Outpost{near, far, third}},
+		{[]entry.Outpost{near, far}, []entry.Outpost{near, far, third}},
+		{[]entry.Outpost{near, far, third}, []entry.Outpost{near, far, third}},
+	} {
+		t.Run(fmt.Sprintf("tails %d, lost %d", c.tails, c.lost), func(t *testing.T) {
+			s := calmWorld(t).payWages(c.tails...)
+			s.spend(slices.Contains(c.tails, far))
+			var backup *vfs.MemFS
+			if !slices.Contains(c.tails, far) {
+				backup = s.backUp(far)
+			}
+			s.lose(c.lost...)
+			for _, home := range c.lost {
+				if home == far && backup != nil {
+					s.restore(far, backup, ledger.Restore{})
+				} else {
+					s.bringBack(home)
+				}
+			}
+			s.requirePaidOnce()
+		})
+	}
+}
+
+// One of the payers is restored again from its last disk, once far has learned of so many closings.
+func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	for name, reached := range map[string]func(*ledger.Summary) bool{
+		"once accepted":      func(s *ledger.Summary) bool { return s.Answer.Accepted != nil },
+		"once decided":       func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
+		"once decided twice": func(s *ledger.Summary) bool { return len(s.Lineage) > 1 },
+	} {
+		for _, again := range payers {
+			t.Run(fmt.Sprint(name, again), func(t *testing.T) {
+				s := calmWorld(t).payWages(payers...)
+				s.spend(false)
+				s.lose(payers...)
+				s.bringBack(payers...)
+				l := s.inspect(s.leader(far))
+				s.await(time.Minute, "far to follow", func() bool { return reached(l.Summary()) })
+				s.destroy(again)
+				s.bringBack(again)
+				s.requirePaidOnce()
+			})
+		}
+	}
+}
+
+func TestALastDiskThatTurnsUpAfterItsCreditWasCoveredPaysNothing(t *testing.T) {
+	s := calmWorld(t).payWages(near)
+	s.spend(false)
+	s.lose(payers...)
+	lastDisk := s.disks[near]
+	delete(s.disks, near)
+	s.restore(near, s.older, ledger.Restore{})
+	s.bringBack(third)
+	s.requirePaidOnce()
+	s.destroy(near)
+	s.restore(near, lastDisk, ledger.Restore{})
+	s.requirePaidOnce()
+}
+
+// requireSettled requires that each outpost's accounts hold what it has brought in, and what the settlement says that the others owe it.
+func (w *world) requireSettled() {
+	w.t.Helper()
+	m := w.leader(near)
+	sums, err := w.ledgerOf(m).Settlement(ledger.Period{})
+	w.must(err)
+	unexplained := make([]entry.Amount, len(w.outposts))
+	for h := range entry.Packed(w.export(m)).Headers() {
+		if !h.From().None() {
+			unexplained[h.From().Home()] -= h.Amount()
+		}
+		if !h.To().None() {
+			unexplained[h.To().Home()] += h.Amount()
+		}
+		if h.From().None() {
+			unexplained[h.Stream()] -= h.Amount()
+		}
+		if h.To().None() {
+			unexplained[h.Stream()] += h.Amount()
+		}
+	}
+	for from, row := range sums.Gross {
+		for to, gross := range row {
+			unexplained[from] += entry.Amount(gross.Lo)
+			unexplained[to] -= entry.Amount(gross.Lo)
+		}
+	}
+	w.require(!slices.ContainsFunc(unexplained, func(a entry.Amount) bool { return a != 0 }), "the settlement leaves %d unexplained", unexplained)
+}
+
+func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lead, clocks time.Duration }{
+		"the outposts have a lead":       {lead: 2 * time.Minute},
+		"the restored clocks are behind": {clocks: -50 * time.Minute},
+		"the restored clocks are ahead":  {clocks: 50 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			for home := range entry.Outpost(3) {
+				w.must(w.command(home, ledger.Control{Lead: &c.lead}))
+			}
+			w.pass(5 * time.Minute)
+			closed := w.missionTime().Add(-3 * time.Minute)
+			period := ledger.Period{Until: ledger.Bound{Accepted: closed}}
+			coverage, err := w.ledgerOf(w.leader(far)).Coverage(closed-1, nil)
+			w.require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
+			before, err := w.ledgerOf(w.leader(far)).Settlement(period)
+			w.must(err)
+
+			// Far is lost too, so only the closing bounds the credits that it can have spent.
+			earner := entry.NewAccount(far, 1)
+			debit := w.spendALostCredit(earner, func() {
+				for _, m := range slices.Concat(w.outposts[near], w.outposts[far]) {
+					m.clockOffset = c.clocks
+				}
+			})
+			w.requireCovered(poor)
+			l := w.ledgerOf(w.leader(far))
+			spent, err := l.Payment(far, debit)
+			w.must(err)
+			for at, want := range map[entry.Time]entry.Amount{closed: poor, spent.Row.AcceptedAt: 0} {
+				b, err := l.BalanceAt(earner, ledger.Bound{Accepted: at})
+				w.require(err == nil && b.Final == want, "as of %v the earner has %d, and should have %d: %v", at.UTC(), b.Final, want, err)
+			}
+			after, err := l.Settlement(period)
+			w.require(err == nil && after.Last == before.Last, "a final period was %+v, and is now %+v, %v", before, after, err)
+		})
+	}
+}

@@ -1,0 +1,161 @@
+package closing
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// A credit that seems lost may lie in a last disk's tail, which only its own outpost can see. Covering it
+// and making it again would pay it twice. So wherever a spent credit may be missing, each tail is made again
+// in place: as its incarnation opens, and under the stamps that it had, as far as those are still free.
+//
+// The closer then counts only the covers that are needed before any tail begins. The rest are left to the
+// outpost whose tail can begin first, which has room for them all. It rehearses with its tail, and covers what
+// is still missing. If there are other tails it must see those first, so the closing opens a life that nobody
+// has in its place. That holds finality before its tail, and it is opened by the next closing.
+
+// tails sums up the cuts that open with a tail.
+type tails struct {
+	count int
+	// first is the cut whose tail can begin first, above the stamp after. That is Endless if there is none.
+	first int
+	after entry.Stamp
+}
+
+// tailsOf is given, by cut, the stamp that its first entries must lie above.
+func tailsOf(c *Closing, after []entry.Stamp, has func(Cut) bool) tails {
+	t := tails{after: history.Endless}
+	for i, cut := range c.Cuts {
+		if !has(cut) {
+			continue
+		}
+		if t.count++; after[i] < t.after {
+			t.first, t.after = i, after[i]
+		}
+	}
+	return t
+}
+
+// rehearseForTails gives the tails that are to be made in place, and the shortfalls without them. They are needed if one may have a credit
+// that was spent: by a kept entry, or by another tail on an advice. A credit that another tail spent as final is on that tail's disk, and so is kept.
+func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry.Stamp) (tails, []history.Shortfall, error) {
+	t, none := tailsOf(c, after, func(cut Cut) bool { return cut.Remade != 0 }), tails{after: history.Endless}
+	r.Split = t.after
+	short, err := l.Rehearse(r)
+	_, late := splitAt(short, t.after)
+	advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
+	if err != nil || late == nil && !advised {
+		return none, short, err
+	}
+	if _, fits := place(late, []Cut{{}}, []entry.Stamp{t.after}); fits { // even if the tails bring nothing
+		return t, short, nil
+	}
+	r.Split = none.after
+	short, err = l.Rehearse(r)
+	return none, short, err
+}
+
+// maxLayouts bounds the attempts to fit a tail and its covers together. Another is needed
+// only when a cover has taken the stamp of one of the tail's entries.
+const maxLayouts = 8
+
+// openInPlace gives the move that opens this outpost's incarnation with its tail. last says that no other tail is to come.
+func (l *Leader) openInPlace(c *Closing, cut Cut, r history.Rehearsal, last bool) (*Move, Wait, error) {
+	tail, err := l.TailAfter(c)
+	if err != nil {
+		return nil, Wait{}, err
+	}
+	var covers []entry.Entry
+	for layout := 0; ; layout++ {
+		if layout == maxLayouts {
+			tail = nil // it is then made again later, like any other
+		}
+		r.Tail = cut.restamp(tail, covers)
+		short, err := l.Rehearse(r)
+		if err != nil {
+			return nil, Wait{}, err
+		}
+		// The closer has counted those that come before any tail, and the next closing sees those that a later tail may fund.
+		short = slices.DeleteFunc(short, func(s history.Shortfall) bool {
+			return s.By <= r.Split && s.InTail == 0 || s.By > r.Split && !last
+		})
+		var ok bool
+		if covers, ok = cut.coverAround(tail, short); !ok {
+			return l.disputed()
+		}
+		if slices.Equal(cut.restamp(tail, covers), r.Tail) {
+			return &Move{Learn: c, Covers: covers, Tail: len(tail)}, Wait{}, nil
+		}
+	}
+}
+
+// coverAround makes the covers of a stream that opens with a tail. One that the tail itself needs comes just before its entry.
+func (cut Cut) coverAround(tail []entry.Entry, short []history.Shortfall) ([]entry.Entry, bool) {
+	needs := map[int]*history.Shortfall{}
+	var others []history.Shortfall
+	for _, s := range short {
+		if s.InTail != 0 {
+			needs[s.InTail-1] = &s
+		} else {
+			others = append(others, s)
+		}
+	}
+	placed, ok := place(others, []Cut{cut}, []entry.Stamp{cut.OpensAfter})
+	if !ok {
+		return nil, false
+	}
+	covers, free := slices.Clone(placed[0]), freeStamps{last: cut.OpensAfter, taken: placed[0]}
+	for i := range tail {
+		if s := needs[i]; s != nil {
+			covers = append(covers, coverFor(s, free.from(tail[i].Stamp-1)))
+		}
+		free.from(tail[i].Stamp)
+	}
+	return byStamp(covers), true
+}
+
+// restamp moves each entry of a tail on to the first stamp that is free, if its own is not.
+func (cut Cut) restamp(tail, covers []entry.Entry) []entry.Entry {
+	tail = slices.Clone(tail)
+	free := freeStamps{last: cut.OpensAfter, taken: covers}
+	for i := range tail {
+		tail[i].Stamp = free.from(tail[i].Stamp)
+	}
+	return tail
+}
+
+// freeStamps gives out rising stamps above last, and passes over those of some entries, which are in order.
+type freeStamps struct {
+	last  entry.Stamp
+	taken []entry.Entry
+}
+
+func (f *freeStamps) from(least entry.Stamp) entry.Stamp {
+	for f.last = max(f.last+1, least); len(f.taken) > 0 && f.taken[0].Stamp <= f.last; f.taken = f.taken[1:] {
+		if f.taken[0].Stamp == f.last {
+			f.last++
+		}
+	}
+	return f.last
+}
+
+func byStamp(entries []entry.Entry) []entry.Entry {
+	slices.SortFunc(entries, func(a, b entry.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	return entries
+}
+
+// Opening merges the entries that the new incarnation opens with. Times of acceptance never fall within
+// a stream, so an entry is dated back if what follows it is earlier, and nothing is dated before Dated.
+func (cut Cut) Opening(tail, covers []entry.Entry) []entry.Entry {
+	entries := byStamp(append(cut.restamp(tail, covers), covers...))
+	for i := len(entries) - 2; i >= 0; i-- {
+		entries[i].AcceptedAt = min(entries[i].AcceptedAt, entries[i+1].AcceptedAt)
+	}
+	for i := range entries {
+		entries[i].AcceptedAt = max(entries[i].AcceptedAt, cut.Dated)
+	}
+	return entries
+}

@@ -1,0 +1,52 @@
+package closing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/history"
+)
+
+// Stamps are so crowded here that covers and the tail keep taking each other's.
+func TestATailAndItsCoversFitTogether(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		cut := Cut{OpensAfter: 100, Dated: 90}
+		var tail []entry.Entry
+		var short []history.Shortfall
+		for n, stamp := uint32(1), entry.Stamp(95); n <= 12; n++ {
+			stamp += 1 + entry.Stamp(random.IntN(2))
+			tail = append(tail, entry.Entry{Stamp: stamp, AcceptedAt: entry.Time(stamp - 10), From: entry.NewAccount(mars, n)})
+			if random.IntN(3) == 0 {
+				short = append(short, history.Shortfall{Account: entry.NewAccount(mars, n), InTail: int(n)})
+			}
+			if random.IntN(3) == 0 {
+				short = append(short, history.Shortfall{Account: entry.NewAccount(ceres, n), By: 100 + entry.Stamp(n+random.Uint32N(9))})
+			}
+		}
+		covers, ok := cut.coverAround(tail, short)
+		opening := cut.Opening(tail, covers)
+		if !ok || len(opening) != len(tail)+len(short) {
+			t.Fatalf("seed %d: %d entries, %t", seed, len(opening), ok)
+		}
+		last, made := entry.Entry{Stamp: cut.OpensAfter, AcceptedAt: cut.Dated}, 0
+		for _, e := range opening {
+			if e.Stamp <= last.Stamp || e.AcceptedAt < last.AcceptedAt || entry.Stamp(e.AcceptedAt) > e.Stamp {
+				t.Fatalf("seed %d: %+v follows %+v", seed, e, last)
+			}
+			if last = e; e.Kind != entry.Cover {
+				if e.From != tail[made].From || e.Stamp < tail[made].Stamp {
+					t.Fatalf("seed %d: %+v is made as %+v", seed, tail[made], e)
+				}
+				made++
+				continue
+			}
+			s := short[slices.IndexFunc(short, func(s history.Shortfall) bool { return s.Account == e.To })]
+			if s.InTail == 0 && e.Stamp > s.By || s.InTail != 0 && made != s.InTail-1 {
+				t.Fatalf("seed %d: %+v is covered by %+v, after %d of the tail", seed, s, e, made)
+			}
+		}
+	}
+}
