@@ -50,6 +50,8 @@ func (c coverRun) judge(t *testing.T) []Finding {
 	r.ask("wage", Reply{ID: laterID(3), Replayed: c.remade, Final: 2})
 	r.rows = append(r.rows, row{0, entry.Entry{Stamp: 50, AcceptedAt: 50, From: ann, To: cy, Amount: 10, Memo: "wage"}})
 
+	r.SoleClient(0, 2)
+	r.SoleClient(1, 2)
 	packed := pack(r.rows)
 	if _, err := r.Settle(packed, checker.Lineage.Name); err != nil {
 		t.Fatal(err)
