@@ -50,3 +50,16 @@ func TestAContactPlanNeedsFormat2(t *testing.T) {
 	_, err := (&ledger.Control{LoadContacts: onePass(t, 1000).Encoded()}).Command(ledger.Format1, 0)
 	want(t, "the error", err, ledger.ErrOldFormat)
 }
+
+func TestAPlanThatAllowsLongPromisesWaitsForFormat4(t *testing.T) {
+	plan, err := contacts.New(0, nil)
+	must(t, err)
+	plan, err = plan.Favoring(contacts.Favor{Notice: time.Minute, Longest: 100 * time.Hour})
+	must(t, err)
+	for _, c := range []ledger.Control{{LoadContacts: plan.Encoded()}, {AdoptContacts: plan.Encoded()}} {
+		_, err := c.Command(ledger.Format3, 1)
+		want(t, "the error in format 3", err, ledger.ErrOldFormat)
+		_, err = c.Command(ledger.Format4, 1)
+		must(t, err)
+	}
+}

@@ -15,7 +15,7 @@ const backlogMargin = 2
 // followFavor gives the lead and the promise that a contact plan's favor asks for now, for the next step
 // to carry. The promise is 0 if there is none to make. It reaches into the next contact by the drain, and
 // by the time for the outpost's backlog, if the gap is as busy as the last day was. It never reaches
-// further than the operator was shown, whatever has been measured since.
+// further than the operator was shown, whatever has been measured since. One that the favor doesn't allow is not made at all.
 func followFavor(f contacts.Forecast, file *network.Network, home entry.Outpost, s *ledger.Summary) (lead time.Duration, promise entry.Time) {
 	const day = 24 * time.Hour
 	duty := f.Duty(home, f.Now)
@@ -23,6 +23,9 @@ func followFavor(f contacts.Forecast, file *network.Network, home entry.Outpost,
 		return duty.Lead, 0
 	}
 	limit := f.Plan.PromiseLimit(file.Links, home, f.Now)
+	if favor, _ := f.Plan.Favor(); min(limit.Sub(f.Now), ledger.MaxPromise) > favor.Allows() {
+		return duty.Lead, 0
+	}
 	before, err := s.View.CountAt(home, entry.Stamp(f.Now.Add(-day)))
 	if err != nil { // a shorter promise is safe, and damage is reported by the readers that can't do without the block
 		return duty.Lead, min(duty.Until, limit)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -83,6 +84,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		}
 		if detail := runningOut(s.Contacts, o.Clock); detail != "" {
 			alarm(AlarmContacts, "%s", detail)
+		} else if (contacts.Forecast{Plan: s.Contacts, Links: r.net.Links, Now: o.Clock}).Overreaches(r.home, planWarning/2) {
+			alarm(AlarmContacts, "a gap of over two days is about to begin, and the favor will make no promise across it; if it should, load the plan again with --favor and --longest-promise")
 		}
 		if s.Owed > 0 {
 			alarm(AlarmCovered, "a restore lost credits that had been spent, and brought in %s to cover them; `meridian verify` lists the accounts; "+

@@ -76,6 +76,9 @@ func (s *service) readContacts(in *api.LoadContactsRequest) (*contacts.Plan, *ap
 		notes = append(notes, "The plan has no effect, since it ended at "+words.Time(until.UTC())+". The outpost's clock shows "+words.Time(now.UTC())+".")
 	}
 	promise, err := s.longestPromise(plan, in, now)
+	if err == nil {
+		plan, err = s.allowLong(plan, in, promise)
+	}
 	return plan, &api.LoadContactsResponse{Notes: notes, LongestPromise: promise}, err
 }
 

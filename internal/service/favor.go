@@ -41,7 +41,7 @@ func (s *service) favorMessage(plan *contacts.Plan) *api.Favor {
 }
 
 // longestPromise refuses a plan that would promise further ahead than the operator allows. No replica
-// ever promises more than this gives, so the limit needs no place in the plan.
+// ever promises more than this gives.
 func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsRequest, now entry.Time) (*api.PlannedPromise, error) {
 	allowed := durationOr(in.LongestPromise, contacts.DefaultLongestPromise)
 	switch {
@@ -61,6 +61,21 @@ func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsReques
 			s.net.Name(p.Of), words.Time(p.At.UTC()), words.Time(p.Until.UTC()), days(allowed), (p.Reach()+day-1)/day)
 	}
 	return &api.PlannedPromise{Outpost: s.net.Name(p.Of), PromiseAt: stamp(p.At), Until: stamp(p.Until)}, nil
+}
+
+// allowLong writes the operator's consent into a plan that needs a promise of over two days. No replica makes one without it.
+func (s *service) allowLong(plan *contacts.Plan, in *api.LoadContactsRequest, longest *api.PlannedPromise) (*contacts.Plan, error) {
+	if longest.GetUntil().AsTime().Sub(longest.GetPromiseAt().AsTime()) <= contacts.DefaultLongestPromise {
+		return plan, nil
+	}
+	for i, o := range s.node.Status().Outposts {
+		if entry.Outpost(i) != s.home && o.Heard && ledger.Format(o.ReadsFormat) < ledger.Format4 {
+			return nil, fmt.Errorf("%w: a favor that promises over two days ahead needs this release at every outpost, and %s has not reported it; upgrade that first, or use `meridian conjunction plan`", ledger.ErrControl, o.Name)
+		}
+	}
+	favor, _ := plan.Favor()
+	favor.Longest = in.LongestPromise.AsDuration()
+	return plan.Favoring(favor)
 }
 
 func days(d time.Duration) string { return fmt.Sprintf("%.3g days", d.Hours()/24) }

@@ -33,7 +33,12 @@ type Favor struct {
 	Outpost entry.Outpost
 	// Notice is how long before a gap the promise is made. Drain is how far it reaches into the next contact.
 	Notice, Drain time.Duration
+	// Longest is how far ahead the operator has let it promise. It is 0 unless that is beyond DefaultLongestPromise.
+	Longest time.Duration
 }
+
+// Allows is how far ahead the favor may promise.
+func (f Favor) Allows() time.Duration { return max(f.Longest, DefaultLongestPromise) }
 
 // Favor is the plan's favor, if it has one.
 func (p *Plan) Favor() (_ Favor, ok bool) {
@@ -49,7 +54,7 @@ func (p *Plan) Favoring(f Favor) (*Plan, error) {
 		return nil, err
 	}
 	next := *p
-	next.favor = Favor{f.Outpost, f.Notice.Truncate(time.Millisecond), f.Drain.Truncate(time.Millisecond)}
+	next.favor = Favor{f.Outpost, f.Notice.Truncate(time.Millisecond), f.Drain.Truncate(time.Millisecond), f.Longest.Truncate(time.Millisecond)}
 	next.encode()
 	return &next, nil
 }
@@ -66,14 +71,21 @@ func (f Favor) append(dst []byte) []byte {
 	if f == (Favor{}) {
 		return dst
 	}
-	return wire.Uint(wire.Uint(wire.Uint(dst, f.Outpost), millis(entry.Time(f.Notice))), millis(entry.Time(f.Drain)))
+	dst = wire.Uint(wire.Uint(wire.Uint(dst, f.Outpost), millis(entry.Time(f.Notice))), millis(entry.Time(f.Drain)))
+	if f.Longest > 0 {
+		dst = wire.Uint(dst, millis(entry.Time(f.Longest)))
+	}
+	return dst
 }
 
 func readFavor(r *wire.Reader) Favor {
 	if len(r.Rest) == 0 {
 		return Favor{}
 	}
-	f := Favor{entry.Outpost(r.Below(entry.MaxOutposts)), time.Duration(readTime(r)), time.Duration(readTime(r))}
+	f := Favor{entry.Outpost(r.Below(entry.MaxOutposts)), time.Duration(readTime(r)), time.Duration(readTime(r)), 0}
+	if len(r.Rest) > 0 {
+		f.Longest = time.Duration(readTime(r))
+	}
 	if f.check() != nil {
 		r.Fail()
 	}
@@ -124,6 +136,16 @@ func (p *Plan) Lasts(t entry.Time) bool {
 func (p *Plan) PromiseLimit(links []network.Link, of entry.Outpost, t entry.Time) entry.Time {
 	d := Forecast{Plan: p, Links: links, Now: Forever}.Duty(of, t)
 	return d.Until.Add(min(d.Gap, maxBacklog))
+}
+
+// Overreaches reports whether an outpost comes to a gap within some time that is longer than the favor may promise across.
+func (f Forecast) Overreaches(of entry.Outpost, within time.Duration) bool {
+	favor, ok := f.Plan.Favor()
+	if !ok || favor.Longest != 0 {
+		return false
+	}
+	later := f.Route(of, favor.Outpost, f.Now.Add(within))
+	return later.Wait > favor.Allows() && f.Route(of, favor.Outpost, f.Now).Arrival < later.Arrival
 }
 
 // Promise is an outpost's word, given At some time, that it will stamp nothing before Until.

@@ -269,3 +269,23 @@ func TestABacklogNeverTakesAPromiseBeyondTheLongestThatWasShown(t *testing.T) {
 	made := entry.Time(w.leader(far).own().Watermarks[far])
 	w.require(shown.Of == far && made == shown.Until, "%+v was shown, and the promise reaches %v further", shown, made.Sub(shown.Until))
 }
+
+// The second release put a plan straight into the log, as loadContacts does, with no check of its promises.
+func TestAFavorPromisesWeeksAheadOnlyIfItsPlanAllowsThat(t *testing.T) {
+	const gap = 20 * 24 * time.Hour
+	t.Parallel()
+	for _, longest := range []time.Duration{0, gap + 24*time.Hour} {
+		t.Run(longest.String(), func(t *testing.T) {
+			w := distantWorld(t, fastLink)
+			end, favor := w.missionTime().Add(3*time.Minute), favorNear
+			favor.Longest = longest
+			list := append(channel(near, far, w.missionTime(), end), channel(third, far, w.missionTime(), end)...)
+			w.loadContacts(append(list, channel(near, far, end.Add(gap), end.Add(gap+time.Hour))...), favor)
+			w.passUntil(end.Add(-notice))
+			w.require(w.leader(far).alarmed(replica.AlarmContacts) == (longest == 0), "allowed %v, the alarms are %v", longest, w.leader(far).own().Alarms)
+			w.passUntil(end)
+			reach := entry.Time(w.leader(far).own().Watermarks[far]).Sub(w.missionTime())
+			w.require(reach <= favor.Allows() && (reach > gap) == (longest > gap), "allowed %v, the promise reaches %v ahead", longest, reach)
+		})
+	}
+}

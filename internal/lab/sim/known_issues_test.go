@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
@@ -64,16 +63,4 @@ func TestKnownIssueSmallStepsOfOneOutpostsClocksPullTheOthersAhead(t *testing.T)
 	}
 	ahead := w.payLocally(near).AcceptedAt.Sub(w.missionTime())
 	knowntest.ExpectFailure(t, ahead < time.Hour, "an outpost whose wall clocks were always right dates a payment %v ahead", ahead)
-}
-
-// The second release put a plan straight into the log, as loadContacts does, with no check of its promises.
-func TestKnownIssueAFavorThatWasLoadedUncheckedPromisesWeeksAhead(t *testing.T) {
-	const gap = 20 * 24 * time.Hour
-	w := distantWorld(t, fastLink)
-	end := w.missionTime().Add(3 * time.Minute)
-	list := append(channel(near, far, w.missionTime(), end), channel(third, far, w.missionTime(), end)...)
-	w.loadContacts(append(list, channel(near, far, end.Add(gap), end.Add(gap+time.Hour))...), favorNear)
-	w.passUntil(end)
-	reach := entry.Time(w.leader(far).own().Watermarks[far]).Sub(w.missionTime())
-	knowntest.ExpectFailure(t, reach <= contacts.DefaultLongestPromise, "the promise reaches %v ahead, want at most %v", reach, contacts.DefaultLongestPromise)
 }
