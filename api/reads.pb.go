@@ -45,7 +45,9 @@ type Entry struct {
 	// numbers out again, it ends with the incarnation, as in "mars-1234.7f3a9c01".
 	Id string `protobuf:"bytes,11,opt,name=id,proto3" json:"id,omitempty"`
 	// As the answering outpost sees it: "accepted", "incoming", "spendable" or "final".
-	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	// Set if accepted_at is the network's genesis, which an outpost gives until it can trust its clock. The entry may be much later.
+	DateInDoubt   bool `protobuf:"varint,13,opt,name=date_in_doubt,json=dateInDoubt,proto3" json:"date_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Entry) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *Entry) GetDateInDoubt() bool {
+	if x != nil {
+		return x.DateInDoubt
+	}
+	return false
 }
 
 // Bound is a point in the history. A period includes the positions at both of its
@@ -1897,7 +1906,7 @@ var File_meridian_v1_reads_proto protoreflect.FileDescriptor
 
 const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\n" +
-	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xd9\x02\n" +
+	"\x17meridian/v1/reads.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ameridian/v1/payments.proto\"\xfd\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05stamp\x12\x18\n" +
@@ -1912,7 +1921,8 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"acceptedAt\x12\x0e\n" +
 	"\x02id\x18\v \x01(\tR\x02id\x12\x14\n" +
-	"\x05state\x18\f \x01(\tR\x05state\"\x9c\x01\n" +
+	"\x05state\x18\f \x01(\tR\x05state\x12\"\n" +
+	"\rdate_in_doubt\x18\r \x01(\bR\vdateInDoubt\"\x9c\x01\n" +
 	"\x05Bound\x12\x1c\n" +
 	"\bposition\x18\x01 \x01(\x04H\x00R\bposition\x120\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12=\n" +

@@ -125,7 +125,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The machines' clocks at {{ $labels.outpost }} are over an hour from the outpost's"
+          summary: "The machines' clocks at {{ $labels.outpost }} have moved over an hour from the outpost's"
 
       - alert: MeridianReplicaClock
         expr: abs(meridian_clock_offset_seconds) > 60

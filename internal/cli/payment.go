@@ -43,6 +43,7 @@ type paymentReport struct {
 	Amount        int64     `json:"amount_minor,string"`
 	Memo          string    `json:"memo"`
 	AcceptedAt    time.Time `json:"accepted_at,omitzero"`
+	DateInDoubt   bool      `json:"date_in_doubt,omitempty"`
 	Stamp         time.Time `json:"stamp,omitzero"`
 	Position      uint64    `json:"position,omitempty"`
 	At            string    `json:"at"`
@@ -60,6 +61,14 @@ type paymentReport struct {
 	speed float64
 }
 
+// acceptedText is a time of acceptance for people. It is no wider for one that is in doubt.
+func acceptedText(at time.Time, inDoubt bool) string {
+	if inDoubt {
+		return at.UTC().Format(time.DateOnly) + " or later"
+	}
+	return words.Time(at)
+}
+
 func optionalTime(t *timestamppb.Timestamp) time.Time {
 	if t == nil {
 		return time.Time{}
@@ -72,7 +81,7 @@ func newPaymentReport(at string, speed float64, p *api.GetPaymentResponse) *paym
 	return &paymentReport{
 		Outcome: p.Outcome, Reason: p.Reason, State: p.State,
 		ID: e.GetId(), Kind: e.GetKind(), From: e.GetFrom(), To: e.GetTo(), Amount: e.GetAmountMinor(), Memo: e.GetMemo(),
-		AcceptedAt: optionalTime(e.GetAcceptedAt()), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
+		AcceptedAt: optionalTime(e.GetAcceptedAt()), DateInDoubt: e.GetDateInDoubt(), Stamp: optionalTime(e.GetStamp()), Position: e.GetPosition(),
 		At: at, Clock: p.Clock.AsTime(), FinalPosition: p.FinalPosition, speed: speed, Silent: p.Silent,
 		ExpectedFinal: optionalTime(p.ExpectedFinalAt), ExpectedFinalAtPayee: optionalTime(p.ExpectedFinalAtPayee), FinalAtPayee: p.FinalAtPayee,
 		ExpectedSpendable: optionalTime(p.ExpectedSpendableAt), ClearedAtPayee: p.ClearedAtPayee,
@@ -108,7 +117,7 @@ func (r *paymentReport) write(w io.Writer) {
 	rows := newTable(w)
 	for _, row := range [][2]string{
 		{"Kind", r.Kind}, {"Amount", words.Amount(r.Amount)}, {"From", r.From}, {"To", r.To},
-		{"Memo", words.Printable(r.Memo)}, {"Accepted", words.Time(r.AcceptedAt)},
+		{"Memo", words.Printable(r.Memo)}, {"Accepted", acceptedText(r.AcceptedAt, r.DateInDoubt)},
 	} {
 		if row[1] != "" {
 			fmt.Fprintf(rows, "%s\t%s\n", row[0], row[1])

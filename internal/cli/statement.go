@@ -273,6 +273,6 @@ func (w *statementWriter) appendText(b []byte, e *api.Entry, row *export.Row) []
 	if change > 0 {
 		amount = "+" + amount
 	}
-	line := fmt.Sprintf(statementLine, words.Time(row.AcceptedAt.UTC()), e.Id, e.State, amount, what, words.Printable(e.Memo))
+	line := fmt.Sprintf(statementLine, acceptedText(row.AcceptedAt.UTC(), e.DateInDoubt), e.Id, e.State, amount, what, words.Printable(e.Memo))
 	return append(append(b, strings.TrimRight(line, " ")...), '\n')
 }

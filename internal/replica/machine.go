@@ -37,6 +37,7 @@ type machine struct {
 
 // committedClock is what the machine needs of the timekeeper.
 type committedClock interface {
+	follow(*ledger.Summary)
 	recall(dir string)
 	reach(reading entry.Time)
 }
@@ -159,7 +160,7 @@ func (m *machine) publish(l *ledger.Ledger) {
 	if s == m.announcer.summary() {
 		return
 	}
-	m.clock.reach(max(s.Reading, s.ControlReading))
+	m.clock.follow(s)
 	if m.publishing != nil {
 		return
 	}

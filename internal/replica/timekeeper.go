@@ -14,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/clock"
 )
 
@@ -131,6 +132,21 @@ func (t *timekeeper) reach(reading entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
 }
 
+// follow takes in what is committed: the outpost's reading, and the other outposts'.
+func (t *timekeeper) follow(s *ledger.Summary) {
+	var others entry.Time
+	for o := range s.Heard {
+		if h := &s.Heard[o]; entry.Outpost(o) != t.home {
+			others = max(others, h.Clock, h.WaitingClock.Clock)
+		}
+	}
+	t.update(func(c *clock.Clock, uptime time.Duration) {
+		if c.Reach(max(s.Reading, s.ControlReading), uptime); len(t.net.Outposts) > 1 {
+			c.HeardOthers(others, uptime)
+		}
+	})
+}
+
 // pull takes in a peer outpost's reading, which is a light time old. It is 0 for a watermark that was passed on.
 func (t *timekeeper) pull(reading entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Reading(uptime)), uptime) })
@@ -154,7 +170,7 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 		case leading && c.Unconfirmed(uptime):
 			detail = "the replicas' wall clocks are over an hour from the genesis, so payments bear its date until other outposts confirm the time; if none is in reach and they are right, run `meridian clock accept`"
 		case tooFar && off > 0:
-			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, run `meridian clock accept`", off.Round(time.Second))
+			detail = fmt.Sprintf("the replicas' wall clocks are %v ahead of the outpost's clock; if they are right, new payments are dated that much early, so run `meridian clock accept`", off.Round(time.Second))
 		case tooFar:
 			detail = explainAhead(-off)
 		}
@@ -166,7 +182,7 @@ func (t *timekeeper) alarm(leading bool) (detail string) {
 func explainAhead(ahead time.Duration) string {
 	outlook := "it is too far ahead to come back, and keeps its own time"
 	if wait, returns := clock.TimeToReturn(ahead); returns {
-		outlook = fmt.Sprintf("it never goes back, but runs 5%% slow and will be level with them in %.0f hours", wait.Hours())
+		outlook = fmt.Sprintf("it never goes back, but runs 5%% slow while it hears other outposts, and will be level with them in %.0f hours", wait.Hours())
 	}
 	return fmt.Sprintf("the outpost's clock is %v ahead of the replicas' wall clocks; if they are wrong, set them; "+
 		"if they are right, it has followed wall clocks that were ahead, here or at another outpost, so set any that still are; %s", ahead.Round(time.Second), outlook)

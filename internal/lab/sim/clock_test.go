@@ -166,14 +166,16 @@ func (w *world) requireClockAlarm(home entry.Outpost, says string) {
 	}), "the alarms of outpost %d are %v", home, alarms)
 }
 
-func TestClocksThatWereSteppedAheadComeBack(t *testing.T) {
+func TestClocksThatWereWronglyAcceptedComeBack(t *testing.T) {
 	w := calmWorld(t)
 	w.watch()
 	_, second, last := w.roles(far)
-	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 0} {
-		second.clockOffset, last.clockOffset = offset, offset
-		w.sim.Run(2 * time.Second)
-	}
+	second.clockOffset, last.clockOffset = 64*time.Minute, 64*time.Minute
+	w.sim.Run(2 * time.Second)
+	w.leader(far).replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.must(err) })
+	w.sim.Run(2 * time.Second)
+	second.clockOffset, last.clockOffset = 0, 0
+	w.sim.Run(2 * time.Second)
 	for home := range entry.Outpost(len(w.outposts)) {
 		w.requireClockAlarm(home, "has followed wall clocks that were ahead")
 		w.requireClockAlarm(home, "will be level with them in 21 hours")
@@ -199,6 +201,28 @@ func TestADarkOutpostWithClocksAYearBehindKeepsGoodTime(t *testing.T) {
 	w.require(off.Abs() < time.Second, "its clock is off by %v", off)
 	w.requireClockAlarm(far, "keeps its own time")
 	w.finish()
+}
+
+func TestADarkOutpostWithClocksADayBehindKeepsGoodTime(t *testing.T) {
+	w := calmWorld(t)
+	leader, _, _ := w.roles(far)
+	w.blackout(far, true)
+	leader.everywhere(func(m *machine) { m.clockOffset = -24 * time.Hour })()
+	w.pass(10 * time.Minute)
+	early := w.missionTime().Sub(w.payLocally(far).AcceptedAt)
+	w.require(early < 5*time.Second, "after 10 minutes in the dark, a payment is dated %v early", early)
+}
+
+func TestSmallStepsOfOneOutpostsClocksPullTheOthersLessThanAnHour(t *testing.T) {
+	w := calmWorld(t)
+	_, second, last := w.roles(far)
+	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 96 * time.Minute, 0} {
+		second.clockOffset, last.clockOffset = offset, offset
+		w.sim.Run(2 * time.Second)
+		w.require(w.leader(far).alarmed(replica.AlarmClock) == (offset > time.Hour), "%v ahead, the alarms are %v", offset, w.leader(far).own().Alarms)
+	}
+	ahead := w.payLocally(near).AcceptedAt.Sub(w.missionTime())
+	w.require(ahead < time.Hour, "an outpost whose wall clocks were always right dates a payment %v ahead", ahead)
 }
 
 // Tokens expire by Wall. A leader that took them all for expired would stop its outpost's payments.

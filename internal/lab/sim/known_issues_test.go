@@ -42,25 +42,3 @@ func TestKnownIssueALateFirstStartInTheDarkDatesPaymentsAtTheGenesis(t *testing.
 	early := w.missionTime().Add(quarter).Sub(w.payLocally(far).AcceptedAt)
 	knowntest.ExpectFailure(t, early < time.Minute, "with every wall clock right, a payment is dated %v early", early)
 }
-
-// With its machines a year behind, it keeps good time: TestADarkOutpostWithClocksAYearBehindKeepsGoodTime.
-func TestKnownIssueADarkOutpostWithClocksADayBehindDatesPaymentsEarly(t *testing.T) {
-	w := calmWorld(t)
-	leader, _, _ := w.roles(far)
-	w.blackout(far, true)
-	leader.everywhere(func(m *machine) { m.clockOffset = -24 * time.Hour })()
-	w.pass(10 * time.Minute)
-	early := w.missionTime().Sub(w.payLocally(far).AcceptedAt)
-	knowntest.ExpectFailure(t, early < 5*time.Second, "after 10 minutes in the dark, a payment is dated %v early", early)
-}
-
-func TestKnownIssueSmallStepsOfOneOutpostsClocksPullTheOthersAhead(t *testing.T) {
-	w := calmWorld(t)
-	_, second, last := w.roles(far)
-	for _, offset := range []time.Duration{32 * time.Minute, 64 * time.Minute, 96 * time.Minute, 0} {
-		second.clockOffset, last.clockOffset = offset, offset
-		w.sim.Run(2 * time.Second)
-	}
-	ahead := w.payLocally(near).AcceptedAt.Sub(w.missionTime())
-	knowntest.ExpectFailure(t, ahead < time.Hour, "an outpost whose wall clocks were always right dates a payment %v ahead", ahead)
-}

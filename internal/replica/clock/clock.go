@@ -2,9 +2,9 @@
 //
 // Clocks affect only how long payments wait, never their order, and this one is built so that a
 // bad wall clock causes little waiting. Its time is the last committed reading plus the uptime
-// since. It follows the wall clocks of a majority of the replicas: by a jump if they are up to
-// Bound ahead, and by running slow if they are up to SlowBound behind. Further away than that, the
-// wall time is ignored. It goes back only if it is outvoted: one replica's clock counts no
+// since. It follows the wall clocks of a majority of the replicas: by jumps that add up to at most
+// Bound, and by running slow if they are up to Bound behind, or SlowBound while another outpost is
+// heard. Further away than that, the wall time is ignored. It goes back only if it is outvoted: one replica's clock counts no
 // further than a majority's have come.
 //
 // Every reading builds on the first, which is therefore checked against the genesis. If the wall
@@ -18,22 +18,29 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// Bound is how far the clock jumps to follow the wall time. Any wider gap, either way, raises an alarm.
+// Bound is how far the clock jumps to follow the wall time, in one step or several. Any wider gap, either way, raises an alarm.
 const Bound = time.Hour
 
-// SlowBound is how far ahead of the wall time the clock may be and still come back. It is wide because
-// jumps add up and spread to every outpost, while slowing for a wrong wall time costs only a dark
-// outpost, and only until it hears a peer. Wall clocks that are set to a wrong year lie beyond it.
+// SlowBound is how far ahead of the wall time the clock may be and still come back. It is wide because one
+// outpost's leap spreads to all. Slowing for a wrong wall time costs little while other outposts are heard,
+// since their readings pull the clock along. Wall clocks that are set to a wrong year lie beyond it.
 const SlowBound = 30 * 24 * time.Hour
 
 // While the clock is ahead of the wall time, it runs slower by one part in slowdown.
 const slowdown = 20
+
+// A jump is forgiven by one part in forgiveness of the time since, which is far more than an oscillator drifts.
+const forgiveness = 100
+
+// inTouchFor is how long another outpost counts as heard after its clock was last seen to move.
+const inTouchFor = time.Minute
 
 // Clock is one replica's view of the outpost's clock.
 type Clock struct {
@@ -41,6 +48,12 @@ type Clock struct {
 	// now was the time at uptime at. It is 0 until the clock is set.
 	now entry.Time
 	at  time.Duration
+
+	// steady is now without its recent jumps.
+	steady entry.Time
+	// others is the newest reading of another outpost. Up to the uptime inTouchUntil, this one is not alone with its wall clocks.
+	others       entry.Time
+	inTouchUntil time.Duration
 
 	// reached is the highest time that Reach was given, which needs no vote.
 	reached entry.Time
@@ -63,12 +76,19 @@ type sample struct {
 
 // New makes the clock of a group of replicas, which forgets a replica's wall time after keepFor.
 func New(genesis entry.Time, replicas int, keepFor time.Duration) *Clock {
-	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor}
+	return &Clock{genesis: genesis.Reading(), walls: make([]sample, replicas), peers: make([]peer, replicas), keepFor: keepFor, inTouchUntil: math.MaxInt64}
 }
 
 // Heard records a replica's wall time, this replica's own included.
 func (c *Clock) Heard(slot int, wall entry.Time, uptime time.Duration) {
 	c.walls[slot] = sample{wall, uptime}
+}
+
+// HeardOthers records the newest reading that has come from any other outpost, or 0. An outpost that is alone in its network doesn't call it.
+func (c *Clock) HeardOthers(reading entry.Time, uptime time.Duration) {
+	if c.inTouchUntil = min(c.inTouchUntil, uptime+inTouchFor); reading > c.others {
+		c.others, c.inTouchUntil = reading, uptime+inTouchFor
+	}
 }
 
 // Reach moves the clock forward to t, even by more than Bound. It is for committed readings,
@@ -79,6 +99,12 @@ func (c *Clock) Reach(t entry.Time, uptime time.Duration) {
 		c.advance(uptime)
 	} else if t == c.genesis {
 		return
+	}
+	// Such a time vouches for a jump, unless it may only show that the leader has followed the wall clocks first.
+	if t.Sub(c.steady) > Bound {
+		c.steady = t
+	} else if t > c.now && c.hasLeapt(c.NearestWall(c.now, uptime)) {
+		c.steady = c.steady.Add(t.Sub(c.now))
 	}
 	c.now, c.at, c.reached = max(c.now, t), max(c.at, uptime), max(c.reached, t)
 }
@@ -145,15 +171,30 @@ func (c *Clock) Now(uptime time.Duration) entry.Time {
 }
 
 func (c *Clock) advance(uptime time.Duration) {
-	elapsed := max(uptime-c.at, 0)
+	elapsed, inTouch := max(uptime-c.at, 0), max(min(uptime, c.inTouchUntil)-c.at, 0)
 	c.now, c.at = c.now.Add(elapsed), c.at+elapsed
+	c.steady = min(c.steady.Add(elapsed+elapsed/forgiveness), c.now)
+	lapsed := !c.kept
 	c.catchUp(uptime)
+	if lapsed { // making up for the time that its machine was off is no jump of the wall clocks
+		c.steady = c.now
+	}
 	wall := c.NearestWall(c.now, uptime)
-	if wall != 0 && wall.Sub(c.now) <= Bound && c.now.Sub(wall) <= SlowBound {
+	switch ahead := c.now.Sub(wall); {
+	case wall == 0 || c.hasLeapt(wall) || ahead > SlowBound:
+	case ahead > Bound:
+		c.now = max(wall, c.now.Add(-inTouch/slowdown))
+	default:
 		c.now = max(wall, c.now.Add(-elapsed/slowdown))
+	}
+	if lapsed {
+		c.steady = c.now
 	}
 	c.kept = c.kept || wall != 0 && wall.Sub(c.now).Abs() <= Bound
 }
+
+// hasLeapt reports whether a wall time is too far ahead to follow.
+func (c *Clock) hasLeapt(wall entry.Time) bool { return wall > c.now && wall.Sub(c.steady) > Bound }
 
 // Wall is the highest wall time that a majority has reached, or 0 if no majority was heard lately.
 func (c *Clock) Wall(uptime time.Duration) entry.Time { return c.NearestWall(0, uptime) }
@@ -176,14 +217,14 @@ func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
 }
 
 // WallOffset gives how far the majority's wall time is ahead of the clock, and
-// whether that is beyond the bound, which calls for an operator.
+// whether that is beyond the bound or more than the clock will jump, which calls for an operator.
 func (c *Clock) WallOffset(uptime time.Duration) (time.Duration, bool) {
 	now := c.Now(uptime)
 	wall := c.NearestWall(now, uptime)
 	if wall == 0 {
 		return 0, false
 	}
-	return wall.Sub(now), wall.Sub(now).Abs() > Bound
+	return wall.Sub(now), wall.Sub(now).Abs() > Bound || c.hasLeapt(wall) && wall.Sub(now) > c.slack()
 }
 
 // TimeToReturn is how long a clock that is so far ahead of the wall time runs slow. It reports false

@@ -56,14 +56,14 @@ func TestClockCases(t *testing.T) {
 	}
 }
 
-func TestAClockThatWasSteppedAheadComesBack(t *testing.T) {
+func TestAClockThatWasPulledAheadComesBack(t *testing.T) {
 	const step = 40 * time.Minute
 	for _, steps := range []time.Duration{1, 2, 1000} {
 		c := clock.New(start.Add(-time.Minute), 1, time.Minute)
 		c.Reach(start, 0)
 		for i := range steps {
 			c.Heard(0, start.Add((i+1)*step), 0)
-			c.Now(0)
+			c.Reach(start.Add((i+1)*step), 0)
 		}
 		wait, returns := clock.TimeToReturn(c.Now(0).Sub(start))
 		if !returns || wait != 20*steps*step {
@@ -157,4 +157,26 @@ func TestAVoteThatWaitedThroughAPauseDatesNothing(t *testing.T) {
 			t.Errorf("%s: it never reads again", name)
 		}
 	}
+}
+
+func TestJumpsAddUp(t *testing.T) {
+	const step = 40 * time.Minute
+	c, uptime := clock.New(start.Add(-time.Minute), 1, time.Minute), time.Duration(0)
+	c.Reach(start, 0)
+	expect := func(what string, wall, want time.Duration, alarm bool) {
+		t.Helper()
+		c.Heard(0, start.Add(uptime+wall), uptime)
+		got := c.Now(uptime).Sub(start.Add(uptime))
+		if _, raised := c.WallOffset(uptime); got != want || raised != alarm {
+			t.Fatalf("%s: it is %v ahead with alarm %v, want %v and %v", what, got, raised, want, alarm)
+		}
+	}
+	expect("at first", 0, 0, false)
+	expect("one step", step, step, false)
+	expect("a second", 2*step, step, true)
+	c.Reach(start.Add(2*step-19*time.Minute), uptime)
+	expect("a peer's reading that is a light time old", 2*step, 2*step, false)
+	uptime += week
+	expect("a week on", 2*step, 2*step, false)
+	expect("a step then", 3*step, 3*step, false)
 }
