@@ -151,6 +151,29 @@ func TestOnlyTheMachineThatLosesPacketsWaitsForThem(t *testing.T) {
 	}
 }
 
+func TestOnlyALastingBacklogInTheNetworkIsAWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlog func(round uint64) Backlog
+		want    time.Duration
+	}{
+		"a full uplink":         {func(uint64) Backlog { return Backlog{Wait: 80 * ms} }, 80 * ms},
+		"bursts":                {func(round uint64) Backlog { return Backlog{Wait: time.Duration(round%2) * 80 * ms} }, 0},
+		"peers that don't read": {func(round uint64) Backlog { return Backlog{Wait: 80 * ms, Unread: round} }, 0},
+	} {
+		var path Path
+		var now time.Duration
+		for round := range uint64(30) {
+			now += Round
+			path.Queue(now, c.backlog(round))
+			path.Hear(now, Timing{sent: now, echo: now - ms})
+		}
+		var f Figures
+		if f.AddPaths(now, []*Path{&path, &path}); f.Waits != (Waits{RoundTrip: c.want + ms}) {
+			t.Errorf("with %s it waits %v", name, f.Waits)
+		}
+	}
+}
+
 func FuzzFigures(f *testing.F) {
 	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}, 0}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -25,10 +25,21 @@ type Path struct {
 	packets Packets
 	recent  []Packets
 	loss    time.Duration
+	// backlog is the transport's last, and queued is how long entries have waited behind such backlogs.
+	backlog Backlog
+	queued  window
 }
 
 // Packets counts what a transport has sent to a peer, and how much of that it had to send again.
 type Packets struct{ Sent, Resent uint64 }
+
+// Backlog is the entries that a transport has yet to send to a peer. Heartbeats pass them by, so their round trips don't show it.
+type Backlog struct {
+	// Wait is how long the network will take to carry them.
+	Wait time.Duration
+	// Unread changes while the peer holds them up by not reading, which is not the network's fault.
+	Unread uint64
+}
 
 // Timing is the part of a heartbeat that is about its own path.
 type Timing struct {
@@ -65,6 +76,16 @@ func (p *Path) Count(packets Packets) {
 	p.recent, p.loss = p.recent[first:], time.Duration(float64(lossCost)*float64(sum.Resent)/float64(max(sum.Sent, leastPackets)))
 }
 
+// Queue takes the transport's backlog once a Round. It counts only if there was one a Round ago too, since any network takes a moment over a burst.
+func (p *Path) Queue(now time.Duration, backlog Backlog) {
+	var wait time.Duration
+	if backlog.Unread == p.backlog.Unread {
+		wait = min(backlog.Wait, p.backlog.Wait, span)
+	}
+	p.queued.add(now, float64(wait), 1)
+	p.backlog = backlog
+}
+
 // Timing is for a heartbeat that is sent now.
 func (p *Path) Timing(now time.Duration) Timing {
 	return Timing{sent: now, echo: p.heard.sent, held: now - p.heardAt, loss: p.loss}
@@ -85,7 +106,8 @@ func (p *Path) waits(now time.Duration) (w Waits) {
 		w[RoundTrip] = span
 		return w
 	}
-	w[RoundTrip], w[Loss] = time.Duration(trip), max(p.loss, p.heard.loss)
+	queued, _ := p.queued.mean(now)
+	w[RoundTrip], w[Loss] = time.Duration(trip+queued), max(p.loss, p.heard.loss)
 	return w
 }
 

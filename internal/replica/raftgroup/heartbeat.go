@@ -49,6 +49,7 @@ func (g *Group) beat() {
 		p := &g.peers[slot]
 		if counter, ok := g.config.Transport.(PacketCounter); ok {
 			p.path.Count(counter.Packets(slot))
+			p.path.Queue(now, counter.Backlog(slot))
 		}
 		if paths = append(paths, &p.path); g.isUp(slot) {
 			figures[slot] = p.figures
@@ -131,8 +132,9 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 	return nil
 }
 
-// PacketCounter is a Transport that knows how many of its packets are lost, though it sends them again.
+// PacketCounter is a Transport that knows how many of its packets are lost, though it sends them again, and how long entries wait to be sent.
+// Its methods must not block.
 type PacketCounter interface {
-	// Packets must not block.
 	Packets(to int) health.Packets
+	Backlog(to int) health.Backlog
 }

@@ -11,9 +11,17 @@ var _ raftgroup.PacketCounter = (*Transport)(nil)
 func (t *Transport) Packets(to int) (all health.Packets) {
 	for _, s := range t.senders[to] {
 		if conn := s.socket.Load(); conn != nil {
-			p := countPackets(conn)
+			p, _ := askKernel(conn)
 			all.Sent, all.Resent = all.Sent+p.Sent, all.Resent+p.Resent
 		}
 	}
 	return all
+}
+
+// Backlog implements raftgroup.PacketCounter. It leaves out the lane's own queue, which fills only once the kernel's has.
+func (t *Transport) Backlog(to int) (b health.Backlog) {
+	if conn := t.senders[to][raftgroup.LaneLog].socket.Load(); conn != nil {
+		_, b = askKernel(conn)
+	}
+	return b
 }

@@ -8,5 +8,5 @@ import (
 	"meridian.example/meridian/internal/replica/health"
 )
 
-// countPackets knows nothing here, so loss shows only in the heartbeats' round trips.
-func countPackets(*net.TCPConn) health.Packets { return health.Packets{} }
+// askKernel learns nothing here, so loss and backlogs show only in the heartbeats' round trips.
+func askKernel(*net.TCPConn) (p health.Packets, b health.Backlog) { return p, b }
