@@ -30,7 +30,7 @@ const (
 var ErrOldFormat = fmt.Errorf("%w: this needs a newer format, which begins once every replica of the outpost runs this release", ErrControl)
 
 // Format is the outpost's format as of the last command applied. It takes no lock.
-func (l *Ledger) Format() Format { return l.format.get() }
+func (qs *Queries) Format() Format { return qs.format.get() }
 
 // readFormat checks the version byte of a command or a snapshot.
 func readFormat(what string, version byte) (Format, error) {

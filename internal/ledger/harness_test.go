@@ -69,8 +69,8 @@ func (o *outpost) open() {
 		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: network.Listed(openings),
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
-			SnapshotWork: 3000,
-			Keys:         keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128},
+			SnapshotWork: 3000, BacklogSpan: 20,
+			Keys: keys.Options{MemtableKeys: 256}, History: history.Options{PointEvery: 64, BalancesEvery: 128},
 		},
 		OnReady:    func() {},
 		OnError:    func(err error) { o.t.Errorf("background work failed: %v", err) },

@@ -16,6 +16,7 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger/advising"
+	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
@@ -29,6 +30,7 @@ const (
 	streamsDir = "streams"
 	keysDir    = "keys"
 	historyDir = "history"
+	backlogDir = "backlog"
 )
 
 // Config is what a ledger is opened with.
@@ -67,9 +69,11 @@ func NewLoops(rt loop.Runtime) Loops {
 type Options struct {
 	// SnapshotWork is the work between snapshots, in entries. It bounds a restart's replay.
 	SnapshotWork int
-	Store        streamstore.Options
-	Keys         keys.Options
-	History      history.Options
+	// BacklogSpan is the least pending entries of a stream that are summed together.
+	BacklogSpan entry.Number
+	Store       streamstore.Options
+	Keys        keys.Options
+	History     history.Options
 }
 
 // Ledger is one replica's copy of the state machine. It wires the parts together
@@ -189,6 +193,7 @@ func (l *Ledger) openParts(saved *savedState) (err error) {
 	if l.streams.archive, err = history.OpenArchive(l.fs, l.fs.PathJoin(c.Dir, historyDir), c.Options.History, saved.Tip); err != nil {
 		return err
 	}
+	l.streams.backlog = backlog.Open(c.FS, c.FS.PathJoin(c.Dir, backlogDir), l.outposts, cmp.Or(c.Options.BacklogSpan, backlog.DefaultSpan))
 	l.streams.view, l.streams.tip = l.streams.store.View(), saved.Tip
 	l.streams.startFinalizer(l.accounts)
 	l.ingester.store = l.streams.store

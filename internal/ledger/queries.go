@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
@@ -28,6 +29,14 @@ type Queries struct {
 	keys     *keyIndex
 	streams  *streams
 	recovery *recoveryState
+	caller   streamstore.Caller // or nil
+}
+
+// For gives the same queries, whose long searches work for c.
+func (qs *Queries) For(c streamstore.Caller) *Queries {
+	own := *qs
+	own.caller = c
+	return &own
 }
 
 // moment is one consistent state, which a read can use without a lock.
@@ -36,6 +45,7 @@ type moment struct {
 	view    *streamstore.View
 	tip     history.Tip
 	archive *history.Archive
+	backlog *backlog.Sums
 	lineage closing.Lineage
 	// format is set in a moment for a read.
 	format Format
@@ -58,7 +68,9 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 // moment needs the lock.
 func (qs *Queries) moment() moment {
 	m := qs.streams.moment(qs.recovery.Lineage)
-	m.format = qs.format.get()
+	if m.format = qs.format.get(); qs.caller != nil {
+		m.view = m.view.For(qs.caller)
+	}
 	return m
 }
 

@@ -91,6 +91,9 @@ func (l *Ledger) tick(next *Step) {
 // begin publishes the state at a step, and starts that step's work.
 func (l *Ledger) begin(index uint64, next *Step) {
 	summary := l.publish(index)
+	if l.streams.backlog.Due(summary.backlog()) {
+		l.upkeep.backlog.wake()
+	}
 	l.screen(next)
 	l.streams.store.SetReadable(l.format.get().readable())
 	l.streams.store.SetWritable(l.streams.commonFormat.blocks())

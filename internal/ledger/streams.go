@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/backlog"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
@@ -19,6 +20,7 @@ type streams struct {
 	tip       history.Tip
 	archive   *history.Archive
 	finalizer *history.Finalizer
+	backlog   *backlog.Sums
 	// commonFormat is the newest format that every outpost is known to read. It only rises.
 	commonFormat Format
 	// linkCursor is the links' hint of how far they have sent.
@@ -53,7 +55,7 @@ func (ss *streams) ownCount() entry.Number { return ss.view.Count(ss.home) }
 
 // moment needs the lock, except on the apply loop.
 func (ss *streams) moment(lineage closing.Lineage) moment {
-	return moment{home: ss.home, view: ss.view, tip: ss.tip, archive: ss.archive, lineage: lineage}
+	return moment{home: ss.home, view: ss.view, tip: ss.tip, archive: ss.archive, backlog: ss.backlog, lineage: lineage}
 }
 
 // startFinalizer begins again at the tip, and forgets whatever the last finalizer had read ahead.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"meridian.example/meridian/internal/base/loop"
+	"meridian.example/meridian/internal/ledger/backlog"
 )
 
 // maxUnsealed bounds the bytes of full blocks that wait in memory to be written.
@@ -14,15 +15,15 @@ const maxUnsealed = 16 << 20
 // tasks. Waking costs time, and smaller commands seldom fill a block.
 const worthWaking = 32 << 10
 
-// upkeep runs the work that changes no answer: sealing blocks, writing keys
-// and saving snapshots.
+// upkeep runs the work that changes no answer: sealing blocks, writing keys,
+// summing the backlog and saving snapshots.
 type upkeep struct {
 	// open is held for reading by every task, so that Close can wait for them.
 	open    sync.RWMutex
 	stopped atomic.Bool
 	onError func(error)
 
-	streams, keys backgroundTask
+	streams, keys, backlog backgroundTask
 }
 
 // backgroundTask is recurring work. The apply loop helps with it when it falls behind.
@@ -97,6 +98,11 @@ func (l *Ledger) startUpkeep() {
 	}
 	start(&l.upkeep.streams, l.config.Loops.Streams, l.streams.store.Maintain)
 	start(&l.upkeep.keys, l.config.Loops.Keys, l.keys.Maintain)
+	start(&l.upkeep.backlog, l.config.Loops.Snapshots, func() (bool, error) { return l.streams.backlog.Work(l.Summary().backlog()), nil })
+}
+
+func (s *Summary) backlog() backlog.State {
+	return backlog.State{View: s.View, Final: s.Final.Counts, Accounts: s.Accounts}
 }
 
 // keepUp wakes the background tasks, except for a small command of batches, since

@@ -11,7 +11,7 @@ import (
 // periodCoverage refuses a period that ends before it starts. Its result is nil unless the period ends
 // at a time, or starts at one and has no end. Call it before the read that it describes, since more
 // entries may arrive in between.
-func (s *service) periodCoverage(l *ledger.Ledger, p ledger.Period) (*api.Coverage, error) {
+func (s *service) periodCoverage(l *ledger.Queries, p ledger.Period) (*api.Coverage, error) {
 	endless := p.Until == ledger.Bound{}
 	switch err := l.CheckPeriod(p); {
 	case err != nil:
@@ -29,7 +29,7 @@ func (s *service) periodCoverage(l *ledger.Ledger, p ledger.Period) (*api.Covera
 }
 
 // acceptedCoverage judges the entries accepted up to and including last.
-func (s *service) acceptedCoverage(l *ledger.Ledger, last entry.Time) (*api.Coverage, error) {
+func (s *service) acceptedCoverage(l *ledger.Queries, last entry.Time) (*api.Coverage, error) {
 	return s.coverage(l.Coverage(last, s.node.ClockReports()))
 }
 

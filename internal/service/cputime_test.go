@@ -1,8 +1,11 @@
 package service
 
 import (
+	"sync"
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/base/loop"
 )
 
 func TestAScanIsChargedForWorkingAndNotForWaiting(t *testing.T) {
@@ -17,5 +20,27 @@ func TestAScanIsChargedForWorkingAndNotForWaiting(t *testing.T) {
 	}
 	if took := cpuTimeOf(work); took < long/10 {
 		t.Errorf("%v of work is charged %v", long/10, took)
+	}
+}
+
+// A statement decodes its blocks with the runtime's Parallel.
+func TestWorkOnHelperThreadsIsChargedOnce(t *testing.T) {
+	const jobs, each = 2, 50 * time.Millisecond
+	var started sync.WaitGroup
+	started.Add(jobs)
+	threads := loop.NewReal()
+	defer threads.Stop()
+	var work scanWork
+	charged := work.measure(func() {
+		work.Parallel(threads.Parallel, jobs, func(int) {
+			started.Done()
+			started.Wait() // so that no thread does both
+			for end := threadTime() + each; threadTime() < end; {
+				continue
+			}
+		})
+	})
+	if charged < jobs*each || charged >= (jobs+1)*each {
+		t.Errorf("%v of work is charged %v", jobs*each, charged)
 	}
 }

@@ -33,7 +33,7 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 	var start, next string
 	watch := balanceWatch{account: account}
 	err := s.await(ctx, in.Wait.AsDuration(), watch.moved, func() (done bool, err error) {
-		page, err = scan(ctx, s, func(l *ledger.Ledger) (_ ledger.Page, err error) {
+		page, err = scan(ctx, s, func(l *ledger.Queries) (_ ledger.Page, err error) {
 			watch.reset(l)
 			if at.place == nil {
 				if at.place, err = l.FeedCursor(since); err != nil {
@@ -58,11 +58,11 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 // It misses only entries that leave every total as it was.
 type balanceWatch struct {
 	account entry.Account
-	ledger  *ledger.Ledger
+	ledger  *ledger.Queries
 	last    ledger.Balance
 }
 
-func (w *balanceWatch) reset(l *ledger.Ledger) {
+func (w *balanceWatch) reset(l *ledger.Queries) {
 	w.ledger = l
 	w.last = w.balance()
 }
@@ -113,7 +113,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	atEnd := within.Until.Position != 0 && within.Since.Position == within.Until.Position+1
 	var page ledger.HistoryPage
 	err := s.await(ctx, in.Wait.AsDuration(), nil, func() (done bool, err error) {
-		page, err = scan(ctx, s, func(l *ledger.Ledger) (ledger.HistoryPage, error) {
+		page, err = scan(ctx, s, func(l *ledger.Queries) (ledger.HistoryPage, error) {
 			if err := l.CheckPeriod(within); err != nil && !atEnd {
 				return ledger.HistoryPage{}, err
 			}

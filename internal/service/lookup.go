@@ -51,7 +51,7 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
 func (s *service) keyNotFound(ctx context.Context) error {
-	lostUntil, err := scan(ctx, s, (*ledger.Ledger).KeysLostUntil)
+	lostUntil, err := scan(ctx, s, (*ledger.Queries).KeysLostUntil)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *service) keyNotFound(ctx context.Context) error {
 
 // finder returns the look-up that a request asks for. Other people's payments
 // are "not found", so that a token learns nothing of them, not even by waiting.
-func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Ledger) (ledger.Found, error), error) {
+func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*ledger.Queries) (ledger.Found, error), error) {
 	switch {
 	case in.Id != "" && in.Payer == "" && in.Key == "":
 		id, err := s.net.ParseID(in.Id)
@@ -72,7 +72,7 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 			return nil, malformed("%v", err)
 		}
 		who := callerOf(ctx)
-		return func(l *ledger.Ledger) (ledger.Found, error) {
+		return func(l *ledger.Queries) (ledger.Found, error) {
 			found, err := l.PaymentByID(id)
 			if errors.Is(err, ledger.ErrLost) || errors.Is(err, ledger.ErrRemade) {
 				return found, s.endedID(id, err)
@@ -87,7 +87,7 @@ func (s *service) finder(ctx context.Context, in *api.GetPaymentRequest) (func(*
 		if err != nil {
 			return nil, err
 		}
-		return func(l *ledger.Ledger) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) }, nil
+		return func(l *ledger.Queries) (ledger.Found, error) { return l.PaymentByKey(payer, in.Key) }, nil
 	}
 	return nil, malformed("give an id, or else a payer and a key")
 }
@@ -127,7 +127,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			return nil, err
 		}
 	}
-	return scan(ctx, s, func(l *ledger.Ledger) (*api.LookUpKeysResponse, error) {
+	return scan(ctx, s, func(l *ledger.Queries) (*api.LookUpKeysResponse, error) {
 		lostUntil, err := l.KeysLostUntil()
 		if err != nil {
 			return nil, err

@@ -59,7 +59,7 @@ func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, ac
 		return nil, err
 	}
 	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
-	b, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.PastBalance, err error) {
+	b, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.PastBalance, err error) {
 		if at.Accepted != 0 {
 			if out.Coverage, err = s.acceptedCoverage(l, at.Accepted); err != nil {
 				return none, err
@@ -89,7 +89,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	}
 	var coverage *api.Coverage
 	var next string
-	page, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Page, err error) {
+	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if at.place == nil { // later pages leave out what has arrived since the first
 			if coverage, err = s.periodCoverage(l, at.period); err != nil {
 				return none, err
@@ -109,7 +109,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 }
 
 func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.GetHashResponse, error) {
-	return scan(ctx, s, func(l *ledger.Ledger) (*api.GetHashResponse, error) {
+	return scan(ctx, s, func(l *ledger.Queries) (*api.GetHashResponse, error) {
 		position := l.FinalPosition()
 		if in.Position != nil {
 			position = entry.Position(*in.Position)
@@ -128,7 +128,7 @@ func (s *service) GetSettlement(ctx context.Context, in *api.GetSettlementReques
 		return nil, err
 	}
 	var coverage *api.Coverage
-	sums, err := scan(ctx, s, func(l *ledger.Ledger) (none ledger.Settlement, err error) {
+	sums, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Settlement, err error) {
 		if coverage, err = s.periodCoverage(l, within); err != nil {
 			return none, err
 		}

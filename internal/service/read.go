@@ -64,12 +64,12 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 }
 
 // scan is read for work that may be long. Only a few run at once, and fewer for one token.
-func scan[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) (T, error) {
+func scan[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, error)) (T, error) {
 	return read(ctx, s, gated(ctx, s, f))
 }
 
-// gated makes f wait for its turn and for a slot, and charges the token for its time and for its result.
-func gated[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, error)) func(*ledger.Ledger) (T, error) {
+// gated makes f wait for its turn and for a slot, and charges the token for its time and for its result. f's searches end with ctx.
+func gated[T any](ctx context.Context, s *service, f func(*ledger.Queries) (T, error)) func(*ledger.Ledger) (T, error) {
 	who := callerOf(ctx)
 	who.releasePage() // a stream has sent its last page
 	return func(l *ledger.Ledger) (none T, _ error) {
@@ -98,7 +98,8 @@ func gated[T any](ctx context.Context, s *service, f func(*ledger.Ledger) (T, er
 		who.readTime -= time.Since(queued)
 		var result T
 		var err error
-		took := cpuTimeOf(func() { result, err = f(l) })
+		work := &scanWork{left: ctx.Err}
+		took := work.measure(func() { result, err = f(l.For(work)) })
 		rows, bytes := measurePage(result)
 		who.chargeScan(took, rows)
 		if problem := who.takePage(bytes); problem != nil {

@@ -45,7 +45,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		return nil, err
 	}
 	var next string
-	page, err := scan(ctx, s, func(l *ledger.Ledger) (ledger.Page, error) {
+	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) {
 		search.Since = s.node.Now().Add(-in.Within.AsDuration())
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
 		next = cursor{at.label, page.Next}.encode(l.Format())

@@ -167,7 +167,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Ledger) (*api.ListTokensResponse, error) {
+	return inspect(ctx, s, gated(ctx, s, func(l *ledger.Queries) (*api.ListTokensResponse, error) {
 		out := &api.ListTokensResponse{FinalPosition: uint64(l.FinalPosition()), AdminLife: uint64(l.AdminLife())}
 		for t := range l.Tokens(ledger.TokenID(after)) {
 			if id := token.ID(t.ID); id == id.OfLink() && t.Role == "" {

@@ -149,6 +149,7 @@ func newWorld(t testing.TB, sim *loop.Sim, net *network.Network) *world {
 		Link:      link.Options{GroupBlocks: 4},
 		Ledger: ledger.Options{
 			SnapshotWork: 20_000,
+			BacklogSpan:  100,
 			Store:        streamstore.Options{RunBlocks: 2, SegmentRuns: 2, ParkFileBytes: 8 << 10, CacheBlocks: 8},
 			Keys:         keys.Options{MemtableKeys: 256},
 			History:      history.Options{PointEvery: 256, BalancesEvery: 1024},

@@ -92,6 +92,9 @@ func (st *streamSearch) giveHeld(yield func(Posting, error) bool) bool {
 
 // nextBlock is the first block that may have the account, among those not yet decoded.
 func (st *streamSearch) nextBlock() (k uint64, ok bool) {
+	if c := st.view.caller; st.err == nil && c != nil {
+		st.err = c.Err()
+	}
 	if st.err == nil {
 		k, ok, st.err = st.blocks.peek()
 	}
@@ -139,10 +142,15 @@ func (q *search) decodeMore(first *streamSearch) {
 		jobs = append(jobs, job{streamSearch: st, k: st.blocks.take()})
 	}
 	q.width = max(q.width, len(jobs))
-	first.store.parallel(len(jobs), func(i int) {
+	decode := func(i int) {
 		j := &jobs[i]
 		j.mentions, j.failure = j.state.mentions(j.k, q.account)
-	})
+	}
+	if c := q.view.caller; c != nil {
+		c.Parallel(first.store.parallel, len(jobs), decode)
+	} else {
+		first.store.parallel(len(jobs), decode)
+	}
 	for i, j := range jobs {
 		if slices.ContainsFunc(jobs[:i], func(earlier job) bool { return earlier.streamSearch == j.streamSearch && earlier.failure != nil }) {
 			continue

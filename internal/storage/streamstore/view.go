@@ -17,13 +17,25 @@ var ErrNotHeld = errors.New("entry is not held")
 // valid until the store is closed.
 type View struct {
 	streams []*state
+	caller  Caller // or nil
 }
+
+// Caller is whom a search works for.
+type Caller interface {
+	// Err ends the search with an error, once nobody waits for it.
+	Err() error
+	// Parallel must call run(n, f), or do as much with a function that calls f. So it sees the work that other threads do.
+	Parallel(run func(n int, f func(i int)), n int, f func(i int))
+}
+
+// For gives the same view, whose searches for an account's entries work for c.
+func (v *View) For(c Caller) *View { return &View{v.streams, c} }
 
 // View gives the streams as they are now.
 func (s *Store) View() *View {
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
-	v := &View{make([]*state, len(s.streams))}
+	v := &View{streams: make([]*state, len(s.streams))}
 	for i, st := range s.streams {
 		v.streams[i] = st.now.Load()
 	}
@@ -32,7 +44,7 @@ func (s *Store) View() *View {
 
 // Extend gives the same view, but with one stream as it is now.
 func (v *View) Extend(s entry.Outpost) *View {
-	next := &View{slices.Clone(v.streams)}
+	next := &View{slices.Clone(v.streams), v.caller}
 	next.streams[s] = v.streams[s].now.Load()
 	return next
 }
