@@ -63,7 +63,8 @@ func (*Done) Descriptor() ([]byte, []int) {
 type OpenAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The account to open. The next free number by default.
+	// The account to open. By default it takes the number after the highest, or once the last is open, the lowest never used.
+	// After a restore it goes on from a number drawn at random, clear of those that may have been lost.
 	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// The holder's name, which payers can check. Up to 140 characters.
 	Name         string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`

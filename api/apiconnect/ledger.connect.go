@@ -353,8 +353,8 @@ var (
 type LedgerClient interface {
 	// Pay makes one payment. Its answer is recorded: the same key and fields get
 	// the same answer for ever. After "unavailable" or "unknown", send it again.
-	// Only an outpost that loses every disk loses keys. A repeat of a payment then gets
-	// "possible_duplicate", but a refusal can't be recognized, and is judged afresh.
+	// Only an outpost that loses all or most of its disks loses keys. A repeat of a payment then gets
+	// "possible_duplicate" or a new id, but a refusal can't be recognized, and is judged afresh.
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
@@ -476,8 +476,8 @@ func (s LedgerFollowHistoryClientStream) Close() error {
 type LedgerHandler interface {
 	// Pay makes one payment. Its answer is recorded: the same key and fields get
 	// the same answer for ever. After "unavailable" or "unknown", send it again.
-	// Only an outpost that loses every disk loses keys. A repeat of a payment then gets
-	// "possible_duplicate", but a refusal can't be recognized, and is judged afresh.
+	// Only an outpost that loses all or most of its disks loses keys. A repeat of a payment then gets
+	// "possible_duplicate" or a new id, but a refusal can't be recognized, and is judged afresh.
 	Pay(context.Context, *api.Payment) (*api.Answer, error)
 	// PayBatch makes up to 10,000 payments, with an answer for each.
 	PayBatch(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
@@ -304,11 +305,7 @@ func airtime(entries float64, rate int64) time.Duration {
 
 // overdue reports whether an outpost's silence is longer than its distance and the plans explain.
 func (o *outlook) overdue(s entry.Outpost) bool {
-	sent := o.lastHeard(s)
-	if lit := o.nextLit(sent.Add(overdueAfter), s, o.home); lit > sent.Add(overdueAfter) {
-		sent = lit
-	}
-	return s != o.home && !o.heardInGap(s) && o.withBlackouts().Silence(s, o.home, sent).Missed > overdueAfter
+	return s != o.home && o.news(s).State == api.NewsDark
 }
 
 func (o *outlook) lastHeard(s entry.Outpost) entry.Time {
