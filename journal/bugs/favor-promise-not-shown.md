@@ -9,4 +9,4 @@ Trying a notice before each contact's end, as the report proposed, is not enough
 
 **Test.** `TestTheLongestPromiseBoundsEveryPromiseOfRandomPlans` compares it with a search of every minute. It failed before, and also passed once with 3,000 plans.
 
-**Cost.** A load with a favor searches a few times as many routes.
+**Cost.** On the reference network the search takes 0.12 s for 4,000 contacts and 1 s for 50,000, against 4 and 60 ms before (one run each, on a busy host). It runs at a load and a preview.
