@@ -32,7 +32,6 @@ func Identity(text string) string {
 }
 
 const (
-	months = `(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
 	day    = `(0?[1-9]|[12]\d|3[01])`
 	aDate  = "something that a spreadsheet has turned into a date"
 	asText = "Format the column as text and enter the references again, as they were first paid. In a new run, start each with a letter"
@@ -48,13 +47,11 @@ var manglings = []struct {
 }{
 	{regexp.MustCompile(`^\d+([.,]\d+)?[Ee][+-]\d+$|^\d[.,]\d+[Ee]\d+$`), "a number that a spreadsheet has shortened"},
 	{regexp.MustCompile(`^\d+[.,]\d+$|^\d{1,3}([,. \x{a0}\x{202f}]\d{3})+([.,]\d+)?$`), "a number that a spreadsheet may have reformatted"},
-	{regexp.MustCompile(`^\d\d?[-. ]+` + months + `([- ]\d{2,4})?$|^\d{1,4}/\d\d?/\d{1,4}\b|^\d\d?\.\d\d?\.\d{4}$|^\d\d?:\d\d:\d\d`), aDate},
+	{regexp.MustCompile(`^\d{1,4}/\d\d?/\d{1,4}\b|^\d\d?\.\d\d?\.\d{4}$|^\d\d?:\d\d:\d\d`), aDate},
 	// Short dates with other separators. Of the ISO forms only the full one, 2027-03-01, is never rewritten as another.
 	{regexp.MustCompile(`^(` + day + `[-.] ?` + day + `[-.] ?(\d\d|\d{4})|\d{4}\. ?` + day + `\. ?` + day + `|\d{4}-([1-9]-` + day + `|` + day + `-[1-9])|\d{4}[年년].*[日일])\.?( \d\d?:\d\d.*)?$`), aDate},
 	{regexp.MustCompile(`^=|^#$`), "a formula"},
 }
-
-var monthAndYear = regexp.MustCompile(`^` + months + `-\d\d$`)
 
 // errDateReference is for a workbook's cell that holds a date. Nothing tells what was typed into it.
 func errDateReference(shown string) error {
@@ -65,8 +62,8 @@ func checkReference(text, identity string) error {
 	switch {
 	case identity == "":
 		return errors.New("the reference is empty; give every payment one of its own, delete the row if it is a note, or label it Total if it is one")
-	case len(text) == len("Jan-27") && monthAndYear.MatchString(text):
-		return fmt.Errorf("the reference %q looks like something that a spreadsheet has turned into a date. %s other than a month's name", text, asText)
+	case namesMonth(identity):
+		return fmt.Errorf("the reference %q looks like %s, and could be paid twice. %s, and not with a month's name", text, aDate, asText)
 	case text[0] > '=' || words.Digits(text):
 		return nil
 	}

@@ -39,7 +39,7 @@ func TestEveryWayOfSavingGivesTheSamePayments(t *testing.T) {
 		"French":            "sep=;\nreference;from;to;amount;memo\nr1;mars:1;luna:2;1\u202f250,50;Café, rent\n7;mars:1;mars:3;8;\n",
 		"another separator": "sep=~\nreference~from~to~amount~memo\nr1~mars:1~luna:2~1'250.50~Café, rent\n'07~mars:1~mars:3~8~\n",
 		"title and gaps":    "Payroll \"March\",,,,\n,,,,\n\n" + strings.ReplaceAll(plain, "\n", "\n,,,,\n\n"),
-		"typed by hand":     " reference , from , to , amount , memo\nr1, mars: 1 , luna:2\u00a0, 1250.5, \"Café, rent\"\n7, mars:1, mars:3, 8\n",
+		"typed by hand":     " reference , from , to , amount , memo\nr1, mars: 1 , luna:2\u00a0, 1250.5, \"Café, rent\"\n7, mars:1, mars:3, 8",
 		"a total":           plain + "Total,,,\"1,258.50\",2 payments\n",
 		"a bare total":      plain + "\n,,,1258.5\n",
 		"a total on top":    strings.Replace(plain, "\n", "\n,,Summe:,1258.50,\n", 1),
@@ -212,12 +212,12 @@ func TestMangledReferencesAreRefused(t *testing.T) {
 		_, err := read(text)
 		return err
 	}
-	for _, r := range []string{"1.23457E+17", "1,23E+11", "1E+15", "12.0", "1,234,567", "3-Mar", "Mar-27", "3/1/2027", "01.03.2027", "#REF!", "#N/A", "####", "=A1", "4000123412341230", "'"} {
+	for _, r := range []string{"1.23457E+17", "1,23E+11", "1E+15", "12.0", "1,234,567", "3-Mar", "Mar-27", "mar-27", "3/1/2027", "01.03.2027", "#REF!", "#N/A", "####", "=A1", "4000123412341230", "'"} {
 		if err := sheetOf(r); err == nil || !strings.HasPrefix(err.Error(), "row 2: the reference") {
 			t.Errorf("%s: got %v", r, err)
 		}
 	}
-	if err := sheetOf("0", "000123", "2027-03-001", "2027/17", "mar-27", "no. #41", "12e4f0", "請求-1", "4000123412341230", "4000123412341231"); err != nil {
+	if err := sheetOf("0", "000123", "2027-03-001", "2027/17", "mar-2027", "no. #41", "12e4f0", "請求-1", "4000123412341230", "4000123412341231"); err != nil {
 		t.Error(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/network"
 )
@@ -20,13 +21,21 @@ func TestARowThatLacksCellsIsPaidOnlyIfItReadsOneWay(t *testing.T) {
 		amountLast + "b,mars:1,mars:3,12": "cut short",
 		"reference,amount,from,to,payee_name\na,1.00,mars:1,mars:2,Ada\nb,2.00,mars:1,mars:1": "cut short",
 		hours + "b,mars:1,mars:3,291.00,40\n":                                                 "ambiguous",
+		hours + "b,mars:1,mars:3,1.250,40\n":                                                  "ambiguous",
+		hours + "b,mars:1,mars:3,$291.00,40\n":                                                "ambiguous",
+		hours + "b,mars:1,mars:3,291 EUR,40\n":                                                "ambiguous",
+		first + "b, mars:1, mars:3, 12":                                                       "cut short",
+		first + "b,mars:1,mars:3,12.5":                                                        "cut short",
+		strings.ReplaceAll(first, ",", ";") + "b;mars:1;mars:3;1,25":                          "cut short",
 
-		first + "b,mars:1,mars:3,12\n":                                "",
-		first + "b,mars:1,mars:3,12,March":                            "",
-		amountLast + "b,mars:1,mars:3,12.00":                          "",
-		headings + "a,mars:1,mars:2,310\nb,mars:1,mars:3,12":          "",
-		amountLast + "b,mars:1,mars:3,12.5\nc,mars:1,mars:3,12":       "",
-		hours + "b,mars:1,mars:3,March,291.00\nc,mars:1,mars:3,,12\n": "",
+		first + "b,mars:1,mars:3,12\n":                                      "",
+		first + "b,mars:1,mars:3,12.50":                                     "",
+		hours + "b,mars:1,mars:3,1.3.2027,40\nc,mars:1,mars:3,Week 12,40\n": "",
+		first + "b,mars:1,mars:3,12,March":                                  "",
+		amountLast + "b,mars:1,mars:3,12.00":                                "",
+		headings + "a,mars:1,mars:2,310\nb,mars:1,mars:3,12":                "",
+		amountLast + "b,mars:1,mars:3,12.5\nc,mars:1,mars:3,12":             "",
+		hours + "b,mars:1,mars:3,March,291.00\nc,mars:1,mars:3,,12\n":       "",
 	} {
 		if _, err := read(text); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -63,11 +72,73 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 }
 
 func TestOnlyACurrencyMayStandBesideAnAmount(t *testing.T) {
-	for _, code := range []string{`0" k"`, `0" cents"`, `0.00"-"`, `"–"0.00`, `0" T€"`, `0"¢"`, `0.00" CR"`} {
+	for _, code := range []string{`0" k"`, `0" cents"`, `0.00"-"`, `"–"0.00`, `0" T€"`, `0"¢"`, `0"￠"`, `0"₥"`, `0.00" CR"`} {
 		expectRefusal(t, func(b testBook) { b.format("D6", code) }, "row 6: the amount is shown as")
 		expectRefusal(t, func(b testBook) { b.conditionalFormat("D6", code) }, `row 6: "amount" has a format, or a conditional format`)
 	}
 	for _, code := range []string{`[>=100000]##\,##\,##0.00;##,##0.00`, `0.00" EUR"`, `"US$"0.00`, `0.00" zł"`, `0"円"`, `"Fr. "0".–"`} {
 		expectPayroll(t, code, func(b testBook) { b.format("D6", code) })
+	}
+}
+
+func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
+	for end, refused := range map[string]bool{
+		"Invoices 12, 13, and 14,1310.00": true, "Invoices 12, 13, and 14, 1310": true,
+		"Week 12,1310,Sales,38.50": false, " Week 12, 1310.00, Sales, 38": false, `"Invoices 12, 13",1310,Sales,38`: false,
+	} {
+		got, err := read("reference,from,to,memo,amount,department,hours\nb,mars:1,mars:2," + end + "\n")
+		if refused != (err != nil) || err == nil && got[0].Amount != 1310_00 {
+			t.Errorf("%s: got %v, %v", end, got, err)
+		}
+	}
+}
+
+func TestAReferenceThatBecameADateIsRefusedInAnyLanguage(t *testing.T) {
+	dates := []string{"Jan 27", "03. Mrz", "mar-27", "feb-27", "03-janv", "janv.-27", "3.tammi", "III.27", "01.XII", "3月1日", "03월 01일", "2027年1月"}
+	// The library has names of months of its own, by the codes of languages.
+	b := newBook(t)
+	for language := range strings.FieldsSeq("407 C07 40C 410 C0A 419 41F") {
+		for month := range time.Month(12) {
+			b.must(b.SetCellValue(firstSheet, "A1", time.Date(2027, month+1, 3, 0, 0, 0, 0, time.UTC)))
+			b.format("A1", "[$-"+language+"]mmm-yy")
+			date, err := b.GetCellValue(firstSheet, "A1")
+			b.must(err)
+			dates = append(dates, date)
+		}
+	}
+	for _, date := range dates {
+		if _, err := read(headings + date + ",mars:1,mars:2,1.00,\n"); !strings.Contains(fmt.Sprint(err), aDate) {
+			t.Errorf("%s: got %v", date, err)
+		}
+	}
+	for _, reference := range []string{"2027-01", "3-1", "emp-27", "INV 27", "12-rent", "May 2027", "mar27", "jan", "set-001", "v-12", "3月-17"} {
+		if _, err := read(headings + reference + ",mars:1,mars:2,1.00,\n"); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestSpilledCellsAreAsCalculatedAsTheirFormula(t *testing.T) {
+	spill := func(cells, result string, stale bool) error {
+		b := newBook(t)
+		b.fill(firstSheet, []any{"department", "reference", "from", "to", "amount"},
+			[]any{"Sales", "a", "mars:1", "mars:2", 3100}, []any{"Sales", "b", "mars:1", "mars:3", 100})
+		b.edit(`<c r="A2".*?</c>`, fmt.Sprintf(`<c r="A2" t="str"><f t="array" ref=%q>SORT(Staff!A1:E2)</f>%s</c>`, cells, result))
+		if stale {
+			b.uncalculated()
+		}
+		_, _, err := Payments(b.saved(), "", network.Reference())
+		return err
+	}
+	const saved = "<v>Sales</v>"
+	for _, err := range []error{spill("A2:E3", saved, true), spill("A2:E3", "", false)} {
+		if strings.Count(fmt.Sprint(err), "not calculated") != 2 {
+			t.Errorf("got %v, want both rows refused", err)
+		}
+	}
+	for _, err := range []error{spill("A2:E3", saved, false), spill("A2:A3", saved, true)} {
+		if err != nil {
+			t.Error(err)
+		}
 	}
 }

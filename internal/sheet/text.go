@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
 // textTable is a table in a CSV file, whatever its separator.
@@ -86,8 +87,13 @@ var errCutShort = errors.New("the file ends in the middle of this line, so it ma
 func (t *textTable) cutShort(cells []string, line string) error {
 	place := t.places[t.amount]
 	cents := place < len(cells) && strings.LastIndexAny(cells[place], ".,") == max(len(cells[place])-1-words.Decimals, 0)
-	if !strings.HasSuffix(line, "\n") && (len(cells) < len(t.names) && len(cells) != t.width || place == len(cells)-1 && !cents && t.withCents && !t.withoutCents) {
-		return errCutShort
+	if !strings.HasSuffix(line, "\n") {
+		// People leave out the empty cells after an amount. Between commas its cents show that it is whole: elsewhere 1,25 may begin 1,250.00.
+		atAmount := place == len(cells)-1
+		ended := atAmount && (cents && t.Separator == ',' || t.typed(line, cells[place]))
+		if len(cells) < len(t.names) && len(cells) != t.width && !ended || atAmount && !cents && t.withCents && !t.withoutCents {
+			return errCutShort
+		}
 	}
 	if t.width = len(cells); place < len(cells) && cells[place] != "" {
 		t.withCents, t.withoutCents = t.withCents || cents, t.withoutCents || !cents
@@ -119,9 +125,17 @@ func (t *textTable) splitAmount(cells []string, line string) error {
 	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 }
 
-func isAmount(cell string) bool {
-	_, err := amount(cell)
-	return err == nil
+// typed reports whether a line has a space between the separator and a cell, which no spreadsheet writes.
+func (t *textTable) typed(line, cell string) bool {
+	return strings.Contains(line, string(t.Separator)+" "+cell)
+}
+
+// resemblesAmount reports whether a person could take a cell for a sum of money, even one that would be refused.
+func resemblesAmount(cell string) bool {
+	bare := shownNumber.FindString(cell)
+	before, after, _ := strings.Cut(cell, bare)
+	number := words.Digits(bare) || slices.ContainsFunc(amountForms, func(form *regexp.Regexp) bool { return form.MatchString(bare) })
+	return number && xlsx.OnlyCurrency(strings.Trim(before, "+-("), strings.Trim(after, ")"))
 }
 
 // shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00, or may have moved
@@ -135,7 +149,7 @@ func (t *textTable) shiftedAmount(cells []string, line string) error {
 		return nil
 	}
 	earlier := cells[min(max(afterAccounts, place-(len(t.names)-len(cells))), place):place]
-	if other := slices.IndexFunc(earlier, isAmount); other >= 0 {
+	if other := slices.IndexFunc(earlier, resemblesAmount); other >= 0 {
 		return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if a cell before it was left out; give the row as many cells as the header", cells[place], earlier[other])
 	}
 	if place+1 == len(cells) {
@@ -143,11 +157,17 @@ func (t *textTable) shiftedAmount(cells []string, line string) error {
 	}
 	later := cells[place+1:]
 	if len(cells) == len(t.names) { // as in any file that a program saved, where only a whole number is in doubt
-		if later = later[:1]; t.Separator != ',' || !words.Digits(cells[place]) {
+		switch {
+		case !words.Digits(cells[place]):
+			return nil
+		case t.typed(line, cells[place]+string(t.Separator)):
+		case t.Separator == ',':
+			later = later[:1]
+		default:
 			return nil
 		}
 	}
-	other := slices.IndexFunc(later, isAmount)
+	other := slices.IndexFunc(later, resemblesAmount)
 	if other < 0 || strings.Contains(line, cells[place-1]+`"`+string(t.Separator)) {
 		return nil
 	}

@@ -22,3 +22,5 @@ whose commas the library leaves before a short number. Comparing 41 money format
 ## Cost
 
 A currency under a name that is not listed is refused.
+
+A tester, a model, later suspected the full-width `￠`, which did pass as a currency. It is now refused, with the signs of the mill and the pfennig.

@@ -42,6 +42,7 @@ type examiner struct {
 	cells   []Cell
 	// The overlays that start below the current row, and those that reach it.
 	ahead, current []overlay
+	uncalculated   []overlay // ranges that formulas spill into
 }
 
 func (w Worksheet) newExaminer(places []int) (e *examiner, body []byte, err error) {

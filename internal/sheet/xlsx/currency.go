@@ -8,8 +8,8 @@ import (
 )
 
 var (
-	// currencySign matches the signs and short names of whole units. It leaves out ¢, and the likes of k€ and T€.
-	currencySign = regexp.MustCompile(`^([^\P{Sc}¢]|(US|CA?|AU?|NZ|HK|S|R|NT|MX|Mex)\$|(CN|JP)¥|` +
+	// currencySign matches the signs and short names of whole units. It leaves out those of fractions, such as ¢, and the likes of k€ and T€.
+	currencySign = regexp.MustCompile(`^([^\P{Sc}¢￠₥₰]|(US|CA?|AU?|NZ|HK|S|R|NT|MX|Mex)\$|(CN|JP)¥|` +
 		`([Kk]r|S?Fr|Rs|Rp|RM|R|TL|Ft|zł|Kč|lei|руб|р|грн|лв|[Ee]uros?|[Dd]ollars?|円|元|원)\.?)?$`)
 	noCents = regexp.MustCompile(`^[.,][-–—]*`) // as in 310.–
 )

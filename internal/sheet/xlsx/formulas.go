@@ -17,11 +17,40 @@ import (
 // ErrUncalculated is why a cell with a formula has no result that can be relied on.
 var ErrUncalculated = errors.New("has a formula that is not calculated; open the workbook in a spreadsheet, set it to calculate automatically and save it again")
 
+type formula struct {
+	Type  string `xml:"t,attr"`
+	Range string `xml:"ref,attr"`
+}
+
+// spills reports whether a formula fills a range, whose other cells are saved as if they were constants.
+func (f *formula) spills() bool {
+	return f != nil && !slices.Contains([]string{"", "normal", "shared"}, f.Type)
+}
+
+func (c *storedCell) hasResult() bool { return c.Value != nil && (*c.Value != "" || c.Type == "str") }
+
+// noteSpills keeps the ranges that reach a row and whose formulas, in whichever column, were not saved as calculated.
+func (e *examiner) noteSpills(r *storedRow) error {
+	e.uncalculated = slices.DeleteFunc(e.uncalculated, func(o overlay) bool { return o.bottom < r.Number })
+	for i := range r.Cells {
+		if c := &r.Cells[i]; c.Formula.spills() && c.Formula.Range != "" && (e.book.stale || !c.hasResult()) {
+			cells, err := overlay{}.over(c.Formula.Range)
+			if err != nil {
+				return damaged(err)
+			}
+			e.uncalculated = append(e.uncalculated, cells)
+		}
+	}
+	return nil
+}
+
 // checkResult says whether a cell's value was saved as calculated, or is what the library calculates. If not, it is blank if the library gives
 // nothing or zero. Calculating loads the whole worksheet, which a workbook that a spreadsheet has saved seldom needs.
 func (e *examiner) checkResult(row int, c *storedCell) (calculated, blank bool) {
-	saved := *cmp.Or(c.Value, new(""))
-	hasResult := saved != "" || c.Value != nil && c.Type == "str"
+	if slices.ContainsFunc(e.uncalculated, func(o overlay) bool { return o.left <= c.column && c.column <= o.right }) {
+		return false, false
+	}
+	saved, hasResult := *cmp.Or(c.Value, new("")), c.hasResult()
 	if c.Formula == nil || hasResult && !e.book.stale {
 		return true, false
 	}
@@ -80,10 +109,10 @@ func (b *Book) hasOnlyPlainFormulas() bool {
 				break
 			} else if ok && start.Name.Local == "f" {
 				var f struct {
-					Type string `xml:"t,attr"`
+					formula
 					Text string `xml:",chardata"`
 				}
-				if d.DecodeElement(&f, &start) != nil || !slices.Contains([]string{"", "normal", "shared"}, f.Type) || !isPlain(f.Text) {
+				if d.DecodeElement(&f, &start) != nil || f.spills() || !isPlain(f.Text) {
 					return false
 				}
 			}

@@ -67,6 +67,7 @@ func (w Worksheet) Rows(columns []int) iter.Seq2[Row, error] {
 				break
 			}
 			if last = r; bad == nil {
+				bad = e.noteSpills(&stored)
 				r.Cells = e.examine(&stored, r.Text)
 			}
 			if !yield(r, bad) || bad != nil {
@@ -108,7 +109,7 @@ type storedCell struct {
 	Name    string    `xml:"r,attr"`
 	Type    string    `xml:"t,attr"`
 	Style   int       `xml:"s,attr"`
-	Formula *struct{} `xml:"f"`
+	Formula *formula  `xml:"f"`
 	Value   *string   `xml:"v"`
 	Inline  *richText `xml:"is"`
 

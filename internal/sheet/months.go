@@ -1,0 +1,43 @@
+package sheet
+
+import (
+	"regexp"
+	"strings"
+)
+
+// shortMonths has the names that spreadsheets give months in a short date, as Identity spells them.
+var shortMonths = func() map[string]bool {
+	names := map[string]bool{}
+	for name := range strings.FieldsSeq(`
+		jan feb mar apr may jun jul aug sep sept oct nov dec
+		jän mär mrz mai okt dez mrt maa mei maj des
+		janv févr mars avr juin juil août déc
+		ene abr ago dic gen mag giu lug set ott fev out ian iun iul noi
+		tammi helmi maalis huhti touko kesä heinä elo syys loka marras joulu
+		sty lut kwi cze lip sie wrz paź lis gru
+		febr márc ápr máj jún júl szept
+		oca şub nis haz tem ağu eyl eki kas ara agu agt ags nop
+		янв фев мар апр май июн июл авг сен окт ноя дек февр март июнь июль сент нояб
+		січ лют бер кві тра чер лип сер вер жов лис гру
+		ιαν φεβ μαρ απρ μαϊ ιουν ιουλ αυγ σεπ οκτ νοε δεκ`) {
+		names[name] = true
+	}
+	return names
+}()
+
+var (
+	// A year of four digits after the month is as it was typed: a spreadsheet leaves two.
+	namedDate = regexp.MustCompile(`^\d\d?[-./ ]+\pL+\.?([-./ ]+\d{2,4})?$|^\pL+[-./ ]+\d\d$`)
+	// Czech and Slovak have Roman numerals for names, and Chinese, Japanese and Korean a number and a sign.
+	numberedDate = regexp.MustCompile(`^\d\d?\.` + romanMonth + `$|^` + romanMonth + `\.\d\d$|^\d\d?[月월] ?\d\d?[日일]$|^\d{2,4}[年년] ?\d\d?[月월]$`)
+)
+
+const romanMonth = `(i[vx]|v|v?i{1,3}|xi{0,2})`
+
+// namesMonth reports whether an Identity is a month with its day or year, as a spreadsheet rewrites 3-1 or 2027-01.
+func namesMonth(identity string) bool {
+	if shortMonths[strings.Trim(identity, "0123456789-./ ")] {
+		return namedDate.MatchString(identity)
+	}
+	return strings.ContainsAny(identity, ".月월") && numberedDate.MatchString(identity)
+}
