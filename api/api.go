@@ -14,6 +14,7 @@ import (
 // Limits on calls.
 const (
 	MaxBatch         = 10_000                         // payments in a batch
+	BatchPart        = 256                            // the fewest rows of a batch that are settled in one step, if their memos are short
 	MaxBatchBytes    = 16 << 20                       // the body of a batch
 	MaxRequestBytes  = 64 << 10                       // the body of any other call
 	MaxLookUps       = 500                            // keys in one LookUpKeys

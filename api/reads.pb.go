@@ -1750,12 +1750,14 @@ type LookUpKeysResponse_Result struct {
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set if it was accepted. It has no position.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// Set if it was refused: a hash of the request's fields, which tells whether
+	// Set if it was refused, or is in doubt: a hash of the request's fields, which tells whether
 	// a request would replay the refusal. docs/formats/ledger.md defines it.
 	Fingerprint uint64 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Both are set if the key has no answer and the payment would get "possible_duplicate", as in an Answer.
-	DuplicateOf   string   `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
-	Matches       *Matches `protobuf:"bytes,6,opt,name=matches,proto3" json:"matches,omitempty"`
+	DuplicateOf string   `protobuf:"bytes,5,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
+	Matches     *Matches `protobuf:"bytes,6,opt,name=matches,proto3" json:"matches,omitempty"`
+	// Set if the key has no answer, but is taken by a refusal that a restore has left in doubt.
+	InDoubt       bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1830,6 +1832,13 @@ func (x *LookUpKeysResponse_Result) GetMatches() *Matches {
 		return x.Matches
 	}
 	return nil
+}
+
+func (x *LookUpKeysResponse_Result) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Flow is what the accounts of one outpost paid to those of another.
@@ -1960,18 +1969,19 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12!\n" +
 	"\famount_minor\x18\x04 \x01(\x03R\vamountMinor\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memo\"\x9d\x03\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\"\xb8\x03\n" +
 	"\x12LookUpKeysResponse\x12@\n" +
 	"\aresults\x18\x01 \x03(\v2&.meridian.v1.LookUpKeysResponse.ResultR\aresults\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12B\n" +
-	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xd9\x01\n" +
+	"\x0fkeys_lost_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\rkeysLostUntil\x1a\xf4\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12(\n" +
 	"\x05entry\x18\x03 \x01(\v2\x12.meridian.v1.EntryR\x05entry\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12!\n" +
 	"\fduplicate_of\x18\x05 \x01(\tR\vduplicateOf\x12.\n" +
-	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\"V\n" +
+	"\amatches\x18\x06 \x01(\v2\x14.meridian.v1.MatchesR\amatches\x12\x19\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\"V\n" +
 	"\x11GetBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x04asOf\"\xc1\x04\n" +

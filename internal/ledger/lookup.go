@@ -61,9 +61,10 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 	at := qs.moment()
 	place := keys.Make(payer, key)
 	record, found, err := qs.keys.findBy(&place, qs.keys.Lookup)
+	var doubted keys.Record
 	if record.Code != 0 {
 		if found, err = qs.keys.refusalStands(payer, &place, record); !found {
-			record = keys.Record{}
+			doubted, record = record, keys.Record{}
 		}
 	}
 	var former keys.Record
@@ -77,7 +78,7 @@ func (qs *Queries) lookUp(payer entry.Account, key string) (Found, entry.Number,
 		record, found = keys.Record{Fields: former.Fields, Number: uint64(row)}, row != 0
 	}
 	if err == nil && !found {
-		record, err = keys.Record{}, ErrNotFound
+		return Found{InDoubt: doubted.Code != 0, Fingerprint: doubted.Fields, FinalPosition: at.tip.Position}, 0, at, ErrNotFound
 	}
 	return Found{Refusal: Reason(record.Code), Fingerprint: record.Fields, FinalPosition: at.tip.Position}, entry.Number(record.Number), at, err
 }

@@ -102,8 +102,10 @@ type PastBalance struct {
 type Found struct {
 	Row Row
 	// Refusal is set instead of Row if a key was settled by a refusal, and Fingerprint is then that of the request.
-	Refusal       Reason
-	Fingerprint   uint64
+	Refusal     Reason
+	Fingerprint uint64
+	// InDoubt comes with ErrNotFound and a Fingerprint, if the key is taken by a refusal that may not have stood.
+	InDoubt       bool
 	FinalPosition entry.Position
 }
 

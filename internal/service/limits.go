@@ -24,7 +24,7 @@ var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
 		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
-		scans:  1, idleConnections: 128, partRows: 256, partText: 32 << 10, public: true,
+		scans:  1, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
 	}
 	// The other roles (staff) act for the whole outpost, and may use all of its speed. Their limits only leave
 	// room for other tokens, by keeping their writes just within the bounds of the replica's shared queue.

@@ -137,6 +137,7 @@ func (s *service) LookUpKeys(ctx context.Context, in *api.LookUpKeysRequest) (_ 
 			result := &api.LookUpKeysResponse_Result{}
 			switch found, err := reader.Find(requests[i].From, k.Key); {
 			case errors.Is(err, ledger.ErrNotFound):
+				result.InDoubt, result.Fingerprint = found.InDoubt, found.Fingerprint
 				if k.To == "" {
 					break
 				}

@@ -18,7 +18,7 @@ References keep their form, since keys are made from it, and the guide now says 
 ## What failed, and what is left
 
 The tester suggested asking for any memo when the row's is not ASCII. That misses the row in ASCII capitals whose earlier payment had the ß, so the replica must fold too.
-Zeros go before spaces do, so `2027 03` equals `2027 3`, but not `202703`.
+Zeros went before spaces did, which [left another bug](memo-spacing-paid-twice.md).
 
 ## Cost
 

@@ -25,7 +25,7 @@ run stops at the first batch with a key that is another's. [runs.md](../../docs/
 | Reserve only a sample of a long sheet | Two long sheets with few rows in common would still both pay. Not built |
 | Let a batch say "only if this payer has paid nothing since" | A new ledger command, and a busy payer's sheet might never get through. Not built |
 
-Two sheets that differ and have over 10,000 rows at an outpost can each take a key that the other needs. Both then stop, and give their keys up.
+Two sheets that differ and have over [256 rows](equal-sheets-both-stop.md) at an outpost can each take a key that the other needs. Both then stop, and give their keys up.
 The command of 3c9c54b reserves under other keys, so it and this one don't see each other's reservations.
 
 ## Cost

@@ -298,7 +298,7 @@ func TestARefusalInATailIsNotReplayed(t *testing.T) {
 			again := w.payUnchecked(far, rent)
 			w.require(again.Outcome == ledger.Invalid && again.Reason == ledger.PossibleDuplicate, "its retry got %+v", again)
 			found, err := w.ledgerOf(w.leader(far)).PaymentByKey(payer, key)
-			w.require(errors.Is(err, ledger.ErrNotFound), "its key has %+v, %v", found, err)
+			w.require(errors.Is(err, ledger.ErrNotFound) && found.InDoubt && found.Fingerprint != 0, "its key has %+v, %v", found, err)
 			rent.Requests[0].AllowDuplicate = true
 			paid := w.payUnchecked(far, rent)
 			w.require(paid.Outcome == ledger.Accepted && !paid.Replayed, "with the flag it got %+v", paid)

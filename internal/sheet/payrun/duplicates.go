@@ -66,20 +66,29 @@ func (r *Run) findDuplicates(ctx context.Context, s *search, rows []*Row) error 
 		ownRows[row.ID] = row
 	}
 	for _, row := range having(New, suspects) {
-		found := s[row.From.Home()].found
-		payments := found[row.likeness()]
-		// Of the payments that this sheet's rows made, only the oldest is kept, so that many twins cost little.
-		for len(payments) > 1 && ownRows[payments[len(payments)-1].id] != nil {
-			payments = payments[:len(payments)-1]
-			found[row.likeness()] = payments
-		}
-		p := payments[len(payments)-1]
-		if twin := ownRows[p.id]; twin == nil || r.addedSince(row, twin) {
-			row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with the same memo at %s, as %s",
-				r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
+		spellings := s[row.From.Home()].found[row.likeness()]
+		for i := range spellings {
+			if sameMemo(spellings[i].memo, row.Memo) && r.refuseRepeat(row, &spellings[i], ownRows) {
+				break
+			}
 		}
 	}
 	return r.findOtherPayers(ctx, s, rows, ownRows)
+}
+
+// refuseRepeat refuses a row that repeats one of some payments, and reports whether it did.
+func (r *Run) refuseRepeat(row *Row, s *spelling, ownRows map[string]*Row) bool {
+	// Of the payments that this sheet's rows made, only the oldest is kept, so that many twins cost little.
+	for len(s.payments) > 1 && ownRows[s.payments[len(s.payments)-1].id] != nil {
+		s.payments = s.payments[:len(s.payments)-1]
+	}
+	p := s.payments[len(s.payments)-1]
+	if twin := ownRows[p.id]; twin != nil && !r.addedSince(row, twin) {
+		return false
+	}
+	row.repeats(p.id, fmt.Sprintf("%s paid %s to %s with the same memo at %s, as %s",
+		r.Network.FormatAccount(row.From), words.Amount(row.Amount), r.Network.FormatAccount(row.To), words.Time(p.accepted.UTC()), p.id))
+	return true
 }
 
 func (r *Row) repeats(id, message string) {

@@ -31,6 +31,7 @@ type desk struct {
 	dir      string // of the record of payers, if it is kept
 	allow    []string
 	retry    bool
+	atomic   bool
 	last     *Run
 	stuck    error // of the last run
 }
@@ -56,7 +57,7 @@ func (d *desk) pay(name string, lines ...string) string {
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{
-		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, RetryRefused: d.retry, MayRead: func(entry.Account) bool { return true },
+		Name: name, Network: d.net, Payers: payers, Outposts: d.outposts, AllowedReferences: d.allow, RetryRefused: d.retry, Atomic: d.atomic, MayRead: func(entry.Account) bool { return true },
 		MayPay: func(a entry.Account) error {
 			if d.outposts[a.Home()] == nil {
 				return errLost
@@ -229,6 +230,11 @@ func TestARetypedMemoIsTheSame(t *testing.T) {
 		{"ΜΙΣΘΟΣ", "Μισθος", "possible_duplicate"},
 		{"Invoice 0042", "Invoice 42", "possible_duplicate"},
 		{"INV 42", "inv042", "possible_duplicate"},
+		{"RF18 5390 0754 7034", "RF18539007547034", "possible_duplicate"},
+		{"Bonus 1000", "Bonus 1 000", "possible_duplicate"},
+		{"2027 03 bonus 1 000", "2027 3 bonus 1000", "possible_duplicate"},
+		{"Invoice 101", "Invoice 110", "new"},
+		{"2027 3", "202703", "new"},
 		{"Invoice 10", "Invoice 1", "new"},
 		{"Invoice 101", "Invoice 11", "new"},
 		{"Invoice 0", "Invoice", "new"},

@@ -61,7 +61,7 @@ func (r *Row) from(payer entry.Account) *Row {
 
 // follow goes to the end of each row's chain. With retry, a row that was only ever refused is New.
 func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
-	var unpaid []*Row
+	var unpaid, doubted []*Row
 	for len(rows) > 0 {
 		earlier, err := r.lookUp(ctx, rows, 0)
 		if err != nil {
@@ -70,12 +70,14 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		var next []*Row
 		for i, row := range rows {
 			switch {
-			case earlier[i].Outcome == api.OutcomeRefused:
-				row.Reason, row.edited = earlier[i].Reason, earlier[i].Fingerprint != row.fingerprint()
+			case isRefused(earlier[i]):
+				row.Reason, row.edited = refusalReason(earlier[i]), earlier[i].Fingerprint != row.fingerprint()
 				row.attempt++
 				next = append(next, row)
 			case earlier[i].Outcome == api.OutcomeAccepted:
 				r.paidBefore(row, earlier[i].Entry)
+			case row.attempt > 0 && row.Reason == ReasonInDoubt:
+				unpaid, doubted = append(unpaid, row), append(doubted, row)
 			case row.attempt == 0 || row.edited || retry:
 				unpaid = append(unpaid, row)
 			default:
@@ -86,9 +88,15 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		rows = next
 	}
 	if len(unpaid) > 0 && r.lostKeys(unpaid[0].From.Home()) {
-		return r.matchLostKeys(ctx, unpaid)
+		if err := r.matchLostKeys(ctx, unpaid); err != nil {
+			return err
+		}
+	} else {
+		settleAll(unpaid, New, "", "")
 	}
-	settleAll(unpaid, New, "", "")
+	for _, row := range having(New, doubted) {
+		r.weighDoubt(row, retry)
+	}
 	return nil
 }
 
@@ -103,8 +111,8 @@ func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
 	}
-	if earlier[0].Outcome == api.OutcomeRefused {
-		message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", earlier[0].Reason)
+	if isRefused(earlier[0]) {
+		message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", refusalReason(earlier[0]))
 		settleAll(rows, Refused, reasonBatchRefused, message)
 		r.warn("%s", message)
 	}

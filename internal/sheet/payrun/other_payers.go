@@ -15,11 +15,14 @@ const maxOtherPayers = 1_000_000
 // findOtherPayers refuses the New rows that this run has paid from another account, although Payers doesn't
 // say so. It looks each row's keys up under every account that has lately made the row's payment.
 func (r *Run) findOtherPayers(ctx context.Context, s *search, rows []*Row, ownRows map[string]*Row) error {
+	hasOthers := func(s spelling) bool {
+		return slices.ContainsFunc(s.payments, func(p recentPayment) bool { return ownRows[p.id] == nil })
+	}
 	var payers [entry.MaxOutposts]map[likeness][]entry.Account
 	for home := range r.Outposts {
 		payers[home] = map[likeness][]entry.Account{}
-		for like, payments := range s[home].found {
-			if r.MayPay(like.from) == nil && slices.ContainsFunc(payments, func(p recentPayment) bool { return ownRows[p.id] == nil }) {
+		for like, spellings := range s[home].found {
+			if r.MayPay(like.from) == nil && slices.ContainsFunc(spellings, hasOthers) {
 				payers[home][like.anyPayer()] = append(payers[home][like.anyPayer()], like.from)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -29,7 +30,7 @@ const reservationPeriod = RecentDays / 2 * 24 * time.Hour
 // the reservation, and the recorded fingerprint tells which run that was. In each period the keys are a
 // chain like a row's: an even attempt takes the reservation, and the odd one after it gives it up.
 type reservation struct {
-	sum   xxh3.Uint128 // of the likeness
+	sum   xxh3.Uint128 // of the payment
 	rows  []*Row       // all of the sheet that are alike
 	owner *Row         // the first of them that is to be paid
 	held  []heldKey
@@ -41,8 +42,7 @@ type heldKey struct {
 	fresh   bool // taken by this command, so no earlier one has a payment on its way under it
 }
 
-// reservations has one for each different payment among the rows to check. Every run has them in the
-// same order, and stops at the first batch that it can't have, so of equal sheets one gets them all.
+// reservations has one for each different payment among the rows to check, in an order that every run shares.
 func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 	if !slices.ContainsFunc(rows, (*Row).needsCheck) {
 		return homes
@@ -51,14 +51,23 @@ func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 		sum xxh3.Uint128
 		row *Row
 	}
-	all := make([]hashed, len(rows))
+	all := make([]hashed, 0, len(rows))
 	var text []byte
+	var memos [2]string
 	for i, row := range rows {
-		text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
-		text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
-		text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
-		text = append(text, row.memo...)
-		all[i] = hashed{xxh3.Hash128(text), row}
+		if i == 0 || row.Memo != rows[i-1].Memo {
+			memos[0], memos[1] = reservedMemos(row.Memo)
+		}
+		for n, memo := range memos {
+			if n > 0 && memo == memos[0] {
+				break
+			}
+			text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
+			text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
+			text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
+			text = append(text, memo...)
+			all = append(all, hashed{xxh3.Hash128(text), row})
+		}
 	}
 	slices.SortFunc(all, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.sum.Hi, b.sum.Hi), cmp.Compare(a.sum.Lo, b.sum.Lo)) })
 	for len(all) > 0 {
@@ -75,11 +84,21 @@ func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 }
 
 // reserve refuses New rows that another run has reserved. If take is set, it reserves the others for this run.
+//
+// A run stops at the first batch that it can't have. Its first is one that every outpost settles in one step,
+// so of equal sheets one gets them all, and the others take nothing that could stop it.
 func (r *Run) reserve(ctx context.Context, rows []*Row, take bool) (all []*reservation, _ error) {
-	for home, some := range reservations(rows) {
-		for batch := range slices.Chunk(some, api.MaxBatch) {
-			all = append(all, batch...)
-			if err := r.reserveBatch(ctx, batch, take); err != nil {
+	for home, rest := range reservations(rows) {
+		for size := api.BatchPart; len(rest) > 0; size = api.MaxBatch {
+			batch := rest[:min(size, len(rest))]
+			var err error
+			if take && len(all) == 0 { // nor may it take this period's keys if another run has the last one's
+				err = r.reserveBatch(ctx, batch, false)
+			}
+			if err == nil && !slices.ContainsFunc(batch, (*reservation).lost) {
+				err = r.reserveBatch(ctx, batch, take)
+			}
+			if all, rest = append(all, batch...), rest[len(batch):]; err != nil {
 				return all, fmt.Errorf("%s: %w", r.Network.Name(entry.Outpost(home)), err)
 			}
 			if slices.ContainsFunc(batch, (*reservation).lost) {
@@ -152,15 +171,19 @@ func (r *Run) takeTurns(ctx context.Context, turns []turn) error {
 			return err
 		}
 		var used []turn
+		tried := map[*reservation]uint32{}
 		for i, t := range turns {
 			if answers[i].Outcome == api.OutcomeRefused && !answers[i].Replayed {
 				t.held = append(t.held, heldKey{t.marker.chain, t.marker.attempt, true})
 			} else {
-				used = append(used, t)
+				used, tried[t.reservation] = append(used, t), t.marker.attempt
 			}
 		}
 		if turns, err = r.freeTurns(ctx, used); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(turns, func(t turn) bool { return t.marker.attempt == tried[t.reservation] }) {
+			return errors.New("a payment could not be reserved, since a look-up doesn't show who has used its key")
 		}
 	}
 	return nil
@@ -177,7 +200,7 @@ func (r *Run) freeTurns(ctx context.Context, turns []turn) (free []turn, _ error
 		var used []turn
 		var fingerprints []uint64
 		for i, t := range turns {
-			if taken[i].Outcome == "" {
+			if !isUsed(taken[i]) {
 				free = append(free, t)
 			} else {
 				used, fingerprints = append(used, t), append(fingerprints, taken[i].Fingerprint)
@@ -190,11 +213,13 @@ func (r *Run) freeTurns(ctx context.Context, turns []turn) (free []turn, _ error
 		turns = nil
 		for i, t := range used {
 			switch {
-			case released[i].Outcome != "":
+			case isUsed(released[i]):
 				t.marker.attempt += 2
 				turns = append(turns, t)
 			case slices.ContainsFunc(t.rows, func(row *Row) bool { return marker(row).fingerprint() == fingerprints[i] }):
-				t.held = append(t.held, heldKey{chain: t.marker.chain, attempt: t.marker.attempt})
+				if key := (heldKey{chain: t.marker.chain, attempt: t.marker.attempt}); !slices.Contains(t.held, key) {
+					t.held = append(t.held, key)
+				}
 			default:
 				settleAll(toCheck(t.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to make the same payment")
 			}
@@ -230,8 +255,8 @@ func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ 
 		some := rows[:min(size, len(rows))]
 		response, err := r.Outposts[rows[0].From.Home()].PayBatch(ctx, (&sender{Run: r}).request(some))
 		switch {
-		case client.RetryAfter(err) > longestShareWait && len(some) > 1:
-			size = len(some) / 2
+		case client.RetryAfter(err) > longestShareWait && len(some) > api.BatchPart:
+			size = max(len(some)/2, api.BatchPart)
 			continue
 		case waitForShare(ctx, err):
 			continue
@@ -241,7 +266,7 @@ func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ 
 			return nil, errShort
 		}
 		for _, a := range response.Answers {
-			if a.Outcome != api.OutcomeRefused && a.Reason != api.ReasonKeyReused {
+			if a.Outcome != api.OutcomeRefused && a.Reason != api.ReasonKeyReused && !answersInDoubt(a) {
 				return nil, fmt.Errorf("a payment could not be reserved: %s: %s", a.Reason, a.Message)
 			}
 		}

@@ -1,7 +1,9 @@
 package payrun
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -125,4 +127,83 @@ func TestRowsThatWereAllRefusedAreFreeForAnotherRun(t *testing.T) {
 	d.expect(api.ReasonUnknownPayee, "two", row)
 	d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }}).expect("unsettled", "three", row)
 	d.expect("possible_duplicate", "four", row)
+}
+
+func TestAReservationCoversARetypedMemo(t *testing.T) {
+	d := newDesk(t)
+	cutOff := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }})
+	const row = "r,a:1,a:9,1.00,"
+	cutOff.expect("unsettled", "one", row+"Salary 2027 03")
+	d.expect("possible_duplicate", "two", row+"Salary 202703")
+	d.expect("possible_duplicate", "three", row+"Salary 2027 3")
+	d.expect("new", "four", row+"Salary 202730")
+	d.expect("new", "one", row+"Salary 2027 03")
+}
+
+// markersVia hands the batches that take or give up reservations to a function.
+type markersVia struct {
+	Outpost
+	send func(context.Context, *api.PayBatchRequest) (*api.PayBatchResponse, error)
+}
+
+func (m markersVia) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+	if reserves(r) {
+		return m.send(ctx, r)
+	}
+	return m.Outpost.PayBatch(ctx, r)
+}
+
+// Bob's first batch is settled just after the first part of Ann's, and he is cut off before he can give anything up.
+func TestOfEqualSheetsOnePaysThoughBatchesAreSettledInParts(t *testing.T) {
+	d := newDesk(t)
+	var rows []string
+	for i := range 2 * api.BatchPart {
+		rows = append(rows, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
+	}
+	home, ann, bob := d.outposts[0], d.through(meddler{}), d.through(meddler{})
+	annBegan, bobEnded := make(chan struct{}), make(chan struct{})
+	letBobIn := sync.OnceFunc(func() { close(annBegan); <-bobEnded })
+	ann.outposts[0] = markersVia{home, func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+		whole := &api.PayBatchResponse{}
+		for part := range slices.Chunk(r.Payments, api.BatchPart) {
+			response, err := home.PayBatch(ctx, &api.PayBatchRequest{Payments: part})
+			if letBobIn(); err != nil {
+				return nil, err
+			}
+			whole.Answers = append(whole.Answers, response.Answers...)
+		}
+		return whole, nil
+	}}
+	var running sync.WaitGroup
+	var annGot string
+	began := false
+	bob.outposts[0] = markersVia{home, func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+		if began {
+			return nil, errLost
+		}
+		began = true
+		running.Go(func() { annGot = ann.pay("ann", rows...) })
+		<-annBegan
+		return home.PayBatch(ctx, r)
+	}}
+	bobGot := bob.pay("bob", rows...)
+	close(bobEnded)
+	running.Wait()
+	if paid := strings.Count(annGot, "new") + strings.Count(annGot, "replayed"); paid != len(rows) || strings.Contains(bobGot, "new") {
+		t.Errorf("Ann paid %d of %d rows, and Bob %d", paid, len(rows), strings.Count(bobGot, "new"))
+	}
+}
+
+func TestARunThatFindsAnotherTakesNothingFromIt(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }}).expect("unsettled", "one", row)
+	later := d.through(meddler{clockAhead: reservationPeriod})
+	// It is cut off after a batch of reservations has been settled.
+	later.outposts[0] = markersVia{later.outposts[0], func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+		_, err := d.outposts[0].PayBatch(ctx, r)
+		return nil, cmp.Or(err, errLost)
+	}}
+	later.pay("two", row)
+	d.through(meddler{clockAhead: reservationPeriod}).expect("new", "one", row)
 }

@@ -65,6 +65,8 @@ const (
 	ReasonPayerChanged = "payer_changed"
 	// ReasonRunStopped means that the row was not sent, because another one stopped the run.
 	ReasonRunStopped = "run_stopped"
+	// ReasonInDoubt means that the row has a refusal which, since a restore, the outpost can't vouch for.
+	ReasonInDoubt = "refusal_in_doubt"
 )
 
 // Row is a payment and what has become of it.
@@ -78,7 +80,7 @@ type Row struct {
 	DuplicateOf string
 	KeyLost     bool
 
-	memo    string // as compared
+	memo    string // bare
 	chain   chainID
 	attempt uint32
 	edited  bool // since its last refusal
@@ -181,7 +183,7 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
 			slab[i].memo = slab[i-1].memo
 		} else {
-			slab[i].memo = comparedMemo(p.Memo)
+			slab[i].memo = bareMemo(p.Memo)
 		}
 	}
 	return rows, cmp.Or(problems.Err(), r.allowDuplicates(rows))

@@ -13,39 +13,22 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/sheet"
 )
 
 // RecentDays is how far back duplicates are looked for, in mission time. It
 // spans a long weekend, and lets a weekly sheet through even two days early.
 const RecentDays = 5
 
-// likeness is what a duplicate shares with the payment that it repeats.
+// likeness is what a duplicate shares with the payment that it repeats. Their memos must also pass sameMemo.
 type likeness struct {
 	from, to entry.Account
 	amount   entry.Amount
-	memo     string // as compared
+	memo     string // bare
 }
 
 func (r *Row) likeness() likeness { return likeness{r.From, r.To, r.Amount, r.memo} }
 
 func (l likeness) anyPayer() likeness { return likeness{0, l.to, l.amount, l.memo} }
-
-// comparedMemo is a memo without its letter case, its spaces and the leading zeros of its numbers.
-func comparedMemo(memo string) string {
-	text := sheet.Identity(memo)
-	isDigit := func(i int) bool { return i < len(text) && '0' <= text[i] && text[i] <= '9' }
-	kept := make([]byte, 0, len(text))
-	for i, inNumber := 0, false; i < len(text); i++ {
-		if text[i] == '0' && !inNumber && isDigit(i+1) {
-			continue
-		}
-		if inNumber = isDigit(i); text[i] != ' ' {
-			kept = append(kept, text[i])
-		}
-	}
-	return string(kept)
-}
 
 // recentPayment is one that a search found.
 type recentPayment struct {
@@ -53,12 +36,18 @@ type recentPayment struct {
 	accepted entry.Time
 }
 
+// spelling is the payments of one likeness that have the very same memo.
+type spelling struct {
+	memo     string
+	payments []recentPayment // oldest first
+}
+
 // search finds the recent payments that are like some rows, whoever paid them. It asks the rows' homes.
 type search [entry.MaxOutposts]outpostSearch
 
 type outpostSearch struct {
 	digests []uint32
-	found   map[likeness][]recentPayment // oldest first
+	found   map[likeness][]spelling
 	err     error
 }
 
@@ -86,7 +75,7 @@ func (s *search) run(ctx context.Context, r *Run) {
 
 func (s *outpostSearch) run(ctx context.Context, r *Run, home entry.Outpost) error {
 	slices.Sort(s.digests)
-	s.digests, s.found = slices.Compact(s.digests), map[likeness][]recentPayment{}
+	s.digests, s.found = slices.Compact(s.digests), map[likeness][]spelling{}
 	// A row may have been paid from any outpost whose keys this run can look up.
 	for stream := range r.Outposts {
 		if err := s.inStream(ctx, r, home, stream); err != nil {
@@ -110,8 +99,13 @@ func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry
 				if err := cmp.Or(badFrom, badTo); err != nil {
 					return err
 				}
-				like := likeness{from, to, entry.Amount(e.AmountMinor), comparedMemo(e.Memo)}
-				s.found[like] = append(s.found[like], recentPayment{e.Id, entry.TimeOf(e.AcceptedAt.AsTime())})
+				like := likeness{from, to, entry.Amount(e.AmountMinor), bareMemo(e.Memo)}
+				i := slices.IndexFunc(s.found[like], func(known spelling) bool { return known.memo == e.Memo })
+				if i < 0 {
+					i, s.found[like] = len(s.found[like]), append(s.found[like], spelling{memo: e.Memo})
+				}
+				same := &s.found[like][i]
+				same.payments = append(same.payments, recentPayment{e.Id, entry.TimeOf(e.AcceptedAt.AsTime())})
 			}
 			request.Page = page.NextPage
 		}

@@ -93,8 +93,9 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 		row.settle(New, a.Id, "", "")
 	case a.Reason == reasonBatchRefused || a.Reason == reasonInvalidBatch:
 		row.settle(Refused, "", reasonBatchRefused, batchRefused)
-	case a.Reason == api.ReasonPossibleDuplicate && a.DuplicateOf == "":
-		row.repeats("", "a restore has left its earlier answer in doubt, and it is not paid now")
+	case answersInDoubt(a):
+		row.settle(Unsettled, "", ReasonInDoubt, unconfirmedRefusal)
+		return false
 	case a.Reason == api.ReasonPossibleDuplicate:
 		row.repeatsLostKey(a.DuplicateOf, a.Matches)
 	case a.Replayed || a.Reason == api.ReasonKeyReused:
@@ -120,7 +121,7 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 		switch edited := row.Reason == api.ReasonKeyReused; {
 		case earlier[i].Outcome == api.OutcomeAccepted:
 			s.paidBefore(row, earlier[i].Entry)
-		case earlier[i].Outcome != api.OutcomeRefused:
+		case !isRefused(earlier[i]):
 			row.Status = Refused
 		case edited || s.retry:
 			row.attempt++
@@ -134,7 +135,7 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 		return err
 	}
 	for i, row := range standing {
-		if later[i].Outcome == "" {
+		if !isUsed(later[i]) {
 			row.Status = Refused
 		} else {
 			row.attempt++
@@ -154,7 +155,7 @@ func (s *sender) remaining(rows []*Row, answers []*api.Answer) []*Row {
 			next = append(next, row)
 		}
 		again = again || row.Status == Unsettled || leaves
-		refusedBefore = refusedBefore || row.Status == Refused && answers[i].Replayed
+		refusedBefore = refusedBefore || row.Status == Refused && (answers[i].Replayed || answersInDoubt(answers[i]))
 	}
 	switch {
 	case again:
