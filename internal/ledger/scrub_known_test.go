@@ -12,7 +12,7 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-// A page of keys ends in its own checksum, and doesn't say where it belongs. See journal/bugs/n20-j27-scrub.md.
+// A page of keys from before format 4 ends in its own checksum, and doesn't say where it belongs. See journal/bugs/n20-j27-scrub.md.
 func TestKnownIssueScrubMissesAPageOfKeysInAnothersPlace(t *testing.T) {
 	first, second := disk.Seal([]byte("one page"), 0), disk.Seal([]byte("its twin"), 0)
 	written, path := slices.Concat(first, second), filepath.Join(t.TempDir(), "table")

@@ -99,6 +99,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
 	if l.format.get() >= Format4 {
 		l.streams.store.LiftCaps()
+		l.keys.PlaceSeals()
 	}
 	s := &step{guarding: l.keys.guardsDue()}
 	s.running.Store(2)

@@ -14,8 +14,11 @@ For the rest it carries on from memory, and is named as sick with "it could not 
 **Tests.** `TestCachedBytesAreReadFromTheDevice/after_eviction` counts the blocks that come from the device, and sees none without the eviction.
 `TestScrubFindsWhatWouldStopTheNextStart` and `TestScrubMendsTheMark` cover the files. **The macOS code is compiled and vetted, and has not been run**, like the rest of that build.
 
-**Still open** is J27's third part. A whole page of keys, or a whole set of past balances, that takes the place of another of exactly its size leaves the file's CRC-32C as it was.
-Closing that takes another checksum in the snapshot, which replicas exchange. It was not tried: a disk misdirects sectors, these records aren't aligned to sectors, and any record that is cut fails the present sum.
-`TestKnownIssueScrubMissesAPageOfKeysInAnothersPlace` passes while it shows.
+**A record in another's place.** A whole page of keys, or a line of a filter, that took the place of another of its size left the file's CRC-32C as it was, and hid keys from look-ups, so that a retry paid twice.
+From format 4 on, a new table mixes each record's place into its checksum. Look-ups and the scrub then both find it. `keys.TestARecordInAnothersPlaceIsDamage` fails without that.
+A second checksum in the snapshot was considered. Earlier releases couldn't read it, and it would not have stopped the wrong answer before the scrub came by.
+
+**Still open** is the same for tables that earlier formats wrote, until a merge rewrites them, and the scrub of a whole set of past balances, which a read does find. Neither is likely: a disk misdirects sectors,
+these records aren't aligned to sectors, and any record that is cut fails the present sum. `TestKnownIssueScrubMissesAPageOfKeysInAnothersPlace` passes while it shows.
 
 **Cost.** On such systems the scrub evicts up to 2.5 MiB a second, which may be read again. Each replica reads `genesis` once a minute: about 2 MB for 60,000 accounts.

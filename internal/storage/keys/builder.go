@@ -56,6 +56,7 @@ func (b *builder) finish(t *table) (*section, error) {
 	c.directorySize = len(b.data) - c.pagesSize
 	b.filter = buildFilter(b.filter.words, b.hashes)
 	data := b.filter.appendTo(b.data)
+	c.placeSeals(data, b.directory)
 	b.data, b.directory, b.hashes = data[:0], b.directory[:0], b.hashes[:0]
 	t.add(c)
 	return c, t.write(data)

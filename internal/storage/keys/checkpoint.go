@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// version is that of the manifest and of tables.
+	// version is that of the manifest, and of tables before placedVersion.
 	version = 1
 	// firstCheckpoint numbers the checkpoint at which a store was opened.
 	firstCheckpoint = 1

@@ -192,7 +192,7 @@ func TestUnknownVersionIsRefusedAndNothingDeleted(t *testing.T) {
 	if _, err := Open(fs, testDir, Options{}, disk.Seal(later, 0)); !errors.Is(err, disk.ErrVersion) || errors.Is(err, disk.ErrCorrupt) {
 		t.Fatalf("a later manifest gave %v", err)
 	}
-	if err := new(table).parseContents([]byte{version + 1}); !errors.Is(err, disk.ErrVersion) {
+	if err := new(table).parseContents([]byte{placedVersion + 1}); !errors.Is(err, disk.ErrVersion) {
 		t.Fatalf("a later table gave %v", err)
 	}
 	expectFiles(t, fs, files)

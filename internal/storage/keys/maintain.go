@@ -117,5 +117,5 @@ func (s *Store) flushFamily(m *memtable, f family, order []uint64) error {
 
 func (s *Store) newTable(f family) (*table, error) {
 	s.nextID++
-	return createTable(s.fs, s.dir, s.nextID-1, f)
+	return createTable(s.fs, s.dir, s.nextID-1, f, s.placed.Load())
 }

@@ -26,8 +26,23 @@ type pageID struct {
 
 func (r *reader) sealed(t *table, offset int64, size int) ([]byte, error) {
 	r.kept = pageID{}
+	if err := r.read(t, offset, size); err != nil {
+		return nil, err
+	}
+	return t.unseal(r.buf, offset)
+}
+
+// read fills r.buf.
+func (r *reader) read(t *table, offset int64, size int) error {
 	r.buf = resize(r.buf, size)
-	return disk.ReadSealed(t.file, t.path, r.buf, offset)
+	got, err := t.file.ReadAt(r.buf, offset)
+	switch {
+	case got == size:
+		return nil
+	case err == nil || errors.Is(err, io.EOF):
+		return disk.Corruptf("%s is cut short", t.path)
+	}
+	return fmt.Errorf("read %s: %w", t.path, err)
 }
 
 // readPage loads r.page.
@@ -70,16 +85,12 @@ func (r *reader) readLine(c *section, i int) (line [planes]uint64, err error) {
 
 // readFilter checks c's whole filter and returns its first n planes.
 func (r *reader) readFilter(c *section, n int) (filter, error) {
-	r.buf = resize(r.buf, c.lines*lineSize)
-	if got, err := c.table.file.ReadAt(r.buf, c.filterOffset()); got < len(r.buf) {
-		if errors.Is(err, io.EOF) || err == nil {
-			return filter{}, disk.Corruptf("%s is cut short", c.table.path)
-		}
-		return filter{}, fmt.Errorf("read %s: %w", c.table.path, err)
+	if err := r.read(c.table, c.filterOffset(), c.lines*lineSize); err != nil {
+		return filter{}, err
 	}
 	f := filter{words: make([]uint64, c.lines*n), planes: n}
 	for i := range c.lines {
-		data, err := disk.Unseal(c.table.path, r.buf[i*lineSize:][:lineSize])
+		data, err := c.table.unseal(r.buf[i*lineSize:][:lineSize], c.filterOffset()+int64(i)*lineSize)
 		if err != nil {
 			return filter{}, err
 		}

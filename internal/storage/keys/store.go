@@ -90,6 +90,7 @@ type Store struct {
 	lineReads atomic.Int64 // filter lines read from disk since the last planFilterMemory
 	puts      atomic.Int64 // counted in steps of putStep
 	bytes     atomic.Int64
+	placed    atomic.Bool // new tables are of placedVersion
 
 	// work guards the rest, and is held for one flush or one step of a merge.
 	work         sync.Mutex

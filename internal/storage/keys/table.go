@@ -31,10 +31,11 @@ func (e extent) name() string { return fmt.Sprintf("%08d%s", e.id, tableSuffix) 
 
 // A table is an append-only file of one family's sections. Those of a table
 // made by flushes may overlap, and those of a table made by a merge don't.
-// Readers use only file and path; the rest is guarded by Store.work.
+// Readers use only file, path, placed and id; the rest is guarded by Store.work.
 type table struct {
-	file vfs.File
-	path string
+	file   vfs.File
+	path   string
+	placed bool // it is of placedVersion
 	extent
 	span
 	family   family
@@ -48,8 +49,8 @@ type table struct {
 	started int64  // how much of it has been handed to the disk
 }
 
-func createTable(fs vfs.FS, dir string, id uint64, f family) (*table, error) {
-	t := &table{extent: extent{id: id}, family: f}
+func createTable(fs vfs.FS, dir string, id uint64, f family, placed bool) (*table, error) {
+	t := &table{extent: extent{id: id}, family: f, placed: placed}
 	t.path = fs.PathJoin(dir, t.name())
 	var err error
 	t.file, err = fs.Create(t.path, vfs.WriteCategoryUnspecified)
@@ -88,6 +89,9 @@ func (t *table) write(data []byte) error {
 // writeContents appends the list of the table's sections, which completes an extent.
 func (t *table) writeContents() error {
 	data := []byte{version}
+	if t.placed {
+		data[0] = placedVersion
+	}
 	for _, c := range t.sections {
 		if err := c.verify(); err != nil {
 			return err
@@ -187,8 +191,8 @@ func (t *table) readContents() error {
 }
 
 func (t *table) parseContents(data []byte) error {
-	if err := disk.CheckVersion(t.path, data[0], version); err != nil {
-		return err
+	if t.placed = data[0] == placedVersion; !t.placed && data[0] != version {
+		return disk.CheckVersion(t.path, data[0], placedVersion)
 	}
 	r := &wire.Reader{Rest: data[1:]}
 	for size := uint64(t.size); len(t.sections) == 0 || len(r.Rest) > 0; {
