@@ -12,7 +12,7 @@ import (
 
 // A cursor is a tag, a number for each stream or two, and a stamp. Entries reach
 // an outpost late and out of stamp order, so the stamp alone would not do. It
-// ends with the ID of the lineage that its numbers belong to, unless that is 0. From Format4 on
+// ends with the ID of the lineage that its numbers belong to, unless that is 0. Once every outpost reads Format4,
 // that lineage's cuts follow, in case every outpost is restored from backups that predate them.
 // It doesn't say which read it belongs to: the caller must keep track of that.
 const (
@@ -34,7 +34,7 @@ func (m moment) encodeCursor(tag byte, numbers ...[]entry.Number) []byte {
 	if id := m.lineage.ID(); id != 0 {
 		buf = wire.Uint(buf, id)
 	}
-	if m.format >= Format4 {
+	if m.common >= Format4 {
 		for _, c := range m.lineage {
 			buf = wire.Uint(wire.Uint(buf, c.ID), len(c.Cuts))
 			for _, cut := range c.Cuts {

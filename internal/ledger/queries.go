@@ -47,8 +47,8 @@ type moment struct {
 	archive *history.Archive
 	backlog *backlog.Sums
 	lineage closing.Lineage
-	// format is set in a moment for a read.
-	format Format
+	// common is the newest format that every outpost reads. It is set in a moment for a read.
+	common Format
 	// cleared is set in a read about one account.
 	cleared clearedFor
 }
@@ -68,7 +68,7 @@ func (qs *Queries) Summary() *Summary { return qs.summary.Load() }
 // moment needs the lock.
 func (qs *Queries) moment() moment {
 	m := qs.streams.moment(qs.recovery.Lineage)
-	if m.format = qs.format.get(); qs.caller != nil {
+	if m.common = qs.streams.commonFormat; qs.caller != nil {
 		m.view = m.view.For(qs.caller)
 	}
 	return m

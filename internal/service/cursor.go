@@ -22,6 +22,8 @@ type cursor struct {
 	label
 	// place is nil at the start of a read.
 	place []byte
+	// bare means that it came with no label.
+	bare bool
 }
 
 // label has all that gives a place its meaning. A part that doesn't apply is zero.
@@ -45,12 +47,11 @@ func (s *service) pageLabel(account entry.Account) label {
 	return l
 }
 
-// encode gives "" if there is no place. It leaves out the label while a replica
-// of the outpost may run a release that can't read one, unless it has a period: the next request may
-// rely on the label for that, and a refusal is better than a page from outside it.
-func (c cursor) encode(format ledger.Format) string {
+// encode gives "" if there is no place. A replica of the first two releases refuses the label,
+// which is better than a page from another read.
+func (c cursor) encode() string {
 	var buf []byte
-	if len(c.place) > 0 && (format >= ledger.Format3 || c.period != ledger.Period{}) {
+	if len(c.place) > 0 {
 		buf = wire.Uint(wire.Uint(wire.Uint(wire.Uint([]byte{labelTag}, c.network), c.outpost), c.account), c.search)
 		for _, b := range []ledger.Bound{c.period.Since, c.period.Until} {
 			buf = wire.Uint(wire.Uint(wire.Uint(buf, uint64(b.Position)), uint64(b.Stamp)), uint64(b.Accepted))
@@ -60,7 +61,7 @@ func (c cursor) encode(format ledger.Format) string {
 }
 
 // resume gives the cursor from which a read goes on. A bound that the read leaves
-// open is taken from the text's label. Text with no label can't be checked.
+// open is taken from the text's label. Text with no label can't be checked, so the read must call trusted.
 func resume(text string, read label) (cursor, error) {
 	if text == "" {
 		return cursor{label: read}, nil
@@ -70,7 +71,7 @@ func resume(text string, read label) (cursor, error) {
 		return cursor{}, ledger.ErrBadCursor
 	}
 	if data[0] != labelTag {
-		return cursor{read, data}, nil
+		return cursor{read, data, true}, nil
 	}
 	r := wire.Reader{Rest: data[1:]}
 	bound := func() ledger.Bound {
@@ -84,7 +85,20 @@ func resume(text string, read label) (cursor, error) {
 	if found != read {
 		return cursor{}, fmt.Errorf("%w: it belongs to another %s; use it there, or start again without it", ledger.ErrBadCursor, found.difference(read))
 	}
-	return cursor{found, r.Rest}, nil
+	return cursor{label: found, place: r.Rest}, nil
+}
+
+// moved gives the same read's cursor at another place.
+func (c cursor) moved(place []byte) cursor { return cursor{label: c.label, place: place} }
+
+// trusted refuses a cursor that may be another read's. Only the first two releases leave the label out, and
+// they may be running until format 3. The error has the same place with this read's label, for a caller who is sure.
+func (c cursor) trusted(format ledger.Format) error {
+	if !c.bare || format < ledger.Format3 {
+		return nil
+	}
+	return fmt.Errorf("%w: an earlier release made it, so it doesn't say which account or read it belongs to; if you are sure that it is this one's, use %s in its place",
+		ledger.ErrBadCursor, c.encode())
 }
 
 func (l label) difference(other label) string {
@@ -105,9 +119,9 @@ func (l label) difference(other label) string {
 
 // pageAfterToken goes on with the list of tokens. An id's 16 digits are valid base64, and are read as
 // that, so a page with no label is just the id.
-func (s *service) pageAfterToken(id string, format ledger.Format) string {
+func (s *service) pageAfterToken(id string) string {
 	place, _ := base64.RawURLEncoding.DecodeString(id)
-	return cursor{s.pageLabel(0), place}.encode(format)
+	return cursor{label: s.pageLabel(0), place: place}.encode()
 }
 
 // tokenBeforePage undoes pageAfterToken. It gives 0 for the first page.

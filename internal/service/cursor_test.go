@@ -3,6 +3,7 @@ package service_test
 import (
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -95,10 +96,16 @@ func TestCursorsNameTheirReads(t *testing.T) {
 	}
 
 	// As format 2 wrote them, just after the first payment and just before the second.
-	old := rig.Must(home.GetAccountFeed(ctx, &api.AccountFeedRequest{Account: "earth-1:2", Cursor: "ZgsKCwoA", Limit: 1}))(t)
+	offered := func(_ string, err error) string {
+		t.Helper()
+		refused("", err)("doesn't say which account")
+		return regexp.MustCompile(`use (\S+) in its place`).FindStringSubmatch(err.Error())[1]
+	}
+	old := rig.Must(home.GetAccountFeed(ctx, &api.AccountFeedRequest{Account: "earth-1:2", Cursor: offered(feed(home, "earth-1:2", "ZgsKCwoA")), Limit: 1}))(t)
 	equal(t, "a feed from a cursor with no label", amounts(old.Entries)+rig.Must(feed(home, "earth-1:2", old.Cursor))(t), "[2][3]")
 	refused(feed(home, "earth-1:1", old.Cursor))("another account")
-	equal(t, "a page with no label", rig.Must(statement(home, &api.GetStatementRequest{Account: "earth-1:2", Page: "cwsK__________9_AA"}))(t), "[1 100000]")
+	page = offered(statement(home, &api.GetStatementRequest{Account: "earth-1:2", Page: "cwsK__________9_AA"}))
+	equal(t, "a page with no label", rig.Must(statement(home, &api.GetStatementRequest{Account: "earth-1:2", Page: page}))(t), "[1 100000]")
 }
 
 func TestASearchsPagesNameItsTerms(t *testing.T) {

@@ -90,13 +90,16 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	var coverage *api.Coverage
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
+		if err := at.trusted(l.Format()); err != nil {
+			return none, err
+		}
 		if at.place == nil { // later pages leave out what has arrived since the first
 			if coverage, err = s.periodCoverage(l, at.period); err != nil {
 				return none, err
 			}
 		}
 		page, err := l.Statement(account, at.period, at.place, limit)
-		next = cursor{at.label, page.Next}.encode(l.Format())
+		next = at.moved(page.Next).encode()
 		return page, err
 	})
 	if err != nil {

@@ -46,9 +46,12 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 	}
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Queries) (ledger.Page, error) {
+		if err := at.trusted(l.Format()); err != nil {
+			return ledger.Page{}, err
+		}
 		search.Since = s.node.Now().Add(-in.Within.AsDuration())
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
-		next = cursor{at.label, page.Next}.encode(l.Format())
+		next = at.moved(page.Next).encode()
 		return page, err
 	})
 	if err != nil {
