@@ -19,7 +19,7 @@ type restoreBackupCommand struct {
 	From      string `arg:"" optional:"" help:"A folder that 'backup create' wrote, or a stopped replica's data folder."`
 	FromPeers bool   `help:"Use no backup. The other outposts give back all that they received."`
 	localReplica
-	KeepTokens bool     `help:"Leave the backup's tokens working, but for the admin folder's. Safe only if --revoke names all that were revoked since."`
+	KeepTokens bool     `help:"Leave the backup's tokens working, but for the admin folder's. --revoke must name all that were revoked since. If another outpost heard of one more, all are ended."`
 	Revoke     []string `placeholder:"ID" help:"Tokens that were revoked after the backup was made."`
 	consent
 }

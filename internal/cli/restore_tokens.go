@@ -37,6 +37,7 @@ func replaceOperatorToken(env *Env, r *folder.Replica, claims token.Claims) (t r
 func (t restoredTokens) write(w io.Writer, outpost string) {
 	if t.kept {
 		fmt.Fprintln(w, "Tokens issued after the backup are ended, and so are the admin folder's and those of lost accounts. Replace them with `meridian token issue`.")
+		fmt.Fprintln(w, "If another outpost has heard of a revocation that neither the backup nor --revoke has, all the rest are ended as the restore ends.")
 	} else {
 		fmt.Fprintf(w, "Every token of %s is ended, the admin folder's too. Replace them with `meridian token issue`.\n", outpost)
 	}

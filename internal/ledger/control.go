@@ -30,6 +30,8 @@ type Control struct {
 	Accepted    entry.Time `json:",omitempty"`
 	// Fork records what the leader found by comparing its state with a peer's status.
 	Fork *Fork `json:",omitempty"`
+	// Revocations is from a peer's status, and needs Format4.
+	Revocations *HeardRevocations `json:",omitempty"`
 	// Restore begins a recovery, and Move is a step of a closing (R14).
 	Restore *Restore      `json:",omitempty"`
 	Move    *closing.Move `json:",omitempty"`
@@ -90,10 +92,14 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
 	case l.tokens.Revoked(c.By):
 		return ErrRevoked
+	case c.IssueToken != nil && l.recovery.tokensInDoubt():
+		refusal = errTokensInDoubt
 	case c.IssueToken != nil:
 		refusal = l.issueToken(c.IssueToken)
 	case c.RevokeToken != 0:
-		l.tokens.Revoke(c.RevokeToken)
+		l.recoverer.revoke(c.RevokeToken)
+	case c.Revocations != nil:
+		l.recovery.hearRevocations(c.Revocations)
 	case c.Plan != nil:
 		refusal = l.order.AddPlan(*c.Plan)
 	case c.CancelPlan != 0:

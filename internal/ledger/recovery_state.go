@@ -37,6 +37,7 @@ type recoveryState struct {
 	// Reopened lists the own accounts that have been opened as entry.UnclaimedName.
 	Reopened []entry.Account `json:",omitempty"`
 	tailState
+	revocationState
 }
 
 // lifeState is the part of the recovery state that a restore starts afresh.

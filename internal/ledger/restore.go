@@ -21,7 +21,8 @@ type Restore struct {
 	Life entry.Incarnation `json:",omitempty"`
 	// Rank should exceed that of every earlier restore. If a peer knows better, the leader raises it.
 	Rank uint64 `json:",omitempty"`
-	// KeepTokens leaves the tokens working that the backup has as issued. The operator vouches that Revoke is complete.
+	// KeepTokens leaves the tokens working that the backup has as issued. The operator vouches that Revoke is complete,
+	// and from Format4 on the closing ends them if a peer knows better.
 	KeepTokens bool `json:",omitempty"`
 	// Revoke lists tokens that were revoked after the backup was made.
 	Revoke []TokenID `json:",omitempty"`
@@ -86,8 +87,9 @@ func (rc *recoverer) restore(r *Restore) error {
 	// A plan may have been cancelled since, and its promise could not be taken back.
 	rc.order.ForgetUnpromised()
 	rc.streams.linkCursor = nil
+	rc.doubtTokens(r)
 	for _, id := range r.Revoke {
-		rc.tokens.Revoke(id)
+		rc.revoke(id)
 	}
 	if r.Life == 0 {
 		s.beginV1Restore(r.V1ID)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
@@ -98,7 +99,9 @@ func (rc *recoverer) learn(m *closing.Move) error {
 		if err := rc.closeOwn(c, cut); err != nil {
 			return err
 		}
-		if !s.Closing.Opens(c, rc.home) {
+		if s.Closing.Opens(c, rc.home) {
+			rc.confirmTokens(cut.Revoked)
+		} else {
 			rc.tailOutlives(c, cut)
 		}
 	}
@@ -207,6 +210,9 @@ func (rc *recoverer) answer() closing.Answer {
 		}
 		relied := cmp.Or(rc.order.Heard[stream].Broken, entry.Watermark{Count: rc.streams.view.Count(stream), Time: rc.order.Heard[stream].Usable})
 		a.Heard, a.Relied, a.Clocks = append(a.Heard, heard), append(a.Relied, relied), append(a.Clocks, rc.order.Heard[stream].Clock)
+		if a.Revoked = append(a.Revoked, token.Tally{}); s.Closing.Promised.Lives[stream] != 0 {
+			a.Revoked[stream] = tallyOf(s.RevokedAt, stream)
+		}
 	}
 	return a
 }

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
@@ -68,8 +69,11 @@ type Summary struct {
 	Unclaimed []entry.Account
 	// Owed is what the outpost's covers have brought in, and no withdrawal has settled.
 	Owed entry.Amount
+	// Revoked is the outpost's tally of revocations.
+	Revoked token.Tally
 
-	serves bool
+	revokedAt []token.Tally
+	serves    bool
 }
 
 // Serves reports whether reads and payments may be answered.
@@ -91,6 +95,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
 	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
+	s.Revoked, s.revokedAt = st.Revoked, st.RevokedAt
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise
@@ -112,6 +117,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 func (l *Ledger) publishSettings(index uint64) {
 	s := *l.Summary()
 	s.Index, s.Lead, s.Plans, s.Contacts = index, l.order.CurrentLead(), l.order.Plans, l.contacts
+	s.Revoked, s.revokedAt = l.recovery.Revoked, l.recovery.RevokedAt
 	s.ControlReading = l.order.Reading
 	l.summary.Store(&s)
 }

@@ -55,7 +55,7 @@ func (a *announcer) publish(s *ledger.Summary) {
 	a.latest.Store(s)
 	if now := a.now(); !a.leading() {
 		a.status = nil
-	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Lineage) != len(a.statusOf.Lineage) {
+	} else if a.status == nil || now-a.statusAt >= a.net.Wall(statusEvery) || len(s.Lineage) != len(a.statusOf.Lineage) || s.Revoked != a.statusOf.Revoked {
 		a.status, a.statusAt, a.statusOf = a.encodeStatus(s), now, s
 	}
 	a.holdings.Store(&link.Holdings{
@@ -110,7 +110,7 @@ func (a *announcer) watermarks(s *ledger.Summary) []link.StreamWatermark {
 
 // encodeStatus gives the outpost's status, or nil if its streams can't be read.
 func (a *announcer) encodeStatus(s *ledger.Summary) []byte {
-	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s)}
+	own := peerStatus{OutpostStatus: a.describe(s), answer: a.answer(s), revoked: s.Revoked}
 	if s.CommonFormat < ledger.Format4 {
 		own.FinalThrough = 0
 	}

@@ -73,6 +73,9 @@ func (a *auditor) audit(statuses, outranked []link.PeerStatus) {
 			if fork := a.compare(l, heard, &peer); fork != nil && isNewFork(fork, l.Summary()) {
 				a.commit(ledger.Control{Fork: fork}, func(error) {}) // if it fails, the next status brings it up again
 			}
+			if own := l.Summary(); own.Format >= ledger.Format4 && peer.revoked.Adds(own.RevokedAt(heard.From)) {
+				a.commit(ledger.Control{Revocations: &ledger.HeardRevocations{Outpost: heard.From, Tally: peer.revoked}}, func(error) {})
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
@@ -31,6 +32,8 @@ type peerStatus struct {
 	OutpostStatus
 	chains []chainPrefix
 	answer closing.Answer
+	// revoked crosses links with FinalThrough.
+	revoked token.Tally
 }
 
 type chainPrefix [6]byte
@@ -71,7 +74,8 @@ func (o *peerStatus) encode() []byte {
 	buf = append(buf, o.ReadsFormat)
 	if o.FinalThrough != 0 {
 		buf[0] = finalStatusVersion
-		buf = wire.Bool(wire.Int(wire.Int(buf, o.Watermarks[o.HeldBackBy]-o.Frontier), o.Frontier-o.FinalThrough), o.Cleared != 0)
+		buf = wire.Int(wire.Int(buf, o.Watermarks[o.HeldBackBy]-o.Frontier), o.Frontier-o.FinalThrough)
+		buf = wire.Bool(o.revoked.Append(buf), o.Cleared != 0)
 	}
 	if o.Cleared != 0 {
 		buf[0] = max(buf[0], advisedStatusVersion)
@@ -99,7 +103,7 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	if err := disk.CheckVersion("an outpost's status", version, finalStatusVersion); err != nil && (version < statusVersion || version > finalStatusVersion) {
 		return peerStatus{}, err
 	}
-	o := peerStatus{OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, make([]chainPrefix, outposts), closing.Answer{}}
+	o := peerStatus{OutpostStatus: OutpostStatus{Heard: true, Clock: entry.Time(r.Int()), FinalPosition: entry.Position(r.Uint())}, chains: make([]chainPrefix, outposts)}
 	since := func() entry.Time { return o.Clock - entry.Time(r.Int()) }
 	copy(o.FinalHash[:], r.Fixed(len(o.FinalHash)))
 	o.HeldBackBy = entry.Outpost(r.Below(uint64(outposts)))
@@ -126,7 +130,7 @@ func decodePeerStatus(data []byte, outposts int) (peerStatus, error) {
 	o.ReadsFormat = r.Byte()
 	if version == finalStatusVersion {
 		o.Frontier -= entry.Stamp(r.Int())
-		o.FinalThrough = o.Frontier - entry.Stamp(r.Int())
+		o.FinalThrough, o.revoked = o.Frontier-entry.Stamp(r.Int()), token.ReadTally(&r)
 	}
 	if version == advisedStatusVersion || version == finalStatusVersion && r.Bool() {
 		o.Cleared = entry.Stamp(since())

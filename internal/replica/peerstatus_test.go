@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 )
@@ -26,7 +27,7 @@ var sampleStatus = peerStatus{OutpostStatus{
 	Closings: 2, Lineage: 11, Extended: noon, Final: []entry.Number{3, 6}, FinalStamp: 2, Heard: []entry.Watermark{{Count: 4, Time: 8}, {Count: 9, Time: 3}},
 	Relied:  []entry.Watermark{{Count: 4, Time: 7}, {Count: 6, Time: 2}},
 	Teaches: closing.Lineage{sampleClosing}, After: 13, Ranks: []uint64{0, 77},
-}}
+}, token.Tally{}}
 
 var (
 	sampleBallot  = closing.Ballot{Round: 2, Life: 5, Closer: 1}
@@ -53,6 +54,7 @@ func TestPeerStatusRoundTrip(t *testing.T) {
 	advisedOnly.answer = closing.Answer{}
 	pinned, finalOnly := advised, advisedOnly
 	pinned.Frontier, pinned.FinalThrough = entry.Stamp(noon)-7, entry.Stamp(noon)-9
+	pinned.revoked = token.Tally{Life: 5}.With(77)
 	finalOnly.Cleared, finalOnly.FinalThrough = 0, finalOnly.Frontier
 	for status, version := range map[*peerStatus]byte{&sampleStatus: 2, &advised: 3, &advisedOnly: 3, &pinned: 4, &finalOnly: 4} {
 		data := status.encode()

@@ -1,11 +1,23 @@
-Still open.
+# `--keep-tokens` brought back tokens that were revoked after the backup
 
-# `--keep-tokens` brings back tokens that were revoked after the backup
+The manual admitted it, and a tester (a model) showed it on real processes. The admin folder's tokens were [dealt with first](first-release-token-outlives-restore.md).
 
-The manual admits it, and a tester (a model) showed it on real processes.
+**Cause.** Revocations never left their outpost, so a restore had only the operator's word for them.
 
-**What is fixed.** A restore now [always ends the admin folder's tokens](first-release-token-outlives-restore.md).
+**Fix.** Each outpost's status has a tally of its revocations: their count and the sum of their ids. The others commit it, and a closing hands it back. If the backup and the ids given to `--revoke`
+don't add up to it, the restored outpost ends every token before it serves. Until then it issues none, or a revoked operator's token could make itself a successor.
 
-**What is not.** An issued token that was revoked after the backup comes back, unless `--revoke` names it. A revocation made in a blackout is lost with the disks, and nothing can bring that back.
-One that reached a peer could be kept, but that was not built, for lack of time. The smallest design is a count of revocations in each outpost's status, which peers commit and give back in their answers to a closing.
-A restored outpost whose own count is lower would then end every token in spite of the flag.
+**What was considered.** Sending the ids would keep the other tokens working, but a status has no room for a list, and peers would store it for ever. A count alone would pass a list that names the wrong token.
+
+**Test.** `sim.TestARestoreKeepsNoTokenUnlessItKnowsOfEveryRevocationThatAPeerHeard` fails without the check. It restarts the peers, and restores twice.
+
+**Cost.** One byte in each status, and about 18 once a token has been revoked. One small command at each peer for each change. It begins once every outpost reads format 4.
+A list of over 20 ids must be in the order of the revocations if it has any that no peer heard of, or all tokens are ended.
+
+## What can't be kept
+
+A revocation that no report had carried away is on the dead disks alone, like [a payment that nobody else holds](known-n17-final-entries-lost.md). The restore sees the same backup and the same peers
+whether it was made or not. Only ending every token is then safe, and that is the default. The flag is the operator's word that the list is complete.
+
+Two smaller things are left. A sign-in link that was used after the backup works once more, until it expires: counting those would end every token at every restore. And a kept token can give an operator's other commands
+while the outpost is still recovering.

@@ -38,6 +38,52 @@ func TestARestoreKeepsTokensOnlyIfAskedTo(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsNoTokenUnlessItKnowsOfEveryRevocationThatAPeerHeard(t *testing.T) {
+	t.Parallel()
+	const holder, before, leaked, unheard, link = 11, 13, 15, 17, 10
+	for name, c := range map[string]struct {
+		named []ledger.TokenID
+		kept  bool
+	}{
+		"it is not named":                   {},
+		"another is named":                  {named: []ledger.TokenID{unheard}},
+		"it is named":                       {named: []ledger.TokenID{leaked}, kept: true},
+		"so is one that no peer heard of":   {named: []ledger.TokenID{unheard, leaked}, kept: true},
+		"so is one that the backup has too": {named: []ledger.TokenID{before, leaked}, kept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			works := map[ledger.TokenID]func() bool{}
+			for _, id := range []ledger.TokenID{holder, before, leaked, unheard} {
+				works[id] = w.issueAtFar(id, 0)
+			}
+			w.must(w.command(far, ledger.Control{RevokeToken: before}))
+			backup := w.backUp(far)
+			w.must(w.command(far, ledger.Control{RevokeToken: leaked}))
+			w.must(w.command(far, ledger.Control{RevokeToken: link}))
+			w.pass(3 * lightTime)
+			w.blackout(far, true)
+			w.must(w.command(far, ledger.Control{RevokeToken: unheard}))
+			for _, home := range []entry.Outpost{near, third} {
+				w.leader(home).everywhere((*machine).cutPower)()
+				w.revive(home)
+			}
+			// The peers must not forget it for the first restore, so the second names none.
+			for i, named := range [][]ledger.TokenID{c.named, nil} {
+				w.destroy(far)
+				w.blackout(far, false)
+				w.restore(far, backup, ledger.Restore{KeepTokens: true, Revoke: named})
+				w.require(w.command(far, ledger.Control{IssueToken: &ledger.Token{ID: 19}}) != nil, "a token was issued while the others were in doubt")
+				w.recovered(far)
+				w.require(!works[leaked]() && !works[before](), "a revoked token works after restore %d", i+1)
+				w.require(works[holder]() == (c.kept && i == 0), "after restore %d, the holder's works: %t", i+1, works[holder]())
+				w.require(w.issueAtFar(21, 0)(), "a new token doesn't work")
+				w.pass(3 * lightTime)
+			}
+		})
+	}
+}
+
 // The second backup has an account that the first restore went on without.
 func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
 	w := calmWorld(t)

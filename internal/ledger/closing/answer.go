@@ -2,6 +2,7 @@ package closing
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 )
 
@@ -26,7 +27,7 @@ type Answer struct {
 	// Keyed is the number up to which it has, or will have, its entries' keys.
 	Keyed entry.Number
 
-	// The fields from Final to Clocks are set only while it has promised a ballot. Final is the
+	// The fields from Final to Revoked are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
 	// has heard of in each stream. An advice that a debit has relied on counts as final (R15).
 	Final      []entry.Number
@@ -41,6 +42,8 @@ type Answer struct {
 	Frontier, Spendable entry.Stamp
 	// Clocks is by stream: the time before which it holds all that was accepted.
 	Clocks []entry.Time
+	// Revoked is by outpost: the last tally that it heard of each that the ballot names.
+	Revoked []token.Tally
 
 	// Teaches is the closings at the end of its lineage that some peer still lacks. After is the
 	// ID of the lineage that they follow.
@@ -98,12 +101,15 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Tail.Advised), a.Keyed)
 	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
 	for s, count := range a.Settled {
-		dst = wire.Int(wire.Uint(dst, count), a.Clocks[s])
+		dst = a.Revoked[s].Append(wire.Int(wire.Uint(dst, count), a.Clocks[s]))
 	}
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
 			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.OpensAfter), cut.Keyless)
-			dst = wire.Int(wire.Bool(dst, cut.InPlace), cut.Dated)
+			dst = wire.Uint(wire.Int(wire.Bool(dst, cut.InPlace), cut.Dated), len(cut.Revoked))
+			for _, t := range cut.Revoked {
+				dst = t.Append(dst)
+			}
 		}
 		dst = wire.Bool(dst, c.Spendable != nil)
 		for _, stamp := range c.Spendable {
@@ -118,12 +124,16 @@ func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
 	for range r.Below(uint64(outposts) + 1) {
 		a.Settled, a.Clocks = append(a.Settled, readCount(r)), append(a.Clocks, entry.Time(r.Int()))
+		a.Revoked = append(a.Revoked, token.ReadTally(r))
 	}
 	for _, c := range a.closings() {
 		for i := range c.Cuts {
 			cut := &c.Cuts[i]
 			cut.Remade, cut.Covers, cut.OpensAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
 			cut.InPlace, cut.Dated = r.Bool(), entry.Time(r.Int())
+			for range r.Below(uint64(outposts) + 1) {
+				cut.Revoked = append(cut.Revoked, token.ReadTally(r))
+			}
 		}
 		for present := r.Bool(); present && len(c.Spendable) < outposts; {
 			c.Spendable = append(c.Spendable, entry.Stamp(r.Int()))

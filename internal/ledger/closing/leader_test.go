@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/ledger/history"
 )
@@ -69,6 +70,7 @@ func promised(home entry.Outpost) *Leader {
 		p.Promised, p.AtPromise = marsCall(2), entry.Watermark{Count: 5, Time: 55}
 		p.Final, p.FinalStamp = []entry.Number{3, 3, 3}, 30
 		p.Settled, p.Frontier, p.Spendable, p.Stamping, p.Clocks = p.Final, 35, 30, 60, make([]entry.Time, 3)
+		p.Revoked = make([]token.Tally, 3)
 		p.Heard = slices.Repeat([]entry.Watermark{{Count: 5, Time: 50}}, 3)
 		p.Relied = slices.Clone(p.Heard)
 	}
@@ -221,7 +223,7 @@ func TestWhereTheCloserCuts(t *testing.T) {
 			l := promised(mars)
 			test.given(l)
 			c, want := propose(t, l), []Cut{{Stream: mars, Count: test.count, Opens: marsLife, Floor: test.floor, Issued: test.issued, Keyless: 1}}
-			if !slices.Equal(c.Cuts, want) || c.Shown != 55 || c.Needs[mars] != (Prefix{test.count, [16]byte{byte(test.count)}}) {
+			if !reflect.DeepEqual(c.Cuts, want) || c.Shown != 55 || c.Needs[mars] != (Prefix{test.count, [16]byte{byte(test.count)}}) {
 				t.Fatalf("it proposes %+v; want the cuts %+v", c, want)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
 )
 
 // Uncut is the count that is kept of a stream that no closing cuts.
@@ -34,6 +35,8 @@ type Cut struct {
 	// Dated is a time that the old incarnation's clock is known to have reached. Periods before it may be final,
 	// so the new one dates nothing earlier. It is left out while some outpost doesn't read format 4.
 	Dated entry.Time `json:",omitempty"`
+	// Revoked is what the other outposts remember of its revocations. It is left out likewise.
+	Revoked []token.Tally `json:",omitempty"`
 	// Keyless is the first number whose key the new incarnation lacks. It is only reported, so it is left out
 	// while some outpost doesn't read format 4.
 	Keyless entry.Number `json:",omitempty"`

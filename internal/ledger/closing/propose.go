@@ -201,7 +201,7 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut
 	cut.Keyless, cut.Dated = min(l.Peers[s].Keyed, count)+1, max(last.AcceptedAt, before.Dated)
 	for _, p := range l.Peers {
 		if int(s) < len(p.Clocks) {
-			cut.Dated = max(cut.Dated, p.Clocks[s])
+			cut.Dated, cut.Revoked = max(cut.Dated, p.Clocks[s]), p.Revoked[s].Merge(cut.Revoked)
 		}
 	}
 	return cut

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// A backup lacks later revocations, so a restore that keeps its tokens could bring a revoked one back. From
+// Format4 on, each outpost therefore reports a tally of its revocations, and the others remember it. A closing
+// hands the tallies back. If the backup and the operator's list don't account for them, every token is ended.
+
+// revocationState is the replicated state of those tallies.
+type revocationState struct {
+	// Revoked is the outpost's own. It leaves out used sign-in links, which no operator could list.
+	Revoked token.Tally `json:",omitzero"`
+	// RevokedAt is by outpost, or nil: the newest that was heard.
+	RevokedAt []token.Tally `json:",omitempty"`
+	// Restored lasts from a restore until its closing.
+	Restored *restoredTokens `json:",omitempty"`
+}
+
+// restoredTokens is the backup's tally, the revocations that have been added since, and whether its tokens were kept.
+type restoredTokens struct {
+	Backup token.Tally
+	Since  []token.ID `json:",omitempty"`
+	Kept   bool       `json:",omitempty"`
+}
+
+// HeardRevocations is another outpost's tally.
+type HeardRevocations struct {
+	Outpost entry.Outpost
+	token.Tally
+}
+
+// errTokensInDoubt keeps a token that may turn out to be revoked from making others.
+var errTokensInDoubt = errors.New("no token can be issued until the other outposts have confirmed the ones that this restore keeps")
+
+func (s *revocationState) tokensInDoubt() bool { return s.Restored != nil && s.Restored.Kept }
+
+// RevokedAt is the newest tally that was heard of an outpost's revocations.
+func (s *Summary) RevokedAt(o entry.Outpost) token.Tally { return tallyOf(s.revokedAt, o) }
+
+func tallyOf(all []token.Tally, o entry.Outpost) token.Tally {
+	if int(o) >= len(all) {
+		return token.Tally{}
+	}
+	return all[o]
+}
+
+// hearRevocations needs the lock.
+func (s *recoveryState) hearRevocations(h *HeardRevocations) {
+	if int(h.Outpost) < s.outposts && h.Adds(tallyOf(s.RevokedAt, h.Outpost)) {
+		all := make([]token.Tally, s.outposts)
+		copy(all, s.RevokedAt)
+		all[h.Outpost], s.RevokedAt = h.Tally, all
+	}
+}
+
+// revoke needs the lock.
+func (rc *recoverer) revoke(id TokenID) {
+	s, named := rc.state, token.ID(id)
+	if rc.format.get() >= Format4 && named != named.OfLink() && !rc.tokens.Revoked(id) {
+		if s.Revoked = s.Revoked.With(named); s.Restored != nil {
+			s.Restored = &restoredTokens{s.Restored.Backup, append(slices.Clip(s.Restored.Since), named), s.Restored.Kept}
+		}
+	}
+	rc.tokens.Revoke(id)
+}
+
+// doubtTokens begins a restore's account of revocations. It needs the lock.
+func (rc *recoverer) doubtTokens(r *Restore) {
+	if s := rc.state; rc.format.get() >= Format4 {
+		restored := restoredTokens{Backup: s.Revoked}
+		if s.Restored != nil { // the backup was made during another restore
+			restored = *s.Restored
+		}
+		restored.Kept = r.KeepTokens
+		s.Restored, s.Revoked.Life = &restored, r.Life
+	}
+}
+
+// confirmTokens ends it, given what the other outposts remember. It needs the lock.
+func (rc *recoverer) confirmTokens(heard []token.Tally) {
+	s, restored := rc.state, rc.state.Restored
+	s.Restored = nil
+	if restored == nil || !slices.ContainsFunc(heard, func(t token.Tally) bool { return !restored.Backup.Includes(t, restored.Since) }) {
+		return
+	}
+	// The others will now remember this life's tally instead, so no older backup may match it.
+	s.Revoked = s.Revoked.With(token.ID(s.TokenLife))
+	if !restored.Kept {
+		return
+	}
+	own, listed := rc.tokens.Get(TokenID(token.OfRestore(s.TokenLife)))
+	if rc.tokens.DropAll(); listed {
+		rc.tokens.Put(&own)
+	}
+	rc.log.Warn("every token from the backup is ended after all, since another outpost heard of a revocation that the restore did not name")
+}
