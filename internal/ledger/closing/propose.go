@@ -187,7 +187,7 @@ func (l *Leader) consistentCount(s entry.Outpost) (count entry.Number, err error
 }
 
 func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut {
-	before := l.Lineage.opening(s, math.MaxUint64)
+	before := l.Lineage.opening(s, count+1) // a later cut says nothing of the entries that are lost from before it
 	cut := Cut{Stream: s, Count: count, Opens: l.Peers[s].Life, Floor: last.Stamp, Issued: count, Remade: max(l.Peers[s].Tail.Last, count) - count}
 	if before.InPlace { // its floor gave no watermark
 		cut.Floor = max(cut.Floor, before.Floor)
