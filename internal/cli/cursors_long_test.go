@@ -3,6 +3,8 @@
 package cli_test
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -44,11 +46,21 @@ func TestUpgradeKeepsCursorsGood(t *testing.T) {
 	u.restartOn(u.new, "mars/2")
 	readAround()
 	u.upgradeAll("mars")
-	readAround()
 
+	// Both are now refused once, since they could be anyone's, and go on from the cursors that the errors give.
 	c, err := u.lab().Client(mars)
 	u.check(err)
 	defer c.Close()
+	offered := func(_ any, err error) string {
+		found := regexp.MustCompile(`use (\S+) in its place`).FindStringSubmatch(fmt.Sprint(err))
+		if client.Reason(err) != api.ReasonMalformed || found == nil {
+			t.Fatalf("a cursor with no label gave %v", err)
+		}
+		return found[1]
+	}
+	feed.Cursor, statement.Page = offered(c.GetAccountFeed(t.Context(), feed)), offered(c.GetStatement(t.Context(), statement))
+	readAround()
+
 	feed.Account = "mars:1"
 	if _, err := c.GetAccountFeed(t.Context(), feed); client.Reason(err) != api.ReasonMalformed {
 		t.Errorf("another account's cursor gave %v", err)

@@ -11,7 +11,10 @@ import (
 func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 	const id = "bf00112233445566"
 	here := &service{net: &network.Network{ID: "real"}}
-	page := here.pageAfterToken(id)
+	if page := here.pageAfterToken(id, ledger.Format2); page != id {
+		t.Errorf("in format 2 the page is %q", page)
+	}
+	page := here.pageAfterToken(id, ledger.Format3)
 	for _, page := range []string{page, id} {
 		if after, err := here.tokenBeforePage(page); err != nil || after.String() != id {
 			t.Errorf("%s goes on after %v: %v", page, after, err)
@@ -24,11 +27,13 @@ func TestAPageOfTokensNamesItsOutpost(t *testing.T) {
 	}
 }
 
-func TestAPageKeepsItsPeriod(t *testing.T) {
+func TestAPageKeepsItsPeriodInEveryFormat(t *testing.T) {
 	open := (&service{net: &network.Network{ID: "real"}}).pageLabel(1)
 	march := open
 	march.period.Since.Position = 4
-	if at, err := resume(cursor{label: march, place: []byte("s")}.encode(), open); err != nil || at.period != march.period {
-		t.Errorf("the next page is of %+v: %v", at.period, err)
+	for format := ledger.Format1; format <= ledger.NewestFormat; format++ {
+		if at, err := resume(cursor{label: march, place: []byte("s")}.encode(format), open); err != nil || at.period != march.period {
+			t.Errorf("in format %d the next page is of %+v: %v", format, at.period, err)
+		}
 	}
 }

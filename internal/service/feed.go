@@ -42,10 +42,10 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 				if at.place, err = l.FeedCursor(since); err != nil {
 					return ledger.Page{}, err
 				}
-				start = at.encode()
+				start = at.encode(l.Format())
 			}
 			page, err := l.Feed(account, at.place, limit)
-			next = at.moved(page.Next).encode()
+			next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
 			return page, err
 		})
 		at.place = page.Next

@@ -99,7 +99,7 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 			}
 		}
 		page, err := l.Statement(account, at.period, at.place, limit)
-		next = at.moved(page.Next).encode()
+		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
 		return page, err
 	})
 	if err != nil {

@@ -51,7 +51,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		}
 		search.Since = s.node.Now().Add(-in.Within.AsDuration())
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
-		next = at.moved(page.Next).encode()
+		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
 		return page, err
 	})
 	if err != nil {

@@ -174,7 +174,7 @@ func (s *service) ListTokens(ctx context.Context, in *api.ListTokensRequest) (*a
 				continue // the mark of a used link
 			}
 			if len(out.Tokens) == api.MaxPage {
-				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id)
+				out.NextPage = s.pageAfterToken(out.Tokens[api.MaxPage-1].Id, l.Format())
 				break
 			}
 			out.Tokens = append(out.Tokens, s.tokenMessage(&t))
