@@ -40,3 +40,11 @@ on a very slow link. Over eight seeds it gained nothing, and was taken out.
 | A twentieth of 250 kbit/s, eight seeds: the first entry in order | 150 to 151 minutes | 58 to 69 |
 | The same: live p99 | 46 to 52 minutes | 46 to 47 in five seeds, and 89 to 92 in three |
 | Two links, 60 million payments, one run | 1.18 times the floor | 1.23 |
+| One healthy link, the same | 1.061 | 1.061 |
+| Half the rate, the same | 1.13, and a live p99 of 17 minutes | 1.19, and 24 |
+| 40% loss, the same | 1.14, and 13 minutes | 1.15, and 17 |
+| Lit for 4 minutes and dark for 2, one way, the same | 1.25 | 1.14 |
+| The 24 narrow cases of `TestFullFlap` | 1.07 to 1.34, with two over their limit | 1.07 to 1.34, with the same two |
+
+**What is left.** Live entries that a very slow link loses can wait a second round trip. In the one seed that was traced, a stripe was sent just before they were overdue, and failed.
+With two narrow links, one stream gains nothing in order for 14 minutes, where it was 20. The link is full of groups that arrive meanwhile, so that is a matter of their order and size.
