@@ -84,7 +84,7 @@ func TestOnlyACurrencyMayStandBesideAnAmount(t *testing.T) {
 func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
 	for end, refused := range map[string]bool{
 		"Invoices 12, 13, and 14,1310.00": true, "Invoices 12, 13, and 14, 1310": true,
-		"Week 12,1310,Sales,38.50": false, " Week 12, 1310.00, Sales, 38": false, `"Invoices 12, 13",1310,Sales,38`: false,
+		"Week 12,1310,Sales,38.50": false, " Week 12, 1310, Sales, 38": false, `"Invoices 12, 13",1310,Sales,38`: false,
 	} {
 		got, err := read("reference,from,to,memo,amount,department,hours\nb,mars:1,mars:2," + end + "\n")
 		if refused != (err != nil) || err == nil && got[0].Amount != 1310_00 {

@@ -160,7 +160,7 @@ func (t *textTable) shiftedAmount(cells []string, line string) error {
 		switch {
 		case !words.Digits(cells[place]):
 			return nil
-		case t.typed(line, cells[place]+string(t.Separator)):
+		case t.typed(line, cells[place]+string(t.Separator)) && !t.typed(line, cells[place-1]): // spaced as text is, and cells here are not
 		case t.Separator == ',':
 			later = later[:1]
 		default:

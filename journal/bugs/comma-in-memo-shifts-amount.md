@@ -11,7 +11,8 @@ Surplus cells passed if they were empty, and the check for a split amount stoppe
 If unquoted text stands between the accounts and the amount, a row is refused when another reading has an amount too: any later one if the row's length is not the
 header's, or else the next one after a whole number.
 
-A tester, a model, later suspected `Invoices 12, 13, and 14,1310.00` with two cells left out, and it did pay 13.00. A whole number with a space before it was typed, so now every later cell counts for it too.
+A tester, a model, later suspected `Invoices 12, 13, and 14,1310.00` with two cells left out, and it did pay 13.00. A whole number with a space before it, where the cell before has none, now has every later cell count too.
+The first version asked only for the space, and refused ordinary files with one after every comma. In those, and with no spaces at all, such a row reads as an ordinary one does.
 
 ## Test
 
