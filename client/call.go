@@ -81,6 +81,7 @@ func (c *call) Receive(into any) error {
 		deadline = time.Now().Add(c.client.config.Timeout + hold)
 	}
 	failure, backoff, silence := notSent(c.ctx), minBackoff, firstSilence
+	var limited time.Duration // the longest that a replica has held this call before turning it away for its share
 	for n := 1; c.ctx.Err() == nil && c.client.ctx.Err() == nil && c.gathered.beginAttempt(); n++ {
 		to, start := router.pick(), time.Now()
 		problem := c.attempt(to, response, start, deadline, hold, silence)
@@ -115,9 +116,12 @@ func (c *call) Receive(into any) error {
 		// An attempt that the deadline cuts short would turn "unavailable" into "unknown".
 		needed := lastChance
 		switch problem.Reason {
+		case api.ReasonRateLimited:
+			limited = max(limited, took)
 		case api.ReasonNoMajority, api.ReasonHalted, api.ReasonDiskFull, api.ReasonOverloaded:
 			needed += min(took, rpc.ElectionWait)
 		}
+		needed += limited
 		ends := time.Now().Add(wait + needed)
 		if deadline.Before(ends) {
 			return failure.endedBy(context.DeadlineExceeded)

@@ -40,3 +40,17 @@ func TestWaitsAsLongAsARateLimitSays(t *testing.T) {
 		t.Errorf("retry after %v, with the context's error %v", client.RetryAfter(err), ctx.Err())
 	}
 }
+
+func TestARateLimitedCallBeginsNoAttemptThatItHasNoTimeFor(t *testing.T) {
+	t.Parallel()
+	const held = 2 * time.Second
+	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
+		time.Sleep(held)
+		return &rpc.Problem{Reason: api.ReasonRateLimited, RetryAfter: time.Millisecond}
+	}}
+	c := rig.Start(t, rig.Options{Node: script.Node}).Client(0, 0, client.Config{NoBatching: true})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*held)
+	defer cancel()
+	_, err := c.Pay(ctx, payment("a"))
+	wantError(t, err, api.OutcomeUnavailable, api.ReasonRateLimited)
+}
