@@ -93,6 +93,8 @@ type Transport interface {
 type Witness interface {
 	Last() (witness.Record, bool)
 	Record(witness.Record) error
+	// Place tells an operator where it is kept.
+	Place() string
 }
 
 // Config is what a replica is made of.

@@ -3,6 +3,7 @@ package raftgroup_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -156,6 +157,36 @@ func TestDiskThatReturnsWithNewsIsKept(t *testing.T) {
 		c.converge()
 		c.require(n.group.Status().ID == 1, "it was rebuilt")
 	})
+}
+
+// A copy of every folder runs on the same machines, as in a rehearsal, and then the originals are started again.
+func TestOriginalsThatACopyHasOutrunAreKept(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	c.commit(20)
+	c.converge()
+	c.kill(c.nodes...)
+	var originals []*vfs.MemFS
+	for _, n := range c.nodes {
+		originals = append(originals, c.copyDisk(n))
+	}
+	c.start(c.nodes...)
+	c.sim.Run(5 * time.Second)
+	c.kill(c.nodes...)
+	for i, n := range c.nodes {
+		n.disk = originals[i]
+	}
+	c.start(c.nodes...)
+	c.requireNoService(c.nodes...)
+	for _, n := range c.nodes {
+		why := n.group.Status().Why
+		c.require(strings.Contains(why, "another copy") && strings.HasSuffix(why, "delete "+n.witness.Place()), "it says: %s", why)
+	}
+	c.kill(c.nodes...)
+	for _, n := range c.nodes {
+		n.reboot()
+	}
+	c.start(c.nodes...)
+	c.converge()
 }
 
 func TestAnyMajorityOfRestartedReplicasServes(t *testing.T) {

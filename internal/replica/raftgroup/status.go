@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -131,6 +132,9 @@ func (g *Group) why(s *Status) string {
 	switch r := g.replica; {
 	case g.rejoin != nil && g.unreadable != nil:
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and meanwhile it keeps trying the file", g.rejoin.cause)
+	case g.rejoin != nil && errors.Is(g.rejoin.cause, errOutrun):
+		return fmt.Sprintf("rejoining (%v); an old copy was put back, or another copy of its folder has run on this machine; it deletes nothing until a majority of the other replicas admits it; "+
+			"if they can't, start the newer copy, or, only if all that it did may be lost, stop this replica and delete %s", g.rejoin.cause, g.config.Witness.Place())
 	case g.rejoin != nil:
 		return fmt.Sprintf("rejoining (%v); this needs a majority of the other replicas, and if that is gone for good, `meridian backup restore`", g.rejoin.cause)
 	case g.unreadable != nil:

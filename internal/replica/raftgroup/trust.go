@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
@@ -56,6 +57,9 @@ func (t *trust) allows(last raftlog.Point) bool {
 	return t.current || !last.Less(floor)
 }
 
+// errOutrun says that the disk is intact, and that the witness has seen another state of it.
+var errOutrun = disk.Corruptf("the disk is not as this machine last saw it")
+
 // checkWitness sets witnessed, and gives the witness's record if that is of this group. If the witness knows the disk
 // to be old, the error wraps disk.ErrCorrupt. Of a disk that has run on elsewhere it knows nothing.
 func (r *replica) checkWitness() (witness.Record, error) {
@@ -65,8 +69,8 @@ func (r *replica) checkWitness() (witness.Record, error) {
 		return witness.Record{}, nil
 	}
 	if r.witnessed = saw.Matches(has); !r.witnessed && !saw.Before(has) {
-		return saw, disk.Corruptf("the disk is not as this machine last saw it: it has id %d, term %d and entry %d, and had id %d, term %d and entry %d",
-			has.ID, has.Term, has.LastIndex, saw.ID, saw.Term, saw.LastIndex)
+		return saw, fmt.Errorf("%w: it has id %d, term %d and entry %d, and had id %d, term %d and entry %d",
+			errOutrun, has.ID, has.Term, has.LastIndex, saw.ID, saw.Term, saw.LastIndex)
 	}
 	return saw, nil
 }

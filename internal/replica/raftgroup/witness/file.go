@@ -122,5 +122,8 @@ func (f *File) write(record any) error {
 	return err
 }
 
+// Place is the file's path.
+func (f *File) Place() string { return f.file.Name() }
+
 // Close lets another process open the witness. What it saw stays.
 func (f *File) Close() error { return f.file.Close() }

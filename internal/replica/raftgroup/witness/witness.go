@@ -55,6 +55,9 @@ type Memory struct {
 // Last gives the last record, if there is one.
 func (m *Memory) Last() (Record, bool) { return m.record, m.seen }
 
+// Place says where it is kept.
+func (*Memory) Place() string { return "its witness" }
+
 // Record remembers the disk's state.
 func (m *Memory) Record(r Record) error {
 	m.record, m.seen = r, true
