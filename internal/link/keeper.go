@@ -20,6 +20,8 @@ const (
 	// Shards wait in memory until the next tick or until there are flushBytes of them, unless their group is small. Beyond
 	// maxArrivalBytes the disk has fallen behind, and they are dropped.
 	flushBytes, maxArrivalBytes = 1 << 20, 24 << 20
+	// firstChunkBytes holds the largest datagram.
+	firstChunkBytes = 64 << 10
 	// Kept shards take at most maxKeptBytes of the disk, which holds a whole conjunction twice over. On
 	// a disk that is nearly full they shrink to minKeptBytes, which still holds a weave.
 	maxKeptBytes, minKeptBytes = 4 << 30, 128 << 20
@@ -54,8 +56,25 @@ type keeperView struct {
 
 type arrivals struct {
 	shards []frame.Shard
-	bytes  []byte
-	since  time.Duration
+	// chunk has the newest shards' bytes. It never grows, since each earlier array would live on in its shards.
+	chunk []byte
+	bytes int
+	since time.Duration
+}
+
+func (a *arrivals) add(shard frame.Shard) {
+	if cap(a.chunk)-len(a.chunk) < len(shard.Bytes) {
+		a.chunk = make([]byte, 0, min(max(2*cap(a.chunk), firstChunkBytes), 2*flushBytes))
+	}
+	a.chunk, a.bytes = append(a.chunk, shard.Bytes...), a.bytes+len(shard.Bytes)
+	shard.Bytes = a.chunk[len(a.chunk)-len(shard.Bytes):]
+	a.shards = append(a.shards, shard)
+}
+
+// emptied keeps only the last chunk, for the next turn.
+func (a *arrivals) emptied() arrivals {
+	clear(a.shards)
+	return arrivals{shards: a.shards[:0], chunk: a.chunk[:0]}
 }
 
 func (l *Links) newKeeper() *keeper {
@@ -70,7 +89,7 @@ func (k *keeper) add(shard frame.Shard, now time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	a := &k.arrivals
-	if len(a.bytes) > maxArrivalBytes {
+	if a.bytes > maxArrivalBytes {
 		k.refused.overflow.Add(1)
 		k.warn("dropping shards, since the disk has fallen behind")
 		return
@@ -79,9 +98,7 @@ func (k *keeper) add(shard frame.Shard, now time.Duration) {
 		a.since, k.uncounted = now, min(k.uncounted, now)
 		k.working.Store(true)
 	}
-	a.bytes = append(a.bytes, shard.Bytes...)
-	shard.Bytes = a.bytes[len(a.bytes)-len(shard.Bytes):]
-	if a.shards = append(a.shards, shard); len(a.bytes) > flushBytes || shard.Group.Blocks() == 1 {
+	if a.add(shard); a.bytes > flushBytes || shard.Group.Blocks() == 1 {
 		k.wake()
 	}
 }
@@ -120,7 +137,7 @@ func (k *keeper) work() {
 			k.store.Add(shard.Group, shard.Index, shard.Bytes, now)
 		}
 	}
-	k.spare = arrivals{shards: a.shards[:0], bytes: a.bytes[:0]}
+	k.spare = a.emptied()
 	if err := k.store.Flush(k.diskLimit(), now); err != nil {
 		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
 	}
