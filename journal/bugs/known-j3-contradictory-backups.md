@@ -17,4 +17,8 @@ Each such payment therefore needs a person. `backup compare` lists them, and not
 
 A fork needs every disk of an outpost put back by hand, or a vouch for an old one.
 
-A tester, a model, agreed that both sides can't be kept, but not that the stop is always needed. If a survivor has one side as final, the choice is forced, and the restore could go on and list the other side. That has not been tried.
+A tester, a model, agreed that both sides can't be kept, but not that the stop is always needed. If a survivor has one side as final, the choice is forced, and the restore could go on and list the other side.
+
+That would end the stop and not the loss, since the same payments are given up either way. Nor is the choice quite forced: the operator can restore the survivors too, and keep the backup's side.
+That is the lesser loss if the final side is one stray payment and the other is two weeks of them. A restore that went on would also put this out of reach, since no later backup brings back what an agreed restore went on without.
+So the stop stays, and this was not built.
