@@ -895,7 +895,7 @@ type GetStatementRequest struct {
 	// period, account, outpost or network.
 	Page string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// List only the payments to the account that are "incoming", in the order in which they will
-	// become final, up to the limit. It takes no period, and there is no next page.
+	// become final, up to the limit. Only its home lists them. It takes no period, and there is no next page.
 	Incoming      bool `protobuf:"varint,6,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -64,6 +64,13 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 	payee.submit("#pay", "to", "earth-1:2", "amount", "1010")
 	payee.await("#balance", "2.50 of it has cleared ahead")
 
+	// What has cleared ahead, and has yet to arrive, is not taken off what is on its way.
+	labtest.Fault(t, l, "kill", "luna", "") // so that nothing more can clear
+	pay(t, l, &api.Payment{From: "earth-2:2", To: "earth-1:1", AmountMinor: 20_00})
+	payee.await("#incoming", "20.00 from earth-2:2")
+	payee.await("#balance", "with 20.00 more on its way")
+	labtest.Fault(t, l, "restart", "luna", "")
+
 	staff := newPage(t)
 	staff.open(l.Replica(network.Earth2, 0).API, rig.Must(l.Admin.Token(network.Earth2))(t))
 	staff.await("#links", "Advising earth-1 of its credits up to")

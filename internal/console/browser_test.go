@@ -157,6 +157,7 @@ func TestPressingKillTwiceKillsOneReplica(t *testing.T) {
 			t.Fatalf("%d replicas are running, want %d", got, want)
 		}
 	}
+	p.await("#attention", "Nothing.")
 	p.fault("kill", "earth-1")
 	p.eval(`document.querySelector("#faults [value=kill]").dispatchEvent(new MouseEvent("click", {detail: 2, bubbles: true}))`)
 	if got := p.eval(`document.getElementById("fault-result").textContent`); !strings.HasPrefix(got, "Done.") {

@@ -2,7 +2,6 @@ package console
 
 import (
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
@@ -11,12 +10,10 @@ import (
 // chart is what the page needs from the network file. Times are mission seconds.
 type chart struct {
 	// Addresses and Origins are the outpost's replicas by slot, and Slot is the one that answers.
-	Addresses []string `json:"addresses"`
-	Origins   []string `json:"origins"`
-	Slot      int      `json:"slot"`
-	// Light is each outpost's light time to this one.
-	Light map[string]float64 `json:"light_s"`
-	Links []chartLink        `json:"links"`
+	Addresses []string    `json:"addresses"`
+	Origins   []string    `json:"origins"`
+	Slot      int         `json:"slot"`
+	Links     []chartLink `json:"links"`
 	// Decimals is the currency's.
 	Decimals int `json:"decimals"`
 }
@@ -38,10 +35,7 @@ func (c chart) at(replicas []network.Replica) chart {
 
 func chartOf(replica *folder.Replica) chart {
 	n := replica.Network
-	c := chart{Slot: replica.Slot, Light: map[string]float64{}, Links: []chartLink{}, Decimals: api.Decimals}
-	for i, o := range n.Outposts {
-		c.Light[o.Name] = n.LightTime(entry.Outpost(i), replica.Home).Seconds()
-	}
+	c := chart{Slot: replica.Slot, Links: []chartLink{}, Decimals: api.Decimals}
 	for _, l := range n.Links {
 		c.Links = append(c.Links, chartLink{n.Name(l.From), n.Name(l.To), l.Delay.Seconds()})
 	}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/network"
@@ -36,6 +37,10 @@ func New(replica *folder.Replica, board Switchboard, log *slog.Logger) http.Hand
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
+	// A sign-in link needs these before it has a token. The content security policy names them to anyone too.
+	mux.HandleFunc("GET "+Path+"other-replicas", func(w http.ResponseWriter, r *http.Request) {
+		reply(w, http.StatusOK, slices.Delete(service.Origins(service.Replicas(r)), replica.Slot, replica.Slot+1))
+	})
 	chart := chartOf(replica)
 	mux.HandleFunc("GET "+service.ConsoleSignedInPath+"chart", func(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusOK, chart.at(service.Replicas(r)))

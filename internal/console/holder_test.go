@@ -78,6 +78,8 @@ func TestAFrozenAccountIsNotToldThatItCanSpend(t *testing.T) {
 	labtest.Fault(t, l, "blackout", "luna", "")
 	pay(t, l, &api.Payment{From: "earth-2:2", To: h.account, AmountMinor: 5_00})
 	h.await("#incoming", "5.00 from earth-2:2It can't be spent while the account is frozen.")
+	h.click(`#statement [data-id^="earth-2"]`)
+	h.await("#statement .details", "It can't be spent while the account is frozen.")
 }
 
 // The payee's home has every watermark past the payment, and has yet to make it final.
@@ -185,4 +187,17 @@ func TestAHolderPastTheirShareIsToldHowLongToWait(t *testing.T) {
 	h.payTen("")
 	h.await("#paid", "has not saved it so far. When it was last sent: This token has been used too much in a short time. It has room again in 1 s.")
 	h.paid(0)
+}
+
+func TestAnOldBalanceIsGivenItsOwnAge(t *testing.T) {
+	t.Parallel()
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.await("#balance", "1,000.00")
+	h.intercept(`if (name !== "GetStatus" || window.cut) throw new TypeError(); window.statuses = (window.statuses ?? 0) + 1;`)
+	h.await("#account-problem", "What is below is from")
+	_, age, _ := strings.Cut(h.says("#account-problem"), "What is below")
+	h.eval("window.statuses = 0")
+	h.until("window.statuses > 1")
+	h.eval("window.cut = true")
+	h.await(".stale #contact", age)
 }

@@ -92,3 +92,12 @@ func TestARevokedTokensPageEndsWhileAReplicaIsCutOff(t *testing.T) {
 	h.await("#sign-in", "The token has been withdrawn.")
 	h.lacks("Holder 1")
 }
+
+func TestALinkWorksWhileItsReplicaIsCutOff(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 1})
+	p, issued := newPage(t), holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:1", Link: true})
+	labtest.Fault(t, l, "isolate", "earth-1/1", "")
+	p.do(chromedp.Navigate(console.Link(l.Replica(0, 0).API, issued.Secret)))
+	p.await("#balance", "Holder 1")
+}

@@ -23,9 +23,10 @@ type page struct {
 	ctx context.Context
 }
 
-func newPage(t *testing.T) *page {
+func newPage(t *testing.T, more ...chromedp.ExecAllocatorOption) *page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WindowSize(1440, 900),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+	options = append(options, more...)
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium won't start as root otherwise
 	}

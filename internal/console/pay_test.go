@@ -339,3 +339,16 @@ func TestTheNextPersonSeesNothingOfTheLast(t *testing.T) {
 		h.await("#paid", "has not saved it so far")
 	})
 }
+
+func TestAPaymentThatWasSetAsideIsStillFollowed(t *testing.T) {
+	t.Parallel()
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.intercept(loseAnswer)
+	h.payTen("rent")
+	h.await("#paid", inDoubt)
+	h.click("#drop")
+	h.await("#paid", "Set aside, and still not known.")
+	h.intercept("")
+	h.await("#paid", "What you set aside was paid. 10.00 from earth-1:1")
+	h.paid(1)
+}

@@ -22,6 +22,8 @@ type Switchboard interface {
 	// Dark names the links that are dark, and Down an outpost's replicas that are not running.
 	Dark(context.Context) ([]string, error)
 	Down(entry.Outpost) []string
+	// NotVoting names an outpost's replicas that a majority can't count on now, running or not.
+	NotVoting(context.Context, entry.Outpost) []string
 	Leader(context.Context, entry.Outpost) (string, error)
 	// Fault gives the names of what it hit. It must set its own time limits.
 	Fault(ctx context.Context, action, target string) ([]string, error)
@@ -62,7 +64,7 @@ var (
 func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 	var request struct {
 		Action, Outpost string
-		// Down lists the replicas that the operator knew to be down when asking to kill another.
+		// Down lists the replicas that the operator knew not to be voting when asking to kill another.
 		Down []string
 	}
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultBytes)).Decode(&request); err != nil {
@@ -96,7 +98,7 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		// A button that is pressed twice, here or on two pages, must not cost the outpost its majority.
-		if down := s.board.Down(home); len(down) > 0 && !slices.Equal(down, request.Down) {
+		if down := s.board.NotVoting(ctx, home); len(down) > 0 && !slices.Equal(down, request.Down) {
 			reply(w, http.StatusOK, map[string][]string{"down": down})
 			return
 		}

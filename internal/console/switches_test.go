@@ -37,7 +37,7 @@ func (n staleNode) Inspect(ctx context.Context) (*ledger.Ledger, error) {
 // willingBoard does whatever it is asked.
 type willingBoard struct{ console.Switchboard }
 
-func (willingBoard) Down(entry.Outpost) []string                             { return nil }
+func (willingBoard) NotVoting(context.Context, entry.Outpost) []string       { return nil }
 func (willingBoard) Leader(context.Context, entry.Outpost) (string, error)   { return "earth-1/2", nil }
 func (willingBoard) Fault(context.Context, string, string) ([]string, error) { return nil, nil }
 

@@ -3,7 +3,11 @@ package lab
 import (
 	"context"
 	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
+	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/replica/folder"
 )
@@ -40,6 +44,40 @@ func (s Switchboard) Down(home entry.Outpost) (down []string) {
 		}
 	}
 	return down
+}
+
+// statusWait is how long a replica has to answer before it counts as not voting.
+const statusWait = 2 * time.Second
+
+// NotVoting names an outpost's replicas that don't say that they vote, or of which a leader doesn't say so.
+func (s Switchboard) NotVoting(ctx context.Context, home entry.Outpost) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	replicas := s.lab.ReplicasAt(home)
+	said := make([]*api.Status, len(replicas))
+	var asking sync.WaitGroup
+	for slot, r := range replicas {
+		asking.Go(func() {
+			if r.PID() == 0 {
+				return
+			}
+			if c, err := s.lab.Pinned(r); err == nil {
+				defer c.Close()
+				said[slot], _ = c.GetStatus(ctx, &api.GetStatusRequest{}) // no answer is no vote
+			}
+		})
+	}
+	asking.Wait()
+	votes := func(r *api.ReplicaStatus) bool { return r.GetRole() == "leader" || r.GetRole() == "follower" }
+	for slot, own := range said {
+		denies := func(other *api.Status) bool {
+			return other.GetHasMajority() && other.Replica.Role == "leader" && !votes(other.Replicas[slot])
+		}
+		if !own.GetHasMajority() || !votes(own.Replica) || slices.ContainsFunc(said, denies) {
+			names = append(names, replicas[slot].Name)
+		}
+	}
+	return names
 }
 
 // Leader names an outpost's leader.

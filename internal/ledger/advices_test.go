@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +117,37 @@ func TestACreditSpentOnAnAdviceIsNeverCountedAgain(t *testing.T) {
 	want(t, "the credit in its payer's feed", feed.Rows[len(feed.Rows)-1].State, ledger.StateSpendable)
 	x.wantMoney(50, 50, 250)
 	x.end(50)
+}
+
+func TestIncomingListsOnlyWhatCannotBeSpentYet(t *testing.T) {
+	x := newConjunction(t)
+	incoming := func(limit int, amounts ...entry.Amount) {
+		t.Helper()
+		page, err := x.m.Incoming(miner, limit)
+		must(t, err)
+		var got []entry.Amount
+		for _, row := range page.Rows {
+			got = append(got, row.Amount)
+		}
+		if !slices.Equal(got, amounts) {
+			t.Fatalf("%v are incoming, want %v", got, amounts)
+		}
+	}
+	x.wages(1)
+	advice := x.wages(2)
+	x.m.pay(account(mars, 2), miner, 9)
+	x.m.step(x.e.entries(accountsEach + 2)) // ahead of a gap
+	incoming(5, 2)
+	x.wages(3)
+	x.wages(4)
+	x.m.step(x.e.entries(accountsEach + 3))
+	incoming(2, 2, 3)
+	x.m.step(advice)
+	incoming(5, 3, 4)
+	x.m.step(x.e.entries(accountsEach + 1))
+	incoming(5, 3, 4)
+	x.end(opening + 19)
+	incoming(5)
 }
 
 func TestAnOldAdviceAfterANewerOne(t *testing.T) {

@@ -85,6 +85,39 @@ func (p past) countsAt(b Bound, ifUnknown entry.Number) ([]entry.Number, error) 
 	return counts, nil
 }
 
+// Incoming gives the first payments to an account that are held here and can't be spent yet, in their final order.
+func (qs *Queries) Incoming(id entry.Account, limit int) (Page, error) {
+	_, at, err := qs.about(id)
+	page := Page{FinalPosition: at.tip.Position, Ahead: at.cleared.Ahead}
+	if err != nil {
+		return page, err
+	}
+	ranges := make([]entry.Range, qs.outposts)
+	for s := range entry.Outpost(qs.outposts) {
+		if s == qs.home {
+			continue
+		}
+		settled := at.tip.Counts[s]
+		if through := at.cleared.Through; through != 0 {
+			cleared, err := at.view.SkipTo(s, through)
+			if err != nil {
+				return page, err
+			}
+			settled = max(settled, cleared)
+		}
+		ranges[s] = entry.Range{First: settled + 1, Last: unbounded}
+	}
+	for row, err := range at.postings(id, ranges, stampOf, false) {
+		if err != nil || len(page.Rows) == limit {
+			return page, err
+		}
+		if row.State == StateIncoming && row.To == id {
+			page.Rows = append(page.Rows, row)
+		}
+	}
+	return page, nil
+}
+
 // Statement gives a page of an account's entries, pending and final, newest
 // first: by acceptance time if either bound is one, and else by stamp. An empty
 // cursor asks for the first page.

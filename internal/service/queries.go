@@ -87,11 +87,17 @@ func (s *service) GetStatement(ctx context.Context, in *api.GetStatementRequest)
 	if err := cmp.Or(accountErr, periodErr, limitErr, cursorErr); err != nil {
 		return nil, err
 	}
+	if in.Incoming && (in.Since != nil || in.Until != nil || in.Page != "" || account.Home() != s.home) {
+		return nil, rpc.Problemf(api.ReasonMalformed, "incoming payments are listed only at the account's home, with no since, until or page")
+	}
 	var coverage *api.Coverage
 	var next string
 	page, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.Page, err error) {
 		if err := at.trusted(l.Format()); err != nil {
 			return none, err
+		}
+		if in.Incoming {
+			return l.Incoming(account, limit)
 		}
 		if at.place == nil { // later pages leave out what has arrived since the first
 			if coverage, err = s.periodCoverage(l, at.period); err != nil {

@@ -31,8 +31,9 @@ export class Account {
   #changed;
   #body = html("div", { class: "statement" });
   // What the reader has asked to see. A month goes by acceptance time, as its dates do.
-  // It is replaced whole, so that a late answer can be told apart.
-  #view = { rows: PAGE };
+  // It is replaced whole, so that a late answer can be told apart. Its base is the list that was on show
+  // when older entries were asked for.
+  #view = {};
   #read = {};
   // The id of the entry whose details are open.
   #open;
@@ -45,7 +46,7 @@ export class Account {
     this.#style = style;
     this.#changed = changed;
     const months = monthsTo(session.now);
-    const choose = ({ target }) => this.#ask({ rows: PAGE, period: months[target.selectedIndex - 1]?.period });
+    const choose = ({ target }) => this.#ask({ period: months[target.selectedIndex - 1]?.period });
     show(place,
       html("div", { class: "heading" }, html("h2", {}, "Statement"),
         html("select", { "aria-label": "Period", change: choose }, ["Latest", ...months.map((m) => m.name)].map((text) => html("option", {}, text)))),
@@ -64,40 +65,59 @@ export class Account {
     this.#changed();
   }
 
-  // update redraws the statement. It gives the balance, and the newest entries whatever period is on show.
+  // update redraws the statement, and gives the balance.
   async update() {
     const balance = await this.#session.call("GetBalance", { account: this.#name });
     const view = this.#view, figures = JSON.stringify({ ...balance, final_position: undefined });
     if (view !== this.#read.view || figures !== this.#read.figures || Date.now() - this.#read.at > REREAD_MS) {
-      const shown = await this.#entries(view), newest = view.period ? await this.#entries({ rows: PAGE }) : shown;
-      this.#read = { view, figures, shown, newest, at: Date.now() };
+      this.#read = { view, figures, shown: await this.#list(view), at: Date.now() };
     }
     const id = this.#open, opened = id && await this.#session.call("GetPayment", { id }).then(
-      (found) => details(found, this.#session.lastStatus, this.#style.named), (failure) => note("bad", "No details.", explain(failure)));
+      (found) => details(found, this.#session.lastStatus, this.#style.named, balance.frozen && this.#name), (failure) => note("bad", "No details.", explain(failure)));
     if (view === this.#view) refresh(this.#body, this.#draw(this.#read.shown, id, opened));
-    return { balance, entries: this.#read.newest.entries };
+    return balance;
   }
 
-  async #entries({ rows, period }) {
+  // #list gives the entries to show. Once older ones have been asked for, the far end stays where it is. The list
+  // then takes in up to a page of new entries, and after that stands still, so that it can be read.
+  async #list(view) {
+    const { period, base } = view;
+    if (!base) return this.#entries(period, PAGE);
+    if (view !== this.#read.view) {
+      const { entries, next } = await this.#entries(period, PAGE, base.next);
+      return { ...base, entries: [...base.entries, ...entries], next };
+    }
+    const { shown } = this.#read;
+    if (shown.overtaken) return shown;
+    const fresh = await this.#entries(period, base.entries.length + 2 * PAGE);
+    if (!shown.next && !fresh.next) return fresh;
+    const end = fresh.entries.findIndex((e) => e.id === shown.entries.at(-1).id);
+    return end < 0 || !shown.next ? { ...shown, overtaken: true } : { ...fresh, entries: fresh.entries.slice(0, end + 1), next: shown.next };
+  }
+
+  async #entries(period, rows, next) {
     const entries = [];
     let last, coverage;
     do {
       const limit = Math.min(rows - entries.length, LARGEST_PAGE);
-      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: last?.next_page, ...(period ?? ALL_TIME) });
+      last = await this.#session.call("GetStatement", { account: this.#name, limit, page: next, ...(period ?? ALL_TIME) });
       entries.push(...last.entries);
       coverage ??= period && last.coverage;
-    } while (last.next_page && entries.length < rows);
-    return { entries, more: Boolean(last.next_page), coverage, advised: last.advised_minor };
+      next = last.next_page;
+    } while (next && entries.length < rows);
+    return { entries, next, coverage, advised: last.advised_minor };
   }
 
-  #draw({ entries, more, coverage, advised }, open, opened) {
+  #draw({ entries, next, coverage, advised, overtaken }, open, opened) {
     const caveat = coverage && !coverage.complete && note("", "More may still come for this month.",
       coverage.complete_before && `Word has arrived from everywhere up to ${date(coverage.complete_before)} UTC.`);
     const ahead = advised && note("", "Some payments may not be listed yet.", [money(advised), " from other outposts has cleared ahead. Each payment will be listed once, when its details arrive."]);
     if (!entries.length) return [caveat, ahead, html("p", { class: "soft" }, "There are no entries here.")];
     const heads = [["Date (UTC)", ""], ["Description", ""], ["Amount", "number"]];
-    const older = () => this.#ask({ ...this.#view, rows: this.#read.view.rows + PAGE });
+    const older = () => this.#ask({ period: this.#read.view.period, base: this.#read.shown });
+    const latest = () => this.#ask({ period: this.#view.period });
     return [
+      overtaken && note("", "Newer entries have come.", "This list stands still while you read it. ", html("button", { class: "link latest", click: latest }, "Show the latest")),
       caveat,
       ahead,
       html("table", {},
@@ -106,7 +126,7 @@ export class Account {
           this.#row(e, e.id === open),
           e.id === open && html("tr", { class: "details" }, html("td", { colspan: heads.length, class: "prose" }, opened)),
         ]))),
-      more && html("button", { class: "older", click: older }, "Older entries"),
+      next && html("button", { class: "older", click: older }, "Older entries"),
     ];
   }
 

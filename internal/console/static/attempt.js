@@ -42,7 +42,7 @@ async function patiently(session, ...call) {
   }
 }
 
-async function answerTo(session, payer, key) {
+export async function answerTo(session, payer, key) {
   const { results } = await patiently(session, "LookUpKeys", { keys: [{ payer, key }] });
   return results[0];
 }

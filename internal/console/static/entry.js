@@ -62,11 +62,13 @@ export function outlook(found, status) {
   return state === "incoming" ? whenSpendable(found, found.expected_spendable_at ?? found.expected_final_at, "The payee", status) : "The payee can spend it.";
 }
 
-// details shows an answer of GetPayment.
-export function details(found, status, named) {
+export const FROZEN = "It can't be spent while the account is frozen.";
+
+// details shows an answer of GetPayment. frozen names an account that is known to be so.
+export function details(found, status, named, frozen) {
   const { entry, state } = found;
   return [
-    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", outlook(found, status)),
+    html("p", {}, state === "final" ? "It is final, and in the history for good. " : "It is saved, and not yet final. ", entry.kind === "payment" && entry.to === frozen ? FROZEN : outlook(found, status)),
     facts([
       ["From", named(entry.from)],
       ["To", named(entry.to)],

@@ -8,7 +8,7 @@ const REPORTS = {
   blackout: (outpost) => `The links of ${outpost} are cut. What was already on its way still arrives.`,
   restore: (outpost) => `The links of ${outpost} are back. News of that takes a light time.`,
   kill: (_, hit) => `Killed ${hit}.`,
-  restart: (outpost) => `All replicas of ${outpost} are running.`,
+  restart: (outpost) => `Every replica of ${outpost} that had stopped is started.`,
 };
 
 export class Faults {
@@ -52,7 +52,7 @@ export class Faults {
 
   #askFirst(request, down) {
     return [
-      note("warn", "Not killed.", `${list(down)} ${down.length > 1 ? "are" : "is"} down already, and ${request.outpost} stops without a majority.`),
+      note("warn", "Not killed.", `${list(down)} ${down.length > 1 ? "are" : "is"} down or out of touch already, and ${request.outpost} stops without a majority.`),
       html("button", { id: "kill-another", class: "danger", click: () => this.#press({ ...request, down }) }, "Kill another"),
     ];
   }

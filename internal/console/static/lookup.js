@@ -41,7 +41,7 @@ export class Lookup {
     try {
       const account = what.includes(":") && parseAccount(what, this.#session.outposts);
       const read = account && !key ? this.#account(account, answer) : this.#payment(account ? { payer: account, key } : { id: what }, answer);
-      this.readNow = poll(read, report, AbortSignal.any([this.#question.signal, this.#session.ended]));
+      this.readNow = poll(this.#session, read, report, { until: this.#question.signal });
     } catch (error) {
       report(error);
     }
@@ -51,7 +51,7 @@ export class Lookup {
     const head = html("div"), statement = html("div");
     const account = new Account(this.#session, name, statement, { named: link, mark: stateTag }, () => this.readNow());
     return async () => {
-      const { balance } = await account.update();
+      const balance = await account.update();
       if (!head.isConnected) show(place, head, statement);
       refresh(head,
         html("h3", {}, balance.account, " ", foreign(balance.name), " ", balance.frozen && tag("bad", "frozen")),

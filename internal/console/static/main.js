@@ -71,7 +71,7 @@ function run(token) {
     record(picture);
     showPicture(picture);
   };
-  poll(read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), session.ended, holder ? HOLDER_POLL_MS : POLL_MS);
+  poll(session, read, warnIfOld(byId("contact"), document.body, "stale", "Out of contact."), { every: holder ? HOLDER_POLL_MS : POLL_MS });
   addEventListener("resize", () => picture && showPicture(picture), { signal: session.ended });
 }
 

@@ -29,13 +29,13 @@ function layOut(count, width) {
 function drawLink(link, a, b, roomy) {
   const length = Math.hypot(b.x - a.x, b.y - a.y), degrees = (Math.atan2(b.y - a.y, b.x - a.x) * 180) / Math.PI;
   return svg("g", { class: `line ${link.state}`, transform: `translate(${a.x} ${a.y}) rotate(${degrees}) translate(0 ${roomy ? 3 : 1})` },
-    svg("title", {}, `${link.from} → ${link.to}: ${LINK_WORDS[link.state]}; light time ${span(link.delay_s)}`),
+    svg("title", {}, `${link.from} → ${link.to}: ${LINK_WORDS[link.state]}; light time ${span(link.delay)}${link.sender ? "" : " in the network file"}`),
     svg("line", { x2: length }),
     roomy && svg("path", { d: `M${length - 46} 5 l9 -5` }));
 }
 
 function drawLightTime(link, a, b) {
-  const text = span(link.delay_s), half = 3.2 * text.length + 5;
+  const text = span(link.delay), half = 3.2 * text.length + 5;
   return svg("g", { class: "light-time", transform: `translate(${(a.x + b.x) / 2} ${(a.y + b.y) / 2})` },
     svg("rect", { x: -half, y: -9, width: 2 * half, height: 18, rx: 9 }),
     svg("text", { y: 4, "text-anchor": "middle" }, text));
@@ -71,7 +71,7 @@ function drawSpoke(outpost, place, radius) {
 
 function drawOutpost(outpost, place, layout, holds) {
   const { radius, roomy } = layout;
-  const glyph = outpost.alarms.length ? "!" : outpost.silent && outpost.plan?.gap ? "–" : outpost.silent ? "×" : { "": "?", warn: "!", good: "✓" }[outpost.tone];
+  const glyph = outpost.alarms.length ? "!" : outpost.silent && outpost.news === "gap" ? "–" : outpost.silent ? "×" : { "": "?", warn: "!", good: "✓" }[outpost.tone];
   return svg("g", { class: `outpost ${outpost.tone}`, transform: `translate(${place.x} ${place.y})`, "data-name": outpost.name },
     svg("title", {}, `${outpost.name}: ${outpost.state}; replicas: ${outpost.roles.join(", ")}`),
     svg("circle", { class: "gap", r: radius * 1.4 }),
@@ -82,10 +82,11 @@ function drawOutpost(outpost, place, layout, holds) {
     roomy ? drawCaption(outpost, place, layout, holds) : drawSpoke(outpost, place, radius));
 }
 
-export function drawMap({ outposts, links, holder }, width) {
+export function drawMap({ outposts, links, outgoing, holder }, width) {
   const layout = layOut(outposts.length, width);
   const at = new Map(outposts.map((o, i) => [o.name, layout.places[i]]));
-  const pairs = new Map(links.map((l) => [[l.from, l.to].sort().join(), l]));
+  // A pair is labelled with the delay that has been learned, if it has one.
+  const pairs = new Map([...links, ...outgoing].map((l) => [[l.from, l.to].sort().join(), l]));
   const label = `Map of ${outposts.length} outposts. The table of outposts has the same news.`;
   return svg("svg", { width, height: layout.height, role: "img", "aria-label": label },
     links.map((l) => drawLink(l, at.get(l.from), at.get(l.to), layout.roomy)),

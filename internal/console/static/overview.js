@@ -4,7 +4,7 @@ import { byId, html, note, refresh, table, tag } from "./dom.js";
 import { drawMap } from "./map.js";
 import { roleTone } from "./picture.js";
 import { Plot, roundCount, roundSeconds } from "./plot.js";
-import { bytes, compact, count, instant, moment, percent, span } from "./words.js";
+import { bytes, compact, count, instant, moment, percent, seconds, span } from "./words.js";
 
 const backlog = new Plot("Backlog of each link over time. The table of links has the present values.", compact, roundCount);
 const finality = new Plot("Finality's delay over time. The legend has the present value.", span, roundSeconds);
@@ -20,14 +20,15 @@ const figure = (title, value, detail, tone = "") =>
 function catchUpFigure({ outgoing, links }) {
   const title = "Time to catch up";
   if (!outgoing.length) return figure(title, "–", links.length ? "only a leader knows, and none is answering" : "there are no links");
-  const timeFor = (l) => (l.backlog ? Math.max(l.catchUp, l.delay_s) : 0);
-  const [worst] = outgoing.filter((l) => l.state === "dark" || l.state === "behind").sort((a, b) => timeFor(b) - timeFor(a));
+  const timeFor = (l) => (l.backlog ? Math.max(l.catchUp, l.delay) : 0);
+  const [worst] = outgoing.filter((l) => l.state === "dark" || l.state === "behind" || (l.state === "gap" && l.backlog)).sort((a, b) => timeFor(b) - timeFor(a));
   const inbound = links.find((l) => l.state === "behind" && l.to === outgoing[0].from);
-  if (inbound && !worst?.backlog) return figure(title, "Catching up", `on entries from ${inbound.from}`, "warn");
+  const tone = (l) => (l.planned && l.state !== "dark" ? "" : "warn");
+  if (inbound && !worst?.backlog) return figure(title, "Catching up", `on entries from ${inbound.from}`, tone(inbound));
   if (!worst) return figure(title, "Keeping up", "no link from here is known to be behind");
-  if (!worst.backlog) return figure(title, "No backlog", `${worst.to} has confirmed all entries so far`, "warn");
-  const when = worst.state === "dark" ? ", once it is back" : "";
-  return figure(title, `${worst.catchUp < worst.delay_s ? "≥ " : ""}${span(timeFor(worst))}`, `for the link to ${worst.to}${when}`, "warn");
+  if (!worst.backlog) return figure(title, "No backlog", `${worst.to} has confirmed all entries so far`, tone(worst));
+  const when = { dark: ", once it is back", gap: ", from its next contact" }[worst.state] ?? "";
+  return figure(title, `${worst.catchUp < worst.delay ? "≥ " : ""}${span(timeFor(worst))}`, `for the link to ${worst.to}${when}`, tone(worst));
 }
 
 function figures(picture) {
@@ -47,8 +48,8 @@ const days = (n) => (n > 999 ? "999+ d" : `${Math.floor(n)} d`);
 
 function condition(o) {
   if (o.alarms.length) return o.alarms.map((a) => tag("bad", `alarm: ${a.kind.replace("_", " ")}`));
-  if (!o.heard || (o.silent && o.plan?.gap)) return tag(o.tone, o.state);
-  return tag(o.tone, o.silent ? (o.plan ? "conjunction" : "dark") : o.tone === "good" ? "well" : "weakened");
+  if (o.silent || !o.heard) return tag(o.tone, o.brief);
+  return tag(o.tone, o.news === "late" ? "late" : o.tone === "good" ? "well" : "weakened");
 }
 
 // clearedAhead is by how much advices have taken an outpost's credits beyond its history.
@@ -60,7 +61,7 @@ function clearedAhead(o) {
 const OUTPOST_COLUMNS = [
   { title: "Outpost", cell: (o) => html("b", {}, o.name) },
   { title: "State", cell: condition },
-  { title: "Age of news", cell: ifHeard((o) => (o.here ? "live" : [span(o.age), " ", html("small", {}, `light ${span(o.light)}`)])) },
+  { title: "Age of news", cell: ifHeard((o) => (o.here ? "live" : [span(o.age), " ", o.light_time && html("small", {}, `light ${span(seconds(o.light_time))}`)])) },
   { title: "Replicas", cell: (o) => o.roles.map((role, i) => tag(role === "unknown" || (o.silent && role !== "down") ? "" : roleTone(role), `${i + 1} ${role}`)) },
   { title: "Final position", kind: "number", cell: ifHeard((o) => count(o.final_position)) },
   { title: "Pending", kind: "number", cell: ifHeard((o) => count(o.pending)) },
@@ -101,9 +102,9 @@ function drawInto(id, draw) {
 export function showOverview(picture) {
   const { status, home, troubles, outgoing, lag, blame } = picture;
   refresh(byId("figures"), figures(picture));
-  refresh(byId("attention"), troubles.length
-    ? troubles.map((t) => html("li", {}, note(t.tone, t.headline, t.text)))
-    : html("li", {}, note("good", "Nothing.", "No alarm, dark link or missing replica is known here.")));
+  refresh(byId("attention"),
+    !troubles.some((t) => t.tone) && html("li", {}, note("good", "Nothing.", "No alarm, dark link or missing replica is known here.")),
+    troubles.map((t) => html("li", {}, note(t.tone, t.headline, t.text))));
   drawInto("map", (width) => drawMap(picture, width));
   drawInto("backlog-plot", (width) => backlog.draw(width, (to) => {
     const link = outgoing.find((l) => l.to === to);

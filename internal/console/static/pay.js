@@ -1,9 +1,9 @@
 // The payment form. It shows the stage that the last payment has reached, which the tab stores
 // at every change, so that a reload shows the same. attempt.js decides what is sent.
 
-import { review, send } from "./attempt.js";
+import { answerTo, review, send } from "./attempt.js";
 import { byId, foreign, html, note, refresh, template } from "./dom.js";
-import { outlook } from "./entry.js";
+import { link, outlook } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
 import { lastPayment } from "./tab.js";
@@ -54,7 +54,7 @@ export class PayForm {
       this.#submit();
     });
     if (this.#store.saved?.payment) this.#restore(this.#store.saved);
-    this.#lookAgain = poll(() => this.#follow(), () => {}, session.ended);
+    this.#lookAgain = poll(session, () => this.#follow(), () => {});
   }
 
   #restore(state) {
@@ -100,7 +100,7 @@ export class PayForm {
     this.#draw();
   }
 
-  // #follow asks what became of a payment in doubt, and how far an accepted one has come.
+  // #follow asks what became of a payment in doubt, even one that was set aside, and how far an accepted one has come.
   async #follow() {
     const state = this.#state;
     let verdict, update;
@@ -108,6 +108,9 @@ export class PayForm {
       if (state.stage === "doubt") {
         verdict = await review(this.#session, state);
         update = `The outpost is answering, and has not saved it so far.${state.turnedAway ? ` When it was last sent: ${state.why}` : ""}`;
+      } else if (state.stage === "dropped" && state.key) {
+        const answer = this.#update ?? await answerTo(this.#session, state.payment.from, state.key);
+        update = answer.outcome ? answer : undefined;
       } else if (state.stage === "paid") {
         update = outlook(await this.#session.call("GetPayment", { id: state.id }), this.#session.lastStatus);
       }
@@ -132,7 +135,7 @@ export class PayForm {
       case "sending":
         return note("", "Sending", `${what}…`);
       case "paid":
-        return note("good", "Accepted.", `${what} is saved as `, html("button", { class: "link", "data-look-up": id }, id), ".",
+        return note("good", "Accepted.", `${what} is saved as `, link(id), ".",
           replayed && " It had got through already, from this page or another, and it is paid only once.", " ", this.#update);
       case "refused":
         return note("bad", "Refused.", `${why} No money moved.`);
@@ -163,9 +166,11 @@ export class PayForm {
             html("button", { id: "pay-anyway" }, "Pay it as well")),
         ];
       case "dropped":
-        return key
-          ? note("warn", "Set aside, and still not known.", `If the payment of ${what} goes through after all, the statement will show it.`)
-          : note("", "Not paid again.");
+        if (!key) return note("", "Not paid again.");
+        if (!this.#update) return note("warn", "Set aside, and still not known.", `If the payment of ${what} goes through after all, this page and the statement will show it.`);
+        return this.#update.entry
+          ? note("good", "What you set aside was paid.", `${what} is saved as `, link(this.#update.entry.id), ".")
+          : note("", "What you set aside was refused.", `${explain(this.#update)} No money moved.`);
       default:
         return undefined;
     }

@@ -28,8 +28,8 @@ export class Plot {
   }
 
   // describe(name) gives a series' words in the legend.
-  draw(width, describe) {
-    const samples = this.#samples;
+  draw(room, describe) {
+    const samples = this.#samples, width = Math.max(room, LEFT + RIGHT + 1);
     const names = [...new Set(samples.flatMap((s) => [...s.values.keys()]))];
     const highest = Math.max(1, ...samples.map((s) => Math.max(...s.values.values())));
     const step = this.round(Math.max(1, highest / 3)), lines = Math.ceil(highest / step);
@@ -52,7 +52,7 @@ export class Plot {
 
 function timeAxis(start, end, width, x) {
   const step = roundSeconds(Math.max(60, ((end - start) * 90) / width)), labels = [];
-  for (let time = Math.ceil(start / step) * step; x(time) < width - 16; time += step) {
+  for (let time = Math.ceil(start / step) * step; time <= end && x(time) < width - 16; time += step) {
     const text = new Date(time * 1000).toISOString();
     labels.push(svg("text", { x: x(time), y: HEIGHT - 4, "text-anchor": "middle" }, step < 86400 ? text.slice(11, 16) : text.slice(5, 10)));
   }

@@ -2,9 +2,13 @@
 
 import { instant, seconds } from "./words.js";
 
-const CALL_MS = 6000;
-// A paused replica delays each round of status by this much.
+// A call has this long, beyond the round trips that it takes to connect to a replica and ask.
+const CALL_MS = 6000, ROUND_TRIPS = 4;
+// This is the limit while no replica has answered, so that the round trip is not known.
+const FIRST_CALL_MS = 30000;
+// After the first answer to a round of status, the others have this long. A paused replica delays each round by as much.
 const STATUS_MS = 1500;
+const TIMED_ROUNDS = 3;
 const FAULT_MS = 60000;
 // The version of a token that is only the code of a sign-in link.
 const LINK_VERSION = 2;
@@ -56,6 +60,8 @@ export class Session {
   #origins;
   // Those that answered the last round of status, best first.
   #live = [];
+  // How long the first answer took, in the last few rounds of status.
+  #times = [];
   #end = new AbortController();
   // ended is aborted on signing out, or once the token is no longer good, which failure then explains.
   ended = this.#end.signal;
@@ -86,14 +92,23 @@ export class Session {
     return instant(this.lastStatus.clock);
   }
 
-  async #send(origin, path, body, limit = CALL_MS) {
+  // roundTrip is the connection's, in milliseconds. One slow answer doesn't raise it.
+  get roundTrip() {
+    return this.#times.length ? Math.min(...this.#times) : 0;
+  }
+
+  get #callLimit() {
+    return CALL_MS + ROUND_TRIPS * this.roundTrip;
+  }
+
+  async #send(origin, path, body, limit) {
     let response, answer;
     try {
       response = await fetch(origin + path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body: body && JSON.stringify(body),
-        signal: AbortSignal.any([AbortSignal.timeout(limit), this.ended]),
+        signal: AbortSignal.any([AbortSignal.timeout(Math.ceil(limit)), this.ended]),
       });
       if (response.headers.get("Content-Type")?.startsWith("application/json")) answer = await response.json();
     } catch {
@@ -129,7 +144,7 @@ export class Session {
 
   // call may send a request several times, and tells onFailure of each attempt that fails.
   call(name, request, onFailure = () => {}) {
-    return this.#first(procedure(name), request, CALL_MS, (failure) => {
+    return this.#first(procedure(name), request, this.#callLimit, (failure) => {
       onFailure(failure);
       // During an upgrade, a replica on the last release calls a new field malformed.
       return failure.reason === "malformed" || (failure.transient && failure.reason !== "rate_limited");
@@ -141,18 +156,19 @@ export class Session {
     if (this.claims.v !== LINK_VERSION) {
       throw new Error("That link holds a token, which anyone could now take from this browser's history. Ask an operator to withdraw it, and for a link that works once.");
     }
-    return (await this.#send(location.origin, procedure("SignIn"), {})).secret;
+    // The link's own replica may be cut off from the others.
+    this.#origins ??= [location.origin, ...await this.#send(location.origin, "/console/other-replicas", undefined, FIRST_CALL_MS)];
+    return (await this.#first(procedure("SignIn"), {}, FIRST_CALL_MS, (failure) => failure.transient)).secret;
   }
 
   // status asks every replica, and gives the answer of the one that knows best.
   async status() {
-    this.chart ??= await this.#send(location.origin, "/signed-in/chart").catch((failure) => this.#fail([failure]));
+    this.chart ??= await this.#send(location.origin, "/signed-in/chart", undefined, FIRST_CALL_MS).catch((failure) => this.#fail([failure]));
     // The page's own replica is reached as the page was, which may be through a tunnel.
     // One that has moved since is left out until a reload: the page may not call its new address, and its old one may be anyone's.
     const now = this.lastStatus?.location.outposts.find((o) => o.name === this.home).replicas ?? this.chart.addresses;
     this.#origins = this.chart.origins.with(this.chart.slot, location.origin).filter((_, slot) => slot === this.chart.slot || now[slot] === this.chart.addresses[slot]);
-    const results = await Promise.allSettled(this.#origins.map(async (origin) =>
-      ({ origin, status: await this.#send(origin, procedure("GetStatus"), {}, STATUS_MS) })));
+    const results = await this.#askAll();
     // A replica that is cut off goes on answering, since it can't learn of a revocation.
     const revoked = results.find((r) => r.reason?.reason === "token_revoked");
     if (revoked) this.#fail([revoked.reason]);
@@ -163,8 +179,19 @@ export class Session {
     return this.lastStatus;
   }
 
+  // #askAll gives the results of a round of status that came in time. A late call is left to run, so that its connection is there for the next.
+  async #askAll() {
+    const results = [], began = performance.now(), limit = this.#live.length ? this.#callLimit : FIRST_CALL_MS;
+    const calls = this.#origins.map(async (origin) => ({ origin, status: await this.#send(origin, procedure("GetStatus"), {}, limit) }));
+    const all = Promise.all(calls.map((call, slot) => call.then((value) => ({ value }), (reason) => ({ reason })).then((result) => { results[slot] = result; })));
+    const answered = await Promise.any(calls).catch(() => undefined);
+    if (answered) this.#times = [...this.#times, performance.now() - began].slice(-TIMED_ROUNDS);
+    await Promise.race([all, new Promise((resolve) => setTimeout(resolve, STATUS_MS))]);
+    return results.filter(Boolean);
+  }
+
   faults() {
-    return this.#first("/operator/faults", undefined, STATUS_MS, (failure) => failure.status === 0);
+    return this.#first("/operator/faults", undefined, this.#callLimit, (failure) => failure.status === 0);
   }
 
   // A fault is safe to repeat, since a kill is refused while a replica is down that the request doesn't name.

@@ -12,8 +12,8 @@ export function staffPage(session) {
   const lookup = new Lookup(session);
   new PayForm(session, () => lookup.readNow());
   return (picture) => {
-    const { troubles, home } = picture;
-    document.title = `${troubles.length ? `(${troubles.length}) ` : ""}${home.name} · Meridian`;
+    const troubles = picture.troubles.filter((t) => t.tone).length;
+    document.title = `${troubles ? `(${troubles}) ` : ""}${picture.home.name} · Meridian`;
     showOverview(picture);
   };
 }

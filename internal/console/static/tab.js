@@ -38,8 +38,9 @@ export function credentials() {
   addEventListener("pageswap", ({ activation }) => inPlace(activation) || dropToken());
   // Not every browser has that event, and a closed tab that is opened again has had none.
   const stayed = performance.getEntriesByType("navigation")[0]?.type === "reload" || inPlace(window.navigation?.activation) || document.wasDiscarded;
-  const left = sessionStorage.getItem(LEFT);
-  if (!takeLink() && (!stayed || (left && Date.now() - left > RELOAD_MS))) dropToken();
+  // The time that this page's own files took to load doesn't count.
+  const left = sessionStorage.getItem(LEFT), startedAt = Date.now() - performance.now();
+  if (!takeLink() && (!stayed || (left && startedAt - left > RELOAD_MS))) dropToken();
   sessionStorage.removeItem(LEFT);
   addEventListener("pagehide", () => sessionStorage.setItem(LEFT, Date.now()));
   return { token: sessionStorage.getItem(TOKEN), code: sessionStorage.getItem(LINK) };

@@ -1,6 +1,7 @@
 package streamstore
 
 import (
+	"cmp"
 	"sort"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -28,6 +29,25 @@ func (v *View) CountAt(s entry.Outpost, stamp entry.Stamp) (entry.Number, error)
 	entries, err := st.entries(k)
 	within := sort.Search(len(entries), func(i int) bool { return entries[i].Stamp > stamp })
 	return firstOf(k) - 1 + entry.Number(within), err
+}
+
+// SkipTo gives a number up to which every held or early entry of a stream is stamped at or below stamp.
+// It falls short of the last such entry by less than one early piece.
+func (v *View) SkipTo(s entry.Outpost, stamp entry.Stamp) (entry.Number, error) {
+	count, err := v.CountAt(s, stamp)
+	if err != nil || count < v.Count(s) {
+		return count, err
+	}
+	pieces := v.streams[s].parked[early]
+	passed := sort.Search(len(pieces), func(i int) bool {
+		last, _, failure := v.Get(s, pieces[i].Last)
+		err = cmp.Or(err, failure)
+		return last.Stamp > stamp
+	})
+	if passed > 0 {
+		count = max(count, pieces[passed-1].Last)
+	}
+	return count, err
 }
 
 // StampNear estimates the stamp of entry n without I/O, by interpolating
