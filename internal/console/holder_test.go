@@ -201,3 +201,17 @@ func TestAnOldBalanceIsGivenItsOwnAge(t *testing.T) {
 	h.eval("window.cut = true")
 	h.await(".stale #contact", age)
 }
+
+func TestADateInDoubtIsShownAsSuch(t *testing.T) {
+	t.Parallel()
+	h := signIn(t, labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1}), "earth-1:1")
+	h.intercept(`if (name === "GetStatement" || name === "GetPayment") {
+		const answer = await (await send()).json();
+		for (const entry of answer.entries ?? [answer.entry]) entry.date_in_doubt = true;
+		return Response.json(answer);
+	}`)
+	h.payTen("rent")
+	h.await("#statement .when", "or later")
+	h.click("#statement [data-id]")
+	h.await("#statement .details", "UTC or later")
+}

@@ -1,7 +1,7 @@
 // Reads an account again and again, and shows its statement.
 
 import { foreign, html, note, refresh, show } from "./dom.js";
-import { change, details, money, title } from "./entry.js";
+import { change, details, money, orLater, title } from "./entry.js";
 import { explain } from "./problems.js";
 import { date } from "./words.js";
 
@@ -133,7 +133,7 @@ export class Account {
   #row(entry, open) {
     const toggle = html("button", { class: "link", "data-id": entry.id, "aria-expanded": open, click: () => this.toggle(entry.id) }, entry.id);
     return html("tr", {},
-      html("td", { class: "when" }, html("span", {}, date(entry.accepted_at)), " ", toggle),
+      html("td", { class: "when" }, html("span", {}, date(entry.accepted_at), orLater(entry)), " ", toggle),
       html("td", { class: "prose" }, html("b", {}, title(entry, this.#name, this.#style.named)), " ", this.#style.mark(entry),
         entry.kind !== "open" && entry.memo && html("div", {}, foreign(entry.memo))),
       html("td", { class: "number" }, change(entry, this.#name)));

@@ -7,6 +7,9 @@ const KINDS = { open: "Account opened", deposit: "Deposit", withdrawal: "Withdra
 
 export const money = (minor) => html("span", { class: "amount" }, amount(minor));
 
+// orLater follows the date of an entry whose outpost had no clock that it could trust.
+export const orLater = (entry) => (entry.date_in_doubt ? " or later" : "");
+
 // link is an account or an id, which the staff's page can look up.
 export const link = (what) => what && html("button", { class: "link", "data-look-up": what }, what);
 
@@ -73,7 +76,7 @@ export function details(found, status, named, frozen) {
       ["From", named(entry.from)],
       ["To", named(entry.to)],
       ["Amount", money(entry.amount_minor)],
-      ["Accepted", `${moment(entry.accepted_at)} UTC`],
+      ["Accepted", `${moment(entry.accepted_at)} UTC${orLater(entry)}`],
       ["Position", entry.position !== "0" && count(entry.position)],
       ["Should be final here", state !== "final" && (found.expected_final_at ? `${moment(found.expected_final_at)} UTC` : "not known")],
       ["Memo", entry.memo && foreign(entry.memo)],

@@ -3,7 +3,7 @@
 
 import { answerTo, review, send } from "./attempt.js";
 import { byId, foreign, html, note, refresh, template } from "./dom.js";
-import { link, outlook } from "./entry.js";
+import { link, orLater, outlook } from "./entry.js";
 import { poll } from "./poll.js";
 import { explain } from "./problems.js";
 import { lastPayment } from "./tab.js";
@@ -156,7 +156,7 @@ export class PayForm {
         return [
           note("warn", "You may have paid this already.", `The account has ${matches.length > 1 ? `${matches.length} payments` : "a payment"} of ${amount(payment.amount_minor)} to ${payment.to}.`),
           html("ul", { class: "matches" }, matches.slice(0, SHOWN_MATCHES).map((e) => html("li", {},
-            html("b", {}, `${date(e.accepted_at)} UTC`), `, ${ago(this.#session.now - instant(e.accepted_at))}. `,
+            html("b", {}, `${date(e.accepted_at)} UTC`), orLater(e) || `, ${ago(this.#session.now - instant(e.accepted_at))}`, ". ",
             e.memo && ["Memo: ", foreign(e.memo), ". "], html("small", {}, e.id)))),
           html("button", { id: "drop", class: "primary", click: this.#drop }, "Don't pay again"),
           // This appears under the finger that tapped Pay, so no number of taps may be enough to confirm.
