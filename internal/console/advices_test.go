@@ -49,6 +49,9 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 		for i := range 5000 {
 			batch.Payments = append(batch.Payments, &api.Payment{Key: fmt.Sprint(b, "-", i), From: "earth-2:2", To: "luna:1", AmountMinor: 1 + rand.Int64N(1<<30)})
 		}
+		if b == 70 { // this one stays in the backlog
+			batch.Payments[0].To, batch.Payments[0].AmountMinor = "earth-1:2", 7_00
+		}
 		rig.Must(author.PayBatch(t.Context(), batch))(t)
 	}
 	payer.submit("#pay", "to", "earth-1:1", "amount", "12.50")
@@ -65,10 +68,12 @@ func TestEveryoneSeesWhatHasClearedAhead(t *testing.T) {
 	payee.await("#balance", "2.50 of it has cleared ahead")
 
 	// What has cleared ahead, and has yet to arrive, is not taken off what is on its way.
+	shop := signIn(t, l, "earth-1:2")
+	shop.await("#balance", "7.00 of it has cleared ahead")
 	labtest.Fault(t, l, "kill", "luna", "") // so that nothing more can clear
-	pay(t, l, &api.Payment{From: "earth-2:2", To: "earth-1:1", AmountMinor: 20_00})
-	payee.await("#incoming", "20.00 from earth-2:2")
-	payee.await("#balance", "with 20.00 more on its way")
+	pay(t, l, &api.Payment{From: "earth-2:2", To: shop.account, AmountMinor: 20_00})
+	shop.await("#incoming", "20.00 from earth-2:2")
+	shop.await("#balance", "with 20.00 more on its way")
 	labtest.Fault(t, l, "restart", "luna", "")
 
 	staff := newPage(t)

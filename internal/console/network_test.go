@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -124,12 +123,32 @@ func TestANarrowPlotIsDrawn(t *testing.T) {
 	t.Parallel()
 	_, p := start(t, lab.Options{Outposts: 1, Replicas: 1})
 	// A loop that would hang the tab ends in an exception instead.
-	p.eval(`(create => { let labels = 0; document.createElementNS = (...name) => {
-		if (innerWidth < 200 && ++labels > 100000) throw new Error("a plot has no end of labels");
-		return create(...name);
-	}; })(document.createElementNS.bind(document))`)
-	p.do(chromedp.EmulateViewport(100, 400))
-	p.until(`document.querySelector("#finality-plot svg").getAttribute("width") < 100`)
+	p.eval(`import("./plot.js").then(({ Plot, roundCount }) => {
+		const create = document.createElementNS.bind(document);
+		let made;
+		document.createElementNS = (...name) => {
+			if (++made > 1000) throw new Error("the plot has no end of labels");
+			return create(...name);
+		};
+		try {
+			for (const seconds of [1, 600, 7200]) {
+				const plot = new Plot("count", String, roundCount);
+				for (const time of [1000, 1000 + seconds]) plot.add(time, new Map([["count", 1]]));
+				for (let width = 0; width < 100; width++) {
+					made = 0;
+					plot.draw(width, String);
+				}
+			}
+			window.verdict = "drawn";
+		} catch (error) {
+			window.verdict = error.message;
+		}
+		document.createElementNS = create;
+	})`)
+	p.until("window.verdict")
+	if got := p.eval("window.verdict"); got != "drawn" {
+		t.Error(got)
+	}
 }
 
 func TestAKillAsksFirstWhileAReplicaRunsAndCannotVote(t *testing.T) {

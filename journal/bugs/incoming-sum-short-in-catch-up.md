@@ -9,6 +9,6 @@
 **Fix.** While money has cleared ahead, the page adds up the [incoming payments](known-29-incoming-behind-sales.md) themselves. A running total in the
 ledger was not an option, since each advice moves the line between cleared and incoming without naming the entries.
 
-**Test.** `console.TestEveryoneSeesWhatHasClearedAhead`.
+**Test.** `console.TestEveryoneSeesWhatHasClearedAhead`. Its first version passed without the fix, so the cleared payment now lies deep in the backlog.
 
 **Cost.** It adds up 200 payments at most, and beyond that says "at least".
