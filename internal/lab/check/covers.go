@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // findLostCredits lists the lost credits that their payee's home can have had final or advised. A second
@@ -46,6 +47,24 @@ func (lr *lossReview) lostWhile(account entry.Account, called, returned int64) (
 	return sum
 }
 
+// addedSince sums the covers, and the credits from tails, that a restore put within the time of a read's advice.
+// One cover may stand in for later credits too.
+func (lr *lossReview) addedSince(v *View) (sum entry.Amount) {
+	for _, e := range lr.madeByRestores[v.Account] {
+		if e.stamp <= v.Cleared && slices.ContainsFunc(lr.lives[e.stream], func(l *Life) bool { return l.ended != never && v.Called < lr.recovered(l) }) {
+			sum += e.amount
+		}
+	}
+	return sum
+}
+
+// noteMadeByRestore follows a stream's entry n.
+func (lr *lossReview) noteMadeByRestore(e record, n entry.Number) {
+	if e.kind == entry.Cover || lr.opening(e.stream, n).InPlace && e.to.Home() != e.stream {
+		lr.madeByRestores[e.to] = append(lr.madeByRestores[e.to], e)
+	}
+}
+
 // submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
 // A credit that a last disk made again is not lost, so money is conserved.
 func (lr *lossReview) submitCovers() {
@@ -84,7 +103,7 @@ func (lr *lossReview) checkCoverDates() {
 		}
 		latest[e.stream] = e.accepted
 		if e.kind == entry.Cover {
-			if e.accepted > lr.shownClock(e.stream, counts[e.stream]) {
+			if e.accepted > lr.opening(e.stream, counts[e.stream]).Dated {
 				unspent[e.to] = append(unspent[e.to], e)
 				continue
 			}
@@ -99,14 +118,14 @@ func (lr *lossReview) checkCoverDates() {
 	}
 }
 
-// shownClock is the time that a stream's clock had reached before the incarnation of its number n.
-func (lr *lossReview) shownClock(stream entry.Outpost, n entry.Number) (shown entry.Time) {
+// opening gives the cut that began the incarnation of a stream's number n, if one did.
+func (lr *lossReview) opening(stream entry.Outpost, n entry.Number) (opening closing.Cut) {
 	for _, c := range lr.checker.Lineage {
 		if cut, ok := c.Cut(stream); ok && cut.Count < n {
-			shown = cut.Dated
+			opening = cut
 		}
 	}
-	return shown
+	return opening
 }
 
 // checkPeriod requires that no later entry is dated in a period that a read showed as final.

@@ -50,7 +50,8 @@ type BalanceRead struct {
 	Cleared          entry.Stamp
 	Called, Returned int64 // on the clock of Attempt
 	// lost is the most that its advice can have counted of credits which a restore then lost.
-	lost entry.Amount
+	// added is what a restore then put within its advice's time.
+	lost, added entry.Amount
 }
 
 // Watch has the calls on an account kept in memory for Linearizable. Every

@@ -37,7 +37,9 @@ type lossReview struct {
 	earliestFrom []entry.Time
 	// lostCredits is by payee: see findLostCredits.
 	lostCredits map[entry.Account][]suspect
-	outcome     Outcome
+	// madeByRestores is by payee too: see addedSince.
+	madeByRestores map[entry.Account][]record
+	outcome        Outcome
 }
 
 // suspect is a request that made, or may have made, an entry that was then lost.
@@ -78,7 +80,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 }
 
 func (lr *lossReview) read(packed []byte) error {
-	lr.streams = make([][]Fields, len(lr.lives))
+	lr.streams, lr.madeByRestores = make([][]Fields, len(lr.lives)), map[entry.Account][]record{}
 	for reader := newPackedReader(bytes.NewReader(packed)); ; {
 		var e record
 		if err := reader.next(&e); errors.Is(err, io.EOF) {
@@ -93,6 +95,7 @@ func (lr *lossReview) read(packed []byte) error {
 		lr.streams[e.stream] = append(lr.streams[e.stream], e.fields())
 		e.memo = nil
 		lr.history = append(lr.history, e)
+		lr.noteMadeByRestore(e, entry.Number(len(lr.streams[e.stream])))
 	}
 }
 

@@ -115,7 +115,7 @@ func (lr *lossReview) submitView(l *Life, v *View, sound bool) {
 	lr.checker.SawHash(lr.checker.network.Name(l.home), v.Final, v.Hash)
 	lr.checker.SawBalance(l.home, v.Final, v.Account, v.Balance)
 	if v.Cleared != 0 {
-		v.lost = lr.lostWhile(v.Account, v.Called, v.Returned)
+		v.lost, v.added = lr.lostWhile(v.Account, v.Called, v.Returned), lr.addedSince(v)
 	}
 	lr.checker.ReadBalance(v.Account, v.BalanceRead)
 	lr.checkPeriod(l, v)
