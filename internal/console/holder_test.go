@@ -211,6 +211,7 @@ func TestADateInDoubtIsShownAsSuch(t *testing.T) {
 		return Response.json(answer);
 	}`)
 	h.payTen("rent")
+	h.await("#statement", "To earth-1:99") // until then, the first row is about to be replaced
 	h.await("#statement .when", "or later")
 	h.click("#statement [data-id]")
 	h.await("#statement .details", "UTC or later")
