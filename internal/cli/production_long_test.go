@@ -195,6 +195,8 @@ func TestProductionUpkeep(t *testing.T) {
 	}
 	o.run("pay earth:1 mars:1 1.00", 0, "")
 	o.awaitHealth(entries + 1)
+	o.write("plan.csv", "from,to,start,end,rate,delay\nearth,mars,0,864000,,\nmars,earth,0,864000,,\n") // only a plan has missed contacts
+	o.run("contacts load plan.csv --at mars", 0, "")
 	o.checkAlerts(moved.API)
 }
 
