@@ -12,4 +12,4 @@ With its witness deleted a replica counts as rebooted, and still has to hear fro
 
 **Test.** `TestOriginalsThatACopyHasOutrunAreKept`.
 
-**Cost.** None. The original still needs an operator, which the last release did not ask for.
+**Cost.** None. The original still needs an operator, which the last release did not ask for. So it stays a known issue, and the tester's script is expected to fail.

@@ -223,6 +223,9 @@ func TestSmallStepsOfOneOutpostsClocksPullTheOthersLessThanAnHour(t *testing.T) 
 	}
 	ahead := w.payLocally(near).AcceptedAt.Sub(w.missionTime())
 	w.require(ahead < time.Hour, "an outpost whose wall clocks were always right dates a payment %v ahead", ahead)
+	w.sim.Run(w.net.Wall(40 * time.Minute))
+	later := w.payLocally(near).AcceptedAt.Sub(w.missionTime())
+	w.require(later < ahead-time.Minute, "its dates were %v ahead, and 40 minutes later %v", ahead, later)
 }
 
 // Tokens expire by Wall. A leader that took them all for expired would stop its outpost's payments.

@@ -85,7 +85,7 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 func (w *world) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
 	for _, m := range w.outposts[to] {
 		m.receive(delay, func(r *replica.Replica) {
-			if w.sim.Now() >= m.missesUntil {
+			if w.sim.Now() >= m.missesUntil && !m.missesCopies {
 				r.DeliverDatagram(datagram)
 			}
 		})

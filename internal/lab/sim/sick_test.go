@@ -155,6 +155,24 @@ func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
 	}
 }
 
+// Senders then reach it directly, so it may go on leading, if finality keeps its pace.
+func TestALeaderThatMissesTheReceiversCopiesHoldsNothingUp(t *testing.T) {
+	w := calmWorld(t)
+	leader, _, _ := w.roles(far)
+	gap, stop := w.payingAt(far)
+	leader.missesCopies = true
+	w.sim.Run(8 * time.Second) // as long as a sick leader may take to be named and replaced
+	for range 15 {
+		here, there := w.leader(far).own().FinalPosition, w.leader(near).own().FinalPosition
+		w.sim.Run(2 * time.Second)
+		w.require(w.leader(far).own().FinalPosition > here+20 && w.leader(near).own().FinalPosition > there+20, "finality has stopped")
+	}
+	w.require(gap() < 1500*ms, "no payment was answered for %v", gap())
+	stop()
+	leader.missesCopies = false
+	w.finish()
+}
+
 func TestAStuckFollowerCampaignsLastButCanWin(t *testing.T) {
 	w := calmWorld(t)
 	leader, next, last := w.roles(far)

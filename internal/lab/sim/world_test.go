@@ -107,8 +107,9 @@ type machine struct {
 	stutters  bool
 	cpu       health.CPU
 	// It misses the datagrams that arrive before missesUntil, though its outpost's other replicas receive them.
-	missesUntil time.Duration
-	unheard     bool // all that it sends on links is lost
+	missesUntil  time.Duration
+	missesCopies bool // it gets only the datagrams that are sent straight to it
+	unheard      bool // all that it sends on links is lost
 
 	process *loop.Process // nil while it is down
 	sockets loop.Loop

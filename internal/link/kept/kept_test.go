@@ -127,10 +127,10 @@ func TestAbandonedGroupsGoAtTheBoundAndThenThoseThatLackMost(t *testing.T) {
 	for n, g := range []struct {
 		has int
 		ago time.Duration
-	}{{15, time.Hour}, {5, 0}, {19, abandoned + 1}, {10, time.Minute}} {
+	}{{15, time.Hour}, {5, 0}, {19, abandoned + 1}, {10, time.Minute}, {2, abandoned + time.Hour}} {
 		newSample(byte(n)).arrive(t, s, 0, g.has, now-g.ago)
 	}
-	for _, want := range [][]int{{5, 15, 10}, {5, 10}, {5}} {
+	for _, want := range [][]int{{5, 15, 1, 10}, {5, 15, 10}, {5, 10}, {5}} {
 		err := s.Flush(s.Bytes()-1, now)
 		if !slices.EqualFunc(s.Groups, want, func(g *Group, lacks int) bool { return g.Lacks == lacks }) || err != nil {
 			t.Fatalf("kept %+v, %v, want those that lack %v", s.Groups, err, want)

@@ -63,7 +63,11 @@ func TestAClockThatWasPulledAheadComesBack(t *testing.T) {
 		c.Reach(start, 0)
 		for i := range steps {
 			c.Heard(0, start.Add((i+1)*step), 0)
-			c.Reach(start.Add((i+1)*step), 0)
+			if steps == 1 {
+				c.Now(0) // it follows one step by itself
+			} else {
+				c.Reach(start.Add((i+1)*step), 0)
+			}
 		}
 		wait, returns := clock.TimeToReturn(c.Now(0).Sub(start))
 		if !returns || wait != 20*steps*step {

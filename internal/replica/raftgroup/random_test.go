@@ -32,10 +32,11 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// These seeds once failed.
+// These seeds once failed, among fewer kinds of fault.
 func TestPastFailures(t *testing.T) {
+	later := []string{"lose long messages", "narrow connections", "cut from one peer", "move to another machine", "a bad sector, and power loss everywhere"}
 	for _, seed := range []uint64{231, 640, 1347, 1355, 12748, 14467} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runStorm(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runStorm(t, seed, later...) })
 	}
 }
 
@@ -49,8 +50,10 @@ func TestSameSeedSameRun(t *testing.T) {
 // faultRun is the state of the faults in one run.
 type faultRun struct {
 	*cluster
-	calm   bool
-	copies map[int]*vfs.MemFS
+	calm bool
+	// without names the faults that are left out.
+	without []string
+	copies  map[int]*vfs.MemFS
 	// left has the machine that each replica has last moved from.
 	left map[int]place
 	// lost has the replicas whose disk has been harmed, with the length of the
@@ -60,9 +63,9 @@ type faultRun struct {
 	latent map[*node]bool
 }
 
-func runStorm(t *testing.T, seed uint64) *cluster {
+func runStorm(t *testing.T, seed uint64, without ...string) *cluster {
 	c := newCluster(t, seed, []int{3, 3, 3, 5, 5, 3, 3, 1}[seed%8])
-	s := &faultRun{cluster: c, copies: map[int]*vfs.MemFS{}, left: map[int]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
+	s := &faultRun{cluster: c, without: without, copies: map[int]*vfs.MemFS{}, left: map[int]place{}, lost: map[*node]int{}, latent: map[*node]bool{}}
 	c.snapshotEvery = []int{5, 20, 100, 0}[c.rand.IntN(4)]
 	c.options.CatchUpBytes = 1 << (10 + 2*c.rand.IntN(4))
 	c.loss = []float64{0, 0, 0.02, 0.2}[c.rand.IntN(4)]
@@ -80,8 +83,10 @@ func runStorm(t *testing.T, seed uint64) *cluster {
 	}
 	s.calm, c.loss = true, 0
 	s.heal()
-	c.sim.Run(2 * time.Second)
-	s.mend()
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.badSector != "" }) {
+		c.sim.Run(2 * time.Second)
+		s.mend()
+	}
 	c.converge()
 	c.sim.Run(2 * time.Second)
 	c.converge()
@@ -142,6 +147,9 @@ func (s *faultRun) mend() {
 		return n.process == nil || n.is(raftgroup.RoleWaiting)() || n.is(raftgroup.RoleRejoining)()
 	}
 	if len(slices.DeleteFunc(slices.Clone(s.nodes), out)) > len(s.nodes)/2 {
+		return
+	}
+	if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.badSector == "" && n.process != nil && n.is(raftgroup.RoleWaiting)() }) {
 		return
 	}
 	for _, n := range s.nodes {
@@ -209,6 +217,7 @@ func (s *faultRun) strike(n *node) {
 	if _, again := s.lost[n]; again || len(s.lost) < len(s.nodes)/2 {
 		faults = append(faults, s.diskFaults(n)...)
 	}
+	faults = slices.DeleteFunc(faults, func(f fault) bool { return slices.Contains(s.without, f.name) })
 	f := faults[s.rand.IntN(len(faults))]
 	s.logFault(n, f.name)
 	f.do()
