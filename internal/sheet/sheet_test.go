@@ -39,7 +39,7 @@ func TestEveryWayOfSavingGivesTheSamePayments(t *testing.T) {
 		"French":            "sep=;\nreference;from;to;amount;memo\nr1;mars:1;luna:2;1\u202f250,50;Café, rent\n7;mars:1;mars:3;8;\n",
 		"another separator": "sep=~\nreference~from~to~amount~memo\nr1~mars:1~luna:2~1'250.50~Café, rent\n'07~mars:1~mars:3~8~\n",
 		"title and gaps":    "Payroll \"March\",,,,\n,,,,\n\n" + strings.ReplaceAll(plain, "\n", "\n,,,,\n\n"),
-		"typed by hand":     " reference , from , to , amount , memo\nr1, mars: 1 , luna:2\u00a0, 1250.5, \"Café, rent\"\n7, mars:1, mars:3, 8",
+		"typed by hand":     " reference , from , to , amount , memo\nr1, mars: 1 , luna:2\u00a0, 1250.5, \"Café, rent\"\n7, mars:1, mars:3, 8.00",
 		"a total":           plain + "Total,,,\"1,258.50\",2 payments\n",
 		"a bare total":      plain + "\n,,,1258.5\n",
 		"a total on top":    strings.Replace(plain, "\n", "\n,,Summe:,1258.50,\n", 1),

@@ -25,6 +25,8 @@ func TestARowThatLacksCellsIsPaidOnlyIfItReadsOneWay(t *testing.T) {
 		hours + "b,mars:1,mars:3,$291.00,40\n":                                                "ambiguous",
 		hours + "b,mars:1,mars:3,291 EUR,40\n":                                                "ambiguous",
 		first + "b, mars:1, mars:3, 12":                                                       "cut short",
+		headings + "a, mars:1, mars:2, 1300, March\nb, mars:1, mars:3, 12":                    "cut short",
+		strings.ReplaceAll(first, ",", "; ") + "b; mars:1; mars:3; 1,25":                      "cut short",
 		first + "b,mars:1,mars:3,12.5":                                                        "cut short",
 		strings.ReplaceAll(first, ",", ";") + "b;mars:1;mars:3;1,25":                          "cut short",
 
@@ -50,20 +52,21 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 	const wages = "a,mars:1,mars:2,310.00,\nb,mars:1,mars:3,100.00,\n"
 	const section = "Total B,mars:1,mars:4,30.00,\nc,mars:1,mars:4,10.00,\nd,mars:1,mars:5,20.00,\n"
 	for rows, want := range map[string]string{
-		wages + "Total March,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
-		wages + "total-march,mars:1,mars:3,410.00,\n":                 "row 4: it is labelled as a total",
-		wages + "Total\u00a0March,mars:1,mars:3,410.00,\n":            "row 4: it is labelled as a total",
-		wages + "c,mars:1,mars:3,410.00,Total for March\n":            "row 4: it is labelled as a total",
-		"Total March,mars:1,mars:3,410.00,\n" + wages:                 "row 2: it is labelled as a total",
-		"c,mars:1,mars:2,5.00,\nSubtotal A,mars:1,mars:2,5.00,\n":     "row 3: it is labelled as a total",
-		"Total A,mars:1,mars:3,410.00,\n" + wages + section:           "2 rows",
-		"Total fuel,mars:1,mars:3,55.00,\n" + wages + section:         "row 5: it is labelled as a total",
-		"Total fuel,mars:1,mars:3,310.00,\n" + wages:                  "",
-		wages + "Total March,,,#REF!,\n":                              "row 4: the amount cell has",
-		wages + ",,,#REF!,Total\n":                                    "row 4: the amount cell has",
-		wages + "Total March,,,0.00,\n":                               "row 4: the total is 0.00",
-		wages + "Total fuel,mars:1,mars:3,55.00,\n":                   "",
-		wages + "c,mars:1,mars:3,410.00,\nTotal hours are in May's\n": "",
+		wages + "Total March,mars:1,mars:3,410.00,\n":                     "row 4: it is labelled as a total",
+		wages + "total-march,mars:1,mars:3,410.00,\n":                     "row 4: it is labelled as a total",
+		wages + "Total\u00a0March,mars:1,mars:3,410.00,\n":                "row 4: it is labelled as a total",
+		wages + "c,mars:1,mars:3,410.00,Total for March\n":                "row 4: it is labelled as a total",
+		"Total March,mars:1,mars:3,410.00,\n" + wages:                     "row 2: it is labelled as a total",
+		"c,mars:1,mars:2,5.00,\nSubtotal A,mars:1,mars:2,5.00,\n":         "row 3: it is labelled as a total",
+		"Total A,mars:1,mars:3,410.00,\n" + wages + section:               "2 rows",
+		"Total fuel,mars:1,mars:3,55.00,\n" + wages + section:             "row 5: it is labelled as a total",
+		wages + "Subtotal B,mars:1,mars:4,7.00,\nc,mars:1,mars:4,7.00,\n": "row 4: it is labelled as a total",
+		"Total fuel,mars:1,mars:3,310.00,\n" + wages:                      "",
+		wages + "Total March,,,#REF!,\n":                                  "row 4: the amount cell has",
+		wages + ",,,#REF!,Total\n":                                        "row 4: the amount cell has",
+		wages + "Total March,,,0.00,\n":                                   "row 4: the total is 0.00",
+		wages + "Total fuel,mars:1,mars:3,55.00,\n":                       "",
+		wages + "c,mars:1,mars:3,410.00,\nTotal hours are in May's\n":     "",
 	} {
 		if _, err := read(headings + rows); (err == nil) != (want == "") || !strings.HasPrefix(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %q", rows, err, want)

@@ -90,7 +90,7 @@ func (t *textTable) cutShort(cells []string, line string) error {
 	if !strings.HasSuffix(line, "\n") {
 		// People leave out the empty cells after an amount. Between commas its cents show that it is whole: elsewhere 1,25 may begin 1,250.00.
 		atAmount := place == len(cells)-1
-		ended := atAmount && (cents && t.Separator == ',' || t.typed(line, cells[place]))
+		ended := atAmount && cents && t.Separator == ','
 		if len(cells) < len(t.names) && len(cells) != t.width && !ended || atAmount && !cents && t.withCents && !t.withoutCents {
 			return errCutShort
 		}

@@ -128,6 +128,9 @@ func (t *totals) add(row int, a entry.Amount, record []string, first string) err
 	case t.labels(first), t.rows == 0 && slices.ContainsFunc(record, joinedTotal.MatchString):
 		t.endSection()
 		t.head = &heading{row: row, amount: own, through: t.sum, least: t.rows + 3}
+		if t.labels(first) { // equal wages may all have the word in their memos, but not in their references
+			t.head.least--
+		}
 		if t.head.through.Add(a); t.rows == 0 {
 			t.top = t.head
 		}

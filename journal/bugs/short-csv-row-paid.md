@@ -23,6 +23,6 @@ last cell that still reads well, can't be told from a whole one. The guide says 
 ## Cost
 
 The first version refused every typed file whose last row left its memo out and had no line end, and a line end was added to the case "typed by hand" of `TestEveryWayOfSavingGivesTheSamePayments`.
-That case is as it was again. Such a row is read if it ends in an amount that has its cents, between commas, or a space before it, which no spreadsheet writes. Any other still needs the line end.
+Such a row is now read if it ends in an amount that has its cents, between commas. [Any other](typed-file-cut-in-amount-paid.md) needs the line end.
 
 A tester, a model, later suspected short rows with `1.250` or `$291.00`. They did pay the hours, since only a valid amount counted as the other reading. Now any number does, with or without a currency.

@@ -11,5 +11,5 @@
 **Cost.** Such a reference is refused if its amount happens to be that sum.
 
 The same script showed subtotals that stand above their own rows. Only the first row was compared with what lay below it. Now any row whose reference has the
-word heads a section, up to the next such row or total, and is refused if it is the sum of two or more rows there. Matching every cell of every row made
+word heads a section, up to the next such row or total, and is refused if it is the sum of the rows there. Matching every cell of every row made
 reading 14 times slower, so only the reference counts. A row with accounts, a second word and an amount that is no sum is a payment, as "Total fuel" is.
