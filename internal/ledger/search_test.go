@@ -81,3 +81,15 @@ func TestAPaymentDatedAtTheGenesisIsAsOldAsTheNextEntry(t *testing.T) {
 	want(t, "just after it is set", found(o.clock.Add(-week)), 1)
 	want(t, "later", found(o.clock.Add(time.Hour)), 0)
 }
+
+func TestAPaymentDatedAtTheGenesisIsNotFoundOnceItIsKnownToBeOld(t *testing.T) {
+	o, payee := newOutpost(t, earth), account(mars, 1)
+	o.clock = genesis.Reading()
+	o.request(ledger.Request{From: account(earth, 1), To: payee, Amount: 5})
+	page, err := o.FindPayments(ledger.Search{
+		Stream: earth, Since: genesis.Add(time.Hour), UndatedAreOld: true,
+		Digests: []uint32{ledger.AnyMemoDigest(payee, 5)}, Sees: func(entry.Account) bool { return true },
+	}, nil, 10)
+	must(t, err)
+	want(t, "payments", len(page.Rows), 0)
+}

@@ -50,6 +50,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 			return ledger.Page{}, err
 		}
 		search.Since = s.node.Now().Add(-in.Within.AsDuration())
+		search.UndatedAreOld = stream == s.home && s.node.DatedFor() > in.Within.AsDuration()
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
 		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
 		return page, err

@@ -60,6 +60,7 @@ type Node interface {
 	Blocked() string
 	Leader() int
 	Now() entry.Time
+	DatedFor() time.Duration
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
 	ClockReports() []ledger.ClockReport

@@ -21,4 +21,4 @@ over five days old at once. In the entries a leap looks like a quiet spell, so a
 
 ## Cost
 
-Each page of a search reads one or two more blocks. After a late start and a quiet week, an equal sheet can be stopped although its payments are older than five days.
+Each page of a search reads one or two more blocks. After a late start and a quiet week, an equal sheet could be stopped although its payments were older than five days, which [a later fix](quiet-week-after-late-start-stops-sheet.md) mostly ends.
