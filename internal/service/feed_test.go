@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -160,4 +161,23 @@ func TestFeedsResume(t *testing.T) {
 			equal(t, "ids", fmt.Sprint(got), fmt.Sprint(want))
 		})
 	}
+}
+
+func TestTheFinalHashIsOfTheFinalPositionBesideIt(t *testing.T) {
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
+	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
+	var calling sync.WaitGroup
+	for range 16 {
+		calling.Go(func() {
+			for range 300 {
+				_, badPay := c.Pay(ctx, &api.Payment{Key: client.NewKey(), From: "earth-1:1", To: "earth-1:2", AmountMinor: 1})
+				got, err := c.GetHash(ctx, &api.GetHashRequest{})
+				if err = errors.Join(badPay, err); err != nil || got.Position != got.FinalPosition {
+					t.Errorf("got %v, %v", got, err)
+					return
+				}
+			}
+		})
+	}
+	calling.Wait()
 }

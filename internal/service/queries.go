@@ -127,6 +127,9 @@ func (s *service) GetHash(ctx context.Context, in *api.GetHashRequest) (*api.Get
 		if err != nil {
 			return nil, fmt.Errorf("position %d: %w", position, err)
 		}
+		if in.Position == nil { // more may have become final meanwhile, and the answer is of one moment
+			final = position
+		}
 		return &api.GetHashResponse{Position: uint64(position), Hash: hash.String(), FinalPosition: uint64(final)}, nil
 	})
 }
