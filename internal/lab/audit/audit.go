@@ -78,7 +78,8 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 	}
 	result := &Result{Outposts: make([]Outpost, len(a.Clients)), Restores: []Restore{}, Unfinished: []string{}, ReceiptsLeftOut: a.Receipts.LeftOut}
 	histories := a.reach(ctx, checker, result)
-	for _, r := range a.Receipts.Payments {
+	receipts := byPayment(a.Receipts.Payments)
+	for _, r := range receipts {
 		if checker.Lineage.Lost(r.ID) {
 			a.reportEnded(ctx, checker, r.ID, result)
 		} else if checker.Lineage.Name(r.ID.Stream, r.ID.Number) == r.ID {
@@ -115,7 +116,7 @@ func (a *Audit) Run(ctx context.Context) (*Result, error) {
 		result.Checkpoint = Checkpoint{longest.Length, longest.Hash}.String()
 		a.reachCheckpoint(checker, longest.Length, result)
 		result.ReceiptsFinal, result.Covers = longest.Receipts, longest.Covers
-		a.lookUpPending(ctx, checker, longest, result)
+		a.lookUpPending(ctx, checker, receipts, longest, result)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -184,11 +185,11 @@ func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage,
 
 // lookUpPending compares the receipts that are not final yet with their pending entries. It asks a
 // receipt's home if it can, since only that knows an id which was never given from one that is on its way.
-func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, longest *check.Summary, result *Result) {
+func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, receipts []copies, longest *check.Summary, result *Result) {
 	var first string // of those not checked
 	failed := make([]bool, len(a.Clients))
 	usable := func(o entry.Outpost) bool { return result.Outposts[o].Checked && !failed[o] }
-	for _, r := range a.Receipts.Payments {
+	for _, r := range receipts {
 		home, id := r.ID.Stream, a.Network.FormatID(r.ID)
 		if checker.Lineage.Lost(r.ID) {
 			continue

@@ -53,6 +53,13 @@ func TestAudit(t *testing.T) {
 		first.FinalPosition != 2*accounts+1 || first.Payments != 1 || first.Money != 2*accounts*labtest.Balance {
 		t.Fatalf("got %+v", good)
 	}
+	repeated := "id,amount_minor\n" + strings.Repeat(answer.Id+",1250\n", 5)
+	if got := run(repeated, nil); !got.Verified || got.ReceiptsFinal != 1 {
+		t.Errorf("five copies of a receipt gave %+v", got)
+	}
+	if run(repeated+answer.Id+",1251\n", nil).Verified {
+		t.Error("a false copy after true ones was verified")
+	}
 	hash, _ := ParseHash(first.FinalHash)
 	if again := run("", &Checkpoint{first.FinalPosition, hash}); !again.Verified {
 		t.Errorf("its own checkpoint gave %v", again.Findings)

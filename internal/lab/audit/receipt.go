@@ -68,3 +68,34 @@ var formulaGuard = regexp.MustCompile(`'+([-=+@＝＋－＠\t\r\n])`)
 func unguarded(text string) string {
 	return strings.ReplaceAll(formulaGuard.ReplaceAllString(text, "$1"), "\r", "")
 }
+
+// copies is all the receipts of one payment. They count as one, and each is compared.
+type copies struct {
+	ID  entry.ID
+	all []*Receipt
+}
+
+// byPayment groups receipts by their ids, in the order in which those first appear.
+func byPayment(receipts []Receipt) (groups []copies) {
+	places := make(map[entry.ID]int, len(receipts))
+	for i := range receipts {
+		r := &receipts[i]
+		place, seen := places[r.ID]
+		if !seen {
+			place = len(groups)
+			places[r.ID], groups = place, append(groups, copies{ID: r.ID})
+		}
+		groups[place].all = append(groups[place].all, r)
+	}
+	return groups
+}
+
+// differs says how an entry is unlike the first copy that it doesn't match, or is "".
+func (c copies) differs(n *network.Network, e entry.Entry) string {
+	for _, r := range c.all {
+		if how := r.differs(n, e); how != "" {
+			return how
+		}
+	}
+	return ""
+}
