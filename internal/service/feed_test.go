@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -166,18 +167,22 @@ func TestFeedsResume(t *testing.T) {
 func TestTheFinalHashIsOfTheFinalPositionBesideIt(t *testing.T) {
 	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real})
 	c, ctx := n.Client(0, 0, client.Config{}), rig.Context(t)
-	var calling sync.WaitGroup
+	var asking sync.WaitGroup
+	var paid atomic.Bool
+	defer asking.Wait()
+	defer paid.Store(true)
 	for range 16 {
-		calling.Go(func() {
-			for range 300 {
-				_, badPay := c.Pay(ctx, &api.Payment{Key: client.NewKey(), From: "earth-1:1", To: "earth-1:2", AmountMinor: 1})
+		asking.Go(func() {
+			for !paid.Load() {
 				got, err := c.GetHash(ctx, &api.GetHashRequest{})
-				if err = errors.Join(badPay, err); err != nil || got.Position != got.FinalPosition {
+				if client.Reason(err) != api.ReasonRateLimited && (err != nil || got.Position != got.FinalPosition) {
 					t.Errorf("got %v, %v", got, err)
 					return
 				}
 			}
 		})
 	}
-	calling.Wait()
+	for began := time.Now(); time.Since(began) < 3*time.Second; {
+		rig.Must(c.Pay(ctx, &api.Payment{Key: client.NewKey(), From: "earth-1:1", To: "earth-1:2", AmountMinor: 1}))(t)
+	}
 }

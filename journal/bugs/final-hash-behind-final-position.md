@@ -6,4 +6,4 @@ A model reported this. `GetHash` with no position gave `position` 31767 beside `
 
 **Fix.** Such an answer gives the first reading for both.
 
-**Test.** `service.TestTheFinalHashIsOfTheFinalPositionBesideIt` asks while payments flow. It can't fail with the fix, and needs luck to fail without it.
+**Test.** `service.TestTheFinalHashIsOfTheFinalPositionBesideIt` asks while payments flow. Without the fix it failed in six runs of six. A first version, whose callers each paid and asked in turn, never did.
