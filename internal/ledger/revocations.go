@@ -86,7 +86,7 @@ func (rc *recoverer) doubtTokens(r *Restore) {
 func (rc *recoverer) confirmTokens(heard []token.Tally) {
 	s, restored := rc.state, rc.state.Restored
 	s.Restored = nil
-	if restored == nil || !slices.ContainsFunc(heard, func(t token.Tally) bool { return !restored.Backup.Includes(t, restored.Since) }) {
+	if restored == nil || restored.Kept && !slices.ContainsFunc(heard, func(t token.Tally) bool { return !restored.Backup.Includes(t, restored.Since) }) {
 		return
 	}
 	// The others will now remember this life's tally instead, so no older backup may match it.

@@ -116,3 +116,16 @@ func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
 	w.require(apart(first, second) && apart(second, next) && apart(first, next), "the accounts were numbered %d, %d and %d", first.Number(), second.Number(), next.Number())
 	w.require(kept() && !lost(), "the kept account's token works: %t, and the lost one's: %t", kept(), lost())
 }
+
+func TestTokensThatOneRestoreEndedAreNotKeptByTheNext(t *testing.T) {
+	w := calmWorld(t)
+	works := w.issueAtFar(11, 0)
+	backup := w.backUp(far)
+	for _, keep := range []bool{false, true} {
+		w.destroy(far)
+		w.restore(far, backup, ledger.Restore{KeepTokens: keep})
+		w.recovered(far)
+		w.require(!works(), "the token works after the restore that keeps tokens: %t", keep)
+		w.pass(3 * lightTime)
+	}
+}
