@@ -119,6 +119,18 @@ func TestACreditSpentOnAnAdviceIsNeverCountedAgain(t *testing.T) {
 	x.end(50)
 }
 
+func TestAPageShowsItsOwnAccountsCreditsAsOfItsMoment(t *testing.T) {
+	x := newConjunction(t)
+	advice := x.wages(300)
+	x.m.step(x.e.entries(accountsEach + 1))
+	end := x.m.BeginRead(miner, earth, accountsEach+1)
+	x.m.step(advice)
+	row, err := end()
+	must(t, err)
+	want(t, "the credit in the page that began before the advice", row.State, ledger.StateIncoming)
+	want(t, "in a later read", x.m.row(earth, accountsEach+1).State, ledger.StateSpendable)
+}
+
 func TestIncomingListsOnlyWhatCannotBeSpentYet(t *testing.T) {
 	x := newConjunction(t)
 	incoming := func(limit int, amounts ...entry.Amount) {

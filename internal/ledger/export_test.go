@@ -68,3 +68,15 @@ func (l *Ledger) ComeBack(s Step) error {
 func (l *Ledger) Restored(r Restoration, lineage closing.Lineage) {
 	l.recovery.Restorations, l.recovery.Lineage = append(l.recovery.Restorations, r), lineage
 }
+
+// BeginRead takes the moment of a read about an account. The result ends that read, with one entry as its page.
+func (l *Ledger) BeginRead(id entry.Account, s entry.Outpost, n entry.Number) func() (Row, error) {
+	_, at, err := l.about(id)
+	return func() (Row, error) {
+		if err != nil {
+			return Row{}, err
+		}
+		found, err := l.paymentAt(at, s, n)
+		return found.Row, err
+	}
+}

@@ -81,7 +81,10 @@ func (qs *Queries) paymentAt(at moment, s entry.Outpost, n entry.Number) (Found,
 // markCleared makes the incoming rows of a moment spendable if their payees can spend them (R15). Only the rows
 // tell whose advices matter, so these are read later than the moment, when finality may have taken an advice's place.
 func (qs *Queries) markCleared(at moment, rows []Row) {
-	if !slices.ContainsFunc(rows, qs.awaitedHere) {
+	awaited := func(row Row) bool { // the moment has judged the credits of the account that it is about
+		return row.State == StateIncoming && !row.To.None() && row.To.Home() == qs.home && row.To != at.cleared.account
+	}
+	if !slices.ContainsFunc(rows, awaited) {
 		return
 	}
 	qs.mu.RLock()
@@ -90,14 +93,10 @@ func (qs *Queries) markCleared(at moment, rows []Row) {
 		return
 	}
 	for i, row := range rows {
-		if qs.awaitedHere(row) && (row.Number <= qs.streams.tip.Counts[row.Outpost] || row.Stamp <= qs.accounts.Ahead(row.To).Through) {
+		if awaited(row) && (row.Number <= qs.streams.tip.Counts[row.Outpost] || row.Stamp <= qs.accounts.Ahead(row.To).Through) {
 			rows[i].State = StateSpendable
 		}
 	}
-}
-
-func (qs *Queries) awaitedHere(row Row) bool {
-	return row.State == StateIncoming && !row.To.None() && row.To.Home() == qs.home
 }
 
 func (m moment) payment(s entry.Outpost, n entry.Number) (Found, error) {

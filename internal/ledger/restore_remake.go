@@ -83,7 +83,7 @@ func (t *tail) place(at moment, count entry.Number) (*tailPlace, error) {
 	return p, nil
 }
 
-// TailAfter is closing.Leader's. It stops where remake would, and at any opening of an account that was paid.
+// TailAfter is closing.Leader's. It stops where remake would. An opening that is to get a new number has a stand-in for it.
 func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
 	qs.mu.RLock()
 	defer qs.mu.RUnlock()
@@ -102,10 +102,18 @@ func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
 			return nil, err
 		}
 	}
-	for paid := qs.accounts.PaidButNotOpen(); p.held < len(t.Entries); p.held++ {
+	paid, spare := qs.accounts.PaidButNotOpen(), entry.NewAccount(qs.home, entry.MaxAccountNumber)
+	used := map[entry.Account]bool{}
+	for _, e := range t.Entries {
+		used[e.To] = true
+	}
+	for ; p.held < len(t.Entries); p.held++ {
 		e := p.next()
-		if e.Kind == entry.Open {
-			e.To = t.Entries[p.held].To
+		if e.Kind == entry.Open && e.To.None() {
+			for used[spare] || qs.accounts.Known(spare) != nil || slices.Contains(paid, spare) {
+				spare--
+			}
+			e.To, p.renumbered[t.Entries[p.held].To], used[spare] = spare, spare, true
 		}
 		payee := qs.accounts.Known(e.To)
 		if e.Kind == entry.Open && (payee != nil || slices.Contains(paid, e.To)) ||

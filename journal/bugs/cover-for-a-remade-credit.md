@@ -31,7 +31,5 @@ The Spin model has no tails, so none of this is in it.
 
 With several tails, a second closing: two more round trips without finality. An entry that was never committed may now sort among those that a lost outpost had shown as final, though only when a spent credit is missing.
 
-Two cases can still be covered and made again, and both raise `covered`. Neither has been seen:
-
-- The credit follows, in its tail, the opening of an account that another outpost has paid. That opening waits for the restore's end, and so does all after it.
-- More accounts need covers than there are nanoseconds between the tail's earliest stamp and their spending.
+One case can still be covered and made again. It raises `covered`, and has not been seen: more accounts need covers than there are nanoseconds between the tail's earliest stamp and their spending.
+A tester showed [another](wage-after-opening-paid-twice.md) that we had foreseen, and it is fixed.

@@ -139,6 +139,41 @@ func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
 	}
 }
 
+// Near's tail opens an account, which third pays, and then has the wage. Of all that, far holds only third's payment.
+func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
+	w := calmWorld(t)
+	earner := entry.NewAccount(far, 1)
+	w.blackout(far, true)
+	w.stall(far)
+	w.payUnchecked(near, w.bulk(near, 200))
+	w.pass(time.Minute)
+	last, first := w.lastDiskWithTail(&ledger.Batch{Requests: []ledger.Request{
+		{Kind: entry.Open, To: entry.NewAccount(near, 0), Memo: "Numbered", Key: w.newKey()}, w.payment(w.richAccount(near), earner, wage),
+	}})
+	w.pass(3 * time.Minute)
+	w.blackout(far, false)
+	w.await(w.net.Wall(6*time.Minute), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
+	opening, err := w.ledgerOf(w.leader(near)).Payment(near, first.Number)
+	w.must(err)
+	for home, r := range []ledger.Request{far: w.payment(earner, w.richAccount(far), poor+wage), third: w.payment(w.richAccount(third), opening.Row.To, 7)} {
+		if r.Amount != 0 {
+			a := w.payUnchecked(entry.Outpost(home), &ledger.Batch{Requests: []ledger.Request{r}})
+			w.require(a.Outcome == ledger.Accepted, "%+v gets %+v", r, a)
+		}
+	}
+	w.pass(2 * lightTime)
+	s := &wages{world: w, last: map[entry.Outpost]*machine{near: last}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	s.lose(payers...)
+	s.bringBack(payers...)
+	for _, home := range payers {
+		w.recovered(home)
+	}
+	w.pass(4 * lightTime)
+	w.requireCovered(0)
+	b := w.balanceOf(earner)
+	w.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+}
+
 // One of the payers is restored again from its last disk, once far has learned of so many closings.
 func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 	t.Parallel()
