@@ -16,3 +16,23 @@ A tester, a model, found this by reading the change. It is why the simulator mis
 `check.TestACoverMayStandInForALostCreditAndNoMore` shows that the checker notices each fault.
 
 At first a read could fall short only by the credits in doubt when it was made. Two seeds failed that, rightly for the product: an account gets one cover, at its first overdraft, which stands in for its later lost credits too.
+
+## A second look
+
+Another model then checked that change, and found the checker still too lenient. Each of these passed, and is now a case of the same test.
+
+| What passed | Now |
+|---|---|
+| A read showed a credit of 10, and then a payment of 5 was refused | A refusal is judged by what the last read showed |
+| A read showed 10, and the next 0, before any loss | What an advice has shown falls only by a withdrawal, during a restore |
+| A read or a payment counted both a credit and its cover | What stands in within the advice's time is taken off what it may exceed the history by, if it was made after the call |
+| A read lacked a cover from an earlier restore, because that outpost was restored again later | Only the restore that made the cover excuses that |
+
+The test had never searched for an order, so it passed with any of the three allowances at 2^40. Now each of those fails it.
+Runs without lost credits are judged as before.
+
+What is left:
+
+- A call that overlaps the restore which makes a cover may still count both credit and cover. The evidence doesn't say on which side of the closing its advice was made.
+- A read may show any part of the credits in doubt, and not only whole ones, since a lost entry's stamp is not recorded.
+- `checkSpendable` still allows a debit all its credits in doubt, beside a cover within reach. Only the search for an order, on watched accounts, notices that.

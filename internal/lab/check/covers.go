@@ -47,22 +47,46 @@ func (lr *lossReview) lostWhile(account entry.Account, called, returned int64) (
 	return sum
 }
 
-// addedSince sums the covers, and the credits from tails, that a restore put within the time of a read's advice.
-// One cover may stand in for later credits too.
-func (lr *lossReview) addedSince(v *View) (sum entry.Amount) {
-	for _, e := range lr.madeByRestores[v.Account] {
-		if e.stamp <= v.Cleared && slices.ContainsFunc(lr.lives[e.stream], func(l *Life) bool { return l.ended != never && v.Called < lr.recovered(l) }) {
-			sum += e.amount
+// standIn is a cover, or a credit from a tail, that a restore made at some time within a period.
+type standIn struct {
+	stamp  entry.Stamp
+	amount entry.Amount
+	made   period
+}
+
+// leeway is by how much an advice that a call met may exceed the history's credits up to its time, and fall short of them.
+// It can't have counted a stand-in that was made after the call. One cover may stand in for later credits too.
+func (lr *lossReview) leeway(account entry.Account, cleared entry.Stamp, call period) (lost, added entry.Amount) {
+	lost = lr.lostWhile(account, call.from, call.until)
+	for _, s := range lr.madeByRestores[account] {
+		if s.stamp <= cleared && call.from < s.made.until {
+			if added += s.amount; call.until < s.made.from {
+				lost -= s.amount
+			}
 		}
 	}
-	return sum
+	return max(lost, 0), added
 }
 
 // noteMadeByRestore follows a stream's entry n.
 func (lr *lossReview) noteMadeByRestore(e record, n entry.Number) {
-	if e.kind == entry.Cover || lr.opening(e.stream, n).InPlace && e.to.Home() != e.stream {
-		lr.madeByRestores[e.to] = append(lr.madeByRestores[e.to], e)
+	if cut, by := lr.opening(e.stream, n); (e.kind == entry.Cover || cut.InPlace) && e.to.Home() != e.stream {
+		lr.madeByRestores[e.to] = append(lr.madeByRestores[e.to], standIn{e.stamp, e.amount, lr.restoreBy(e.stream, by)})
 	}
+}
+
+// restoreBy is when a closing can have restored an outpost: after the last life that served without it, until one served with it.
+func (lr *lossReview) restoreBy(home entry.Outpost, closingID uint64) period {
+	var from int64
+	for _, l := range lr.lives[home] {
+		switch {
+		case l.opened && (l.openedBy == closingID || slices.Contains(l.branch, closingID)):
+			return period{from, l.served}
+		case l.opened || l.index == 0:
+			from = l.ended
+		}
+	}
+	return period{0, never}
 }
 
 // submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.
@@ -103,7 +127,7 @@ func (lr *lossReview) checkCoverDates() {
 		}
 		latest[e.stream] = e.accepted
 		if e.kind == entry.Cover {
-			if e.accepted > lr.opening(e.stream, counts[e.stream]).Dated {
+			if cut, _ := lr.opening(e.stream, counts[e.stream]); e.accepted > cut.Dated {
 				unspent[e.to] = append(unspent[e.to], e)
 				continue
 			}
@@ -118,14 +142,14 @@ func (lr *lossReview) checkCoverDates() {
 	}
 }
 
-// opening gives the cut that began the incarnation of a stream's number n, if one did.
-func (lr *lossReview) opening(stream entry.Outpost, n entry.Number) (opening closing.Cut) {
+// opening gives the cut that began the incarnation of a stream's number n, if one did, and its closing's ID.
+func (lr *lossReview) opening(stream entry.Outpost, n entry.Number) (opening closing.Cut, by uint64) {
 	for _, c := range lr.checker.Lineage {
 		if cut, ok := c.Cut(stream); ok && cut.Count < n {
-			opening = cut
+			opening, by = cut, c.ID
 		}
 	}
-	return opening
+	return opening, by
 }
 
 // checkPeriod requires that no later entry is dated in a period that a read showed as final.

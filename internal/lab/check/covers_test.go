@@ -18,11 +18,46 @@ type coverRun struct {
 	cover            entry.Entry
 	spent, spentLate entry.Amount
 	finalBefore      entry.Time
+	// before is Cy's calls before the spending, and between is those from the restore until Ann's outpost is lost again.
+	before, between []cyCall
+	// gift is a credit to Cy that is kept, and lies after the advice's time.
+	gift entry.Amount
+}
+
+type cyCall func(*lossRun)
+
+// cySees is a read of what an advice has cleared, less what Cy has spent.
+func cySees(ahead, spent entry.Amount) cyCall {
+	return func(r *lossRun) {
+		v := r.view(2, 0)
+		v.Account, v.Balance, v.Available, v.Ahead, v.Cleared = cy, 0, ahead-spent, ahead, 15
+		r.Life(1).Showed(v)
+	}
+}
+
+func cyIsRefused(amount entry.Amount) cyCall {
+	return func(r *lossRun) {
+		r.Sent(r.Life(1), "refused", Fields{From: cy, To: ann, Amount: amount}, r.tick())
+		r.Answered(r.Life(1), "refused", Reply{Reason: reasonNoFunds, Final: 2, Cleared: 15, Called: r.clock, Returned: r.tick()})
+	}
+}
+
+// advised puts the cover within the advice's time, and adds calls before the spending.
+func advised(calls ...cyCall) func(*coverRun) {
+	return func(c *coverRun) { c.cover.Stamp, c.cover.AcceptedAt, c.finalBefore, c.before = 12, 12, 12, calls }
+}
+
+// both spoils a run in two ways.
+func both(first, second func(*coverRun)) func(*coverRun) {
+	return func(c *coverRun) {
+		first(c)
+		second(c)
+	}
 }
 
 func (c coverRun) judge(t *testing.T) []Finding {
 	checker := New(network.Scaled(3, 3))
-	checker.Lineage = closing.Lineage{{Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
+	checker.Lineage = closing.Lineage{{ID: 7, Cuts: []closing.Cut{{Count: 1, Opens: reborn}}}}
 	r := &lossRun{Checker: checker, Restores: checker.NewRestores(), rows: []row{
 		{0, entry.Entry{Stamp: 1, Kind: entry.Open, To: ann, Amount: 100}}, {1, entry.Entry{Stamp: 1, Kind: entry.Open, To: cy}},
 	}}
@@ -37,19 +72,41 @@ func (c coverRun) judge(t *testing.T) []Finding {
 	r.Life(1).Showed(v)
 	r.ask("wage", Reply{ID: firstID(2), Final: 2})
 	r.rows = append(r.rows, row{0, c.cover})
+	if c.gift != 0 {
+		r.rows = append(r.rows, row{0, entry.Entry{Stamp: 25, AcceptedAt: 25, From: ann, To: cy, Amount: c.gift, Memo: "gift"}})
+	}
+	for _, call := range c.before {
+		call(r)
+	}
 	spend("rent", c.spent, 2)
 	r.Life(2).Holds(0, c.held)
 	r.Lose(0, r.tick(), nil)
 	r.Lose(2, r.tick(), nil)
 	r.Life(0).RestoredFrom(Backup{Salvaged: c.remade})
+	r.Life(0).Opened(nil, 7)
 	r.Life(0).Serves(r.tick())
 	r.Life(2).Serves(r.tick())
 	if c.spentLate != 0 {
 		spend("late", c.spentLate, 3)
 	}
-	r.ask("wage", Reply{ID: laterID(3), Replayed: c.remade, Final: 2})
+	wage := laterID(3)
+	if c.gift != 0 {
+		r.Sent(r.Life(0), "gift", Fields{From: ann, To: cy, Amount: c.gift, Memo: "gift"}, r.tick())
+		r.Answered(r.Life(0), "gift", Reply{ID: wage, Final: 2, Called: r.clock, Returned: r.tick()})
+		wage.Number++
+	}
+	r.ask("wage", Reply{ID: wage, Replayed: c.remade, Final: 2})
 	r.rows = append(r.rows, row{0, entry.Entry{Stamp: 50, AcceptedAt: 50, From: ann, To: cy, Amount: 10, Memo: "wage"}})
+	for _, call := range c.between {
+		call(r)
+	}
+	if c.between != nil {
+		r.Lose(0, r.tick(), []Copy{{r.Life(1), wage.Number}})
+		r.Life(0).Opened(Branch{7}, 8)
+		r.Life(0).Serves(r.tick())
+	}
 
+	r.Watch(cy, 0)
 	r.SoleClient(0, 2)
 	r.SoleClient(1, 2)
 	packed := pack(r.rows)
@@ -59,10 +116,14 @@ func (c coverRun) judge(t *testing.T) []Finding {
 	if _, err := r.Histories(t.Context(), []History{historyOf(1, len(r.rows), packed)}); err != nil {
 		t.Fatal(err)
 	}
+	r.Linearizable(SearchSteps)
 	return r.Findings()
 }
 
 func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
+	const noOrder = "no order explains"
+	between := func(calls ...cyCall) func(*coverRun) { return func(c *coverRun) { c.between = calls } }
+	overspends := func(c *coverRun) { c.gift, c.spent = 5, 15 }
 	for name, test := range map[string]struct {
 		spoil  func(*coverRun)
 		rule   Rule
@@ -75,6 +136,20 @@ func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 		"it is dated after its spending":     {func(c *coverRun) { c.cover.Stamp, c.cover.AcceptedAt = 35, 31 }, RuleDates, "spends a cover"},
 		"it is dated in a final period":      {func(c *coverRun) { c.finalBefore = 21 }, RuleDates, "as final"},
 		"the credit is spent after its loss": {func(c *coverRun) { c.spent, c.spentLate = 6, 4 }, RuleSpendable, "spends 10"},
+
+		"an advice counts the credit":              {spoil: func(c *coverRun) { c.before = []cyCall{cySees(10, 0), cyIsRefused(11)} }},
+		"an advice counts it in the cover's place": {spoil: advised(cySees(0, 0), cySees(10, 0), cyIsRefused(11), cySees(10, 0))},
+		"a later credit is left unspent":           {spoil: both(advised(), func(c *coverRun) { c.gift = 5 })},
+		"an advice lacks both":                     {spoil: advised(cySees(0, 0), cyIsRefused(5))},
+		"a later advice counts the cover":          {spoil: both(advised(), between(cySees(10, 10)))},
+		"a read shows more than was lost":          {func(c *coverRun) { c.before = []cyCall{cySees(11, 0)} }, RuleLinearizable, noOrder},
+		"a payment spends more than was lost":      {overspends, RuleLinearizable, noOrder},
+		"a credit that was read is refused":        {func(c *coverRun) { c.before = []cyCall{cySees(10, 0), cyIsRefused(5)} }, RuleLinearizable, noOrder},
+		"a covered credit is read and refused":     {advised(cySees(10, 0), cyIsRefused(5)), RuleLinearizable, noOrder},
+		"a credit goes before it is lost":          {advised(cySees(10, 0), cySees(0, 0)), RuleLinearizable, noOrder},
+		"a read counts credit and cover":           {advised(cySees(20, 0)), RuleLinearizable, noOrder},
+		"a payment spends credit and cover":        {both(advised(), overspends), RuleLinearizable, noOrder},
+		"a later advice lacks the cover":           {both(advised(), between(cySees(0, 10))), RuleLinearizable, noOrder},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := coverRun{held: 2, spent: 10, finalBefore: 20, cover: entry.Entry{Kind: entry.Cover, Stamp: 20, AcceptedAt: 20, To: cy, Amount: 10}}

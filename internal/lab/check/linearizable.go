@@ -49,7 +49,7 @@ type BalanceRead struct {
 	Ahead            entry.Amount
 	Cleared          entry.Stamp
 	Called, Returned int64 // on the clock of Attempt
-	// lost is the most that its advice can have counted of credits which a restore then lost.
+	// lost is the most that its advice can have counted of credits which a restore then lost, beyond what stands in for them.
 	// added is what a restore then put within its advice's time.
 	lost, added entry.Amount
 }

@@ -37,8 +37,8 @@ type lossReview struct {
 	earliestFrom []entry.Time
 	// lostCredits is by payee: see findLostCredits.
 	lostCredits map[entry.Account][]suspect
-	// madeByRestores is by payee too: see addedSince.
-	madeByRestores map[entry.Account][]record
+	// madeByRestores is by payee too: see leeway.
+	madeByRestores map[entry.Account][]standIn
 	outcome        Outcome
 }
 
@@ -80,7 +80,7 @@ func (r *Restores) Settle(packed []byte, name func(entry.Outpost, entry.Number) 
 }
 
 func (lr *lossReview) read(packed []byte) error {
-	lr.streams, lr.madeByRestores = make([][]Fields, len(lr.lives)), map[entry.Account][]record{}
+	lr.streams, lr.madeByRestores = make([][]Fields, len(lr.lives)), map[entry.Account][]standIn{}
 	for reader := newPackedReader(bytes.NewReader(packed)); ; {
 		var e record
 		if err := reader.next(&e); errors.Is(err, io.EOF) {

@@ -40,11 +40,11 @@ type accountState struct {
 }
 
 // shown is the lowest that the final position and the advised time can be. left is the credits
-// from other outposts that the account had spent when its advice was withdrawn, or 0. added is
-// as in BalanceRead.
+// from other outposts that the account had spent when its advice was withdrawn, or 0. off is by how
+// much the advice exceeded the history's credits within its reach, which takes a restore that changed those.
 type shown struct {
 	Reach
-	left, added entry.Amount
+	left, off entry.Amount
 }
 
 func (w *watchedAccount) model(account entry.Account, restores []period) porcupine.Model {
@@ -96,7 +96,7 @@ func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 }
 
 func (sp *specification) read(s accountState, read BalanceRead) (bool, accountState) {
-	now, final := shown{Reach: Reach{read.Final, read.Cleared}, added: read.added}, sp.creditsAt(Reach{Final: read.Final})
+	now, final := shown{Reach: Reach{read.Final, read.Cleared}}, sp.creditsAt(Reach{Final: read.Final})
 	if read.Final < s.Final || read.Available != sp.stages[s.applied].local+final+read.Ahead {
 		return false, s
 	}
@@ -105,7 +105,9 @@ func (sp *specification) read(s accountState, read BalanceRead) (bool, accountSt
 			now.left = was.left
 		}
 		credits := sp.creditsAt(now.Reach)
-		if off := final + read.Ahead - max(credits, now.left); credits >= sp.creditsAt(was.Reach) && -read.added <= off && off <= read.lost {
+		now.off = final + read.Ahead - max(credits, now.left)
+		before := sp.creditsAt(was.Reach)
+		if credits >= before && credits+now.off >= before+was.off && -read.added <= now.off && now.off <= read.lost {
 			if s.shown = now; sp.restores != nil {
 				s.readAt, s.readFrom = s.applied, max(s.readFrom, read.Called)
 			}
@@ -124,7 +126,7 @@ func (sp *specification) pay(s accountState, t *Attempt) (bool, accountState) {
 		return t.Number == sp.payments[s.applied-1].Number && (t.From != sp.account || local+sp.creditsAt(t.reach())+t.lost >= t.Amount), s
 	}
 	for was := range sp.possible(s, t.Returned) {
-		if local+max(sp.creditsAt(Reach{max(was.Final, t.Floor), was.Cleared})-was.added, was.left) < t.Amount {
+		if local+max(sp.creditsAt(Reach{Final: t.Floor}), sp.creditsAt(was.Reach)+was.off, was.left) < t.Amount {
 			return true, s
 		}
 	}

@@ -115,7 +115,7 @@ func (lr *lossReview) submitView(l *Life, v *View, sound bool) {
 	lr.checker.SawHash(lr.checker.network.Name(l.home), v.Final, v.Hash)
 	lr.checker.SawBalance(l.home, v.Final, v.Account, v.Balance)
 	if v.Cleared != 0 {
-		v.lost, v.added = lr.lostWhile(v.Account, v.Called, v.Returned), lr.addedSince(v)
+		v.lost, v.added = lr.leeway(v.Account, v.Cleared, period{v.Called, v.Returned})
 	}
 	lr.checker.ReadBalance(v.Account, v.BalanceRead)
 	lr.checkPeriod(l, v)
@@ -132,7 +132,7 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 		}
 		if lost := lr.lostWhile(q.From, t.Called, t.Returned); lost > 0 {
 			if lr.checker.mayHaveSpent[entry.ID{Stream: p.by.home, Number: t.Number}] = lost; p.Cleared != 0 {
-				t.lost = lost
+				t.lost, _ = lr.leeway(q.From, p.Cleared, period{t.Called, t.Returned})
 			}
 		}
 		lr.checker.Acknowledged(p.by.home, t.reach(), Receipt{t.Number, t.Fields})
