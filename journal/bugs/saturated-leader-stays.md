@@ -11,6 +11,9 @@ We did not take the suggested time from an append to its acknowledgement. That a
 
 In the script the leader now hands over, and the shop's median wait is 4 ms. A follower with the same card is not named.
 
-**Tests.** `health.TestOnlyALastingBacklogInTheNetworkIsAWait`, and `tcp.TestASlowNetworkShowsAsABacklog` for the kernel's figures. Other systems than Linux don't give them.
+**Tests.** `health.TestOnlyALastingBacklogInTheNetworkIsAWait`, `tcp.TestASlowNetworkShowsAsABacklog` for the sum, and `tcp.TestTheKernelTellsOfBytesThatWait` for the kernel's figures. Other systems than Linux don't give them.
+
+The last two were one test, which paced a loopback socket and waited for a backlog of 50 ms. It failed on a quiet host. Pacing leaves nothing in flight, so the kernel measured about 1 GB a second,
+and the test had passed only when the host stalled. No test in the repository now puts a real slow card before the kernel: the tester's script does that with `tc`, as root.
 
 **Cost.** Only a leader has such a queue. If every machine's network is too slow for the load, each leader is named in turn, and hands over in vain after 30 s, then 2 minutes and then every 8.

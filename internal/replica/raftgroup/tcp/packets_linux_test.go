@@ -9,8 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel's pacing stands for a slow card.
 func TestASlowNetworkShowsAsABacklog(t *testing.T) {
+	for rate, want := range map[uint64]time.Duration{1 << 20: 3 * time.Second, 1 << 30: 3 * time.Second / 1024, 0: 0} {
+		if got := backlogOf(&unix.TCPInfo{Notsent_bytes: 3 << 20, Delivery_rate: rate}).Wait; got != want {
+			t.Errorf("at %d bytes a second, 3 MiB wait for %v, want %v", rate, got, want)
+		}
+	}
+}
+
+// Pacing holds bytes back as a slow card does. But it leaves none in flight, so the kernel measures loopback's own rate.
+func TestTheKernelTellsOfBytesThatWait(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -37,7 +45,7 @@ func TestASlowNetworkShowsAsABacklog(t *testing.T) {
 	}
 	go func() { _, _ = conn.Write(make([]byte, 64<<20)) }()
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if _, b := askKernel(conn); b.Wait > 50*time.Millisecond {
+		if _, b := askKernel(conn); b.Wait > 0 {
 			return
 		}
 	}
