@@ -36,3 +36,6 @@ What is left:
 - A call that overlaps the restore which makes a cover may still count both credit and cover. The evidence doesn't say on which side of the closing its advice was made.
 - A read may show any part of the credits in doubt, and not only whole ones, since a lost entry's stamp is not recorded.
 - `checkSpendable` still allows a debit all its credits in doubt, beside a cover within reach. Only the search for an order, on watched accounts, notices that.
+
+A model that wrote none of this checked the last change, and found it stricter but for one case: if no life recorded opening a closing, a missing cover is excused for ever.
+The checker also passes a read of -10 after 10 was spent on an advice, and a refusal of 4 after 6 of 10 were spent. [Its probes](cover-tests-were-eased.patch) show all three. None is mended yet.
