@@ -25,7 +25,9 @@ func TestAYearOfPassesSpreadsInProduction(t *testing.T) {
 	// A wrong digit makes a gap of weeks, which a favor may not promise across unasked.
 	o.write("typo.csv", "from,to,start,end,rate,delay\nmars,earth,0,28800,,\nmars,earth,864000,900000,,\n")
 	o.run("contacts load typo.csv --favor earth --yes --at mars", 2, "--longest-promise 10d")
-	o.run("contacts load typo.csv --favor earth --longest-promise 10d --dry-run --at mars", 0, "The longest promise is mars's")
+	const meant = "contacts load typo.csv --favor earth --longest-promise 10d --dry-run --at mars"
+	labtest.Await(t, "every outpost to report its release", func() bool { return o.command(meant).Run() == nil })
+	o.run(meant, 0, "The longest promise is mars's")
 
 	// Mars keeps the year's plan with no help from the others.
 	for _, stop := range stops {

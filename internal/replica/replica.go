@@ -35,6 +35,7 @@ type Replica struct {
 	closer     *closer
 	gossip     *gossip
 	hearing    hearing
+	favor      favorWatch
 	time       *timekeeper
 	space      *diskSpace
 }

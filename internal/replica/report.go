@@ -1,13 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -82,10 +82,8 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 		if s.Unreadable != "" {
 			alarm(AlarmUpgrade, "finality waits, since %s; upgrade every replica of this outpost", s.Unreadable)
 		}
-		if detail := runningOut(s.Contacts, o.Clock); detail != "" {
+		if detail := cmp.Or(r.favor.alarm(s.Contacts, r.net, r.home, o.Clock), runningOut(s.Contacts, o.Clock)); detail != "" {
 			alarm(AlarmContacts, "%s", detail)
-		} else if (contacts.Forecast{Plan: s.Contacts, Links: r.net.Links, Now: o.Clock}).Overreaches(r.home, planWarning/2) {
-			alarm(AlarmContacts, "a gap of over two days is about to begin, and the favor will make no promise across it; if it should, load the plan again with --favor and --longest-promise")
 		}
 		if s.Owed > 0 {
 			alarm(AlarmCovered, "a restore lost credits that had been spent, and brought in %s to cover them; `meridian verify` lists the accounts; "+

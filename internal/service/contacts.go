@@ -20,7 +20,7 @@ import (
 
 // PreviewContacts is a call of its own, since an earlier release would ignore a new field and load the plan.
 func (s *service) PreviewContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
-	plan, out, err := s.readContacts(in)
+	plan, out, err := s.readContacts(ctx, in)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (s *service) PreviewContacts(ctx context.Context, in *api.LoadContactsReque
 
 func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest) (*api.LoadContactsResponse, error) {
 	const procedure = apiconnect.LedgerLoadContactsProcedure
-	plan, out, err := s.readContacts(in) // before it goes to the leader, which may be of an earlier release
+	plan, out, err := s.readContacts(ctx, in) // before it goes to the leader, which may be of an earlier release
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (s *service) LoadContacts(ctx context.Context, in *api.LoadContactsRequest)
 }
 
 // readContacts gives the plan that a request asks for, and all of its answer but the plan's description.
-func (s *service) readContacts(in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
+func (s *service) readContacts(ctx context.Context, in *api.LoadContactsRequest) (*contacts.Plan, *api.LoadContactsResponse, error) {
 	now := s.node.Now()
 	if now == 0 {
 		return nil, nil, replica.ErrNoMajority
@@ -77,7 +77,7 @@ func (s *service) readContacts(in *api.LoadContactsRequest) (*contacts.Plan, *ap
 	}
 	promise, err := s.longestPromise(plan, in, now)
 	if err == nil {
-		plan, err = s.allowLong(plan, in, promise)
+		plan, err = s.allowLong(ctx, plan, in, promise)
 	}
 	return plan, &api.LoadContactsResponse{Notes: notes, LongestPromise: promise}, err
 }

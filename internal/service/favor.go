@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -64,14 +65,16 @@ func (s *service) longestPromise(plan *contacts.Plan, in *api.LoadContactsReques
 }
 
 // allowLong writes the operator's consent into a plan that needs a promise of over two days. No replica makes one without it.
-func (s *service) allowLong(plan *contacts.Plan, in *api.LoadContactsRequest, longest *api.PlannedPromise) (*contacts.Plan, error) {
+func (s *service) allowLong(ctx context.Context, plan *contacts.Plan, in *api.LoadContactsRequest, longest *api.PlannedPromise) (*contacts.Plan, error) {
 	if longest.GetUntil().AsTime().Sub(longest.GetPromiseAt().AsTime()) <= contacts.DefaultLongestPromise {
 		return plan, nil
 	}
-	for i, o := range s.node.Status().Outposts {
-		if entry.Outpost(i) != s.home && o.Heard && ledger.Format(o.ReadsFormat) < ledger.Format4 {
-			return nil, fmt.Errorf("%w: a favor that promises over two days ahead needs this release at every outpost, and %s has not reported it; upgrade that first, or use `meridian conjunction plan`", ledger.ErrControl, o.Name)
-		}
+	common, err := inspect(ctx, s, func(l *ledger.Ledger) (ledger.Format, error) { return l.Summary().CommonFormat, nil })
+	if err != nil {
+		return nil, err
+	}
+	if common < ledger.Format4 {
+		return nil, fmt.Errorf("%w: a favor that promises over two days ahead needs this release at every outpost, and not all have reported it yet; upgrade them and wait until each is heard, or use `meridian conjunction plan`", ledger.ErrControl)
 	}
 	favor, _ := plan.Favor()
 	favor.Longest = in.LongestPromise.AsDuration()

@@ -30,5 +30,5 @@ The sum is kept in memory, so it starts again if most replicas restart between t
 
 **Still open.** From inside, a late start with right clocks and a prompt one with fast clocks are the same, as [after a power cut](reboot-dates-payments-early.md). A date can't be later than its stamp, and a stamp can't be taken back.
 
-**What is shown.** Such entries have `date_in_doubt` at every outpost, and `payment` and `statement` print "or later" (`TestAPaymentThatIsDatedAtTheGenesisIsInDoubt`).
+**What is shown.** Such entries have `date_in_doubt` at every outpost, and `payment` and `statement` print "or later" (`TestAnEntryThatIsDatedAtTheGenesisIsInDoubt`).
 An entry from after a power cut has nothing that tells it apart, so only the alarm says that dates are early, and by how much.

@@ -2,6 +2,7 @@ package contacts
 
 import (
 	"errors"
+	"iter"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -138,16 +139,6 @@ func (p *Plan) PromiseLimit(links []network.Link, of entry.Outpost, t entry.Time
 	return d.Until.Add(min(d.Gap, maxBacklog))
 }
 
-// Overreaches reports whether an outpost comes to a gap within some time that is longer than the favor may promise across.
-func (f Forecast) Overreaches(of entry.Outpost, within time.Duration) bool {
-	favor, ok := f.Plan.Favor()
-	if !ok || favor.Longest != 0 {
-		return false
-	}
-	later := f.Route(of, favor.Outpost, f.Now.Add(within))
-	return later.Wait > favor.Allows() && f.Route(of, favor.Outpost, f.Now).Arrival < later.Arrival
-}
-
 // Promise is an outpost's word, given At some time, that it will stamp nothing before Until.
 type Promise struct {
 	Of        entry.Outpost
@@ -159,23 +150,31 @@ func (p Promise) Reach() time.Duration { return p.Until.Sub(p.At) }
 
 // LongestPromise is the promise from now on whose PromiseLimit is furthest ahead. It is zero if there will be none.
 func (p *Plan) LongestPromise(n *network.Network, now entry.Time) (longest Promise) {
-	favor, ok := p.Favor()
-	if !ok {
-		return longest
-	}
-	asPlanned := Forecast{Plan: p, Links: n.Links, Now: Forever}
 	for of := range entry.Outpost(len(n.Outposts)) {
+		for next := range p.Promises(n.Links, of, now, Forever) {
+			if next.Reach() > longest.Reach() {
+				longest = next
+			}
+		}
+	}
+	return longest
+}
+
+// Promises yields the promises that the favor first asks of an outpost from one time until another, each with its PromiseLimit.
+func (p *Plan) Promises(links []network.Link, of entry.Outpost, from, until entry.Time) iter.Seq[Promise] {
+	return func(yield func(Promise) bool) {
+		favor, ok := p.Favor()
+		asPlanned := Forecast{Plan: p, Links: links, Now: Forever}
 		// While the routes stay as they are, a promise's end stands still, so it reaches furthest at first.
-		for ready := now.Add(favor.Notice); ready != Forever; {
+		for ready := from.Add(favor.Notice); ok && ready != Forever && ready.Add(-favor.Notice) < until; {
 			var best routes
 			asPlanned.search(&best, of, nowhere, ready)
 			if at := ready.Add(-favor.Notice); best[favor.Outpost].Wait > 0 {
-				if next := (Promise{of, at, p.PromiseLimit(n.Links, of, at)}); next.Reach() > longest.Reach() {
-					longest = next
+				if next := (Promise{of, at, p.PromiseLimit(links, of, at)}); next.Reach() > 0 && !yield(next) {
+					return
 				}
 			}
 			ready = asPlanned.nextChange(&best, ready)
 		}
 	}
-	return longest
 }

@@ -289,3 +289,21 @@ func TestAFavorPromisesWeeksAheadOnlyIfItsPlanAllowsThat(t *testing.T) {
 		})
 	}
 }
+
+// A promise also spans the notice, the drain and a backlog, so a gap of under two days can need one that is not allowed.
+func TestAFavorThatWillMakeNoPromiseHasAnAlarmUntilTheGap(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ gap, longest time.Duration }{{46 * time.Hour, 0}, {49 * time.Hour, 0}, {80 * time.Hour, 72 * time.Hour}} {
+		t.Run(c.gap.String(), func(t *testing.T) {
+			w := distantWorld(t, fastLink)
+			end, favor := w.missionTime().Add(3*time.Minute), favorNear
+			favor.Longest = c.longest
+			list := append(channel(near, far, w.missionTime(), end), channel(third, far, w.missionTime(), end)...)
+			w.loadContacts(append(list, channel(near, far, end.Add(c.gap), end.Add(c.gap+time.Hour))...), favor)
+			w.passUntil(end.Add(-notice / 2))
+			own := w.leader(far).own()
+			w.require(entry.Time(own.Watermarks[far]) < end.Add(time.Hour), "it has promised")
+			w.require(w.leader(far).alarmed(replica.AlarmContacts), "the alarms are %v", own.Alarms)
+		})
+	}
+}
