@@ -63,12 +63,26 @@ func (o *outlook) news(s entry.Outpost) News {
 	if n.Until == 0 && n.Missed <= margin {
 		return n
 	}
-	if n.Until != 0 {
+	// News is expected by the best route that the relays' conjunctions leave.
+	around, quiet := *o, o.Now.Sub(max(o.statuses[s].Arrived, o.lastHeard(s)))
+	for _, b := range o.withBlackouts().Blackouts {
+		if o.separates(b.Of, s) {
+			continue
+		}
+		around.Blackouts = append(around.Blackouts, b)
+		before := n.Missed
+		if n.Silence = around.silence(s, o.lastHeard(s)); n.Missed < before && quiet > margin {
+			n.State, n.Of = api.NewsConjunction, b.Of
+		}
+	}
+	if n.State == api.NewsConjunction {
+		n.Due = cmp.Or(n.Until, around.Route(s, o.home, o.lastHeard(s).Add(n.Late)).Arrival)
+	} else if n.Until != 0 {
 		n.State, n.Due = api.NewsGap, n.Until
 	}
-	for of, p := range o.excuses(s, margin) {
-		n.Silence = o.Silence(s, o.home, p.End)
-		n.Due = cmp.Or(n.Until, o.Route(s, o.home, p.End).Arrival)
+	for of, p := range around.excuses(s, margin) {
+		n.Silence = around.Silence(s, o.home, p.End)
+		n.Due = cmp.Or(n.Until, around.Route(s, o.home, p.End).Arrival)
 		if p.Start <= o.Now {
 			n.State, n.Of = api.NewsConjunction, of
 			if n.Until != 0 && o.Now >= p.End.Add(n.Light) {
@@ -76,7 +90,7 @@ func (o *outlook) news(s entry.Outpost) News {
 			}
 		}
 	}
-	switch quiet := o.Now.Sub(max(o.statuses[s].Arrived, o.lastHeard(s))); {
+	switch {
 	case n.Missed > margin && quiet > margin:
 		n.State, n.Due = api.NewsDark, 0
 	case n.Missed-quiet > margin:

@@ -49,6 +49,11 @@ func TestOneVerdictOnEachOutpost(t *testing.T) {
 			direct(o)
 		}
 	}
+	// Ceres is the quickest way from Mars, whose own link takes an hour.
+	detour := func(o *outlook) {
+		o.Links = slices.Clone(o.Links)
+		o.Links[slices.IndexFunc(o.Links, func(l network.Link) bool { return l.From == mars && l.To == home })].Delay = time.Hour
+	}
 	for name, c := range map[string]struct {
 		changes []change
 		want    [3]string
@@ -74,6 +79,15 @@ func TestOneVerdictOnEachOutpost(t *testing.T) {
 		"a pass in a conjunction":    {[]change{passes(-200, -180, -90, -60, 60, 90), heard(mars, -180), conjunction(mars, -100, 30)}, [3]string{current, away, current}, 70, mars},
 		"a gap after a conjunction":  {[]change{passes(-200, -180, -90, -60, 60, 90), heard(mars, -180), conjunction(mars, -100, -30)}, [3]string{current, gap, current}, 70, 0},
 		"a gap before a conjunction": {[]change{passes(-90, -60, 60, 90, 200, 220), heard(mars, -60), conjunction(mars, 30, 100)}, [3]string{current, gap, current}, 210, 0},
+		"its quickest relay's conjunction": {[]change{
+			detour, heard(mars, -40), heard(ceres, -30), conjunction(ceres, -30, 60),
+		}, [3]string{current, away, away}, 20, ceres},
+		"by the planned detour": {[]change{
+			detour, heard(mars, -60), func(o *outlook) { o.statuses[mars].Arrived = noon }, heard(ceres, -90), conjunction(ceres, -90, 60),
+		}, [3]string{current, current, away}, 0, 0},
+		"not by the planned detour either": {[]change{
+			detour, heard(mars, -100), heard(ceres, -90), conjunction(ceres, -90, 60),
+		}, [3]string{current, dark, away}, 0, 0},
 		"its only relay's conjunction": {[]change{
 			onlyFrom(network.LinkID{From: mars, To: ceres}, network.LinkID{From: ceres, To: home}), heard(mars, -70), heard(ceres, -60), conjunction(ceres, -60, 60),
 		}, [3]string{current, away, away}, 80, ceres},

@@ -1,6 +1,13 @@
-# A relay's planned conjunction makes other outposts look dark
+# A relay's planned conjunction made other outposts look dark
 
-Still open. A model found it while testing the fixes, too late for a fix to be tested. Its script is expected to fail.
+**Found by** a model that tested the fixes to the console.
 
-The verdict in `replica/news.go` excuses a silence only if the planned blackout cuts every route. With a slower detour, the wait for news by that detour is called an outage, and then lateness.
-It should expect news by the best route that the blackout leaves.
+**How it showed.** Mars was the quickest way from Ceres to Earth, which also had a slow link of their own. When Mars went into its planned conjunction, Ceres was called dark, and then late.
+
+**Cause.** The verdict excused a silence only if the blackout cut every route. Otherwise it still expected news by the quickest one.
+
+**Fix.** News is expected by the best route that the relays' conjunctions leave. Until the first of it is due, the outpost is out of reach in that relay's conjunction. After that it is current, or dark if nothing comes.
+
+**Test.** `replica.TestOneVerdictOnEachOutpost` has three new cases, of which two failed before. The script holds.
+
+**Cost.** A real outage that begins with the relay's conjunction shows later, by the length of the detour.
