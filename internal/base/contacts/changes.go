@@ -1,21 +1,49 @@
 package contacts
 
 import (
+	"slices"
+	"time"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
-// DroppedBy lists the contacts of p that are not over at now, and of whose remaining time next books nothing.
-// A pass that next only moves or shortens is not among them.
+// DroppedBy lists the contacts of p that are not over at now, and that next neither keeps, shortens nor moves.
+// A pass has moved if next has one that lies wholly nearer to it than to any other pass of p.
 func (p *Plan) DroppedBy(next *Plan, now entry.Time) (dropped []Contact) {
 	for _, id := range p.Links() {
-		for c := range p.Contacts(id, now) {
-			if kept, ok := next.Next(id, max(c.Start, now)); !ok || kept.Start >= c.End {
+		for i, c := range p.links[id] {
+			if c.End > now && !next.keeps(c, leeway(p.links[id], i), now) {
 				dropped = append(dropped, c)
 			}
 		}
 	}
 	return dropped
+}
+
+// keeps reports whether a contact of p that is not over at now overlaps c, or lies within leeway of it.
+func (p *Plan) keeps(c Contact, leeway time.Duration, now entry.Time) bool {
+	for kept := range p.Contacts(c.Link, max(c.Start.Add(-leeway), now)) {
+		if kept.Start >= c.End {
+			return kept.End.Add(-leeway) <= c.End
+		}
+		if kept.End > c.Start || kept.Start >= c.Start.Add(-leeway) {
+			return true
+		}
+	}
+	return false
+}
+
+// leeway is half of the shorter gap beside one of a link's contacts, or 0 if it is the only one.
+func leeway(list []Contact, i int) time.Duration {
+	var gaps []time.Duration
+	for after := max(i, 1); after <= min(i+1, len(list)-1); after++ {
+		gaps = append(gaps, list[after].Start.Sub(list[after-1].End))
+	}
+	if gaps == nil {
+		return 0
+	}
+	return slices.Min(gaps) / 2
 }
 
 // RunsOut is when the plan stops speaking for one of its links. It is Forever if there is no such link.
