@@ -51,6 +51,18 @@ func awaitVoters(t *testing.T, l *lab.Lab) {
 	}
 }
 
+func TestAReplicaDoesNotCountAsAVoterFromTheMomentOfItsCut(t *testing.T) {
+	t.Parallel()
+	l := labtest.Start(t, lab.Options{Outposts: 1})
+	board, _ := lab.FindSwitchboard(must(folder.Load(l.Replica(0, 0).Dir)))
+	labtest.Await(t, "all to vote", func() bool { return board.NotVoting(t.Context(), 0) == nil })
+	cut := l.Replica(0, (must(l.Leader(t.Context(), 0)).Slot+1)%3).Name
+	labtest.Fault(t, l, "isolate", cut, "")
+	if got := board.NotVoting(t.Context(), 0); !slices.Contains(got, cut) {
+		t.Errorf("%v don't vote, just after %s was cut off", got, cut)
+	}
+}
+
 func TestUndoingOnLeaderMeansTheReplicaThatWasHit(t *testing.T) {
 	t.Parallel()
 	l := labtest.Start(t, lab.Options{Outposts: 1})

@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,35 +48,38 @@ func (s Switchboard) Down(home entry.Outpost) (down []string) {
 // statusWait is how long a replica has to answer before it counts as not voting.
 const statusWait = 2 * time.Second
 
-// NotVoting names an outpost's replicas that don't say that they vote, or of which a leader doesn't say so.
+// NotVoting names an outpost's replicas that don't say that they vote, or can't reach a majority now.
 func (s Switchboard) NotVoting(ctx context.Context, home entry.Outpost) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusWait)
 	defer cancel()
 	replicas := s.lab.ReplicasAt(home)
-	said := make([]*api.Status, len(replicas))
+	voting := make([]bool, len(replicas))
 	var asking sync.WaitGroup
 	for slot, r := range replicas {
-		asking.Go(func() {
-			if r.PID() == 0 {
-				return
-			}
-			if c, err := s.lab.Pinned(r); err == nil {
-				defer c.Close()
-				said[slot], _ = c.GetStatus(ctx, &api.GetStatusRequest{}) // no answer is no vote
-			}
-		})
+		asking.Go(func() { voting[slot] = r.PID() != 0 && s.votes(ctx, r) })
 	}
 	asking.Wait()
-	votes := func(r *api.ReplicaStatus) bool { return r.GetRole() == "leader" || r.GetRole() == "follower" }
-	for slot, own := range said {
-		denies := func(other *api.Status) bool {
-			return other.GetHasMajority() && other.Replica.Role == "leader" && !votes(other.Replicas[slot])
-		}
-		if !own.GetHasMajority() || !votes(own.Replica) || slices.ContainsFunc(said, denies) {
-			names = append(names, replicas[slot].Name)
+	for slot, r := range replicas {
+		if !voting[slot] {
+			names = append(names, r.Name)
 		}
 	}
 	return names
+}
+
+// votes has the replica read something. A status alone would not do, since it takes a while to show a cut.
+func (s Switchboard) votes(ctx context.Context, r Replica) bool {
+	c, err := s.lab.Pinned(r)
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	if _, err := c.ListConjunctions(ctx, &api.ListConjunctionsRequest{}); err != nil {
+		return false
+	}
+	status, _ := c.GetStatus(ctx, &api.GetStatusRequest{}) // no answer is no vote
+	role := status.GetReplica().GetRole()
+	return role == "leader" || role == "follower"
 }
 
 // Leader names an outpost's leader.

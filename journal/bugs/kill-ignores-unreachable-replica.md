@@ -6,10 +6,10 @@
 
 **Cause.** The button asked first only if a replica had no process.
 
-**Fix.** It asks every replica, and counts on one only if that says that it votes in a majority and no leader says otherwise. "Restart replicas" no
-longer claims that all are running.
+**Fix.** It counts on a replica only if that votes, and can complete a read now. "Restart replicas" no longer claims that all are running.
 
-**Test.** `console.TestAKillAsksFirstWhileAReplicaRunsAndCannotVote`.
+**Wrong guess.** The first fix asked for each replica's status. That takes a while to show a cut, so a replica that was isolated a moment ago still counted.
 
-**Cost.** The question takes 2 s if a replica is paused. A replica that was isolated a moment ago, which nobody has noticed yet, still counts as a
-voter.
+**Test.** `console.TestAKillAsksFirstWhileAReplicaRunsAndCannotVote`, and `lab.TestAReplicaDoesNotCountAsAVoterFromTheMomentOfItsCut`, which failed with the first fix.
+
+**Cost.** The question takes 2 s if a replica is paused or cut off.
