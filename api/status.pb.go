@@ -76,7 +76,9 @@ type Location struct {
 	Speed    float64 `protobuf:"fixed64,6,opt,name=speed,proto3" json:"speed,omitempty"`
 	Emulated bool    `protobuf:"varint,7,opt,name=emulated,proto3" json:"emulated,omitempty"`
 	// The currency's decimals: with 2, an amount of 1250 minor units is 12.50.
-	Decimals      uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Decimals uint32 `protobuf:"varint,8,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// When the network was founded. An entry with this date is in doubt, unless it is an opening balance.
+	Genesis       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *Location) GetDecimals() uint32 {
 		return x.Decimals
 	}
 	return 0
+}
+
+func (x *Location) GetGenesis() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
 }
 
 type GetStatusRequest struct {
@@ -1451,7 +1460,7 @@ var File_meridian_v1_status_proto protoreflect.FileDescriptor
 const file_meridian_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18meridian/v1/status.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1cmeridian/v1/operations.proto\"\x0f\n" +
-	"\rLocateRequest\"\xa8\x02\n" +
+	"\rLocateRequest\"\xde\x02\n" +
 	"\bLocation\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\aoutpost\x18\x02 \x01(\tR\aoutpost\x12\x16\n" +
@@ -1460,7 +1469,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\boutposts\x18\x05 \x03(\v2\x1a.meridian.v1.Location.SiteR\boutposts\x12\x14\n" +
 	"\x05speed\x18\x06 \x01(\x01R\x05speed\x12\x1a\n" +
 	"\bemulated\x18\a \x01(\bR\bemulated\x12\x1a\n" +
-	"\bdecimals\x18\b \x01(\rR\bdecimals\x1a6\n" +
+	"\bdecimals\x18\b \x01(\rR\bdecimals\x124\n" +
+	"\agenesis\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\agenesis\x1a6\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
@@ -1627,51 +1637,52 @@ var file_meridian_v1_status_proto_goTypes = []any{
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
 	9,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
-	1,  // 1: meridian.v1.Status.location:type_name -> meridian.v1.Location
-	5,  // 2: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
-	5,  // 3: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
-	6,  // 4: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
-	8,  // 5: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	14, // 6: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
-	4,  // 7: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	14, // 8: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 9: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	14, // 10: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	14, // 11: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	14, // 12: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	10, // 13: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	15, // 14: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	15, // 15: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	14, // 16: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	15, // 17: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	14, // 18: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	14, // 19: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	11, // 20: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	15, // 21: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	16, // 22: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	12, // 23: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	14, // 24: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 25: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	15, // 26: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	14, // 27: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 28: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	15, // 29: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	14, // 30: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	14, // 31: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	13, // 32: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	14, // 33: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 34: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	15, // 35: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	15, // 36: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	15, // 37: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	14, // 38: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	15, // 39: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	14, // 40: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	14, // 1: meridian.v1.Location.genesis:type_name -> google.protobuf.Timestamp
+	1,  // 2: meridian.v1.Status.location:type_name -> meridian.v1.Location
+	5,  // 3: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
+	5,  // 4: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
+	6,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
+	8,  // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
+	14, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	4,  // 8: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
+	14, // 9: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 10: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	14, // 11: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	14, // 12: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	14, // 13: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	10, // 14: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	15, // 15: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	15, // 16: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	14, // 17: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 18: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	14, // 19: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	14, // 20: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	11, // 21: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	15, // 22: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	16, // 23: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	12, // 24: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	14, // 25: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 26: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	15, // 27: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	14, // 28: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	14, // 29: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	15, // 30: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	14, // 31: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	14, // 32: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	13, // 33: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	14, // 34: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 35: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	15, // 36: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	15, // 37: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	15, // 38: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	14, // 39: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	15, // 40: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	14, // 41: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

@@ -34,7 +34,7 @@ func (env *Env) Network(ctx context.Context) (*network.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &network.Network{ID: location.Network, Speed: location.Speed}
+	n := &network.Network{ID: location.Network, Speed: location.Speed, Genesis: location.Genesis.AsTime()}
 	for _, site := range location.Outposts {
 		o := network.Outpost{Name: site.Name}
 		for _, address := range site.Replicas {

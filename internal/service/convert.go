@@ -86,7 +86,7 @@ func (s *service) entry(row *ledger.Row) *api.Entry {
 		AcceptedAt:  stamp(row.AcceptedAt),
 		Id:          s.net.FormatID(row.ID()),
 		State:       row.State.String(),
-		DateInDoubt: row.Kind != entry.Open && row.AcceptedAt <= entry.TimeOf(s.net.Genesis), // the first accounts truly have that date
+		DateInDoubt: row.DateInDoubt(entry.TimeOf(s.net.Genesis)),
 	}
 }
 

@@ -42,6 +42,12 @@ type Stamp int64
 // genesis. It lies past the last opening balance that any stream could have.
 func OpeningsEnd(genesis Time) Stamp { return Stamp(genesis.Reading()) + MaxAccountNumber }
 
+// DateInDoubt reports whether e is dated at the genesis only because its outpost had no clock that it could trust.
+// The opening balances truly have that date.
+func (e *Entry) DateInDoubt(genesis Time) bool {
+	return e.AcceptedAt <= genesis && e.Stamp > OpeningsEnd(genesis)
+}
+
 // Number is an entry's index in its stream, from 1. It also counts entries.
 type Number uint64
 

@@ -73,6 +73,8 @@ type Encoder struct {
 	ByID bool
 	// IDColumn ends the history's CSV with ids. Until a restore they follow from the outpost and number.
 	IDColumn bool
+	// Unmarked, if set, is called for each row of CSV whose date is in doubt, since CSV has no column for that. Copies call it concurrently.
+	Unmarked func()
 
 	stamps, acceptances clock
 }
@@ -102,8 +104,13 @@ func (e *Encoder) Append(b []byte, r *Row) []byte {
 	case JSONList:
 		return e.appendJSON(append(b, ','), r)
 	}
+	if e.Unmarked != nil && e.inDoubt(r) {
+		e.Unmarked()
+	}
 	return append(e.appendCSV(b, r), '\n')
 }
+
+func (e *Encoder) inDoubt(r *Row) bool { return r.DateInDoubt(entry.TimeOf(e.Network.Genesis)) }
 
 func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	n := e.Network
@@ -154,6 +161,9 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 		b = strconv.AppendInt(append(b, `","change_minor":"`...), int64(r.Change(e.Account)), 10)
 	} else if e.byPosition() {
 		b = n.AppendID(append(b, `","id":"`...), r.ID)
+	}
+	if e.inDoubt(r) {
+		return append(b, `","date_in_doubt":true}`...)
 	}
 	return append(b, `"}`...)
 }

@@ -93,6 +93,25 @@ func TestPackedPagesGiveLaterIncarnationsTheirIDs(t *testing.T) {
 	}
 }
 
+func TestADateInDoubtIsMarkedOrReported(t *testing.T) {
+	n, rows := network.Reference(), newHistory(3)
+	n.Genesis = rows[0].AcceptedAt.UTC()
+	rows[1].AcceptedAt, rows[1].Stamp = rows[0].AcceptedAt, entry.OpeningsEnd(rows[0].AcceptedAt)+1
+	for i, want := range []bool{false, true, false} {
+		var marked struct {
+			InDoubt bool `json:"date_in_doubt"`
+		}
+		if err := json.Unmarshal((&Encoder{Network: n, Format: JSONLines}).Append(nil, &rows[i]), &marked); err != nil {
+			t.Fatal(err)
+		}
+		reported := false
+		(&Encoder{Network: n, Unmarked: func() { reported = true }}).Append(nil, &rows[i])
+		if marked.InDoubt != want || reported != want {
+			t.Errorf("row %d is marked in JSON: %v, and reported for CSV: %v; want %v", i, marked.InDoubt, reported, want)
+		}
+	}
+}
+
 func TestNoCellIsAFormula(t *testing.T) {
 	for text, want := range map[string]string{
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@a": "'@a", "＝1": "'＝1", " =1": " '=1", "\t=1": "\"'\t'=1\"",
