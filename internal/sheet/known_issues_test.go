@@ -6,10 +6,9 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
-// The memo is "Invoices 12, 13, and 14", and the last two cells are left out. Each row should be refused, or pay 1310.00.
-func TestKnownIssueCommasInAMemoShiftTheAmountOfAnEvenlySpacedRow(t *testing.T) {
-	for _, row := range []string{"b, mars:1, mars:2, Invoices 12, 13, and 14, 1310.00", "b,mars:1,mars:2,Invoices 12,13,and 14,1310.00"} {
-		got, err := read("reference,from,to,memo,amount,department,hours\n" + row + "\n")
-		knowntest.ExpectFailure(t, err != nil || got[0].Amount == 1310_00, "%q gave %v, %v", row, got, err)
-	}
+// The first memo is "Invoices 12,13,and 14", and its row leaves the last two cells out. It should be refused, or pay 1310.00.
+// A spreadsheet saves the very same bytes for a payment of 13.00.
+func TestKnownIssueCommasInAMemoShiftTheAmountOfARowThatLooksLikeTheOthers(t *testing.T) {
+	got, err := billsWith("Invoices 12,13,and 14,1310 / Rent,95,Sales,38")
+	knowntest.ExpectFailure(t, err != nil || got[0].Amount == 1310_00, "got %v, %v", got, err)
 }

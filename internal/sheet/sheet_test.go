@@ -151,7 +151,7 @@ func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
 }
 
 func TestRowsThatOnlyResembleSlipsAreRead(t *testing.T) {
-	got, err := read(headings + "Total fuel,mars:1,mars:2,310.00,12 pipes\nsummer,mars:1,mars:2,310.00,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
+	got, err := read(headings + "Total fuel,mars:1,mars:2,310.00,12 pipes\nsummer,mars:1,mars:2,4.50,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
 	if err != nil || len(got) != 3 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
 		t.Errorf("got %+v, %v", got, err)
 	}

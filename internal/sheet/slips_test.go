@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -61,7 +62,8 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 		"Total A,mars:1,mars:3,410.00,\n" + wages + section:               "2 rows",
 		"Total fuel,mars:1,mars:3,55.00,\n" + wages + section:             "row 5: it is labelled as a total",
 		wages + "Subtotal B,mars:1,mars:4,7.00,\nc,mars:1,mars:4,7.00,\n": "row 4: it is labelled as a total",
-		"Total fuel,mars:1,mars:3,310.00,\n" + wages:                      "",
+		"Total A,mars:1,mars:3,310.00,\n" + wages:                         "row 2: it is labelled as a total",
+		"Total fuel,mars:1,mars:3,311.00,\n" + wages:                      "",
 		wages + "Total March,,,#REF!,\n":                                  "row 4: the amount cell has",
 		wages + ",,,#REF!,Total\n":                                        "row 4: the amount cell has",
 		wages + "Total March,,,0.00,\n":                                   "row 4: the total is 0.00",
@@ -70,6 +72,43 @@ func TestATotalIsCheckedWhateverItsLabel(t *testing.T) {
 	} {
 		if _, err := read(headings + rows); (err == nil) != (want == "") || !strings.HasPrefix(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %q", rows, err, want)
+		}
+	}
+}
+
+// Each row is its amount, and perhaps its memo, its payee's name and its payee's number. Otherwise it has a payee of its own.
+func TestARowThatSaysTotalAndSumsItsNeighboursIsRefused(t *testing.T) {
+	for rows, want := range map[string]int{
+		"11 / 500,Subtotal / 200 / 300":                               3,
+		"11 / 500,Sales total / 200 / 300 / 12":                       3,
+		"11 / 200 / 300 / 500,Zwischensumme / 12":                     5,
+		"11 / 500,営業部小計 / 200 / 300":                                  3,
+		"11 / 500,Subtotal sales / 500":                               3,
+		"11 / 500,Total / 500":                                        3,
+		"11 / 500,Total sales,,7 / 500,,,7":                           3,
+		"11,,,7 / 500,Total sales,,7 / 500":                           3,
+		"11,Total pay / 500,Subtotal / 200,Total pay / 300,Total pay": 3,
+		"200,Total pay / 300,Total pay / 500,Total for March":         4,
+		"500,Total for March / 200,Total pay / 300,Total pay":         2,
+		"200 / 300 / 500,,Total":                                      4,
+		"11 / 500,Total due / 200 / 301":                              0,
+		"11 / 500,Total due / 500,Wage":                               0,
+		"500,Total pay / 500,Total pay / 500,Total pay":               0,
+		"100,Total pay / 200,Total pay / 300,Total pay":               0,
+		"300,Total pay / 200,Total pay / 100,Total pay":               0,
+		"7,Total A / 100,Total B / 200,Total C / 300,Total D":         0,
+		"50,Fares / 3000,Total pay / 50,Fares / 2950,Total pay":       0,
+		"11 / 500,Lump sum / 200 / 300":                               0,
+		"11 / 500,,Suma Rao / 200 / 300":                              0,
+		"11 / 500,Summer bonus subtotaled / 200 / 300 / 500,Consumer": 0,
+	} {
+		text := "reference,from,amount,memo,payee_name,to\n"
+		for i, row := range strings.Split(rows, " / ") {
+			cells := append(strings.Split(row, ","), "", "", "")
+			text += fmt.Sprintf("r%d,mars:1,%s.00,%s,%s,mars:%s\n", i, cells[0], cells[1], cells[2], cmp.Or(cells[3], fmt.Sprint(20+i)))
+		}
+		if _, err := read(text); (err == nil) != (want == 0) || err != nil && err.Error() != fmt.Sprintf("row %d: %v", want, errFilledTotal) {
+			t.Errorf("%s: got %v, want row %d refused", rows, err, want)
 		}
 	}
 }
@@ -84,14 +123,38 @@ func TestOnlyACurrencyMayStandBesideAnAmount(t *testing.T) {
 	}
 }
 
+// billsWith gives a sheet whose rows end as given, with " / " between them.
+func billsWith(ends string) ([]Payment, error) {
+	text := "reference,from,to,memo,amount,department,hours\n"
+	for i, end := range strings.Split(ends, " / ") {
+		text += fmt.Sprintf("r%d,mars:1,mars:2,%s\n", i, end)
+	}
+	return read(text)
+}
+
 func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
-	for end, refused := range map[string]bool{
-		"Invoices 12, 13, and 14,1310.00": true, "Invoices 12, 13, and 14, 1310": true,
-		"Week 12,1310,Sales,38.50": false, " Week 12, 1310, Sales, 38": false, `"Invoices 12, 13",1310,Sales,38`: false,
+	for _, ends := range []string{
+		"Invoices 12, 13, and 14,1310.00", "Invoices 12, 13, and 14, 1310", "Invoices 12, 13, and 14, 1310 / Rent,95,Sales,38",
+		" Invoices 12, 13, and 14, 1310.00", "Invoices 12,13,and 14,1310.00", "Invoices 2012,2013,and 2014,1310",
+		"Invoices 12,13,and 14,1310 / Rent,95 / Gas,20,Sales,38",
+		"Invoices 12,13,and 14,1310 / Rent,95,,",
+		"Invoices 12,13,and 14,1310.25 / Rent,95.50,Sales,38",
+		"Invoices 2012,2013,and 2014,1310.00 / Rent,95,Sales,38",
+		"Invoices 12,13,and 14,1310.00 / Invoices 15,16,and 17,95.00",
+		"Fees 1.50,2.50,1310.00, / Rent,95.00,Sales,38", "Fees 1.50, 2.50,1310.00, / Rent,95.00,4,38",
 	} {
-		got, err := read("reference,from,to,memo,amount,department,hours\nb,mars:1,mars:2," + end + "\n")
-		if refused != (err != nil) || err == nil && got[0].Amount != 1310_00 {
-			t.Errorf("%s: got %v, %v", end, got, err)
+		if got, err := billsWith(ends); !strings.Contains(fmt.Sprint(err), "row 2: the amount is ambiguous") {
+			t.Errorf("%s: got %v, %v", ends, got, err)
+		}
+	}
+	for _, ends := range []string{
+		"Week 12,1310,Sales,38.50 / Week 12,950,Sales,40.00", " Week 12, 1310, Sales, 38 /  Week 12, 950, Stores, 20",
+		"Week 12,1310,Sales,38.25 / Week 12,1250.5,,40 / Bonus,99.99,Sales,", "Week 12,1310,Sales,4711 / Week 12,950,Sales,4712",
+		"Week 12,1310.00,Sales,38 / Rent,95.00", "38 h at 12.50,1310.00,Sales,38 / Rent,95.00,Sales,2",
+		`"Invoices 12, 13",1310,Sales,38`, "Week 12,1310,Sales,",
+	} {
+		if got, err := billsWith(ends); err != nil || got[0].Amount != 1310_00 {
+			t.Errorf("%s: got %v, %v", ends, got, err)
 		}
 	}
 }

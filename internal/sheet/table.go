@@ -98,7 +98,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			}
 			var sum entry.Amount
 			if sum, err = take(r.row, cells); err == nil {
-				err = totals.add(r.row, sum, r.cells, cells[0])
+				totals.add(&t.header, r, cells, sum)
 			}
 		}
 		if err != nil {

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
 	"strings"
 
 	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
-	"meridian.example/meridian/internal/sheet/xlsx"
 )
 
 // textTable is a table in a CSV file, whatever its separator.
@@ -22,6 +19,7 @@ type textTable struct {
 	// Of the rows so far: how many cells the last had, and whether they all wrote their amounts' cents.
 	width                   int
 	withCents, withoutCents bool
+	habits
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -59,6 +57,7 @@ func (t *textTable) records(yield func(record) bool) {
 			}
 			line, cells = bad.StartLine, t.LiteralCells(text)
 		} else if err != nil {
+			t.yieldDoubts(yield)
 			return
 		} else {
 			line, _ = r.FieldPos(0)
@@ -73,7 +72,7 @@ func (t *textTable) records(yield func(record) bool) {
 		}
 		if delimited.Trim(cells) && next.err == nil {
 			text := t.Body[start:r.InputOffset()]
-			next.cells, next.err = cells, cmp.Or(t.cutShort(cells, text), t.splitAmount(cells, text), t.shiftedAmount(cells, text))
+			next.cells, next.err = cells, cmp.Or(t.cutShort(cells, text), t.splitAmount(cells, text), t.shiftedAmount(next.row, cells, text))
 		}
 		if !yield(next) {
 			return
@@ -99,80 +98,6 @@ func (t *textTable) cutShort(cells []string, line string) error {
 		t.withCents, t.withoutCents = t.withCents || cents, t.withoutCents || !cents
 	}
 	return nil
-}
-
-// An amount that was typed with a comma and no quotes becomes two cells.
-var (
-	beforeComma = regexp.MustCompile(`^\d+([. \x{a0}\x{202f}\x{2009}'’]\d{3})*$`)
-	// The second may go on with anything but more of a date or code, as in 310,50 March salary.
-	afterComma = regexp.MustCompile(`^\d{1,3}(\.\d*)?($|[^\d./:-]|[./:-]($|\D))`)
-	ordinal    = regexp.MustCompile(`^\d+(st|nd|rd|th)\b`)
-)
-
-// splitAmount finds what may be one amount, such as 310,50 or 1,250, in two cells. Line is the row as the file has it.
-func (t *textTable) splitAmount(cells []string, line string) error {
-	place := t.places[t.amount]
-	if t.Separator != ',' || place+1 >= len(cells) {
-		return nil
-	}
-	whole, rest := cells[place], cells[place+1]
-	if rest == "" || rest[0] > '9' || !beforeComma.MatchString(whole) || !afterComma.MatchString(rest) || ordinal.MatchString(rest) {
-		return nil
-	}
-	if squeeze := func(s string) string { return strings.Join(strings.FieldsFunc(s, delimited.Blank), "") }; !strings.Contains(squeeze(line), squeeze(whole)+","+rest[:1]) { // a quote parts them
-		return nil
-	}
-	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
-}
-
-// typed reports whether a line has a space between the separator and a cell, which no spreadsheet writes.
-func (t *textTable) typed(line, cell string) bool {
-	return strings.Contains(line, string(t.Separator)+" "+cell)
-}
-
-// resemblesAmount reports whether a person could take a cell for a sum of money, even one that would be refused.
-func resemblesAmount(cell string) bool {
-	bare := shownNumber.FindString(cell)
-	before, after, _ := strings.Cut(cell, bare)
-	number := words.Digits(bare) || slices.ContainsFunc(amountForms, func(form *regexp.Regexp) bool { return form.MatchString(bare) })
-	return number && xlsx.OnlyCurrency(strings.Trim(before, "+-("), strings.Trim(after, ")"))
-}
-
-// shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00, or may have moved
-// into the place of a cell that was left out. A cell before an account can do neither unnoticed, since it would shift the account too.
-func (t *textTable) shiftedAmount(cells []string, line string) error {
-	place, afterAccounts := t.places[t.amount], 0
-	for _, column := range t.accounts {
-		afterAccounts = max(afterAccounts, t.places[column]+1)
-	}
-	if place <= afterAccounts || place >= len(cells) {
-		return nil
-	}
-	earlier := cells[min(max(afterAccounts, place-(len(t.names)-len(cells))), place):place]
-	if other := slices.IndexFunc(earlier, resemblesAmount); other >= 0 {
-		return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if a cell before it was left out; give the row as many cells as the header", cells[place], earlier[other])
-	}
-	if place+1 == len(cells) {
-		return nil
-	}
-	later := cells[place+1:]
-	if len(cells) == len(t.names) { // as in any file that a program saved, where only a whole number is in doubt
-		switch {
-		case !words.Digits(cells[place]):
-			return nil
-		case t.typed(line, cells[place]+string(t.Separator)) && !t.typed(line, cells[place-1]): // spaced as text is, and cells here are not
-		case t.Separator == ',':
-			later = later[:1]
-		default:
-			return nil
-		}
-	}
-	other := slices.IndexFunc(later, resemblesAmount)
-	if other < 0 || strings.Contains(line, cells[place-1]+`"`+string(t.Separator)) {
-		return nil
-	}
-	return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if the cell before has a %q in it; put that cell in quotes, or write amounts with two decimals and give each row as many cells as the header",
-		cells[place], later[other], t.Separator)
 }
 
 // opensQuote reports whether any cell of a line starts with a quote.

@@ -8,4 +8,4 @@
 
 **Test.** `sheet.TestATotalIsCheckedWhateverItsLabel`.
 
-**Cost.** None. **Still open** is a subtotal that heads a later section and has the word only in its memo. It reads as any payment does.
+**Cost.** None. A subtotal with the word only in its memo needed [a more general rule](subtotal-named-in-memo.md).

@@ -13,17 +13,6 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-func TestKnownIssueTwoRunsPayMemosThatDifferInSpacesAndZeros(t *testing.T) {
-	d := newDesk(t)
-	const ann, bob = "r,a:1,a:9,1.00,2027 03 bonus 1 000", "r,a:1,a:9,1.00,2027 3 bonus 1000"
-	got := d.race(map[string][]string{"ann": {ann}, "bob": {bob}})
-	knowntest.ExpectFailure(t, !slices.Equal(got, []string{"new", "new"}), "the runs gave %q", got)
-
-	// One after the other, they count as the same payment.
-	d.expect("new", "cy", strings.Replace(ann, "1.00", "2.00", 1))
-	d.expect("possible_duplicate", "di", strings.Replace(bob, "1.00", "2.00", 1))
-}
-
 // Bob's sheet is Ann's without one row of her first batch, so his first batch ends with the row that begins her second.
 // Each takes one of the rows that they share, and is cut off before it can give anything up.
 func TestKnownIssueInterruptedLongSheetsThatDifferBlockEachOther(t *testing.T) {
@@ -36,7 +25,7 @@ func TestKnownIssueInterruptedLongSheetsThatDifferBlockEachOther(t *testing.T) {
 	payments, _, err := sheet.Payments(strings.NewReader(text), "", d.net)
 	var rows []*Row
 	for _, p := range rig.Must(payments, err)(t) {
-		rows = append(rows, &Row{Payment: p, Status: New})
+		rows = append(rows, &Row{Payment: p, Status: New, memo: bareMemo(p.Memo)})
 	}
 	first := slices.Index(rows, reservations(rows)[0][0].owner)
 	bobs := slices.Delete(slices.Clone(anns), first, first+1)

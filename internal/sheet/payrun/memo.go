@@ -21,8 +21,11 @@ func bareMemo(memo string) string {
 
 // leadingZero reports whether the byte at i is a zero that its number could do without.
 func leadingZero(text string, i int) bool {
-	isDigit := func(i int) bool { return 0 <= i && i < len(text) && '0' <= text[i] && text[i] <= '9' }
-	return text[i] == '0' && isDigit(i+1) && !isDigit(len(strings.TrimRight(text[:i], "0"))-1)
+	return text[i] == '0' && digitAt(text, i+1) && !digitAt(text, len(strings.TrimRight(text[:i], "0"))-1)
+}
+
+func digitAt(text string, i int) bool {
+	return 0 <= i && i < len(text) && '0' <= text[i] && text[i] <= '9'
 }
 
 // zeros counts those from a place up to the next byte of the bare memo: how many must stay, and how many there are.
@@ -55,21 +58,29 @@ func sameMemo(a, b string) bool {
 	}
 }
 
-// reservedMemos gives the spellings under which a payment is reserved: with a space between digits taken
-// to part two numbers, and to group one. For most memos they are equal.
-func reservedMemos(memo string) (parted, grouped string) {
-	shorten := func(text string) string {
-		kept := make([]byte, 0, len(text))
-		for i := range len(text) {
-			if text[i] != ' ' && !leadingZero(text, i) {
-				kept = append(kept, text[i])
-			}
-		}
-		return string(kept)
-	}
+// zeroSums is how many values a sum of a memo's zeros can have, and so bounds a payment's reservations. It is a prime of which 3 is
+// a primitive root, so each of 30 places in a row has a weight of its own.
+const zeroSums = 31
+
+// zeroPatterns stands for all the ways to write a memo without spaces and with fewer leading zeros. It has a bit for each one's sum of
+// zeros, weighted by their places in the bare memo. Memos that are the same share a way, and so a bit. Most memos have only one.
+func zeroPatterns(memo string) (sums uint32) {
 	text := sheet.Identity(memo)
-	if parted = shorten(text); !strings.Contains(text, " 0") && !strings.Contains(text, "0 ") {
-		return parted, parted
+	sums = 1
+	for i, weight := 0, 1; i <= len(text); weight = weight * 3 % zeroSums {
+		least, most, next := zeros(text, i)
+		if !digitAt(text, i-1) { // these zeros lead a number, or are a zero themselves, however many there are
+			if least = min(most, 1); digitAt(text, next) {
+				least = 0
+			}
+			most = least
+		}
+		var more uint32
+		for count := least; count <= most; count++ {
+			by := count * weight % zeroSums
+			more |= sums<<by | sums>>(zeroSums-by)
+		}
+		sums, i = more&(1<<zeroSums-1), next+1
 	}
-	return parted, shorten(strings.ReplaceAll(text, " ", ""))
+	return sums
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -53,19 +54,16 @@ func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 	}
 	all := make([]hashed, 0, len(rows))
 	var text []byte
-	var memos [2]string
+	var patterns uint32
 	for i, row := range rows {
 		if i == 0 || row.Memo != rows[i-1].Memo {
-			memos[0], memos[1] = reservedMemos(row.Memo)
+			patterns = zeroPatterns(row.Memo)
 		}
-		for n, memo := range memos {
-			if n > 0 && memo == memos[0] {
-				break
-			}
+		for rest := patterns; rest != 0; rest &= rest - 1 {
 			text = binary.LittleEndian.AppendUint32(text[:0], uint32(row.From))
 			text = binary.LittleEndian.AppendUint32(text, uint32(row.To))
 			text = binary.LittleEndian.AppendUint64(text, uint64(row.Amount))
-			text = append(text, memo...)
+			text = append(append(text, row.memo...), byte(bits.TrailingZeros32(rest)))
 			all = append(all, hashed{xxh3.Hash128(text), row})
 		}
 	}
