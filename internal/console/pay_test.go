@@ -192,6 +192,29 @@ func TestTheSamePaymentCanBeMadeAgainOnPurpose(t *testing.T) {
 	}
 }
 
+// An outpost gives early dates while it can't trust its clock, so only its search knows which payments are recent.
+func TestTheOutpostSaysWhichLikePaymentsAreRecent(t *testing.T) {
+	l := labtest.Start(t, lab.Options{Outposts: 1, Replicas: 1})
+	h := signIn(t, l, "earth-1:1")
+	pay(t, l, &api.Payment{From: "earth-1:1", To: "earth-1:99", AmountMinor: 10_00})
+	pay(t, l, &api.Payment{From: "earth-1:1", To: "earth-1:98", AmountMinor: 10_00})
+	h.intercept(`if (name === "FindPayments" && window.old) return Response.json({entries: []});
+		if (name === "GetStatement" || name === "FindPayments") {
+			const answer = await (await send()).json();
+			for (const entry of answer.entries) entry.accepted_at = "2020-01-01T00:00:00Z";
+			return Response.json(answer);
+		}`)
+	h.payTen("")
+	h.await("#paid", asked)
+	h.paid(2)
+	h.click("#drop")
+	h.await("#paid", "Not paid again.")
+	h.eval("window.old = true")
+	h.payTen("")
+	h.await("#paid", "Accepted.")
+	h.paid(3)
+}
+
 // A second tap on Pay lands on whatever the first has scrolled under the finger, which depends on
 // the screen and on the moment. So this taps there, and then on all that the question offers.
 func TestNoTapConfirmsARepeatedPayment(t *testing.T) {

@@ -16,11 +16,11 @@
 //   doubt      why, and turnedAway if that is the outpost's own reason
 
 import { explain } from "./problems.js";
-import { homeOf, instant } from "./words.js";
+import { homeOf } from "./words.js";
 
 // A like payment is asked about for this long, so that a weekly one goes through unasked.
 const RECENT_SECONDS = 6 * 86400;
-// The statement's latest entries are all that most accounts have. A busier one's are searched.
+// The statement's latest entries are all that most accounts have. If none of those is alike, no search is needed.
 const RECENT_ENTRIES = 500;
 
 // The outpost's index stands for its name, which could make the key too long.
@@ -75,11 +75,14 @@ const newestFirst = (entries) => [...new Map(entries.map((e) => [e.id, e])).valu
 
 // matchesOf gives the payments that this one may repeat: like ones of the last few days, and the
 // account's latest however old, since a doubt can last as long as an outage.
+// Only the outpost can tell which are recent: it gives early dates while it can't trust its clock.
 async function matchesOf(session, payment, known) {
   const { entries, next_page } = await patiently(session, "GetStatement", { account: payment.from, limit: RECENT_ENTRIES });
-  const seen = [...entries, ...(next_page ? await search(session, payment) : []), ...(known ? [known] : [])];
-  return newestFirst(seen.filter((e) => e.kind === "payment" && e.from === payment.from))
-    .filter((e, i) => e.to === payment.to && e.amount_minor === payment.amount_minor && (i === 0 || session.now - instant(e.accepted_at) < RECENT_SECONDS));
+  const own = (e) => e.kind === "payment" && e.from === payment.from;
+  const like = (e) => own(e) && e.to === payment.to && e.amount_minor === payment.amount_minor;
+  const recent = next_page || entries.some(like) ? await search(session, payment) : [];
+  const latest = newestFirst([...entries, ...recent, ...(known ? [known] : [])].filter(own)).slice(0, 1);
+  return newestFirst([...recent, ...latest].filter(like));
 }
 
 const anyNew = (matches, others) => matches.some(({ id }) => !others.includes(id));
