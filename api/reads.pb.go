@@ -1152,7 +1152,9 @@ type AccountFeedPage struct {
 	Cursor        string   `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FinalPosition uint64   `protobuf:"varint,3,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// The cursor at which this page began, if the request had none. Save it before you handle the page.
-	StartCursor   string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	StartCursor string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	// Handle these before the entries.
+	TakenBack     []*TakenBack `protobuf:"bytes,5,rep,name=taken_back,json=takenBack,proto3" json:"taken_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,67 @@ func (x *AccountFeedPage) GetStartCursor() string {
 	return ""
 }
 
+func (x *AccountFeedPage) GetTakenBack() []*TakenBack {
+	if x != nil {
+		return x.TakenBack
+	}
+	return nil
+}
+
+// TakenBack says that a restore has undone what a feed gave earlier of one outpost's entries, from a number on.
+// Those that the restore kept come again, under new ids.
+type TakenBack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outpost       string                 `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakenBack) Reset() {
+	*x = TakenBack{}
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakenBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakenBack) ProtoMessage() {}
+
+func (x *TakenBack) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakenBack.ProtoReflect.Descriptor instead.
+func (*TakenBack) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TakenBack) GetOutpost() string {
+	if x != nil {
+		return x.Outpost
+	}
+	return ""
+}
+
+func (x *TakenBack) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type HistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// To resume, give the position after the last page's last_position.
@@ -1234,7 +1297,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1309,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[13]
+	mi := &file_meridian_v1_reads_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1322,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{13}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryRequest) GetSince() *Bound {
@@ -1328,7 +1391,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1403,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[14]
+	mi := &file_meridian_v1_reads_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1416,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{14}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryPage) GetEntries() []*Entry {
@@ -1429,7 +1492,7 @@ type GetHashRequest struct {
 
 func (x *GetHashRequest) Reset() {
 	*x = GetHashRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1504,7 @@ func (x *GetHashRequest) String() string {
 func (*GetHashRequest) ProtoMessage() {}
 
 func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[15]
+	mi := &file_meridian_v1_reads_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1517,7 @@ func (x *GetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashRequest.ProtoReflect.Descriptor instead.
 func (*GetHashRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{15}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHashRequest) GetPosition() uint64 {
@@ -1476,7 +1539,7 @@ type GetHashResponse struct {
 
 func (x *GetHashResponse) Reset() {
 	*x = GetHashResponse{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1551,7 @@ func (x *GetHashResponse) String() string {
 func (*GetHashResponse) ProtoMessage() {}
 
 func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[16]
+	mi := &file_meridian_v1_reads_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1564,7 @@ func (x *GetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHashResponse.ProtoReflect.Descriptor instead.
 func (*GetHashResponse) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{16}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHashResponse) GetPosition() uint64 {
@@ -1535,7 +1598,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1610,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[17]
+	mi := &file_meridian_v1_reads_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1623,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{17}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetSettlementRequest) GetSince() *Bound {
@@ -1595,7 +1658,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1670,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[18]
+	mi := &file_meridian_v1_reads_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1683,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settlement) GetFlows() []*Settlement_Flow {
@@ -1679,7 +1742,7 @@ type LookUpKeysRequest_Key struct {
 
 func (x *LookUpKeysRequest_Key) Reset() {
 	*x = LookUpKeysRequest_Key{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1754,7 @@ func (x *LookUpKeysRequest_Key) String() string {
 func (*LookUpKeysRequest_Key) ProtoMessage() {}
 
 func (x *LookUpKeysRequest_Key) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[19]
+	mi := &file_meridian_v1_reads_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1827,7 @@ type LookUpKeysResponse_Result struct {
 
 func (x *LookUpKeysResponse_Result) Reset() {
 	*x = LookUpKeysResponse_Result{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1839,7 @@ func (x *LookUpKeysResponse_Result) String() string {
 func (*LookUpKeysResponse_Result) ProtoMessage() {}
 
 func (x *LookUpKeysResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[20]
+	mi := &file_meridian_v1_reads_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1918,7 @@ type Settlement_Flow struct {
 
 func (x *Settlement_Flow) Reset() {
 	*x = Settlement_Flow{}
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1930,7 @@ func (x *Settlement_Flow) String() string {
 func (*Settlement_Flow) ProtoMessage() {}
 
 func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_reads_proto_msgTypes[21]
+	mi := &file_meridian_v1_reads_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1943,7 @@ func (x *Settlement_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Flow.ProtoReflect.Descriptor instead.
 func (*Settlement_Flow) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{18, 0}
+	return file_meridian_v1_reads_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Settlement_Flow) GetFrom() string {
@@ -2022,12 +2085,17 @@ const file_meridian_v1_reads_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12(\n" +
 	"\x05since\x18\x03 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12-\n" +
-	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xa1\x01\n" +
+	"\x04wait\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xd8\x01\n" +
 	"\x0fAccountFeedPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.meridian.v1.EntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12%\n" +
 	"\x0efinal_position\x18\x03 \x01(\x04R\rfinalPosition\x12!\n" +
-	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\"\xd5\x01\n" +
+	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\x125\n" +
+	"\n" +
+	"taken_back\x18\x05 \x03(\v2\x16.meridian.v1.TakenBackR\ttakenBack\"=\n" +
+	"\tTakenBack\x12\x18\n" +
+	"\aoutpost\x18\x01 \x01(\tR\aoutpost\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd5\x01\n" +
 	"\x0eHistoryRequest\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.meridian.v1.BoundR\x05since\x12(\n" +
 	"\x05until\x18\x02 \x01(\v2\x12.meridian.v1.BoundR\x05until\x12\x14\n" +
@@ -2084,7 +2152,7 @@ func file_meridian_v1_reads_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_reads_proto_rawDescData
 }
 
-var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meridian_v1_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Entry)(nil),                     // 0: meridian.v1.Entry
 	(*Bound)(nil),                     // 1: meridian.v1.Bound
@@ -2099,60 +2167,62 @@ var file_meridian_v1_reads_proto_goTypes = []any{
 	(*Statement)(nil),                 // 10: meridian.v1.Statement
 	(*AccountFeedRequest)(nil),        // 11: meridian.v1.AccountFeedRequest
 	(*AccountFeedPage)(nil),           // 12: meridian.v1.AccountFeedPage
-	(*HistoryRequest)(nil),            // 13: meridian.v1.HistoryRequest
-	(*HistoryPage)(nil),               // 14: meridian.v1.HistoryPage
-	(*GetHashRequest)(nil),            // 15: meridian.v1.GetHashRequest
-	(*GetHashResponse)(nil),           // 16: meridian.v1.GetHashResponse
-	(*GetSettlementRequest)(nil),      // 17: meridian.v1.GetSettlementRequest
-	(*Settlement)(nil),                // 18: meridian.v1.Settlement
-	(*LookUpKeysRequest_Key)(nil),     // 19: meridian.v1.LookUpKeysRequest.Key
-	(*LookUpKeysResponse_Result)(nil), // 20: meridian.v1.LookUpKeysResponse.Result
-	(*Settlement_Flow)(nil),           // 21: meridian.v1.Settlement.Flow
-	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
-	(*Matches)(nil),                   // 24: meridian.v1.Matches
+	(*TakenBack)(nil),                 // 13: meridian.v1.TakenBack
+	(*HistoryRequest)(nil),            // 14: meridian.v1.HistoryRequest
+	(*HistoryPage)(nil),               // 15: meridian.v1.HistoryPage
+	(*GetHashRequest)(nil),            // 16: meridian.v1.GetHashRequest
+	(*GetHashResponse)(nil),           // 17: meridian.v1.GetHashResponse
+	(*GetSettlementRequest)(nil),      // 18: meridian.v1.GetSettlementRequest
+	(*Settlement)(nil),                // 19: meridian.v1.Settlement
+	(*LookUpKeysRequest_Key)(nil),     // 20: meridian.v1.LookUpKeysRequest.Key
+	(*LookUpKeysResponse_Result)(nil), // 21: meridian.v1.LookUpKeysResponse.Result
+	(*Settlement_Flow)(nil),           // 22: meridian.v1.Settlement.Flow
+	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
+	(*Matches)(nil),                   // 25: meridian.v1.Matches
 }
 var file_meridian_v1_reads_proto_depIdxs = []int32{
-	22, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
-	22, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
-	22, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
-	22, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
-	22, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
-	23, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
+	23, // 0: meridian.v1.Entry.stamp:type_name -> google.protobuf.Timestamp
+	23, // 1: meridian.v1.Entry.accepted_at:type_name -> google.protobuf.Timestamp
+	23, // 2: meridian.v1.Bound.time:type_name -> google.protobuf.Timestamp
+	23, // 3: meridian.v1.Bound.accepted_at:type_name -> google.protobuf.Timestamp
+	23, // 4: meridian.v1.Coverage.complete_before:type_name -> google.protobuf.Timestamp
+	24, // 5: meridian.v1.GetPaymentRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 6: meridian.v1.GetPaymentResponse.entry:type_name -> meridian.v1.Entry
-	22, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
-	22, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
-	22, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
-	22, // 10: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
-	19, // 11: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
-	20, // 12: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
-	22, // 13: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
+	23, // 7: meridian.v1.GetPaymentResponse.expected_final_at:type_name -> google.protobuf.Timestamp
+	23, // 8: meridian.v1.GetPaymentResponse.expected_final_at_payee:type_name -> google.protobuf.Timestamp
+	23, // 9: meridian.v1.GetPaymentResponse.clock:type_name -> google.protobuf.Timestamp
+	23, // 10: meridian.v1.GetPaymentResponse.expected_spendable_at:type_name -> google.protobuf.Timestamp
+	20, // 11: meridian.v1.LookUpKeysRequest.keys:type_name -> meridian.v1.LookUpKeysRequest.Key
+	21, // 12: meridian.v1.LookUpKeysResponse.results:type_name -> meridian.v1.LookUpKeysResponse.Result
+	23, // 13: meridian.v1.LookUpKeysResponse.keys_lost_until:type_name -> google.protobuf.Timestamp
 	1,  // 14: meridian.v1.GetBalanceRequest.as_of:type_name -> meridian.v1.Bound
 	2,  // 15: meridian.v1.Balance.coverage:type_name -> meridian.v1.Coverage
-	22, // 16: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
+	23, // 16: meridian.v1.Balance.cleared_through:type_name -> google.protobuf.Timestamp
 	1,  // 17: meridian.v1.GetStatementRequest.since:type_name -> meridian.v1.Bound
 	1,  // 18: meridian.v1.GetStatementRequest.until:type_name -> meridian.v1.Bound
 	0,  // 19: meridian.v1.Statement.entries:type_name -> meridian.v1.Entry
 	2,  // 20: meridian.v1.Statement.coverage:type_name -> meridian.v1.Coverage
-	22, // 21: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
+	23, // 21: meridian.v1.Statement.cleared_through:type_name -> google.protobuf.Timestamp
 	1,  // 22: meridian.v1.AccountFeedRequest.since:type_name -> meridian.v1.Bound
-	23, // 23: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
+	24, // 23: meridian.v1.AccountFeedRequest.wait:type_name -> google.protobuf.Duration
 	0,  // 24: meridian.v1.AccountFeedPage.entries:type_name -> meridian.v1.Entry
-	1,  // 25: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
-	1,  // 26: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
-	23, // 27: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
-	0,  // 28: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
-	1,  // 29: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
-	1,  // 30: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
-	21, // 31: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
-	2,  // 32: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
-	0,  // 33: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
-	24, // 34: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	13, // 25: meridian.v1.AccountFeedPage.taken_back:type_name -> meridian.v1.TakenBack
+	1,  // 26: meridian.v1.HistoryRequest.since:type_name -> meridian.v1.Bound
+	1,  // 27: meridian.v1.HistoryRequest.until:type_name -> meridian.v1.Bound
+	24, // 28: meridian.v1.HistoryRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 29: meridian.v1.HistoryPage.entries:type_name -> meridian.v1.Entry
+	1,  // 30: meridian.v1.GetSettlementRequest.since:type_name -> meridian.v1.Bound
+	1,  // 31: meridian.v1.GetSettlementRequest.until:type_name -> meridian.v1.Bound
+	22, // 32: meridian.v1.Settlement.flows:type_name -> meridian.v1.Settlement.Flow
+	2,  // 33: meridian.v1.Settlement.coverage:type_name -> meridian.v1.Coverage
+	0,  // 34: meridian.v1.LookUpKeysResponse.Result.entry:type_name -> meridian.v1.Entry
+	25, // 35: meridian.v1.LookUpKeysResponse.Result.matches:type_name -> meridian.v1.Matches
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_reads_proto_init() }
@@ -2167,14 +2237,14 @@ func file_meridian_v1_reads_proto_init() {
 		(*Bound_AcceptedAt)(nil),
 	}
 	file_meridian_v1_reads_proto_msgTypes[8].OneofWrappers = []any{}
-	file_meridian_v1_reads_proto_msgTypes[15].OneofWrappers = []any{}
+	file_meridian_v1_reads_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_reads_proto_rawDesc), len(file_meridian_v1_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,7 +194,7 @@ func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client
 	}
 	for page, err := range outpost.FollowAccount(ctx, request) {
 		if err == nil {
-			err = out.write(page.Entries)
+			err = out.write(page.Entries, page.TakenBack...)
 		}
 		if err == nil && c.CursorFile != nil {
 			err = c.saveCursor(env.Stdout, page.Cursor)
@@ -241,10 +241,21 @@ type statementWriter struct {
 // The columns are fixed, since a feed can't wait to see how wide they must be.
 const statementLine = "%-20s  %-18s  %-9s  %14s  %-20s  %s"
 
-func (w *statementWriter) write(entries []*api.Entry) error {
+func (w *statementWriter) write(entries []*api.Entry, before ...*api.TakenBack) error {
 	b := w.buffer[:0]
 	if w.text && !w.begun {
 		w.begun, b = true, fmt.Appendf(b, statementLine+"\n", "ACCEPTED", "ID", "STATE", "AMOUNT", "WHAT", "MEMO")
+	}
+	for _, void := range before {
+		stream, err := w.encoder.Network.Outpost(void.Outpost)
+		if err != nil {
+			return err
+		}
+		if w.text {
+			b = fmt.Appendf(b, "A restore has taken back %s's entries above, from number %d on. Any that it kept come again, under new ids.\n", void.Outpost, void.Number)
+		} else {
+			b = w.encoder.Append(b, &export.Row{ID: entry.ID{Stream: stream, Number: entry.Number(void.Number)}, State: export.TakenBack})
+		}
 	}
 	for _, e := range entries {
 		row, err := export.RowOf(w.encoder.Network, e)

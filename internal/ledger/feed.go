@@ -21,7 +21,7 @@ func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
 // Feed gives an account's next events. Each entry comes exactly once as final,
 // in final order. Before that it comes once as pending, unless it is final by
 // then or a later entry of its stream was seen first. A cursor is good on
-// every replica of the outpost, and after any restore.
+// every replica of the outpost, and after any restore. The page then says what that took back.
 func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error) {
 	_, at, err := qs.about(id)
 	page := Page{FinalPosition: at.tip.Position}
@@ -37,6 +37,11 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 		return page, err
 	}
 	final, seen := numbers[:qs.outposts], numbers[qs.outposts:2*qs.outposts]
+	for s := range entry.Outpost(qs.outposts) {
+		if kept := cuts.Kept(s); max(final[s], seen[s]) > kept {
+			page.TakenBack = append(page.TakenBack, entry.ID{Stream: s, Number: kept + 1})
+		}
+	}
 	clampToCuts(final, cuts)
 	clampToCuts(seen, cuts)
 	// Entries from before a feed's starting time can arrive after it has started.

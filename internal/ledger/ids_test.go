@@ -69,11 +69,17 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	converge(all)
 	cursor, err := o.FeedCursor(ledger.Bound{})
 	must(t, err)
+	var takenBack []entry.ID
 	next := func() string {
 		page, err := o.Feed(account(mars, 2), cursor, 100)
 		must(t, err)
 		cursor = page.Next
+		takenBack = page.TakenBack
 		return amountsOf(page.Rows)
+	}
+	wantTakenBack := func(from ...entry.ID) {
+		t.Helper()
+		want(t, "taken back", fmt.Sprint(takenBack), fmt.Sprint(from))
 	}
 	o.payAmounts(5, 6)
 	all[earth].tick(time.Second / 2)
@@ -87,7 +93,9 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	o.cutMars(5, 0xa)
 	o.payAmounts(16, 17)
 	want(t, "pending after a cut", next(), "[16 17]")
+	wantTakenBack(entry.ID{Stream: mars, Number: 6})
 	want(t, "with nothing new", next(), "[]")
+	wantTakenBack()
 	o.cutMars(6, 0xb)
 	o.payAmounts(27)
 	want(t, "pending after another", next(), "[27]")
@@ -97,6 +105,7 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	want(t, "a cursor from an unknown lineage is refused", errors.Is(err, ledger.ErrBadCursor), true)
 	cursor = stale
 	want(t, "from a cursor that missed both", next(), "[16 27]")
+	wantTakenBack(entry.ID{Stream: mars, Number: 6})
 
 	rows := o.history(ledger.Period{})
 	want(t, "the history's last id", rows[len(rows)-1].ID(), entry.ID{Stream: mars, Number: 7, Incarnation: 0xb})

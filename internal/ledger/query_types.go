@@ -115,7 +115,9 @@ type Page struct {
 	// Next is empty after a statement's last page.
 	Next []byte
 	// Ahead is set in a statement.
-	Ahead         money.Ahead
+	Ahead money.Ahead
+	// TakenBack is set in a feed. For each stream that a restore has cut below the cursor, it has the first number that is void.
+	TakenBack     []entry.ID
 	FinalPosition entry.Position
 }
 

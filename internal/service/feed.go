@@ -49,12 +49,17 @@ func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest
 			return page, err
 		})
 		at.place = page.Next
-		return len(page.Rows) > 0, err
+		return len(page.Rows) > 0 || page.TakenBack != nil, err
 	})
 	if err != nil {
 		return nil, s.aboutAccount(in.Account, err)
 	}
-	return &api.AccountFeedPage{Entries: each(page.Rows, s.entry), Cursor: next, StartCursor: start, FinalPosition: uint64(page.FinalPosition)}, nil
+	return &api.AccountFeedPage{
+		Entries: each(page.Rows, s.entry), Cursor: next, StartCursor: start, FinalPosition: uint64(page.FinalPosition),
+		TakenBack: each(page.TakenBack, func(id *entry.ID) *api.TakenBack {
+			return &api.TakenBack{Outpost: s.net.Name(id.Stream), Number: uint64(id.Number)}
+		}),
+	}, nil
 }
 
 // balanceWatch tells whether an account probably has new entries, far more cheaply than polling its feed.

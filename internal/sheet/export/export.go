@@ -22,6 +22,16 @@ type Row struct {
 	State    string         // in statements only
 }
 
+// TakenBack is the state and kind of a feed's row that is no entry, and stands for an api.TakenBack.
+const TakenBack = "taken_back"
+
+func (r *Row) kind() string {
+	if r.State == TakenBack {
+		return TakenBack
+	}
+	return r.Kind.String()
+}
+
 // RowOf converts an entry of the API.
 func RowOf(n *network.Network, e *api.Entry) (row Row, err error) {
 	row = Row{Position: entry.Position(e.Position), State: e.State, Entry: entry.Entry{
@@ -122,7 +132,7 @@ func (e *Encoder) appendCSV(b []byte, r *Row) []byte {
 	b = e.stamps.append(append(b, ','), entry.Time(r.Stamp))
 	b = append(append(b, ','), n.Name(r.ID.Stream)...)
 	b = strconv.AppendUint(append(b, ','), uint64(r.ID.Number), 10)
-	b = append(append(b, ','), r.Kind.String()...)
+	b = append(append(b, ','), r.kind()...)
 	b = n.AppendAccount(append(b, ','), r.From)
 	b = n.AppendAccount(append(b, ','), r.To)
 	b = append(strconv.AppendInt(append(b, ','), int64(r.Amount), 10), ',')
@@ -151,7 +161,7 @@ func (e *Encoder) appendJSON(b []byte, r *Row) []byte {
 	b = e.stamps.append(append(b, `,"stamp":"`...), entry.Time(r.Stamp))
 	b = append(append(b, `","outpost":"`...), n.Name(r.ID.Stream)...)
 	b = strconv.AppendUint(append(b, `","number":`...), uint64(r.ID.Number), 10)
-	b = append(append(b, `,"kind":"`...), r.Kind.String()...)
+	b = append(append(b, `,"kind":"`...), r.kind()...)
 	b = n.AppendAccount(append(b, `","from":"`...), r.From)
 	b = n.AppendAccount(append(b, `","to":"`...), r.To)
 	b = strconv.AppendInt(append(b, `","amount_minor":"`...), int64(r.Amount), 10)
