@@ -14,7 +14,7 @@ type diskSpace struct {
 	low  int64
 	free []atomic.Int64 // by slot; a silent replica keeps its last report
 	// least is the free space of the fullest disk that is in touch, and ofMajority
-	// what a majority of the replicas have, counting only those in touch.
+	// what a majority of the replicas have, counting only those that are in touch and vote.
 	least, ofMajority atomic.Int64
 }
 
@@ -32,19 +32,25 @@ func newDiskSpace(here place, host Host, low int64) *diskSpace {
 }
 
 func (d *diskSpace) update(replicas []MemberStatus) {
-	var free []int64
+	var free, ofVoters []int64
 	for slot, replica := range replicas {
-		if replica.Role != roleUnreachable {
-			d.free[slot].Store(replica.DiskFreeBytes)
-			free = append(free, replica.DiskFreeBytes)
+		switch raftgroup.Role(replica.Role) {
+		case roleUnreachable:
+			continue
+		case raftgroup.RoleLeader, raftgroup.RoleFollower, raftgroup.RoleCandidate:
+			ofVoters = append(ofVoters, replica.DiskFreeBytes)
+		default:
 		}
+		d.free[slot].Store(replica.DiskFreeBytes)
+		free = append(free, replica.DiskFreeBytes)
 	}
-	if len(free) == 0 {
-		return
+	if len(free) > 0 {
+		d.least.Store(slices.Min(free))
 	}
-	slices.Sort(free)
-	d.least.Store(free[0])
-	d.ofMajority.Store(free[max(len(free)-(len(replicas)/2+1), 0)])
+	if len(ofVoters) > 0 {
+		slices.Sort(ofVoters)
+		d.ofMajority.Store(ofVoters[max(len(ofVoters)-(len(replicas)/2+1), 0)])
+	}
 }
 
 func (d *diskSpace) level(free int64) raftgroup.Space {

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+func TestOnlyAVotersRoomCountsTowardsAMajority(t *testing.T) {
+	const low, roomy = 1000, 5000
+	for role, want := range map[raftgroup.Role]raftgroup.Space{
+		raftgroup.RoleFollower:  raftgroup.SpaceEnough,
+		raftgroup.RoleCandidate: raftgroup.SpaceEnough,
+		raftgroup.RoleLearner:   raftgroup.SpaceLow,
+		raftgroup.RoleWaiting:   raftgroup.SpaceLow,
+		raftgroup.RoleRejoining: raftgroup.SpaceLow,
+		roleUnreachable:         raftgroup.SpaceLow,
+	} {
+		d := &diskSpace{low: low, free: make([]atomic.Int64, 3)}
+		d.update([]MemberStatus{{Role: "leader", DiskFreeBytes: roomy}, {Role: "follower", DiskFreeBytes: low - 1}, {Role: string(role), DiskFreeBytes: roomy}})
+		if got := d.ofOutpost(); got != want {
+			t.Errorf("with the third replica %s, the outpost's space is %d, want %d", role, got, want)
+		}
+	}
+}
