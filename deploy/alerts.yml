@@ -140,8 +140,10 @@ groups:
         annotations:
           summary: "A disk at {{ $labels.outpost }} is nearly full; payments stop if no majority has room"
 
+      # Each replica judges by the growth since it started, so one that is new may have
+      # no estimate, which is +Inf, or a wild one.
       - alert: MeridianDiskFilling
-        expr: max by (outpost) (meridian_disk_days) < 30
+        expr: quantile by (outpost) (0.5, meridian_disk_days < +Inf) < 30
         for: 1h
         labels: {severity: ticket}
         annotations:

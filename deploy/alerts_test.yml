@@ -81,6 +81,22 @@ tests:
           - exp_labels: {severity: page, outpost: mars, stream: earth}
             exp_annotations: {summary: "earth holds finality back at mars, by 4h 0m 0s more than the links explain"}
 
+  - name: a disk fills, whatever a replica that has just started makes of it
+    interval: 1m
+    input_series:
+      - {series: 'meridian_disk_days{instance="m1", outpost="mars"}', values: 20x90}
+      - {series: 'meridian_disk_days{instance="m2", outpost="mars"}', values: 20x90}
+      - {series: 'meridian_disk_days{instance="m3", outpost="mars"}', values: 20x30 Inf Inf Inf 900x57}
+      - {series: 'meridian_disk_days{instance="e1", outpost="earth"}', values: 400x90}
+      - {series: 'meridian_disk_days{instance="e2", outpost="earth"}', values: 400x90}
+      - {series: 'meridian_disk_days{instance="e3", outpost="earth"}', values: 1x90}
+    alert_rule_test:
+      - eval_time: 80m
+        alertname: MeridianDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: mars}
+            exp_annotations: {summary: "A disk at mars fills in 20 days"}
+
   - name: a contact plan is running out
     interval: 1m
     input_series:

@@ -108,7 +108,9 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	g.set("raft_term", "The Raft term.", float64(self.Term))
 	g.set("raft_commit_index", "The last Raft entry known to be committed.", float64(self.Commit))
 	g.set("raft_applied_index", "The last Raft entry applied.", float64(self.Applied))
-	g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Clock.AsTime().Sub(now).Seconds())
+	if status.Clock != nil {
+		g.set("clock_offset_seconds", "Mission time by which this replica's clock is ahead of the outpost's.", self.Clock.AsTime().Sub(now).Seconds())
+	}
 	g.set("disk_free_bytes", "Free space on this replica's disk.", float64(self.DiskFreeBytes))
 	g.set("history_bytes", "Disk used by streams and their indexes.", float64(self.HistoryBytes))
 	g.set("key_bytes", "Disk used by keys.", float64(self.KeyBytes))
