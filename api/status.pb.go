@@ -440,7 +440,9 @@ type ReplicaStatus struct {
 	// How far its clock is ahead of a majority's, in mission time. Set only if it is far off.
 	WrongClock *durationpb.Duration `protobuf:"bytes,20,opt,name=wrong_clock,json=wrongClock,proto3" json:"wrong_clock,omitempty"`
 	// The longest wall time for which one of its loops has been at one task.
-	Stalled       *durationpb.Duration `protobuf:"bytes,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled *durationpb.Duration `protobuf:"bytes,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Why a rolling restart would leave the outpost short of this replica, although it votes now. Empty if it would not.
+	RestartRisk   string `protobuf:"bytes,22,opt,name=restart_risk,json=restartRisk,proto3" json:"restart_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *ReplicaStatus) GetStalled() *durationpb.Duration {
 		return x.Stalled
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetRestartRisk() string {
+	if x != nil {
+		return x.RestartRisk
+	}
+	return ""
 }
 
 type OutpostStatus struct {
@@ -1491,7 +1500,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
 	"\tgap_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bgapUntil\x121\n" +
-	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xd5\x06\n" +
+	"\x06missed\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xf8\x06\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x10\n" +
 	"\x03api\x18\x02 \x01(\tR\x03api\x12\x10\n" +
@@ -1516,7 +1525,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05waits\x18\x13 \x03(\v2%.meridian.v1.ReplicaStatus.WaitsEntryR\x05waits\x12:\n" +
 	"\vwrong_clock\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"wrongClock\x123\n" +
-	"\astalled\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\astalled\x1aS\n" +
+	"\astalled\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\astalled\x12!\n" +
+	"\frestart_risk\x18\x16 \x01(\tR\vrestartRisk\x1aS\n" +
 	"\n" +
 	"WaitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +

@@ -94,7 +94,6 @@ func switchboard(local *folder.Replica) console.Switchboard {
 const rereadEvery = time.Second
 
 // followAddresses passes the network file to the running replica, and to moves, whenever the file changes.
-// One that a start would refuse raises an alarm.
 func followAddresses(ctx context.Context, local *folder.Replica, node *replica.Node, moves chan<- *network.Network, log *slog.Logger) {
 	current, complaint := local.Network, ""
 	for rpc.Pause(ctx, rereadEvery) {
@@ -106,15 +105,11 @@ func followAddresses(ctx context.Context, local *folder.Replica, node *replica.N
 		if err != nil {
 			if err.Error() != complaint {
 				log.Warn("keeping the addresses from before", "err", err)
-				node.ScrubFolder()
 			}
 			complaint = err.Error()
 			continue
 		}
-		if complaint != "" {
-			complaint = ""
-			node.ScrubFolder()
-		}
+		complaint = ""
 		if !changed {
 			continue
 		}

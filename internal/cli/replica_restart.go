@@ -67,13 +67,13 @@ func (c *restartCommand) Run(ctx context.Context, env *Env) error {
 }
 
 // awaitSpare returns the replicas' statuses, by slot, once the outpost can do without any one of them: each votes,
-// has room, and has applied what was committed a moment before. One that is behind gets --timeout to catch up.
+// has room, runs no risk, and has applied what was committed a moment before. One that is behind gets --timeout to catch up.
 func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask func(lab.Replica) *api.Status) (map[int]*api.Status, error) {
 	waiting, cancel := c.Timeout.limit(ctx)
 	defer cancel()
 	var committed uint64
-	for round := 0; ; round++ {
-		answers, behind := askVoters(ctx, all, len(all), ask), ""
+	for round, began := 0, time.Now(); ; round++ {
+		answers, unready := askVoters(ctx, all, len(all), ask), ""
 		for _, r := range all {
 			switch s := answers[r.Slot].GetReplica(); {
 			case ctx.Err() != nil:
@@ -82,13 +82,15 @@ func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask 
 				return nil, fmt.Errorf("%s is not voting", r.Name)
 			case len(all) > 1 && s.DiskFreeBytes < replica.DefaultLowDisk:
 				return nil, fmt.Errorf("%s is short of disk space", r.Name)
-			case strings.Contains(s.Sick, replica.CannotStart):
-				return nil, fmt.Errorf("%s is sick (%s)", r.Name, s.Sick)
+			case s.RestartRisk != "" && time.Since(began) > riskLasts:
+				return nil, fmt.Errorf("%s is sick (%s)", r.Name, s.RestartRisk)
+			case s.RestartRisk != "":
+				unready = fmt.Sprintf("%s is sick (%s)", r.Name, s.RestartRisk)
 			case round > 0 && s.Applied < committed:
-				behind = r.Name
+				unready = r.Name + " has not caught up"
 			}
 		}
-		if round > 0 && behind == "" {
+		if round > 0 && unready == "" {
 			return answers, nil
 		}
 		committed = 0
@@ -96,10 +98,13 @@ func (c *restartCommand) awaitSpare(ctx context.Context, all []lab.Replica, ask 
 			committed = max(committed, s.Replica.Commit)
 		}
 		if !rpc.Pause(waiting, levelWithin) {
-			return nil, fmt.Errorf("%s has not caught up (%w)", cmp.Or(behind, "a replica"), waiting.Err())
+			return nil, fmt.Errorf("%s (%w)", cmp.Or(unready, "a replica has not caught up"), waiting.Err())
 		}
 	}
 }
+
+// riskLasts is how long a risk has to pass, as one does while a replica that has just started connects to its peers.
+const riskLasts = 10 * time.Second
 
 // levelWithin is how far a replica may trail. Payments wait that long for it, if another is restarted.
 const levelWithin = 250 * time.Millisecond

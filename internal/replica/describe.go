@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -66,6 +67,11 @@ func (r *Replica) describeReplica(m *MemberStatus, v *health.Verdict, apart uint
 		CertificatesExpireAt: entry.WallTimestamp(m.CertsExpire), Clock: entry.Timestamp(m.Wall),
 		FinalPosition: uint64(m.FinalPosition), AppliedAt: entry.Timestamp(m.AppliedAt), Sick: r.describeSickness(m, v, apart),
 	}
+	risks := r.restartRisks(m, v, apart)
+	if m.CertTrouble != "" { // this has an alarm of its own
+		risks = append(risks, "its certificate file can't be used: "+m.CertTrouble)
+	}
+	out.RestartRisk = strings.Join(risks, "; ")
 	if f := v.Figures; f != nil {
 		out.Stalled, out.Waits = durationpb.New(f.Stalled), map[string]*durationpb.Duration{}
 		for cause, wait := range f.Waits {

@@ -32,6 +32,10 @@ type host struct {
 	cpu     cpuMeter
 	// startTrouble is the error of the last scrub of the folder.
 	startTrouble atomic.Pointer[error]
+	scrubbed     struct {
+		edition string
+		at      time.Time
+	}
 }
 
 func newHost(f *folder.Replica, version string) (*host, error) {
@@ -94,7 +98,16 @@ func (h *host) Describe(s *MemberStatus) {
 // scrubFolderEvery keeps the reading of a genesis of 6 million accounts near the pace of the data's scrub.
 const scrubFolderEvery = time.Minute
 
+// watchFolderEvery is how soon a change to the folder is noticed.
+const watchFolderEvery = 250 * time.Millisecond
+
+// scrubFolder finds out whether the replica could start again, if its folder has changed or a scrub is due.
 func (h *host) scrubFolder(log *slog.Logger) {
+	edition := h.folder.Edition()
+	if edition == h.scrubbed.edition && time.Since(h.scrubbed.at) < scrubFolderEvery {
+		return
+	}
+	h.scrubbed.edition, h.scrubbed.at = edition, time.Now()
 	err := h.folder.Scrub()
 	if was := h.startTrouble.Swap(&err); err != nil && (was == nil || *was == nil) {
 		log.Error("this replica could not start again", "err", err)

@@ -26,10 +26,9 @@ import (
 // disks that the Replica is given, and turns its callbacks into blocking calls.
 type Node struct {
 	*Replica
-	host        *host
-	runtime     *loop.Real
-	transport   *tcp.Transport
-	scrubFolder func()
+	host      *host
+	runtime   *loop.Real
+	transport *tcp.Transport
 	// resources are closed in reverse order.
 	resources []io.Closer
 
@@ -78,9 +77,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err != nil {
 		return nil, err
 	}
-	scrubs := n.runtime.NewLoop("folder")
-	n.scrubFolder = loop.Trigger(scrubs, func() { n.host.scrubFolder(log) })
-	loop.Every(scrubs, scrubFolderEvery, n.scrubFolder)
+	loop.Every(n.runtime.NewLoop("folder"), watchFolderEvery, func() { n.host.scrubFolder(log) })
 	n.transport.Serve(n.Group())
 	go socket.Serve(n.DeliverDatagram)
 	return n, nil
@@ -110,9 +107,6 @@ func (n *Node) SetAddresses(moved *network.Network) error {
 	n.host.socket.SetAddresses(moved)
 	return n.transport.SetAddresses(raftAddresses(moved.Outposts[n.home].Replicas))
 }
-
-// ScrubFolder finds out soon whether the replica could start again, and raises or clears the alarm for that.
-func (n *Node) ScrubFolder() { n.scrubFolder() }
 
 // Status is Replica.Status with what only the socket knows: which datagrams really left.
 func (n *Node) Status() *api.Status {

@@ -46,25 +46,30 @@ var waitsFor = [health.Causes]string{
 	health.Loss:        "its network loses packets",
 }
 
-// describeSickness says what is wrong with a replica, or nothing if it is well.
-func (p place) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64) string {
-	if v.Stuck() { // its other figures may only follow from that
-		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
-	}
-	var reasons []string
+// restartRisks says why a replica would be of no use after its own restart, or during another's.
+func (p place) restartRisks(m *MemberStatus, v *health.Verdict, apart uint64) (reasons []string) {
 	if m.StartTrouble != "" {
-		reasons = append(reasons, CannotStart+m.StartTrouble)
+		reasons = append(reasons, "it could not start again: "+m.StartTrouble)
 	}
 	if v.Has(health.Uncertified) {
 		reasons = append(reasons, "its certificate has expired")
-	}
-	if v.Has(health.Undelivered) {
-		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
 	for slot := range p.replicas() {
 		if apart&(1<<slot) != 0 {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.ReplicaName(p.home, slot))
 		}
+	}
+	return reasons
+}
+
+// describeSickness says what is wrong with a replica, or nothing if it is well.
+func (p place) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64) string {
+	if v.Stuck() { // its other figures may only follow from that
+		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
+	}
+	reasons := p.restartRisks(m, v, apart)
+	if v.Has(health.Undelivered) {
+		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
 	for _, l := range p.net.Links {
 		if l.To == p.home && slices.Contains(v.Deaf, l.From) {
@@ -110,6 +115,3 @@ func (r *Replica) releaseCallers() {
 		r.changed.wake() // the ledger will not change
 	}
 }
-
-// CannotStart begins the reason why a replica is sick, if it would stay down once it was stopped.
-const CannotStart = "it could not start again: "

@@ -11,6 +11,20 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 )
 
+// settingsFiles are what a start reads, besides the openings and the data.
+var settingsFiles = []string{secretsFile, NetworkFile, CAFile, CertFile}
+
+// Edition is a text that changes whenever a file that a start needs is written, replaced or removed. It reads none of them.
+func (r *Replica) Edition() string {
+	var edition []byte
+	for _, name := range append([]string{openingsFile}, settingsFiles...) {
+		if info, err := os.Stat(filepath.Join(r.Dir, name)); err == nil {
+			edition = fmt.Appendln(edition, name, info.Size(), info.Mode(), info.ModTime().UnixNano())
+		}
+	}
+	return string(edition)
+}
+
 // Scrub checks the files that a start needs and that no peer can repair, as they would be read after a power cut.
 // It mends the data's mark. Its error says why the replica could not start again.
 func (r *Replica) Scrub() error {
@@ -24,7 +38,7 @@ func (r *Replica) Scrub() error {
 	if err := checkSealed(filepath.Join(r.Dir, openingsFile)); err != nil {
 		return explainOpenings(err)
 	}
-	for _, name := range []string{secretsFile, NetworkFile, CAFile, CertFile} {
+	for _, name := range settingsFiles {
 		if err := checkAsCached(filepath.Join(r.Dir, name)); err != nil {
 			return err
 		}
