@@ -37,5 +37,15 @@ What is left:
 - A read may show any part of the credits in doubt, and not only whole ones, since a lost entry's stamp is not recorded.
 - `checkSpendable` still allows a debit all its credits in doubt, beside a cover within reach. Only the search for an order, on watched accounts, notices that.
 
-A model that wrote none of this checked the last change, and found it stricter but for one case: if no life recorded opening a closing, a missing cover is excused for ever.
-The checker also passes a read of -10 after 10 was spent on an advice, and a refusal of 4 after 6 of 10 were spent. [Its probes](cover-tests-were-eased.patch) show all three. None is mended yet.
+## A third look
+
+A model that wrote none of this checked that change, and showed three more cases that passed. Each is now a case of the same test, and failed before.
+
+| What passed | Now |
+|---|---|
+| If no life had recorded opening a closing, a missing cover was excused for ever | Such a closing excuses nothing |
+| A read showed -10 after 10 was spent on an advice | No read shows less than 0 available, or fewer credits than a payment has proved |
+| A payment of 4 was refused after 6 of a credit of 10 were spent | An accepted payment proves the least sum of whole credits that funds it, until a restore |
+
+The last two had one cause: only reads raised what the search knew of an account's credits. The new rule holds in runs without restores too.
+It falls back to the amount spent if over 12 lost credits are in doubt, or if a cover may have stood in for one at that time.

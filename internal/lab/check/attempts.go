@@ -26,6 +26,7 @@ type Attempt struct {
 	Floor entry.Position
 	// lost is as in BalanceRead.
 	lost entry.Amount
+	met  *creditsThen
 }
 
 // attemptsPerPart is how many attempts Settle holds in memory at once.

@@ -36,15 +36,59 @@ func (lr *lossReview) leastNumber(s *suspect) entry.Number {
 	return before + 1
 }
 
-// lostWhile sums an account's lost credits that an advice may have counted between two times.
-func (lr *lossReview) lostWhile(account entry.Account, called, returned int64) (sum entry.Amount) {
+// inDoubt lists an account's lost credits that an advice may have counted between two times.
+func (lr *lossReview) inDoubt(account entry.Account, called, returned int64) (credits []suspect) {
 	counted := map[*request]bool{}
 	for _, s := range lr.lostCredits[account] {
 		if s.from < returned && called < s.until && !counted[s.request] {
-			sum, counted[s.request] = sum+s.Amount, true
+			credits, counted[s.request] = append(credits, s), true
 		}
 	}
+	return credits
+}
+
+// lostWhile sums those.
+func (lr *lossReview) lostWhile(account entry.Account, called, returned int64) (sum entry.Amount) {
+	for _, s := range lr.inDoubt(account, called, returned) {
+		sum += s.Amount
+	}
 	return sum
+}
+
+// creditsThen is how the credits that a payment met may differ from the history's.
+type creditsThen struct {
+	// lost is each sum that the lost ones may have come to, in order. It is nil if they may have come to anything.
+	lost []entry.Amount
+	// later is the stamps of those that a restore had yet to make.
+	later []entry.Stamp
+}
+
+// maxInDoubt bounds the lost credits whose every sum is tried.
+const maxInDoubt = 12
+
+// creditsMet gives nil if they were the history's. Once a credit's outpost is lost, a cover of any size may have stood in for it.
+func (lr *lossReview) creditsMet(account entry.Account, call period) *creditsThen {
+	then, lost := &creditsThen{lost: []entry.Amount{0}}, lr.inDoubt(account, call.from, call.until)
+	for i, s := range lost {
+		if i == maxInDoubt || s.by.ended < call.until {
+			return &creditsThen{}
+		}
+		for _, sum := range then.lost {
+			then.lost = append(then.lost, sum+s.Amount)
+		}
+	}
+	for _, s := range lr.madeByRestores[account] {
+		if call.until < s.made.from {
+			then.later = append(then.later, s.stamp)
+		} else if call.from < s.made.until {
+			return &creditsThen{}
+		}
+	}
+	if lost == nil && then.later == nil {
+		return nil
+	}
+	slices.Sort(then.lost)
+	return then
 }
 
 // standIn is a cover, or a credit from a tail, that a restore made at some time within a period.
@@ -76,6 +120,7 @@ func (lr *lossReview) noteMadeByRestore(e record, n entry.Number) {
 }
 
 // restoreBy is when a closing can have restored an outpost: after the last life that served without it, until one served with it.
+// It is empty, and so excuses nothing, if no life is known to have served with it.
 func (lr *lossReview) restoreBy(home entry.Outpost, closingID uint64) period {
 	var from int64
 	for _, l := range lr.lives[home] {
@@ -86,7 +131,7 @@ func (lr *lossReview) restoreBy(home entry.Outpost, closingID uint64) period {
 			from = l.ended
 		}
 	}
-	return period{0, never}
+	return period{}
 }
 
 // submitCovers passes on the covers, which may bring an account no more than it has lost of credits from other outposts.

@@ -20,6 +20,10 @@ type coverRun struct {
 	finalBefore      entry.Time
 	// before is Cy's calls before the spending, and between is those from the restore until Ann's outpost is lost again.
 	before, between []cyCall
+	// after is those from the spending until the loss, and end those after the last restore.
+	after, end []cyCall
+	// unopened leaves out the evidence of the closing.
+	unopened bool
 	// gift is a credit to Cy that is kept, and lies after the advice's time.
 	gift entry.Amount
 }
@@ -79,11 +83,16 @@ func (c coverRun) judge(t *testing.T) []Finding {
 		call(r)
 	}
 	spend("rent", c.spent, 2)
+	for _, call := range c.after {
+		call(r)
+	}
 	r.Life(2).Holds(0, c.held)
 	r.Lose(0, r.tick(), nil)
 	r.Lose(2, r.tick(), nil)
 	r.Life(0).RestoredFrom(Backup{Salvaged: c.remade})
-	r.Life(0).Opened(nil, 7)
+	if !c.unopened {
+		r.Life(0).Opened(nil, 7)
+	}
 	r.Life(0).Serves(r.tick())
 	r.Life(2).Serves(r.tick())
 	if c.spentLate != 0 {
@@ -105,6 +114,9 @@ func (c coverRun) judge(t *testing.T) []Finding {
 		r.Life(0).Opened(Branch{7}, 8)
 		r.Life(0).Serves(r.tick())
 	}
+	for _, call := range c.end {
+		call(r)
+	}
 
 	r.Watch(cy, 0)
 	r.SoleClient(0, 2)
@@ -123,6 +135,12 @@ func (c coverRun) judge(t *testing.T) []Finding {
 func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 	const noOrder = "no order explains"
 	between := func(calls ...cyCall) func(*coverRun) { return func(c *coverRun) { c.between = calls } }
+	after := func(spent entry.Amount, calls ...cyCall) func(*coverRun) {
+		return both(advised(), func(c *coverRun) { c.spent, c.cover.Amount, c.after = spent, spent, calls })
+	}
+	unopened := func(spent entry.Amount, call cyCall) func(*coverRun) {
+		return both(advised(), func(c *coverRun) { c.spent, c.unopened, c.end = spent, true, []cyCall{call} })
+	}
 	overspends := func(c *coverRun) { c.gift, c.spent = 5, 15 }
 	for name, test := range map[string]struct {
 		spoil  func(*coverRun)
@@ -149,6 +167,13 @@ func TestACoverMayStandInForALostCreditAndNoMore(t *testing.T) {
 		"a credit goes before it is lost":          {advised(cySees(10, 0), cySees(0, 0)), RuleLinearizable, noOrder},
 		"a read counts credit and cover":           {advised(cySees(20, 0)), RuleLinearizable, noOrder},
 		"a payment spends credit and cover":        {both(advised(), overspends), RuleLinearizable, noOrder},
+		"the rest of a credit is read":             {spoil: after(6, cySees(10, 6), cyIsRefused(5))},
+		"a spent credit is not read":               {after(10, cySees(0, 10)), RuleLinearizable, noOrder},
+		"only what was spent is read":              {after(6, cySees(6, 6)), RuleLinearizable, noOrder},
+		"the rest of a credit is refused":          {after(6, cyIsRefused(4)), RuleLinearizable, noOrder},
+		"so it is, and all of it is covered":       {both(after(6, cyIsRefused(4)), func(c *coverRun) { c.cover.Amount = 10 }), RuleLinearizable, noOrder},
+		"no life knew the closing of a cover":      {unopened(10, cySees(0, 10)), RuleLinearizable, noOrder},
+		"nor of one that is read in part":          {unopened(6, cySees(6, 6)), RuleLinearizable, noOrder},
 		"a later advice lacks the cover":           {both(advised(), between(cySees(0, 10))), RuleLinearizable, noOrder},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -38,6 +39,32 @@ func (w *watchedAccount) creditsAt(reach Reach) entry.Amount {
 		return 0
 	}
 	return w.credits[n-1].sum
+}
+
+// leastFor is the least that an account's credits from other outposts can have come to, if they were enough
+// for a need. They arrive whole, and in the history's order.
+func (w *watchedAccount) leastFor(need entry.Amount, then *creditsThen) entry.Amount {
+	least := entry.Amount(math.MaxInt64)
+	if then == nil {
+		if i := sort.Search(len(w.credits), func(i int) bool { return w.credits[i].sum >= need }); i < len(w.credits) {
+			least = w.credits[i].sum
+		}
+	} else {
+		var kept, before entry.Amount
+		for _, c := range append([]remoteCredit{{}}, w.credits...) {
+			if !slices.Contains(then.later, c.stamp) {
+				kept += c.sum - before
+			}
+			before = c.sum
+			if i, _ := slices.BinarySearch(then.lost, need-kept); i < len(then.lost) {
+				least = min(least, kept+then.lost[i])
+			}
+		}
+	}
+	if least == math.MaxInt64 {
+		return need
+	}
+	return least
 }
 
 // BalanceRead is one read of an account's available balance at its home.

@@ -28,6 +28,9 @@ type specification struct {
 type stage struct {
 	local entry.Amount
 	period
+	// proved is the credits from other outposts that its payments have shown it to have, from provedFrom on.
+	proved     entry.Amount
+	provedFrom int64
 }
 
 // accountState is how many payments have been applied, and what the last read showed.
@@ -48,7 +51,7 @@ type shown struct {
 }
 
 func (w *watchedAccount) model(account entry.Account, restores []period) porcupine.Model {
-	sp := &specification{watchedAccount: w, account: account, restores: restores, stages: []stage{{w.opening, period{0, never}}}}
+	sp := &specification{watchedAccount: w, account: account, restores: restores, stages: []stage{{local: w.opening, period: period{0, never}}}}
 	for _, call := range w.calls {
 		if t, ok := call.Input.(*Attempt); ok && t.Accepted() {
 			sp.payments = append(sp.payments, t)
@@ -58,7 +61,9 @@ func (w *watchedAccount) model(account entry.Account, restores []period) porcupi
 	for n, t := range sp.payments {
 		next := sp.stages[n]
 		if next.from = max(next.from, t.Called); t.From == account {
-			next.local -= t.Amount
+			if next.local -= t.Amount; -next.local > sp.provedBy(next, t.Returned) {
+				next.proved, next.provedFrom = w.leastFor(-next.local, t.met), next.from
+			}
 		}
 		if t.To == account {
 			next.local += t.Amount
@@ -79,6 +84,14 @@ func (w *watchedAccount) model(account entry.Account, restores []period) porcupi
 	}
 }
 
+// provedBy is the credits from other outposts that an account must still have at some time. Only a restore takes any back.
+func (sp *specification) provedBy(at stage, by int64) entry.Amount {
+	if slices.ContainsFunc(sp.restores, func(r period) bool { return max(r.from, at.provedFrom) <= min(r.until, by) }) {
+		return 0
+	}
+	return at.proved
+}
+
 // possible yields what may have become of the last read's advice by some time. At any moment of
 // a restore, and at no other, it may have been withdrawn but for what was spent at that moment.
 func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
@@ -97,11 +110,12 @@ func (sp *specification) possible(s accountState, by int64) iter.Seq[shown] {
 
 func (sp *specification) read(s accountState, read BalanceRead) (bool, accountState) {
 	now, final := shown{Reach: Reach{read.Final, read.Cleared}}, sp.creditsAt(Reach{Final: read.Final})
-	if read.Final < s.Final || read.Available != sp.stages[s.applied].local+final+read.Ahead {
+	at := sp.stages[s.applied]
+	if read.Final < s.Final || read.Available != at.local+final+read.Ahead || read.Available < 0 || final+read.Ahead < sp.provedBy(at, read.Returned) {
 		return false, s
 	}
 	for was := range sp.possible(s, read.Returned) {
-		if now.left = 0; read.Cleared == 0 && read.Available >= 0 && was.left > final {
+		if now.left = 0; read.Cleared == 0 && was.left > final {
 			now.left = was.left
 		}
 		credits := sp.creditsAt(now.Reach)
@@ -125,8 +139,9 @@ func (sp *specification) pay(s accountState, t *Attempt) (bool, accountState) {
 		s.applied++
 		return t.Number == sp.payments[s.applied-1].Number && (t.From != sp.account || local+sp.creditsAt(t.reach())+t.lost >= t.Amount), s
 	}
+	proved := sp.provedBy(sp.stages[s.applied], t.Returned)
 	for was := range sp.possible(s, t.Returned) {
-		if local+max(sp.creditsAt(Reach{Final: t.Floor}), sp.creditsAt(was.Reach)+was.off, was.left) < t.Amount {
+		if local+max(sp.creditsAt(Reach{Final: t.Floor}), sp.creditsAt(was.Reach)+was.off, was.left, proved) < t.Amount {
 			return true, s
 		}
 	}

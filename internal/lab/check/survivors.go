@@ -135,6 +135,7 @@ func (lr *lossReview) submitRequest(q *request, sound func(*reply) bool) {
 				t.lost, _ = lr.leeway(q.From, p.Cleared, period{t.Called, t.Returned})
 			}
 		}
+		t.met = lr.creditsMet(q.From, period{t.Called, t.Returned})
 		lr.checker.Acknowledged(p.by.home, t.reach(), Receipt{t.Number, t.Fields})
 		lr.checker.recordPayment(t)
 	}
