@@ -102,7 +102,8 @@ func (rc *recoverer) learn(m *closing.Move) error {
 		if s.Closing.Opens(c, rc.home) {
 			rc.confirmTokens(cut.Revoked)
 		} else {
-			rc.tailOutlives(c, cut)
+			rc.tailOutlives(cut)
+			s.followTokens(cut)
 		}
 	}
 	if s.Closing.Opens(c, rc.home) {
@@ -193,7 +194,7 @@ func (rc *recoverer) answer() closing.Answer {
 		Closings: len(s.Lineage), Lineage: s.Lineage.ID(), Root: s.Lineage.Root(), Extended: s.Lineage.Extended(),
 	}
 	if s.Closing.Recovering {
-		a.Keyed = s.KeysUpTo
+		a.Keyed, a.Keeps = s.KeysUpTo, s.keepsAll()
 	}
 	if s.Tail != nil && s.Closing.Recovering {
 		a.Tail, a.Keyed = s.Tail.Told, max(a.Keyed, s.Tail.Keyed)

@@ -54,7 +54,7 @@ func (p *tailPlace) move(kept entry.Number, passed int) dropped {
 
 // goesOn reports whether there is more to make again, after a stream of so many entries. That must end with what the rest follows.
 func (p *tailPlace) goesOn(count entry.Number) bool {
-	return p.last == count && p.held < len(p.Entries) && !p.Covered
+	return p.last == count && p.held < p.live()
 }
 
 // place finds the tail's entries among the own stream's first count, be it under their own ids or as an earlier life made them again.
@@ -107,7 +107,7 @@ func (qs *Queries) TailAfter(c *closing.Closing) (rest []entry.Entry, _ error) {
 	for _, e := range t.Entries {
 		used[e.To] = true
 	}
-	for ; p.held < len(t.Entries); p.held++ {
+	for ; p.held < t.live(); p.held++ {
 		e := p.next()
 		if e.Kind == entry.Open && e.To.None() {
 			for used[spare] || qs.accounts.Known(spare) != nil || slices.Contains(paid, spare) {
@@ -131,7 +131,7 @@ func (rc *recoverer) renumberTail(n int) (entries []entry.Entry, _ error) {
 		return nil, nil
 	}
 	p, err := rc.state.Tail.place(rc.streams.moment(rc.state.Lineage), rc.streams.ownCount())
-	for err == nil && len(entries) < n && p.held < len(p.Entries) {
+	for err == nil && len(entries) < n && p.held < p.live() {
 		e := p.next()
 		if e.Kind == entry.Open && e.To.None() {
 			e.To = rc.state.numberAccount(rc.accounts)
@@ -183,7 +183,7 @@ func (rc *recoverer) remake(p *tailPlace, authorize func(*loggedRequest) Reason)
 	if rc.format.get() >= Format4 {
 		paid = rc.accounts.PaidButNotOpen()
 	}
-	for p.held < len(p.Entries) {
+	for p.held < p.live() {
 		e := p.next()
 		request := loggedRequest{Request: Request{Kind: e.Kind, From: e.From, To: e.To, Amount: e.Amount, Memo: e.Memo}}
 		var reason Reason

@@ -44,9 +44,12 @@ type tail struct {
 	Told closing.Tail `json:",omitzero"`
 	// Keyed is the number up to which entries that come back will get their keys from it. It is 0 before Format4.
 	Keyed entry.Number `json:",omitempty"`
-	// Covered means that a closing which knew nothing of it has made covers. It then only gives keys back.
-	Covered bool `json:",omitempty"`
+	// Overlooked counts its last entries that a closing has gone on without. They only give keys back.
+	Overlooked int `json:",omitempty"`
 }
+
+// live is how many of its entries may be made again.
+func (t *tail) live() int { return len(t.Entries) - t.Overlooked }
 
 func (t *tail) end() entry.Number { return t.After + entry.Number(len(t.Entries)) }
 
@@ -104,12 +107,17 @@ func (rc *recoverer) setTailAside() error {
 
 // tailOutlives follows a cut that opened another life than this one. That life may have come from
 // the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
-// But if that life had no tail, covers may stand in for the tail's payments, which must then not be made again.
-func (rc *recoverer) tailOutlives(c *closing.Closing, cut closing.Cut) {
+// What that life lacked of it has been called lost, and may have been covered, so it is never made again.
+func (rc *recoverer) tailOutlives(cut closing.Cut) {
 	s := rc.state
-	if s.Tail != nil && cut.Remade == 0 && slices.ContainsFunc(c.Cuts, func(cut closing.Cut) bool { return cut.OpensAfter != 0 }) {
+	if s.Tail != nil && cut.Count+cut.Remade < s.Tail.After+entry.Number(s.Tail.live()) {
 		t := *s.Tail
-		t.Covered, t.Told.Last = true, 0
+		more := t.live() - int(max(cut.Count+cut.Remade, t.After)-t.After)
+		if t.Overlooked += more; t.live() == 0 || t.Told.Last == 0 {
+			t.Told.Last = 0
+		} else {
+			t.Told.Last -= entry.Number(more)
+		}
 		s.Tail = &t
 	}
 	if s.Tail != nil && (cut.Count < s.Tail.After || rc.format.get() < Format4) {
@@ -129,7 +137,7 @@ func (rc *recoverer) followTail() error {
 	if err != nil {
 		return err
 	}
-	rest, proved := t.Entries[p.held:], false
+	rest, proved := t.Entries[p.held:max(p.held, t.live())], false
 	if t.Told.Last = count + entry.Number(len(rest)); !p.goesOn(count) {
 		t.Told.Last = 0
 	}

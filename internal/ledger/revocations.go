@@ -6,11 +6,13 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger/closing"
 )
 
 // A backup lacks later revocations, so a restore that keeps its tokens could bring a revoked one back. From
 // Format4 on, each outpost therefore reports a tally of its revocations, and the others remember it. A closing
 // hands the tallies back. If the backup and the operator's list don't account for them, every token is ended.
+// So it is if the backup predates a closing whose restore may have ended any, since no report need have followed that.
 
 // revocationState is the replicated state of those tallies.
 type revocationState struct {
@@ -27,6 +29,8 @@ type restoredTokens struct {
 	Backup token.Tally
 	Since  []token.ID `json:",omitempty"`
 	Kept   bool       `json:",omitempty"`
+	// Outdated means that another restore since the backup may have ended some.
+	Outdated bool `json:",omitempty"`
 }
 
 // HeardRevocations is another outpost's tally.
@@ -64,7 +68,8 @@ func (rc *recoverer) revoke(id TokenID) {
 	s, named := rc.state, token.ID(id)
 	if rc.format.get() >= Format4 && named != named.OfLink() && !rc.tokens.Revoked(id) {
 		if s.Revoked = s.Revoked.With(named); s.Restored != nil {
-			s.Restored = &restoredTokens{s.Restored.Backup, append(slices.Clip(s.Restored.Since), named), s.Restored.Kept}
+			restored := *s.Restored
+			restored.Since, s.Restored = append(slices.Clip(restored.Since), named), &restored
 		}
 	}
 	rc.tokens.Revoke(id)
@@ -82,11 +87,27 @@ func (rc *recoverer) doubtTokens(r *Restore) {
 	}
 }
 
-// confirmTokens ends it, given what the other outposts remember. It needs the lock.
+// keepsAll gives the backup's tally if the restore has ended no token so far, or else nil.
+func (s *revocationState) keepsAll() *token.Tally {
+	if r := s.Restored; r != nil && r.Kept && !r.Outdated && r.Since == nil {
+		return &r.Backup
+	}
+	return nil
+}
+
+// followTokens follows a cut that opened another life than this one. It needs the lock.
+func (s *revocationState) followTokens(cut closing.Cut) {
+	if s.Restored != nil && !cut.KeptTokens {
+		restored := *s.Restored
+		restored.Outdated, s.Restored = true, &restored
+	}
+}
+
+// confirmTokens ends that account, given what the other outposts remember. It needs the lock.
 func (rc *recoverer) confirmTokens(heard []token.Tally) {
 	s, restored := rc.state, rc.state.Restored
 	s.Restored = nil
-	if restored == nil || restored.Kept && !slices.ContainsFunc(heard, func(t token.Tally) bool { return !restored.Backup.Includes(t, restored.Since) }) {
+	if restored == nil || restored.Kept && !restored.Outdated && restored.Backup.IncludesAll(heard, restored.Since) {
 		return
 	}
 	// The others will now remember this life's tally instead, so no older backup may match it.
@@ -98,5 +119,5 @@ func (rc *recoverer) confirmTokens(heard []token.Tally) {
 	if rc.tokens.DropAll(); listed {
 		rc.tokens.Put(&own)
 	}
-	rc.log.Warn("every token from the backup is ended after all, since another outpost heard of a revocation that the restore did not name")
+	rc.log.Warn("every token from the backup is ended after all, since another outpost knows of a revocation that the restore did not name, or of a later restore that ended tokens")
 }

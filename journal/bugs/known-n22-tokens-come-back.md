@@ -19,5 +19,11 @@ A list of over 20 ids must be in the order of the revocations if it has any that
 A revocation that no report had carried away is on the dead disks alone, like [a payment that nobody else holds](known-n17-final-entries-lost.md). The restore sees the same backup and the same peers
 whether it was made or not. Only ending every token is then safe, and that is the default. The flag is the operator's word that the list is complete.
 
-Two smaller things are left. A sign-in link that was used after the backup works once more, until it expires: counting those would end every token at every restore. And a kept token can give an operator's other commands
-while the outpost is still recovering.
+The shared script revokes and kills at once, so it shows that case. [Its copy](known-n22-tokens-come-back.patch) waits six light times in between. It holds, and shows the bug on 3c9c54b.
+
+A kept token can still give an operator's other commands while the outpost is recovering.
+
+## Sign-in links
+
+A tester, a model, noted that `--keep-tokens` ends sign-in links whose tokens are still listed. That is meant. A link may have been used after the backup, and it must work only once. Its token stays, since its holder may have it.
+Only the manual was wrong, which didn't name links among the things that the flag doesn't spare.

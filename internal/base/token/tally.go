@@ -30,6 +30,11 @@ func (t Tally) Includes(other Tally, further []ID) bool {
 	return !other.Adds(t) || t.growsInto(other, further)
 }
 
+// IncludesAll reports whether t Includes each of some others.
+func (t Tally) IncludesAll(others []Tally, further []ID) bool {
+	return !slices.ContainsFunc(others, func(other Tally) bool { return !t.Includes(other, further) })
+}
+
 func (t Tally) growsInto(other Tally, further []ID) bool {
 	if t.Count >= other.Count || len(further) == 0 {
 		return t.Count == other.Count && t.Sum == other.Sum

@@ -368,3 +368,56 @@ func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
 		})
 	}
 }
+
+// A deposed leader's disk is copied after one batch, and again after a second. The first restore has less than the last.
+func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ firstHasTail, serves bool }{
+		"after a backup":                          {serves: true},
+		"after a shorter tail":                    {firstHasTail: true, serves: true},
+		"after a shorter tail that wasn't remade": {firstHasTail: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			w.converge()
+			first, early, late := w.backUp(far), w.bulk(far, 3), w.bulk(far, 10_000) // a smaller one would wait for the first
+			kept := w.count[far]
+			deposed, _, _ := w.roles(far)
+			deposed.isolate(true)
+			for _, b := range []*ledger.Batch{early, late} {
+				if b == late && c.firstHasTail {
+					var err error
+					first, _, err = deposed.backUp(raftgroup.Salvage)
+					w.must(err)
+					kept += 3
+				}
+				deposed.replica.SubmitAsync(b, func(ledger.Receipt, error) {})
+				w.sim.Run(30 * ms)
+			}
+			lastDisk := w.salvageLastDisk(deposed)
+			w.destroy(far)
+			w.restore(far, first, ledger.Restore{})
+			l := w.inspect(w.leader(near))
+			w.await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
+			requireLost := func() {
+				_, err := w.ledgerOf(w.leader(near)).PaymentByID(entry.ID{Stream: far, Number: kept + 1})
+				w.require(errors.Is(err, ledger.ErrLost), "the first id that the restore went on without gets %v", err)
+			}
+			if requireLost(); c.serves {
+				w.recovered(far)
+				w.pass(3 * lightTime)
+			}
+
+			w.rebuildFar(lastDisk)
+			requireLost()
+			w.pass(3 * lightTime)
+			w.require(w.heldAt(far, far) == kept, "far has %d entries, and had kept %d", w.heldAt(far, far), kept)
+			if c.firstHasTail {
+				w.requireKeys(early, kept-2)
+			}
+			again := w.payUnchecked(far, late)
+			w.require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+1, "a lost payment's retry gets %+v", again)
+		})
+	}
+}

@@ -129,3 +129,43 @@ func TestTokensThatOneRestoreEndedAreNotKeptByTheNext(t *testing.T) {
 		w.pass(3 * lightTime)
 	}
 }
+
+// No report leaves far once the first restore is agreed, so only its closing can tell the second what it did.
+func TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext(t *testing.T) {
+	t.Parallel()
+	const holder, leaked = 11, 13
+	for name, c := range map[string]struct {
+		first, second ledger.Restore
+		heard, works  bool
+	}{
+		"it kept none":                       {},
+		"it named the token":                 {first: ledger.Restore{KeepTokens: true, Revoke: []ledger.TokenID{holder}}},
+		"it missed a revocation":             {first: ledger.Restore{KeepTokens: true}, second: ledger.Restore{Revoke: []ledger.TokenID{leaked}}, heard: true},
+		"it kept all, and so does the other": {first: ledger.Restore{KeepTokens: true}, works: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			works := w.issueAtFar(holder, 0)
+			backup := w.backUp(far)
+			if c.heard {
+				w.must(w.command(far, ledger.Control{RevokeToken: leaked}))
+				w.pass(3 * lightTime)
+			}
+			w.destroy(far)
+			w.restore(far, backup, c.first)
+			l := w.inspect(w.leader(near))
+			w.await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
+			for _, link := range w.net.Links {
+				w.links[link.ID()].Weather.Dark = link.From == far
+			}
+			w.recovered(far)
+			w.require(works() == c.works, "after the first restore, the token works: %t", works())
+			w.destroy(far)
+			w.blackout(far, false)
+			c.second.KeepTokens = true
+			w.restore(far, backup, c.second)
+			w.recovered(far)
+			w.require(works() == c.works, "after the second restore, the token works: %t", works())
+		})
+	}
+}

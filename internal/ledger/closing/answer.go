@@ -26,6 +26,8 @@ type Answer struct {
 	Tail Tail
 	// Keyed is the number up to which it has, or will have, its entries' keys.
 	Keyed entry.Number
+	// Keeps is its backup's tally of revocations, if its restore has ended none of that backup's tokens.
+	Keeps *token.Tally
 
 	// The fields from Final to Revoked are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
@@ -99,6 +101,9 @@ func (a *Answer) Append(dst []byte) []byte {
 // appendFormat4 appends what format 4 has added. Earlier releases stop reading before it.
 func (a *Answer) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Tail.Advised), a.Keyed)
+	if dst = wire.Bool(dst, a.Keeps != nil); a.Keeps != nil {
+		dst = a.Keeps.Append(dst)
+	}
 	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
 	for s, count := range a.Settled {
 		dst = a.Revoked[s].Append(wire.Int(wire.Uint(dst, count), a.Clocks[s]))
@@ -106,7 +111,7 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
 			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.OpensAfter), cut.Keyless)
-			dst = wire.Uint(wire.Int(wire.Bool(dst, cut.InPlace), cut.Dated), len(cut.Revoked))
+			dst = wire.Uint(wire.Int(wire.Bool(wire.Bool(dst, cut.InPlace), cut.KeptTokens), cut.Dated), len(cut.Revoked))
 			for _, t := range cut.Revoked {
 				dst = t.Append(dst)
 			}
@@ -121,6 +126,10 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 
 func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 	a.Tail, a.Keyed = Tail{Last: readCount(r), Leads: readCount(r), Advised: entry.Stamp(r.Int())}, readCount(r)
+	if r.Bool() {
+		keeps := token.ReadTally(r)
+		a.Keeps = &keeps
+	}
 	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
 	for range r.Below(uint64(outposts) + 1) {
 		a.Settled, a.Clocks = append(a.Settled, readCount(r)), append(a.Clocks, entry.Time(r.Int()))
@@ -130,7 +139,7 @@ func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 		for i := range c.Cuts {
 			cut := &c.Cuts[i]
 			cut.Remade, cut.Covers, cut.OpensAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
-			cut.InPlace, cut.Dated = r.Bool(), entry.Time(r.Int())
+			cut.InPlace, cut.KeptTokens, cut.Dated = r.Bool(), r.Bool(), entry.Time(r.Int())
 			for range r.Below(uint64(outposts) + 1) {
 				cut.Revoked = append(cut.Revoked, token.ReadTally(r))
 			}

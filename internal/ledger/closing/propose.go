@@ -204,5 +204,7 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut
 			cut.Dated, cut.Revoked = max(cut.Dated, p.Clocks[s]), p.Revoked[s].Merge(cut.Revoked)
 		}
 	}
+	keeps := l.Peers[s].Keeps
+	cut.KeptTokens = keeps != nil && keeps.IncludesAll(cut.Revoked, nil)
 	return cut
 }
