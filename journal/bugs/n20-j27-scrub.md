@@ -18,7 +18,11 @@ For the rest it carries on from memory, and is named as sick with "it could not 
 From format 4 on, a new table mixes each record's place into its checksum. Look-ups and the scrub then both find it. `keys.TestARecordInAnothersPlaceIsDamage` fails without that.
 A second checksum in the snapshot was considered. Earlier releases couldn't read it, and it would not have stopped the wrong answer before the scrub came by.
 
-**Still open** is the same for tables that earlier formats wrote, until a merge rewrites them, and the scrub of a whole set of past balances, which a read does find. Neither is likely: a disk misdirects sectors,
-these records aren't aligned to sectors, and any record that is cut fails the present sum. `TestKnownIssueScrubMissesAPageOfKeysInAnothersPlace` passes while it shows.
+**Tables that earlier formats wrote** kept that fault, and those of time-ordered keys are never merged. Look-ups and merges now check that a page begins with the key that it is listed under, in any table.
+Nothing can check a line of an old filter but its keys. So once the format is 4, each old table is rewritten, one at a time while no other merge runs, which makes its filter afresh and gives it the new checksums.
+Until its turn comes, a misplaced line there can still hide keys. `keys.TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood` failed before, for both kinds of record.
+It replaces a test that gave the scrub two made-up records: the scrub still can't see this in an old table, but none stays. The cost is one more write of every old key, at the pace of merges: four for each new key.
+
+The scrub misses a whole set of past balances in another's place, which a read does find. None of this is likely: a disk misdirects sectors, these records aren't aligned to sectors, and any record that is cut fails the present sum.
 
 **Cost.** On such systems the scrub evicts up to 2.5 MiB a second, which may be read again. Each replica reads `genesis` once a minute: about 2 MB for 60,000 accounts.

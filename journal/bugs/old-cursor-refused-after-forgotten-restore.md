@@ -6,4 +6,12 @@ Still open. A model that tested the operator's tools showed it across an upgrade
 Once every outpost has forgotten that incarnation, nothing says where its stream left the one that survives. Resuming would be a guess that can skip entries, so the
 cursor is refused, and the reader starts again from a position.
 
+## Why no fix exists
+
+Take a backup of Mars with 10 entries, and a cursor that has seen 10 after a restore. In one history that restore kept all 10. In another it kept 8, and the reader saw two new entries with the numbers 9 and 10.
+The cursor is the same in both, since a closing's name is random. Every outpost is then restored from backups older than that restore, which are the same in both too.
+Resuming at 11 skips two entries in the second history. Resuming any earlier gives final entries twice in the first. A feed promises each exactly once, so only a refusal is right in both.
+
+The script's cursor comes from this release in the middle of an upgrade. It could carry the cuts, but a replica of the last release [would then refuse it](cursor-refused-by-old-release.md), which needs only a failover.
+
 The script `upgrade/old-cursor-refused-after-forgotten-restore` is expected to fail.

@@ -146,7 +146,7 @@ func (w *searcher) find(c *section, k *Key) (Record, bool, error) {
 	if i < 0 {
 		return Record{}, false, nil
 	}
-	if err := w.pages.readListed(c, directory.record(i)); err != nil {
+	if err := w.pages.readListed(c, directory.listing(i)); err != nil {
 		return Record{}, false, err
 	}
 	if i, equal := page.floor(k); equal {

@@ -27,6 +27,8 @@ func (s *Store) Maintain() (more bool, err error) {
 		err = s.resizeFilters()
 	case s.mergeDue():
 		err = s.stepMerge()
+	default:
+		err = s.planRewrite()
 	}
 	if err != nil {
 		return false, s.fail(err)

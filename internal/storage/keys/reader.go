@@ -63,16 +63,49 @@ func (r *reader) readPage(t *table, offset int64, size int) error {
 }
 
 func (r *reader) readDirectory(c *section) error {
-	return r.readPage(c.table, c.offset+int64(c.pagesSize), c.directorySize)
+	if err := r.readPage(c.table, c.offset+int64(c.pagesSize), c.directorySize); err != nil {
+		return err
+	}
+	return r.checkPlace(c, c.first.mark())
 }
 
-// readListed loads the page that a record of c's directory points to.
-func (r *reader) readListed(c *section, at Record) error {
+// checkPlace requires that the page just read begins with the key that it is listed under. Only the
+// seals of a table of placedVersion would show that it is another.
+func (r *reader) checkPlace(c *section, listed uint64) error {
+	if r.page.mark(0) != listed {
+		return disk.Corruptf("%s has a page of keys in another's place", c.table.path)
+	}
+	return nil
+}
+
+// readListed loads the page that a row of c's directory points to.
+func (r *reader) readListed(c *section, at listing) error {
 	if at.Number > uint64(c.pagesSize) || at.Fields > uint64(c.pagesSize)-at.Number {
 		return disk.Corruptf("%s lists a page outside its section", c.table.path)
 	}
-	return r.readPage(c.table, c.offset+int64(at.Number), int(at.Fields))
+	if err := r.readPage(c.table, c.offset+int64(at.Number), int(at.Fields)); err != nil {
+		return err
+	}
+	return r.checkPlace(c, at.first)
 }
+
+// A listing is a row of a directory, with only the mark of its key, since a merge holds many.
+type listing struct {
+	Record
+	first uint64
+}
+
+func (p *page) listing(i int) listing { return listing{p.record(i), p.mark(i)} }
+
+func (p *page) mark(i int) uint64 {
+	var k Key
+	p.key(i, &k)
+	return k.mark()
+}
+
+var marker = newHasher(0)
+
+func (k *Key) mark() uint64 { return marker.hash(k) }
 
 // readLine returns all the planes of one line of c's filter.
 func (r *reader) readLine(c *section, i int) (line [planes]uint64, err error) {
@@ -102,8 +135,8 @@ func (r *reader) readFilter(c *section, n int) (filter, error) {
 // A cursor reads a section's items in order.
 type cursor struct {
 	section *section
-	pages   []Record // from the directory, those not yet read
-	items   []item   // the current page
+	pages   []listing // from the directory, those not yet read
+	items   []item    // the current page
 	at      int
 }
 
@@ -112,9 +145,9 @@ func (r *reader) openCursor(c *section) (*cursor, error) {
 	if err := r.readDirectory(c); err != nil {
 		return nil, err
 	}
-	pages := make([]Record, r.page.count)
+	pages := make([]listing, r.page.count)
 	for i := range pages {
-		pages[i] = r.page.record(i)
+		pages[i] = r.page.listing(i)
 	}
 	return &cursor{section: c, pages: pages}, nil
 }

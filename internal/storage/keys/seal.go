@@ -11,8 +11,24 @@ import (
 // placedVersion, each checksum is mixed with the table's id and the record's offset.
 const placedVersion = 2
 
-// PlaceSeals makes new tables of placedVersion. Call it only once nothing will read the files that can't read those.
+// PlaceSeals makes new tables of placedVersion, and has Maintain rewrite the others. Call it only once nothing will read the files that can't read those.
 func (s *Store) PlaceSeals() { s.placed.Store(true) }
+
+// planRewrite starts to rewrite an earlier table, if no merge is under way. So the merges that look-ups need always find a place.
+func (s *Store) planRewrite() error {
+	if len(s.merges) > 0 || !s.placed.Load() {
+		return nil
+	}
+	for _, t := range s.tables {
+		if inputs := []*table{t}; !t.placed && s.roomFor(inputs) {
+			if t == s.open[t.family] {
+				s.open[t.family] = nil
+			}
+			return s.startMerge(inputs)
+		}
+	}
+	return nil
+}
 
 // flipSeal turns the plain checksum of a record at an offset into the one that t stores, and back.
 func (t *table) flipSeal(record []byte, offset int64) {

@@ -10,10 +10,13 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 )
 
-func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
-	fs, from := vfs.NewMem(), newSource(1)
+// storeWithTwins saves a store of one section, and gives the offsets and size of two records of each kind that have one size.
+func storeWithTwins(t *testing.T, fs vfs.FS, placed bool) ([]byte, []item, *section, map[string][3]int64) {
+	from := newSource(1)
 	s := open(t, fs, Options{MemtableKeys: 4096}, nil)
-	s.PlaceSeals()
+	if placed {
+		s.PlaceSeals()
+	}
 	for n := range 1000 { // alike enough that pages have one size
 		k := from.fresh(random)
 		from.items = append(from.items, item{k, Record{Number: uint64(n % 2)}})
@@ -34,6 +37,12 @@ func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
 	if len(pairs) != 2 || inspect(t, fs, manifest, from.items) {
 		t.Fatal("no two pages have one size, or the sound store is reported as damaged")
 	}
+	return manifest, from.items, c, pairs
+}
+
+func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	manifest, items, c, pairs := storeWithTwins(t, fs, true)
 	sound := readFile(t, fs, c.table.name())
 	written := []disk.Written{{Path: c.table.path, Size: int64(len(sound)), Sum: disk.Sum(sound)}}
 	for name, pair := range pairs {
@@ -44,7 +53,7 @@ func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
 		if err := scrubber.Step(); !errors.Is(err, disk.ErrCorrupt) {
 			t.Errorf("%s: the scrub gave %v", name, err)
 		}
-		if !inspect(t, fs, manifest, from.items) {
+		if !inspect(t, fs, manifest, items) {
 			t.Errorf("%s: look-ups missed it", name)
 		}
 	}
@@ -53,12 +62,52 @@ func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
 func TestTablesOfBothVersionsAreMerged(t *testing.T) {
 	fs, from := vfs.NewMem(), newSource(1)
 	s := open(t, fs, Options{MemtableKeys: 16}, nil)
-	fill(t, s, from, random, 300)
-	s.PlaceSeals()
 	fill(t, s, from, allPatterns, 3000)
+	s.PlaceSeals()
+	fill(t, s, from, random, 300)
+	for range len(s.tables) {
+		settle(t, s)
+	}
+	for _, table := range s.tables {
+		if !table.placed {
+			t.Errorf("%s has not been rewritten", table.path)
+		}
+	}
 	manifest, _ := save(t, s)
 	must(t, errors.Join(s.Close(), scrubAll(fs, manifest)))
 	if inspect(t, fs, manifest, from.items) {
 		t.Fatal("the sound store is reported as damaged")
+	}
+}
+
+// A table of version 1 has plain checksums, which a record in another's place passes.
+func TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood(t *testing.T) {
+	for _, name := range []string{"a page", "a line of the filter"} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			manifest, items, c, pairs := storeWithTwins(t, fs, false)
+			data, pair := readFile(t, fs, c.table.name()), pairs[name]
+			copy(data[pair[1]:][:pair[2]], data[pair[0]:])
+			writeFile(t, fs, c.table.name(), data)
+			if name == "a page" && !inspect(t, fs, manifest, items) {
+				t.Error("look-ups missed it")
+			}
+
+			s := open(t, fs, Options{MemtableKeys: 4096}, manifest)
+			defer s.Close()
+			s.PlaceSeals()
+			var err error
+			for i := 0; err == nil && i < 1000; i++ {
+				_, err = s.Maintain()
+			}
+			if name == "a page" {
+				if !errors.Is(err, disk.ErrCorrupt) {
+					t.Errorf("its rewriting gave %v", err)
+				}
+				return
+			}
+			must(t, err)
+			expectPresent(t, s.Get, items...)
+		})
 	}
 }
