@@ -25,7 +25,7 @@ type payCommand struct {
 }
 
 func (*payCommand) Help() string {
-	return `Pays at the payer's home outpost. "Accepted" means saved for good. It exits with 1 if the payment is refused, and with 3 if it is not settled or --wait runs out: run it again with the same key.
+	return `Pays at the payer's home outpost. "Accepted" means saved on most of that outpost's disks. It exits with 1 if the payment is refused, and with 3 if it is not settled or --wait runs out: run it again with the same key.
 
 With --file, the whole sheet is checked before anything is paid. Keys come from the run and each row's reference, so the sheet can be sorted, fixed and run again. Nothing is paid if a row differs from what its reference has paid, or repeats a payment of the last 5 days.
 

@@ -14,7 +14,7 @@ Wherever a spent credit may be missing, tails are made again **in place**: as th
 - The closer counts only the covers that are needed before any tail can begin. The outpost whose tail can begin first has room for all the others, so it rehearses with its tail and makes those itself.
 - With several tails, that outpost must see the others first. The closing opens a life that nobody has in its place, which holds finality before its tail, and the next closing opens it.
 - One tail may have spent another's credit on an advice, which no kept entry shows. A tail therefore reports the advice that it relied on.
-- If a restore without the disk has made covers, the disk's tail is not made again afterwards. It only gives keys back.
+- What an agreed restore went on without [is not made again afterwards](tail-brings-back-lost-ids.md). It only gives keys back.
 
 ## What was considered
 
@@ -31,5 +31,4 @@ The Spin model has no tails, so none of this is in it.
 
 With several tails, a second closing: two more round trips without finality. An entry that was never committed may now sort among those that a lost outpost had shown as final, though only when a spent credit is missing.
 
-One case can still be covered and made again. It raises `covered`, and has not been seen: more accounts need covers than there are nanoseconds between the tail's earliest stamp and their spending.
-A tester showed [another](wage-after-opening-paid-twice.md) that we had foreseen, and it is fixed.
+A tester showed [another case](wage-after-opening-paid-twice.md) that we had foreseen, and it is fixed. So is most of [a third](covers-outnumber-their-stamps.md), in which stamps run short.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 )
 
@@ -282,4 +283,64 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 			w.require(err == nil && after.Last == before.Last, "a final period was %+v, and is now %+v, %v", before, after, err)
 		})
 	}
+}
+
+// A lead that is taken back leaves near's stamps a nanosecond apart. Its last entry is a wage in its
+// tail, and the advice ends there. So its stream has room for one cover, and third's wages need more.
+func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) {
+	const earners = watchedAccounts
+	w := calmWorld(t)
+	w.opened = nil
+	w.blackout(far, true)
+	w.stall(far)
+	for _, payer := range payers {
+		w.payUnchecked(payer, w.bulk(payer, 200))
+	}
+	s := &wages{world: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	var credits, debits []ledger.Request
+	for n := range uint32(earners) {
+		credits = append(credits, w.payment(w.richAccount(third), entry.NewAccount(far, n+1), wage))
+		debits = append(debits, w.payment(entry.NewAccount(far, n+1), w.richAccount(far), poor+wage))
+	}
+	for _, lead := range []time.Duration{5 * time.Minute, 0} {
+		w.must(w.command(near, ledger.Control{Lead: &lead}))
+		w.sim.Run(100 * ms)
+	}
+	w.payUnchecked(near, w.bulk(near, 1))
+	w.sim.Run(300 * ms)
+	s.earner, debits[0].Amount = entry.NewAccount(far, 1), poor+2*wage
+	s.send(true, w.payment(w.richAccount(near), s.earner, wage))
+	s.send(false, credits...)
+	w.pass(4 * lightTime)
+	s.lose(near)
+	w.stall(far)
+	w.pass(5 * time.Minute)
+	w.blackout(far, false)
+	w.await(w.net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
+	s.send(false, debits...)
+	s.lose(third)
+	s.bringBack(payers...)
+	for _, home := range payers {
+		w.recovered(home)
+	}
+	w.pass(4 * lightTime)
+	w.requireCovered(earners * wage)
+	b := w.balanceOf(s.earner)
+	w.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+	w.requireKeys(s.batches[near], w.count[near])
+}
+
+// Far has a lead, so a credit that third pays after far's loss sorts before the debit, and makes up for the lost one.
+func TestKnownIssueABalanceByDateIsNegativeBetweenASpendingAndALaterCredit(t *testing.T) {
+	w, earner, lead := calmWorld(t), entry.NewAccount(far, 1), 30*time.Minute
+	w.opened = nil
+	w.must(w.command(far, ledger.Control{Lead: &lead}))
+	w.sim.Run(100 * ms)
+	debit := w.spendALostCredit(earner, func() { w.wait(w.pay(w.richAccount(third), earner, poor)) })
+	l := w.ledgerOf(w.leader(far))
+	spent, err := l.Payment(far, debit)
+	w.must(err)
+	b, err := l.BalanceAt(earner, ledger.Bound{Accepted: spent.Row.AcceptedAt})
+	w.must(err)
+	knowntest.ExpectFailure(t, b.Final >= 0, "as of its spending, the earner has %d", b.Final)
 }

@@ -108,7 +108,7 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 	for i, list := range covers {
 		if cut := &c.Cuts[i]; list != nil {
 			cut.Covers, cut.OpensAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
-		} else if tails.count > 0 && cut.Remade != 0 {
+		} else if tails.count > 0 && (cut.Remade != 0 || i == tails.first) {
 			cut.InPlace, cut.OpensAfter = true, after[i]
 		}
 	}

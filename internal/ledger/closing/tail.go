@@ -16,6 +16,8 @@ import (
 // outpost whose tail can begin first, which has room for them all. It rehearses with its tail, and covers what
 // is still missing. If there are other tails it must see those first, so the closing opens a life that nobody
 // has in its place. That holds finality before its tail, and it is opened by the next closing.
+//
+// If the first tail's stream has too few stamps for those covers, the lost stream with the most takes its part: it waits, tail or not.
 
 // tails sums up the cuts that open with a tail.
 type tails struct {
@@ -42,19 +44,25 @@ func tailsOf(c *Closing, after []entry.Stamp, has func(Cut) bool) tails {
 // rehearseForTails gives the tails that are to be made in place, and the shortfalls without them. They are needed if one may have a credit
 // that was spent: by a kept entry, or by another tail on an advice. A credit that another tail spent as final is on that tail's disk, and so is kept.
 func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry.Stamp) (tails, []history.Shortfall, error) {
-	t, none := tailsOf(c, after, func(cut Cut) bool { return cut.Remade != 0 }), tails{after: history.Endless}
-	r.Split = t.after
-	short, err := l.Rehearse(r)
-	_, late := splitAt(short, t.after)
-	advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
-	if err != nil || late == nil && !advised {
-		return none, short, err
-	}
-	if _, fits := place(late, []Cut{{}}, []entry.Stamp{t.after}); fits { // even if the tails bring nothing
-		return t, short, nil
+	none, roomiest := tails{after: history.Endless}, c.Cuts[slices.Index(after, slices.Min(after))].Stream
+	for _, has := range []func(Cut) bool{
+		func(cut Cut) bool { return cut.Remade != 0 },
+		func(cut Cut) bool { return cut.Remade != 0 || cut.Stream == roomiest },
+	} {
+		t := tailsOf(c, after, has)
+		r.Split = t.after
+		short, err := l.Rehearse(r)
+		_, late := splitAt(short, t.after)
+		advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
+		if err != nil || late == nil && !advised {
+			return none, short, err
+		}
+		if _, fits := place(late, []Cut{{}}, []entry.Stamp{t.after}); fits { // even if the tails bring nothing
+			return t, short, nil
+		}
 	}
 	r.Split = none.after
-	short, err = l.Rehearse(r)
+	short, err := l.Rehearse(r)
 	return none, short, err
 }
 

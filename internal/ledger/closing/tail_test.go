@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger/history"
 )
 
@@ -60,4 +61,16 @@ func TestACutInheritsADateOnlyFromTheIncarnationThatItEnds(t *testing.T) {
 			t.Errorf("after a cut at %d, the date is %d", count, got)
 		}
 	}
+}
+
+// Mars and Ceres are lost, and each has one stamp left before two accounts need their money. One of those credits may be in Mars's tail.
+func TestKnownIssueATailIsCoveredIfNoStreamHasRoomForEveryCover(t *testing.T) {
+	l := promised(mars)
+	l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 51}, history.Shortfall{Account: entry.NewAccount(earth, 2), By: 51})
+	c := &Closing{Cuts: []Cut{{Stream: mars, Count: 5, Remade: 1}, {Stream: ceres, Count: 5}}}
+	l.Peers[ceres].Recovering = true
+	if move, wait, err := l.cover(c); move != nil || wait.Reason != 0 || err != nil {
+		t.Fatal(move, wait, err)
+	}
+	knowntest.ExpectFailure(t, c.Cuts[0].InPlace, "the cuts are %+v", c.Cuts)
 }
