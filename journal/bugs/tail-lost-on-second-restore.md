@@ -8,7 +8,7 @@ A restore sets the disk's tail aside, so the first life's cut lay before it. The
 
 ## Fix
 
-From format 4 on, the tail stays as long as the entries that it follows do. At the end it is compared with the stream, and the rest is made again if the stream ends where the agreement does. Had another life gone on with other entries, the stream would not end there.
+From format 4 on, the tail stays as long as the entries that it follows do, [as far as the first life had it too](tail-brings-back-lost-ids.md). At the end it is compared with the stream, and the rest is made again if the stream ends where the agreement does. Had another life gone on with other entries, the stream would not end there.
 
 The first life may also have remade some of the tail and sent it. Those entries have other stamps, so they didn't match, and their keys and the rest of the tail were lost. A cut now says how many entries its incarnation is to make again, and at those numbers the stamps are left out of the comparison. Every outpost must store that count, so such a closing waits for format 4 everywhere.
 
