@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,6 +23,9 @@ var ErrCorrupt = errors.New("damaged data")
 // ErrVersion means that data is intact, but in a format that this release doesn't read.
 // Nothing is rebuilt or deleted because of it.
 var ErrVersion = errors.New("unknown format version")
+
+// NoRoom reports whether a write failed because the disk is full, or the user's quota on it is spent.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Corruptf describes damage.
 func Corruptf(format string, args ...any) error {

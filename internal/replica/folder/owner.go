@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -140,7 +139,7 @@ func (r *Replica) claim(unproven func() error) error {
 	if err == nil {
 		err = r.owner().mark(r.DataDir)
 	}
-	if errors.Is(err, syscall.ENOSPC) { // a replica on a full disk still votes, and is marked at its next start
+	if disk.NoRoom(err) { // a replica on a full disk still votes, and is marked at its next start
 		return nil
 	}
 	return err

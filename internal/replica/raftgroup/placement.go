@@ -2,7 +2,6 @@ package raftgroup
 
 import (
 	"errors"
-	"syscall"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/wire"
@@ -190,7 +189,7 @@ func (f folder) readPlacements(lineage uint64) (witness.Placements, error) {
 // writePlacements leaves them to the witness if the disk is full, since a replica on a full disk still votes.
 func (f folder) writePlacements(lineage uint64, p witness.Placements) error {
 	err := disk.WriteFile(f.fs, f.path(placementsName), folderVersion, appendPlacements(wire.Uint(nil, lineage), p))
-	if errors.Is(err, syscall.ENOSPC) {
+	if disk.NoRoom(err) {
 		return nil
 	}
 	return err

@@ -221,15 +221,17 @@ func TestVouchEndsEarlierPlacements(t *testing.T) {
 }
 
 func TestPeerWithAFullDiskStillKeepsAPlacement(t *testing.T) {
-	c := startedCluster(t, 1, 3)
-	c.sim.Run(time.Second)
-	f := c.followers()
-	full, rebooted := f[0], f[1]
-	full.onWrite = func(errorfs.Op) error { return errors.Join(syscall.ENOSPC, errorfs.ErrInjected) }
-	c.cutPower(rebooted)
-	c.start(rebooted)
-	c.await(time.Second, "the rebooted replica to vote", rebooted.is(raftgroup.RoleFollower))
-	c.require(full.fatal == nil, "its peer halted: %v", full.fatal)
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		c := startedCluster(t, 1, 3)
+		c.sim.Run(time.Second)
+		f := c.followers()
+		full, rebooted := f[0], f[1]
+		full.onWrite = func(errorfs.Op) error { return errors.Join(errno, errorfs.ErrInjected) }
+		c.cutPower(rebooted)
+		c.start(rebooted)
+		c.await(time.Second, "the rebooted replica to vote", rebooted.is(raftgroup.RoleFollower))
+		c.require(full.fatal == nil, "its peer halted: %v", full.fatal)
+	}
 }
 
 // A vouch goes on without a peer, which therefore never hears of the move. If that peer returns after all, beside the old

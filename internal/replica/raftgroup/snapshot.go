@@ -1,10 +1,9 @@
 package raftgroup
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/transfer"
 )
@@ -80,7 +79,7 @@ func (r *replica) save(s *stored, snap *Snapshot, fetching bool) (err error) {
 			err = f.dropIncoming()
 		}
 	}
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && !disk.NoRoom(err) {
 		r.report(fmt.Errorf("save a snapshot: %w", err))
 	}
 	return err

@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -142,7 +141,7 @@ func (r *replica) startTransfers(s *stored) {
 func (r *replica) onFetched(point raftlog.Point, err error) {
 	g := r.g
 	switch {
-	case errors.Is(err, transfer.ErrInterrupted) || errors.Is(err, disk.ErrCorrupt) || errors.Is(err, syscall.ENOSPC):
+	case errors.Is(err, transfer.ErrInterrupted) || errors.Is(err, disk.ErrCorrupt) || disk.NoRoom(err):
 		g.log.Warn("the snapshot will be fetched again", "error", err)
 		r.failures++
 		g.after(upTicks*tick, func() { r.fetching = false })
