@@ -1,20 +1,20 @@
-# After a step back and a reboot, the next upgrade waits for every peer
+# After a step back and a reboot, the next upgrade waited for every peer
 
-A tester, a model, showed this on real processes. A replica was upgraded, went back to the third release, and its machine rebooted. Upgraded again while a peer was down, it waited for that peer or a vouch,
-and the outpost took no payments. Nothing was lost. **It is not fixed.**
+**Found by** a tester, which was a model, on real processes. A replica was upgraded, went back to the third release, and its machine rebooted. Upgraded again while a peer was down, it waited for that peer or a vouch,
+and the outpost took no payments. Nothing was lost.
 
-## Cause
+**Cause.** The first upgrade left the replica's placement on its disk and with its peers. The reboot took the witness that held it, and the third release's witness has no placements.
+So the inherited witness didn't match, and the replica counted as having none.
 
-The first upgrade left the replica's placement on its disk and with its peers. The reboot took the witness that held it, and the third release's witness has no placements.
-So the inherited witness doesn't match, and the replica counts as having none.
+**Fix.** Such an upgrade is now like a first one. The inherited witness stands for the disk's placement, the peers must show that they know no later one, and the replica then draws a new one.
+It can't keep the old number: the third release draws none when a replica moves, so a machine that it has left may still have a witness with that number.
 
-## Why it is left
+**The obvious form of that loses payments.** A disk also stores a later number of its own slot when a peer tells it of one. An old copy with an inherited witness would learn the number, be restarted,
+and take it for its own. So `placements` now says how far the log had come when the disk took its number. The witness stands for that number only if it has seen a later write,
+which an old copy that has been found out never makes.
 
-The inherited witness could take the disk's placement. But a placement shows that no other machine has run the replica since, only because each move draws a new one, and the third release draws none.
-A replica that moved there would bring its number along, while the machine that it left may still have a witness with the same number. The peers could not tell the two apart, which is [how payments were lost before](stale-witness-after-move.md).
+**What it doesn't guard.** A move under the third release, until the peers have the new number. That is so for a first upgrade too.
 
-A first upgrade draws a new placement once its witness stands. Doing that here too may be sound, but it changes who may vote, and there was no time for the argument and the random faults that this needs. It was not built.
+**Tests.** `TestUpgradeAfterAStepBackNeedsOnlyAMajority` failed before. `TestInheritedWitnessDoesNotTakeALaterPlacement` fails with the obvious form. The tester's script holds.
 
-## What to do
-
-Have all the outpost's replicas up for the upgrade that follows a step back. `replica restart` refuses with a peer down.
+**Cost.** A few bytes in a file of format 4.

@@ -33,7 +33,8 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	r := newReplica(g, id, log, stored)
 	saw, err := r.checkWitness()
 	if err == nil {
-		r.placements.kept, err = g.folder.readPlacements(id.lineage)
+		r.placements.storedPlacements, err = g.folder.readPlacements(id.lineage)
+		r.witnessed = r.witnessed && r.placements.witnessCovers(c.Slot, saw)
 	}
 	if err == nil {
 		err = g.folder.tidy(stored.generation)

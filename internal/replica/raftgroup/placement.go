@@ -26,7 +26,7 @@ const (
 // placement is a process's knowledge of placements.
 type placement struct {
 	known witness.Placements
-	// own is 0 until the replica has drawn one, or has found it in its witness.
+	// own is 0 until the replica has drawn one, or has found it in its witness. An earlier release's witness has none.
 	own uint64
 	// settled says that no later one can have taken part in Raft.
 	settled bool
@@ -38,16 +38,41 @@ func (g *Group) drawPlacement(leap uint64) {
 	p.known[slot] = p.own
 }
 
+// storedPlacements is what a disk keeps.
+type storedPlacements struct {
+	kept witness.Placements
+	// since is how far the disk had come when it took the number of its own slot.
+	since witness.DiskState
+}
+
+// witnessCovers reports whether the placement that the disk names for its slot is no later than the witness.
+//
+// An earlier release's witness names none. If that release has written the log since the disk took its number, it has run
+// here after that placement, as it has after a step back. Otherwise the number may be a peer's news of a later one.
+func (s *storedPlacements) witnessCovers(slot int, saw witness.Record) bool {
+	own := saw.Placements[slot]
+	return own >= s.kept[slot] || own == 0 && s.since.Before(saw.DiskState)
+}
+
+// with gives what a disk in the state now stores to keep p.
+func (s storedPlacements) with(slot int, p witness.Placements, now witness.DiskState) storedPlacements {
+	if p[slot] != s.kept[slot] {
+		s.since = now
+	}
+	s.kept = p
+	return s
+}
+
 // resumePlacement begins a replica from what its disk and witness know, and what the process knew before it was opened.
 func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
 	p.known = p.known.Merge(r.placements.kept).Merge(r.witnessPlacements)
 	r.keepPlacements()
-	r.witnessed = r.witnessed && r.witnessPlacements[slot] == p.known[slot]
+	r.witnessed = r.witnessed && p.known[slot] == max(r.placements.kept[slot], r.witnessPlacements[slot])
 	switch {
 	case r.witnessed:
-		p.own = p.known[slot]
+		p.own = r.witnessPlacements[slot]
 	case g.trust.current:
 		g.doubt()
 	}
@@ -56,9 +81,10 @@ func (r *replica) resumePlacement() {
 // learnPlacements takes in what a peer knows. It reports false if the replica has stopped as a result.
 func (r *replica) learnPlacements(others witness.Placements) bool {
 	g, p := r.g, &r.g.placement
+	later := others[g.config.Slot] > p.known[g.config.Slot]
 	p.known = p.known.Merge(others)
 	r.keepPlacements()
-	if p.known[g.config.Slot] == p.own || p.own == 0 && !r.witnessed {
+	if !later || p.own == 0 && !r.witnessed {
 		return true
 	}
 	g.log.Warn("this replica has been started elsewhere since this machine's witness began, so its disk may be an old copy")
@@ -178,17 +204,18 @@ func readPlacements(in *wire.Reader) (p witness.Placements) {
 
 // readPlacements gives none if the file is missing or damaged. The witness has them too, and a replica with no witness
 // learns them from its peers before it backs one. The file is for when all the machines have rebooted.
-func (f folder) readPlacements(lineage uint64) (witness.Placements, error) {
+func (f folder) readPlacements(lineage uint64) (storedPlacements, error) {
 	in, err := f.read(f.path(placementsName))
 	if errors.Is(err, disk.ErrCorrupt) || UnreadableFile(err) != "" || err == nil && in.Uint() != lineage {
-		return witness.Placements{}, nil
+		return storedPlacements{}, nil
 	}
-	return readPlacements(&in), err
+	return storedPlacements{readPlacements(&in), witness.DiskState{Lineage: lineage, ID: in.Uint(), Seq: in.Uint()}}, err
 }
 
 // writePlacements leaves them to the witness if the disk is full, since a replica on a full disk still votes.
-func (f folder) writePlacements(lineage uint64, p witness.Placements) error {
-	err := disk.WriteFile(f.fs, f.path(placementsName), folderVersion, appendPlacements(wire.Uint(nil, lineage), p))
+func (f folder) writePlacements(lineage uint64, s storedPlacements) error {
+	data := wire.Uint(wire.Uint(appendPlacements(wire.Uint(nil, lineage), s.kept), s.since.ID), s.since.Seq)
+	err := disk.WriteFile(f.fs, f.path(placementsName), folderVersion, data)
 	if disk.NoRoom(err) {
 		return nil
 	}

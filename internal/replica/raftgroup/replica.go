@@ -50,7 +50,10 @@ type replica struct {
 	lastIndex uint64
 
 	// placements has those that the disk and the witness keep, and those that they will after the queued write.
-	placements struct{ kept, queued witness.Placements }
+	placements struct {
+		storedPlacements
+		queued witness.Placements
+	}
 	// witnessPlacements are those that the witness had when the folder was opened.
 	witnessPlacements witness.Placements
 

@@ -57,14 +57,17 @@ func (r *replica) nextRecord(w *write) (*raftlog.Record, witness.DiskState) {
 }
 
 func (r *replica) startWrite() {
-	w, placements := r.queued, r.placements.queued
+	w, slot := r.queued, r.g.config.Slot
 	r.queued = write{}
 	record, after := r.nextRecord(&w)
-	newPlacements := placements != r.placements.kept
+	placements := r.placements.with(slot, r.placements.queued, after)
+	newPlacements := placements.kept != r.placements.kept
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
 		return
 	}
+	seen := witness.Record{DiskState: after, Placements: placements.kept}
+	seen.Placements[slot] = r.g.placement.own
 	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
 	r.writing = true
 	r.g.logLoop.Post(func() {
@@ -79,7 +82,7 @@ func (r *replica) startWrite() {
 			err = r.g.folder.writePlacements(r.identity.lineage, placements)
 		}
 		if err == nil && witnessed {
-			err = r.g.config.Witness.Record(witness.Record{DiskState: after, Placements: placements})
+			err = r.g.config.Witness.Record(seen)
 		}
 		if err != nil {
 			r.g.logFailed(err)
@@ -91,7 +94,7 @@ func (r *replica) startWrite() {
 				r.log.Publish(record)
 				r.announceSynced()
 			}
-			r.writing, r.placements.kept = false, placements
+			r.writing, r.placements.storedPlacements = false, placements
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.updateTrust()
