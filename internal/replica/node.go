@@ -49,6 +49,9 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 	if err := f.ClaimData(); err != nil {
 		return nil, err
 	}
+	if err := f.CheckNotACopy(); err != nil {
+		return nil, err
+	}
 	if n.host, err = newHost(f, version); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,19 @@ func StateOf(fs vfs.FS, dir string, slot, replicas int) (state witness.DiskState
 	return id.diskState(log), log.Close()
 }
 
+// SameReplica reports whether two folders hold the data of one member of one group, as a folder and its copy do.
+func SameReplica(fs vfs.FS, a, b string) bool {
+	var identities [2]string
+	for i, f := range []folder{{fs, a}, {fs, b}} {
+		in, err := f.read(f.path(identityName))
+		if err != nil {
+			return false
+		}
+		identities[i] = string(in.Rest)
+	}
+	return identities[0] == identities[1]
+}
+
 // Verify reads all of a copy for which Export or Salvage returned index. Unless the copy is whole,
 // the error wraps disk.ErrCorrupt. The checksums alone can't tell, because a log that was cut
 // short looks like one whose last write was torn.
