@@ -10,4 +10,4 @@ and A's intact disk gave `EIO` for its first seconds. All 20 were lost. The last
 **Tests.** `TestPassingReadErrorsDoNotLetAnOldCopyServe` has both. `TestRebootedPeersWaitForAnUnreadableDiskUntilAVouch` replaces the test which asked that the peers go on by themselves,
 and `TestRandomFaults` now has an operator empty the unreadable disk if no majority is current without it.
 
-**Cost.** After a power cut, a lasting bad sector in a file that a start reads stops the outpost until an operator vouches or empties that folder. The other file says why no rule can avoid that.
+**Cost.** After a power cut, a lasting bad sector stopped the outpost again. The other file has the later fix, in which A shows where its log ends.

@@ -18,6 +18,7 @@ import (
 // Even then it goes on reading until they have admitted it afresh.
 //
 // A peer that has rebooted is not well, however long it waits: it may be an old copy of what only this disk still holds (R10).
+// It can find out that it is not, if this replica still knows where its log ends (log_end.go).
 const (
 	rereadEvery = time.Second
 	rereads     = 5
@@ -55,7 +56,7 @@ func (g *Group) ReadFailed(err error, machineStopped bool) {
 // awaitReadable closes the replica until the file can be read, or has proved to be damaged.
 func (g *Group) awaitReadable(cause error) {
 	g.log.Error("a file can't be read; trying it again, and rebuilding if the other replicas are well", "error", cause)
-	g.unreadable = cause
+	g.unreadable, g.remains = cause, nil
 	g.closeReplica(func() { g.reread(cause, 0) })
 }
 
@@ -77,6 +78,9 @@ func (g *Group) reread(cause error, failures int) {
 				g.startRejoin(fmt.Errorf("a file stays unreadable: %w", cause))
 				g.unreadable = cause
 				g.reread(cause, 0)
+			}
+			if g.unreadable != nil {
+				g.recall()
 			}
 		})
 	})

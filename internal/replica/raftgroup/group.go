@@ -48,7 +48,8 @@ type Group struct {
 
 	replica      *replica // nil while rejoining, or while the folder is being changed
 	rejoin       *rejoin
-	unreadable   error // while the folder is closed for it
+	unreadable   error    // while the folder is closed for it
+	remains      *remains // of the folder that is closed for it, once they have been read
 	trust        trust
 	placement    placement
 	peers        []peer

@@ -156,6 +156,10 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 		if len(p.hello.members) > 0 {
 			h.replaces = p.hello.members[g.config.Slot].id
 		}
+	case g.speaksFromRemains(p):
+		end := g.remains.end
+		lineage, h.id, h.term, h.last, h.placements = end.Lineage, end.ID, end.Term, end.last(), g.remains.placements
+		h.echo, h.standing, h.members = p.hello.run, standingUnsure, p.hello.members // it knows no later members
 	default:
 		return h, 0, false
 	}

@@ -45,6 +45,9 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	if err == nil && r.witnessed { // the disk may be a write or two ahead
 		err = c.Witness.Record(witness.Record{DiskState: r.diskState(), Placements: saw.Placements})
 	}
+	if err == nil && c.Replicas > 1 {
+		r.endFile, err = g.folder.openLogEnd(logEnd{r.diskState(), log.Last().Term})
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}

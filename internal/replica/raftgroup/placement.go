@@ -212,12 +212,7 @@ func (f folder) readPlacements(lineage uint64) (storedPlacements, error) {
 	return storedPlacements{readPlacements(&in), witness.DiskState{Lineage: lineage, ID: in.Uint(), Seq: in.Uint()}}, err
 }
 
-// writePlacements leaves them to the witness if the disk is full, since a replica on a full disk still votes.
 func (f folder) writePlacements(lineage uint64, s storedPlacements) error {
 	data := wire.Uint(wire.Uint(appendPlacements(wire.Uint(nil, lineage), s.kept), s.since.ID), s.since.Seq)
-	err := disk.WriteFile(f.fs, f.path(placementsName), folderVersion, data)
-	if disk.NoRoom(err) {
-		return nil
-	}
-	return err
+	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, data)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -33,6 +34,8 @@ type replica struct {
 	// witnessed says that the disk is as the witness last saw it, and that no later placement is known.
 	witnessed bool
 	log       *raftlog.Log
+	// endFile is the open file of logEndName, if there is one. It belongs to the log's loop.
+	endFile vfs.File
 	// stopped makes the tasks that it has queued on any loop do nothing.
 	stopped atomic.Bool
 	// broken says that the machine has failed, and must be given nothing more.
@@ -136,7 +139,11 @@ func (r *replica) stop() {
 
 // closeFiles may be called once no loop uses the replica.
 func (r *replica) closeFiles() {
-	if err := errors.Join(r.source.Close(), r.fetcher.Close(), r.log.Close()); err != nil {
+	err := errors.Join(r.source.Close(), r.fetcher.Close(), r.log.Close())
+	if r.endFile != nil {
+		err = errors.Join(err, r.endFile.Close())
+	}
+	if err != nil {
 		r.g.log.Warn("closing the replica's files", "error", err)
 	}
 }

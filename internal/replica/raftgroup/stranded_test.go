@@ -143,9 +143,11 @@ func TestHandOverPassesOverAFollowerThatIsReplaying(t *testing.T) {
 	}
 }
 
+// It doesn't even know where its log ends.
 func TestRebootedPeersWaitForAnUnreadableDiskUntilAVouch(t *testing.T) {
 	eachSize(t, []int{3, 5}, func(_ *testing.T, c *cluster) {
 		c.cutPower(c.nodes...)
+		c.flipBit(c.nodes[0].disk, dataDir+"/state-of-log")
 		c.nodes[0].badSector = dataDir + "/snapshot"
 		c.start(c.nodes...)
 		c.requireNoService(c.nodes...)

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -76,10 +77,12 @@ func (r *replica) startWrite() {
 		}
 		var err error
 		if record != nil {
-			err = r.log.Write(record)
+			err = r.writeRecord(record, after)
 		}
 		if err == nil && newPlacements {
-			err = r.g.folder.writePlacements(r.identity.lineage, placements)
+			if err = r.g.folder.writePlacements(r.identity.lineage, placements); disk.NoRoom(err) {
+				err = nil // the witness keeps them, since a replica on a full disk still votes
+			}
 		}
 		if err == nil && witnessed {
 			err = r.g.config.Witness.Record(seen)
