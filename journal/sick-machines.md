@@ -116,7 +116,7 @@ A follower that clients can't reach looks idle, since the Go client calls only t
 alarm. `meridian status` asks them all anyway, so it raises this alarm itself, and the one for a replica that answers it but that its peers don't hear.
 
 A follower's card of 5 Mbit/s is enough for 6,000 payments a second: its round trips rose from 4 ms to 5 or 6. Only traffic sent to test the card would find it, and that would
-make a narrow card worse. Not built. If such a follower comes to lead, it is found then.
+make a narrow card worse. It was [built later](bugs/j30-slow-follower-not-named.md), with probes that take 3% of such a card.
 
 `status --json` is not the API's message. It merges many replicas' answers, and its documented fields have other names and units, so both stay.
 

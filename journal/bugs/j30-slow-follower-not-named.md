@@ -1,6 +1,16 @@
-# A follower with a slow network card is not named
+# A follower with a slow network card was not named
 
-Still open, and not attempted. The journal on [sick machines](../sick-machines.md) first admitted it.
+**Found by** a model, while it measured [sick machines](../sick-machines.md). A tester, also a model, wrote the script. A follower's card sent 5 Mbit/s, and `status` said only that it followed. A hand-over could choose it.
 
-A follower sends little but acknowledgements, so a card of 5 Mbit/s shows only once it leads. It is then [named, and hands over](saturated-leader-stays.md), if its uplink fills.
-Finding it sooner takes test traffic between replicas. The script `leads/j30-slow-follower-not-named` is expected to fail.
+**Cause.** Health watched only the traffic that there was, and a follower sends little but acknowledgements.
+
+**Fix.** Every 2 s a replica sends each peer a short message with 16 KiB behind it. The peer reports how far apart they came, and that counts as part of the round trip. It reports the least of three,
+since a busy machine can hold up any one, while a narrow card holds up all. The rules for slow replicas are unchanged: only the way to the nearest majority counts, so the card's peers are not blamed, and machines that are all alike are all well.
+
+The kernel's delivery rate would need no message, but a sender that is idle never measures more than it sends.
+
+**Test.** `TestFollowerWithANarrowCardIsNamed` fails without the probes. The script, which puts a real `tc` class before the kernel, holds: the follower "makes others wait 34ms".
+
+**What it doesn't find.** A card of over about 10 Mbit/s adds less than the 10 ms that any slow replica must. It is [found if it fills](saturated-leader-stays.md) at a leader. The third release neither sends nor answers probes.
+
+**Cost.** 66 kbit/s to each peer. An acknowledgement can wait behind a probe, about once a second: for 1.3 ms on a card of 100 Mbit/s, and 0.13 at a gigabit.

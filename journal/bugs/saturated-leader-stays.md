@@ -9,7 +9,7 @@ holds the bytes up by not reading. So bursts on a good network and busy follower
 
 We did not take the suggested time from an append to its acknowledgement. That also holds the followers' disks and processors, and would have blamed the leader for any overload.
 
-In the script the leader now hands over, and the shop's median wait is 4 ms. A follower with the same card is not named.
+In the script the leader now hands over, and the shop's median wait is 4 ms. A follower with the same card is not named, though [one with a narrower card is](j30-slow-follower-not-named.md).
 
 **Tests.** `health.TestOnlyALastingBacklogInTheNetworkIsAWait`, `tcp.TestASlowNetworkShowsAsABacklog` for the sum, and `tcp.TestTheKernelTellsOfBytesThatWait` for the kernel's figures. Other systems than Linux don't give them.
 

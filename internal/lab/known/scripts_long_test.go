@@ -25,7 +25,7 @@ const (
 )
 
 // byChance has the scripts whose bugs show only in some runs, or only on a busy or a quiet host. That one of them holds, or misses its moment, proves nothing.
-var byChance = []string{"leads/j30-slow-follower-not-named", "stress/known-n4-j11-flood-memory"}
+var byChance = []string{"stress/known-n4-j11-flood-memory"}
 
 func TestKnownIssues(t *testing.T) {
 	source, err := filepath.Abs(root)

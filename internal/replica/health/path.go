@@ -28,6 +28,12 @@ type Path struct {
 	// backlog is the transport's last, and queued is how long entries have waited behind such backlogs.
 	backlog Backlog
 	queued  window
+	// probe is the peer's last short probe, which came at probedAt. gaps has how long after theirs the last long ones came.
+	probe    uint64
+	probedAt time.Duration
+	gaps     [3]time.Duration
+	// Carried is the peer's ProbeTook, and so how long a small batch takes to reach it.
+	Carried time.Duration
 }
 
 // Packets counts what a transport has sent to a peer, and how much of that it had to send again.
@@ -86,6 +92,19 @@ func (p *Path) Queue(now time.Duration, backlog Backlog) {
 	p.backlog = backlog
 }
 
+// Probed takes the time at which one of a pair of probes came from the peer, who sends the long one just behind the short.
+func (p *Path) Probed(now time.Duration, serial uint64, long bool) {
+	if !long {
+		p.probe, p.probedAt = serial, now
+	} else if serial == p.probe {
+		copy(p.gaps[1:], p.gaps[:])
+		p.gaps[0] = now - p.probedAt
+	}
+}
+
+// ProbeTook is the least that the peer's last few probes took. Anything may hold up one, but a narrow card holds up all.
+func (p *Path) ProbeTook() time.Duration { return slices.Min(p.gaps[:]) }
+
 // Timing is for a heartbeat that is sent now.
 func (p *Path) Timing(now time.Duration) Timing {
 	return Timing{sent: now, echo: p.heard.sent, held: now - p.heardAt, loss: p.loss}
@@ -107,7 +126,7 @@ func (p *Path) waits(now time.Duration) (w Waits) {
 		return w
 	}
 	queued, _ := p.queued.mean(now)
-	w[RoundTrip], w[Loss] = time.Duration(trip+queued), max(p.loss, p.heard.loss)
+	w[RoundTrip], w[Loss] = time.Duration(trip+queued)+min(max(p.Carried, 0), span), max(p.loss, p.heard.loss)
 	return w
 }
 

@@ -44,6 +44,8 @@ type cluster struct {
 	diskDelay time.Duration
 	// intercept, if set, may take a message off the network, and call arrive later or never.
 	intercept func(from, to *node, arrive func()) (taken bool)
+	// probed has the replicas take the network for a real one.
+	probed bool
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -70,6 +72,9 @@ type node struct {
 	rate int
 	// from has those connections, by slot and lane.
 	from [9][raftgroup.Lanes]connection
+	// card, if set, is the bytes a second that it can send in all. It is busy until cardBusy.
+	card     int
+	cardBusy time.Duration
 	// badSector is a file that can't be read, until it is moved or replaced.
 	badSector string
 
@@ -177,9 +182,13 @@ func (c *cluster) tryStart(n *node) error {
 	}))
 	m := &machine{c: c, n: n}
 	n.monitor = health.NewMonitor(runtime{process, n.slot})
+	var transport raftgroup.Transport = port{c, n, process}
+	if c.probed {
+		transport = countingPort{port{c, n, process}}
+	}
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
-		Transport: port{c, n, process}, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
+		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
 		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {
 			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)
@@ -228,6 +237,10 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		if queued = conn.busy - now; len(msg) > longMessage {
 			conn.long = conn.busy
 		}
+	}
+	if n, now := p.from, c.sim.Now(); n.card > 0 {
+		n.cardBusy = max(n.cardBusy, now) + time.Duration(len(msg))*time.Second/time.Duration(n.card)
+		queued += n.cardBusy - now
 	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
 	c.carry(p.from, c.nodes[to], queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)

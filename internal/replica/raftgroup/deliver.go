@@ -11,6 +11,10 @@ func (g *Group) Deliver(from int, msg []byte) {
 		g.receiveDigest(from, e)
 		return
 	}
+	if err == nil && e.kind == kindProbe {
+		g.receiveProbe(from, e)
+		return
+	}
 	const taskSize = 256
 	size := int64(len(msg) + taskSize)
 	if g.inbound.Load() > maxInbound {

@@ -50,6 +50,8 @@ func (g *Group) beat() {
 		if counter, ok := g.config.Transport.(PacketCounter); ok {
 			p.path.Count(counter.Packets(slot))
 			p.path.Queue(now, counter.Backlog(slot))
+			p.path.Carried = p.hello.probeTook
+			g.probe(slot)
 		}
 		if paths = append(paths, &p.path); g.isUp(slot) {
 			figures[slot] = p.figures
@@ -132,7 +134,7 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 	return nil
 }
 
-// PacketCounter is a Transport that knows how many of its packets are lost, though it sends them again, and how long entries wait to be sent.
+// PacketCounter is a Transport over a real network, which is worth probing. It knows how many of its packets are lost, though it sends them again, and how long entries wait to be sent.
 // Its methods must not block.
 type PacketCounter interface {
 	Packets(to int) health.Packets

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"time"
 
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
@@ -60,6 +61,8 @@ type hello struct {
 	stalled bool
 	// faults belong with its health figures, which have no room for them.
 	faults health.Faults
+	// probeTook is how long the receiver's probes take to come in.
+	probeTook time.Duration
 }
 
 // votes reports whether the sender, which must not be empty, knows itself to be a voter. A new learner's members
@@ -80,7 +83,7 @@ func (h *hello) append(dst []byte) []byte {
 // appendFormat4 follows append, for a receiver that reads it.
 func (h *hello) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
-	return wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults)
+	return wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -93,6 +96,7 @@ func decodeHello(body []byte) (hello, error) {
 	if len(in.Rest) > 0 {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
+		h.probeTook = time.Duration(in.Int())
 	}
 	return h, in.Close()
 }
@@ -140,7 +144,7 @@ func (g *Group) noteRival(slot int, run uint64) {
 func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 	p := &g.peers[slot]
 	g.hellos++
-	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults}
+	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, probeTook: p.path.ProbeTook()}
 	switch r := g.replica; {
 	case r != nil:
 		h.standing = standingUnsure

@@ -22,6 +22,7 @@ const (
 	kindHeartbeat
 	kindSynced
 	kindPlacedRaft
+	kindProbe
 	kinds
 )
 
