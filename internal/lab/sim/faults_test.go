@@ -34,7 +34,7 @@ func (m *machine) kill() {
 	m.process.Kill()
 	m.process = nil
 	for _, peer := range m.w.outposts[m.home] {
-		m.tell(peer, raftgroup.LaneControl, func(g *raftgroup.Group) { g.PeerDown(m.slot) })
+		m.tell(peer, raftgroup.LaneControl, 0, func(g *raftgroup.Group) { g.PeerDown(m.slot) })
 	}
 }
 

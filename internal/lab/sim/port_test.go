@@ -26,7 +26,7 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		msg = w.tamper(w.outposts[p.from.home][to], msg)
 	}
 	send := func() {
-		p.from.tell(w.outposts[p.from.home][to], lane, func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
+		p.from.tell(w.outposts[p.from.home][to], lane, len(msg), func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
 	}
 	if w.rand.Float64() >= w.peerLoss {
 		send()
@@ -36,12 +36,12 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	}
 }
 
-func (m *machine) tell(peer *machine, lane raftgroup.Lane, arrive func(*raftgroup.Group)) {
-	if m.mute || peer.deaf {
+func (m *machine) tell(peer *machine, lane raftgroup.Lane, size int, arrive func(*raftgroup.Group)) {
+	if m.mute || peer.deaf || m.wiring.apart == peer || peer.wiring.apart == m {
 		return
 	}
 	now := m.w.sim.Now()
-	at := now + m.sendDelay + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
+	at := now + m.sendDelay + m.queue(peer, lane, size) + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
 	if last := m.w.lastEntries; last != nil && lane == raftgroup.LaneLog {
 		at = max(at, last[peer])
 		last[peer] = at

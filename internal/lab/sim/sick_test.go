@@ -67,6 +67,7 @@ func (m *machine) stutter() {
 // cure undoes the sicknesses that revive and heal don't.
 func (m *machine) cure() {
 	m.sendDelay, m.stutters, m.missesUntil, m.unheard = 0, false, 0, false
+	m.longest, m.wiring.rate, m.wiring.apart = 0, 0, nil
 	if m.process != nil {
 		m.process.Release()
 	}

@@ -102,6 +102,7 @@ type machine struct {
 	deaf, mute   bool
 	// longest, if set, is the longest message that gets through to its peers.
 	longest int
+	wiring  wiring
 	// sendDelay holds up what it sends to its peers, and stutters pauses it again and again.
 	sendDelay time.Duration
 	stutters  bool
