@@ -33,7 +33,8 @@ type gossip struct {
 	onReplicas func([]MemberStatus)
 
 	// surveyed is the part of this replica's description that takes I/O to find out.
-	surveyed atomic.Pointer[MemberStatus]
+	surveyed  atomic.Pointer[MemberStatus]
+	unreached atomic.Uint64
 
 	mu     sync.Mutex
 	latest []MemberStatus
@@ -73,7 +74,7 @@ func (g *gossip) self() MemberStatus {
 		summary := l.Summary()
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
-	s.Wall, s.Clock, s.Hearing = g.host.Wall(), g.vote(), g.hearing()
+	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
 	return s
 }
 

@@ -54,6 +54,9 @@ func (p place) restartRisks(m *MemberStatus, v *health.Verdict, apart uint64) (r
 	if v.Has(health.Uncertified) {
 		reasons = append(reasons, "its certificate has expired")
 	}
+	if v.Has(health.Unreached) {
+		reasons = append(reasons, "the other replicas can't connect to its API")
+	}
 	for slot := range p.replicas() {
 		if apart&(1<<slot) != 0 {
 			reasons = append(reasons, "unlike other replicas, it doesn't hear "+p.net.ReplicaName(p.home, slot))
@@ -101,6 +104,29 @@ func (r *Replica) verdicts(g *raftgroup.Status) []health.Verdict {
 
 // Watch has the replica count as sick while l is stuck.
 func (r *Replica) Watch(name string, l health.Poster) { r.monitor.Watch(name, l, health.Background) }
+
+// SetUnreached says whether this replica fails to connect to another's API.
+func (r *Replica) SetUnreached(slot int, unreached bool) {
+	if unreached {
+		r.gossip.unreached.Or(1 << slot)
+	} else {
+		r.gossip.unreached.And(^uint64(1 << slot))
+	}
+}
+
+// reachFault is health.Unreached if all the replicas that are heard say so of this one. If only some do, the fault may be theirs.
+func (r *Replica) reachFault() (fault health.Faults) {
+	for slot, m := range r.gossip.all() {
+		if slot == r.slot || m.Role == roleUnreachable {
+			continue
+		}
+		if m.Unreached&(1<<r.slot) == 0 {
+			return 0
+		}
+		fault = health.Unreached
+	}
+	return fault
+}
 
 // Blocked names a stuck loop that keeps this replica from answering, if there is one.
 func (r *Replica) Blocked() string { return r.monitor.Blocking() }

@@ -120,7 +120,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	watch := linkWatch{place: here, links: r.links, at: now()}
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
-		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults)
+		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
 	})
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)

@@ -30,6 +30,8 @@ type MemberStatus struct {
 	CertTrouble string `json:",omitempty"`
 	// StartTrouble says why the replica could not start again from its folder, if it could not.
 	StartTrouble string `json:",omitempty"`
+	// Unreached has a bit for each replica that this one hears, and whose API it can't connect to.
+	Unreached uint64 `json:",omitempty"`
 	// ReceiverSilent says that the outpost has a receiver, and that this replica doesn't hear it.
 	ReceiverSilent bool `json:",omitempty"`
 	// FinalPosition and AppliedAt, the outpost's clock, are as of the last step that it applied.

@@ -58,6 +58,7 @@ type Node interface {
 	LogPaused() bool
 	Standing() raftgroup.Status
 	Blocked() string
+	SetUnreached(slot int, unreached bool)
 	Leader() int
 	Now() entry.Time
 	DatedFor() time.Duration
@@ -158,6 +159,11 @@ func Serve(ctx context.Context, config Config) error {
 	s.shares.watchConnections(server)
 	go s.sweep(ctx)
 	go s.awaitCatchUp(ctx)
+	for slot := range r.Peers() {
+		if slot != r.Slot {
+			go s.watchReach(ctx, slot)
+		}
+	}
 	server.Protocols.SetHTTP1(true)
 	failed := make(chan error, 1)
 	if network.IsLoopback(r.Self().API) {

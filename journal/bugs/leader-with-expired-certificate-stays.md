@@ -8,4 +8,4 @@
 
 **Test.** `TestLeaderWhoseCertificateHasExpiredHandsOver`, and the script on real certificates.
 
-**Not done.** A firewall that closes only the leader's API port to its followers has the same effect, and doesn't move the lead. **Cost.** None.
+**Cost.** None. [A closed API port](leader-with-closed-api-port-stays.md) had the same effect.

@@ -82,6 +82,8 @@ const (
 	Uncertified
 	// Undelivered says that it has lately stepped down, because its entries reached no follower.
 	Undelivered
+	// Unreached says that none of the replicas that hear it can connect to its API.
+	Unreached
 )
 
 // Figures is what a replica says of its own health.

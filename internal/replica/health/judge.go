@@ -50,7 +50,7 @@ func (v *Verdict) Stuck() bool { return v.Figures != nil && v.Figures.Stuck != "
 func (v *Verdict) Has(faults Faults) bool { return v.Figures != nil && v.Figures.Faults&faults != 0 }
 
 // Blocked reports whether payments would wait in vain if it led.
-func (v *Verdict) Blocked() bool { return v.Has(Blocking | Uncertified) }
+func (v *Verdict) Blocked() bool { return v.Has(Blocking | Uncertified | Unreached) }
 
 // StopsWorkUnlike reports whether payments or finality stand still while it leads, and would not under a peer.
 func (v *Verdict) StopsWorkUnlike(peer *Verdict) bool {
@@ -113,7 +113,7 @@ func (v *Verdict) YieldsTo(peer *Verdict) bool {
 	switch {
 	case !v.Sick() || Compare(peer, v) >= 0:
 		return false
-	case v.Stuck() && !v.Has(Uncertified) && !peer.Stuck() && peer.Figures != nil:
+	case v.Stuck() && !v.Has(Uncertified|Unreached) && !peer.Stuck() && peer.Figures != nil:
 		// When all are nearly stuck, they take turns to pass the limit.
 		return 2*max(peer.Figures.Stalled, peer.usual) < v.Figures.Stalled
 	}

@@ -1,0 +1,40 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/grpchealth"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// These trade how long a closed port stops payments against a hand-over for a replica that is only starting or stopping.
+const (
+	reachEvery  = time.Second
+	reachWithin = 3 * time.Second
+	reachTries  = 3
+)
+
+// watchReach tells the replica whether it can connect to the API of another that it hears.
+// Raft has ports of its own, so nothing else shows that no write can be passed to a leader.
+func (s *service) watchReach(ctx context.Context, slot int) {
+	for failed := 0; rpc.Pause(ctx, reachEvery); {
+		was := failed >= reachTries
+		if failed++; !s.node.Standing().Up[slot] || s.connects(ctx, slot) {
+			failed = 0
+		}
+		if is := failed >= reachTries; is != was {
+			s.node.SetUnreached(slot, is)
+		}
+	}
+}
+
+// connects asks for a health check with an empty message. It doesn't mind what the answer is, or how slow.
+func (s *service) connects(ctx context.Context, slot int) bool {
+	_, problem := s.peer(slot).Do(ctx, &rpc.Call{
+		Procedure: "/" + grpchealth.HealthV1ServiceName + "/Check", Request: &api.Done{}, Response: &api.Done{}, Deadline: time.Now().Add(reachWithin),
+	})
+	return problem == nil || problem.Reason != api.ReasonUnreachable && problem.Reason != rpc.ReasonUntrusted
+}
