@@ -60,6 +60,10 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 	if unconfirmed := s.node.Confirm(ctx, l); unconfirmed != nil {
 		return none, unconfirmed
 	}
+	// f may have waited for its turn, and seen what came after a revocation.
+	if l.Revoked(ledger.TokenID(callerOf(ctx).ID)) {
+		return none, errRevoked
+	}
 	return result, err
 }
 
