@@ -176,3 +176,29 @@ func TestAFinalPeriodStaysFinal(t *testing.T) {
 	e.step(m.entries(accountsEach + 1))
 	want(t, "once that entry is here, with its late stamp", e.coverage(paid, nil), "[] false")
 }
+
+// An outpost that starts late dates its payments at the genesis, so those may be from after any time at which a feed starts.
+func TestAFeedThatStartsAtATimeGivesEntriesWhoseDatesAreInDoubt(t *testing.T) {
+	o, shop := newOutpost(t, mars), account(mars, 2)
+	o.clock = genesis
+	amountsSince := func(cursor []byte) string {
+		page, err := o.Feed(shop, cursor, 100)
+		must(t, err)
+		return amountsOf(page.Rows)
+	}
+	start := func(since time.Duration) []byte {
+		cursor, err := o.FeedCursor(ledger.Bound{Accepted: genesis.Add(since)})
+		must(t, err)
+		return cursor
+	}
+	o.pay(account(mars, 1), shop, 5)
+	early := start(6 * day)
+	o.pay(account(mars, 1), shop, 6)
+	want(t, "those from before and after the feed began", amountsSince(early), "[5 6]")
+	o.tick(7 * day)
+	o.pay(account(mars, 1), shop, 7)
+	want(t, "from before the first true date", amountsSince(start(6*day)), "[5 6 7]")
+	o.tick(2 * day)
+	o.pay(account(mars, 1), shop, 8)
+	want(t, "from after it", amountsSince(start(8*day)), "[8]")
+}

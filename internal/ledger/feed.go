@@ -1,6 +1,9 @@
 package ledger
 
-import "meridian.example/meridian/internal/base/entry"
+import (
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
 
 // FeedCursor starts a feed at a position or time, or with what is pending now if since is open.
 func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
@@ -13,9 +16,26 @@ func (qs *Queries) FeedCursor(since Bound) ([]byte, error) {
 		}
 	}
 	if since.Accepted != 0 {
+		if err := qs.rewindToUndated(p.view, counts); err != nil {
+			return nil, err
+		}
 		return p.encodeCursor(acceptedFeedCursor, counts, counts, []entry.Number{entry.Number(since.Accepted)}), nil
 	}
 	return p.encodeCursor(feedCursor, counts, counts, []entry.Number{entry.Number(max(since.Stamp, 0))}), nil
+}
+
+// rewindToUndated lowers each count that ends in entries whose dates are in doubt, since those may be from any time until the next.
+func (qs *Queries) rewindToUndated(view *streamstore.View, counts []entry.Number) error {
+	for s := range entry.Outpost(len(counts)) {
+		last, found, err := view.Get(s, counts[s])
+		if err == nil && found && last.DateInDoubt(qs.genesis) {
+			counts[s], err = view.CountAt(s, entry.OpeningsEnd(qs.genesis))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Feed gives an account's next events. Each entry comes exactly once as final,
@@ -57,7 +77,7 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 			if err != nil || len(page.Rows) == limit {
 				return err
 			}
-			if done[row.Outpost] = row.Number; timeOf(&row) >= since {
+			if done[row.Outpost] = row.Number; timeOf(&row) >= since || tag == acceptedFeedCursor && row.DateInDoubt(qs.genesis) {
 				page.Rows = append(page.Rows, row)
 			}
 		}
