@@ -9,5 +9,12 @@ The stream that lost the credit is such a one, unless its clock was ahead of the
 
 **Test.** `sim.TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending`, whose case with a lead failed before. The random restores check every cover's date.
 
-**What is left.** With a lead, a kept credit can be accepted after a spending and still sort before it. If it makes up for the lost credit there is no cover, and the balance as of a time between the two is negative.
-The final history never is. Covering by dates would bring in money whenever two clocks disagree.
+## Still open
+
+With a lead, a kept credit can be accepted after a spending and still sort before it. If it makes up for the lost credit there is no cover, and the balance as of a time between the two is negative.
+The final history never is. `sim.TestKnownIssueABalanceByDateIsNegativeBetweenASpendingAndALaterCredit` shows it.
+
+[An attempt](cover-dated-after-its-spending.attempt.patch) has the rehearsal count a credit from elsewhere only from its date on. That test then holds. It was not kept, because it makes a restore depend on clocks.
+A neighbour's reading pulls a clock forward, so a spending is nearly always dated after its credit. But nothing in the ledger enforces that, and a tail that is made in place may be dated later than it was.
+One such pair, at an account with no slack, would look like a lost credit. If it is recent, the restore brings in money that nobody lost. If it is old, a restore from peers, which rehearses from the genesis, finds no room for the cover and stops for good.
+That is by reading: one attempt to make such a pair in the simulator failed. Either is far worse than a figure that truly shows an account spending what it turned out not to have.

@@ -13,6 +13,9 @@ They can't be remade as a tail is. A tail is remade only when the stream ends wi
 - Both may have spent the same money. Keeping both makes a balance negative, and a cover would bring in money that no lost credit explains.
 - A client whose answer was lost may have sent the same key to both. The kept side's entries come back without their keys, so the ledger can't tell that retry from a second payment with the same fields.
 
+Making only those again that have funds and match nothing on the kept side is a guess too. In the script, 7 is paid on the side that is given up. In one history it is a debt of its own. In another it is part of the 450 on the kept side,
+which the payer found missing after the disks were put back and paid anew. The backup and the peer are the same in both. [The like attempt](known-n17-final-entries-lost.md#an-attempt-at-the-entries-behind-a-gap) for entries behind a gap was built, and took money that it shouldn't have.
+
 Each such payment therefore needs a person. `backup compare` lists them, and nothing is deleted. It can't write their keys, since only hashes of keys are stored. With a backup from before the fork, or none, the stop doesn't arise.
 
 A fork needs every disk of an outpost put back by hand, or a vouch for an old one.

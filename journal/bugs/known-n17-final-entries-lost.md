@@ -1,6 +1,6 @@
 # An outpost that loses all its disks loses entries that it showed as final
 
-Still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. No attempt was built, since the following shows that none can work within the brief.
+Still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. The following shows that no fix can work within the brief. One part of the loss is not covered by that, and an attempt at it failed.
 
 ## The loss
 
@@ -17,3 +17,19 @@ So Mars must either call an entry final that can be lost, or not call one final 
 The loss is now confined to entries that no copy has, and those after them in the same stream. [Tails](tail-lost-on-second-restore.md) and [pieces behind a gap](restore-discards-entries-behind-gap.md) are kept, and [a payment that spent a lost credit](known-n12-j2-spent-advice.md) stands. No surviving outpost's history changes. More replicas, or replicas at several sites, make the loss less likely.
 
 A tester, a model, tried to refute both arguments, and could not.
+
+## An attempt at the entries behind a gap
+
+That tester noted that the first argument doesn't cover entries which a peer holds behind a gap that nobody can fill. An outpost that dies in a catch-up loses hours of those.
+[The attempt](known-n17-final-entries-lost.attempt.patch) sets them aside at the cut. Once the outpost has caught up, it makes each again that a new request could make, with a guard in place of its key.
+
+| Case in the simulator | Result |
+|---|---|
+| A payment that has nothing to do with the gap | Kept |
+| Ann pays Bob 100 in the gap, and Bob refunds it behind the gap | The refund is made alone. Bob, who never had less than 500, has 400 |
+| Bob spends what Ann paid him in the gap | Still lost. A cover would bring in money that Ann has never given up |
+| Two hours at a quarter of the peak | 96 MiB of replicated state, which every step's digest encodes |
+
+The last could be mended, with files of their own and a remaking in steps. The second can't. The first two cases leave the same bits everywhere if the payment behind the gap is the same, since only the gap differs.
+So a restore that keeps the one also makes the other, and with it the second half of an atomic swap. Today's cut gives a state that the outpost really was in. This would give one that it never was in, and
+move money on a guess. The payers know which it is, their ids say `lost`, and sending a request again with its key pays it once. So it was undone.

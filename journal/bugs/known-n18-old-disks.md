@@ -1,6 +1,6 @@
 # With every disk put back by hand, or an old one vouched for, payments are lost and ids are given twice
 
-Still open. The loss can't be fixed. The ids can, and the design below has not been built.
+Still open. The loss can't be fixed. The ids can, but of the two designs below one was built and given up, and the other has a hole.
 
 **Found by** the models that wrote the restore, who listed it as a limit, and shown by a tester, also a model. During a blackout Mars acknowledged `mars-4`. Its three disks were put back to
 earlier images and its machines rebooted, and the next payment was `mars-4` too. So it was when one old disk was vouched for while the payment's other holder was down.
@@ -38,5 +38,21 @@ A reboot of one replica beside a majority of current ones can't have lost anythi
 
 What it would still miss is a majority of machines put back with their memory, since those have their witnesses. Only random bits in every id would cover that, at about 6 bytes an entry on the links.
 
-**Why it was not built.** It changes the stream's format, the links, the form of ids and cursors, and the closing of a restore, which must then handle eras within an incarnation.
-That was more than could be built and tested beside the other fixes.
+**Its hole.** Step 2 tells the others of an era through the stream. But a peer shows entries that it holds behind a gap, and the era's entry may lie in that gap. After a power cut in a conjunction, Earth would
+show every live payment of the catch-up under the wrong id, and later call that id `lost`. An ordinary fault would then give a wrong answer, in order to mend one that takes an operator.
+To close the hole, eras must label each parcel as incarnations do, so every power cut would void what is in flight. They must also reach every outpost before that, be taught to a restored one, and be merged when a peer knows of
+an era that the old images don't. That is a second closing protocol, and it was not built.
+
+## An attempt: ids that depend on their entries
+
+If an id ends in a hash of its entry, any outpost that holds the entry can name it, gap or not. It needs no placements and no change on the links, and it covers machines that are put back with their memory.
+[That was built](known-n18-old-disks.attempt.patch), and the script held: `mars-4.b527b612` and `mars-4.ad82868c`.
+
+It fails on what has been released. The first payment is acknowledged before anyone knows that the disks will be put back, and no peer can tell which entries followed a power cut, so **every** id needs the hash.
+
+- The manual tells programs how to work ids out from packed history, with no hash. An id made that way got `lost`, for a payment that was final.
+- 3c9c54b's `verify --receipts` called a final payment "not final yet", and said "Verified".
+- Taking the bare id as a second name mends the first. But each bare id that a program then keeps is given out twice, as now.
+- It also reads each entry back for its answer, on a payment's path.
+
+So ids can be made safe only by changing their form for every user, in a release that says so. Until then, `verify --receipts` finds a receipt whose id now names a payment with other fields.

@@ -17,4 +17,6 @@ key, since any key could be K. If it pays, it contradicts the first history.
 
 A look-up of such a key says `key_may_be_lost`, and never that it is unused.
 
-A tester, a model, found that the argument holds for bare keys only. If a request named the incarnation under which it was first sent, an unknown key from an older one could get `key_may_be_lost`. That needs a new field from every client, and has not been tried.
+A tester, a model, found that the argument holds for bare keys only. If a request named the incarnation under which it was first sent, an unknown key from an older one could get `key_may_be_lost`. But that helps nobody. Only a caller that has kept a record of its first sending can fill such a field.
+If the record has the refusal, the caller needs no outpost to repeat it. If it has no answer, the caller has seen none that a payment would contradict, and must send the request again to get one.
+The caller that is misled is the one that retries with no record, and its request is bare. So this was not built.
