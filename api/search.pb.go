@@ -28,7 +28,7 @@ type FindPaymentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payers' home. Another outpost's payments are searched as far as they have arrived.
 	Outpost string `protobuf:"bytes,1,opt,name=outpost,proto3" json:"outpost,omitempty"`
-	// How far back from this outpost's clock to look, by acceptance time.
+	// How far back from this outpost's clock to look, by acceptance time. Time that the clock leapt, or the outpost was down for, doesn't count.
 	Within *durationpb.Duration `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
 	// Up to 1,048,576 hashes of a payee, an amount and a memo, in rising order.
 	// docs/formats/runs.md defines them.

@@ -113,7 +113,7 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil:
 		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
 	case c.AcceptClock:
-		l.order.Observe(c.Accepted)
+		l.observe(c.Accepted, false)
 	default:
 		refusal = errors.New("the command is empty")
 	}

@@ -257,7 +257,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 			return nil, err
 		}
 	}
-	l.order.Observe(c.reading) // readers don't look at Reading
+	l.observe(c.reading, c.kind == controlCommand && c.control.Restore != nil)
 	l.work += commandWork
 	if err := l.keepUp(c.kind, len(data)); err != nil {
 		return nil, err

@@ -68,8 +68,8 @@ type Search struct {
 	Stream  entry.Outpost
 	Since   entry.Time // of acceptance
 	Digests []uint32   // sorted
-	// UndatedAreOld says that the stream's entries dated at the genesis are known to be from before Since.
-	UndatedAreOld bool
+	// undatedAreOld says that the stream's entries dated at the genesis are known to be from before Since.
+	undatedAreOld bool
 	// Sees says whose payments, as payer or payee, may be found. If that is one
 	// account, Only names it, and the search reads just the blocks that have it.
 	Sees func(entry.Account) bool
@@ -109,7 +109,7 @@ func (qs *Queries) FindPayments(q Search, cursor []byte, limit int) (Page, error
 // includeUndated widens a search to the entries dated at the genesis, if they may be recent. An outpost gives that
 // date for as long as it can't trust its clock, so the stream shows only that they came before its next entry.
 func (q *Search) includeUndated(view *streamstore.View, genesis entry.Time) error {
-	if q.UndatedAreOld {
+	if q.undatedAreOld {
 		return nil
 	}
 	undated, err := countAccepted(view, q.Stream, genesis)

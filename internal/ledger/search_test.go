@@ -82,14 +82,52 @@ func TestAPaymentDatedAtTheGenesisIsAsOldAsTheNextEntry(t *testing.T) {
 	want(t, "later", found(o.clock.Add(time.Hour)), 0)
 }
 
-func TestAPaymentDatedAtTheGenesisIsNotFoundOnceItIsKnownToBeOld(t *testing.T) {
-	o, payee := newOutpost(t, earth), account(mars, 1)
-	o.clock = genesis.Reading()
-	o.request(ledger.Request{From: account(earth, 1), To: payee, Amount: 5})
-	page, err := o.FindPayments(ledger.Search{
-		Stream: earth, Since: genesis.Add(time.Hour), UndatedAreOld: true,
-		Digests: []uint32{ledger.AnyMemoDigest(payee, 5)}, Sees: func(entry.Account) bool { return true },
-	}, nil, 10)
-	must(t, err)
-	want(t, "payments", len(page.Rows), 0)
+// run commits a step every hour.
+func (o *outpost) run(d time.Duration) {
+	for range d / time.Hour {
+		o.tick(time.Hour)
+	}
+}
+
+// recent counts the payments of 5 to mars:1 in the five days before now.
+func (o *outpost) recent(now entry.Time) int {
+	search := ledger.Search{Stream: earth, Digests: []uint32{ledger.AnyMemoDigest(account(mars, 1), 5)}, Sees: func(entry.Account) bool { return true }}
+	o.Recent(&search, now, 5*day)
+	page, err := o.FindPayments(search, nil, 10)
+	must(o.t, err)
+	return len(page.Rows)
+}
+
+func TestAPaymentAgesOnlyWhileTheClockRuns(t *testing.T) {
+	for name, start := range map[string]entry.Time{"dated at the genesis": genesis.Reading(), "dated early": genesis.Add(day)} {
+		o := newOutpost(t, earth)
+		o.clock = start
+		o.pay(account(earth, 1), account(mars, 1), 5)
+		o.tick(0)
+		want(t, name+", with a leap that is not committed", o.recent(o.clock.Add(6*day)), 1)
+		o.tick(6 * day)
+		want(t, name+", after a leap", o.recent(o.clock), 1)
+		o.run(2 * day)
+		must(t, o.control(ledger.Control{AcceptClock: true, Accepted: o.clock.Add(30 * day)}))
+		o.clock = o.clock.Add(30 * day)
+		o.run(2 * day)
+		o.untilSnapshot()
+		o.crash()
+		want(t, name+", four days and a restart later", o.recent(o.clock), 1)
+		o.run(day + 2*time.Hour)
+		o.crash()
+		want(t, name+", five days and a restart later", o.recent(o.clock), 0)
+	}
+}
+
+func TestManyLeapsStillLeaveAPaymentRecent(t *testing.T) {
+	o := newOutpost(t, earth)
+	o.tick(time.Minute)
+	o.pay(account(earth, 1), account(mars, 1), 5)
+	for range 100 {
+		o.tick(day)
+		o.run(time.Hour)
+	}
+	want(t, "payments", o.recent(o.clock), 1)
+	want(t, "time skipped", o.Summary().Skipped(), 100*day)
 }

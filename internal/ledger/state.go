@@ -30,6 +30,7 @@ type smallState struct {
 	Drafts          []advising.Draft  `json:",omitempty"`
 	Coverage        advice.Coverage   `json:",omitempty"`
 	Recount         *advising.Recount `json:",omitempty"`
+	Running         order.Running     `json:",omitzero"`
 }
 
 // smallState collects the parts' state, without the tokens.
@@ -38,13 +39,13 @@ func (l *Ledger) smallState() smallState {
 		Stamps: l.order.Stamps, Totals: l.accounts.Totals, keyState: l.keys.keyState, Heard: l.order.Heard,
 		recoveryState: *l.recovery, Schedule: l.order.Schedule, LinkCursor: l.streams.linkCursor, ContactsVersion: l.contacts.Version(),
 		Drafts: l.adviser.author.Drafts, Coverage: l.adviser.coverage, Recount: l.adviser.recount,
-		CommonFormat: l.streams.commonFormat,
+		CommonFormat: l.streams.commonFormat, Running: l.order.Running,
 	}
 }
 
 // setSmallState gives each part its state from a snapshot.
 func (l *Ledger) setSmallState(s smallState) {
-	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard}
+	*l.order = order.State{Stamps: s.Stamps, Schedule: s.Schedule, Heard: s.Heard, Running: s.Running}
 	l.accounts.Totals, l.keys.keyState, l.streams.linkCursor = s.Totals, s.keyState, s.LinkCursor
 	l.streams.commonFormat = s.CommonFormat
 	l.adviser.coverage, l.adviser.recount = s.Coverage, s.Recount

@@ -73,6 +73,7 @@ type Summary struct {
 	Revoked token.Tally
 
 	revokedAt []token.Tally
+	running   order.Running
 	serves    bool
 }
 
@@ -96,6 +97,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
 	s.Revoked, s.revokedAt = st.Revoked, st.RevokedAt
+	s.running = l.order.Running
 	s.Unreadable = l.streams.describeUnreadable(l.format.get())
 	if l.order.Promise.Time > entry.Stamp(l.order.Reading) {
 		s.Promise = l.order.Promise

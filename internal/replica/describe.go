@@ -23,6 +23,9 @@ func (r *Replica) Status() *api.Status {
 	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
 	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock)}
+	if l := r.ledger.Load(); l != nil {
+		s.ClockSkipped = durationpb.New(l.Summary().Skipped())
+	}
 	members := r.gossip.all()
 	members[r.slot] = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -54,9 +53,6 @@ func (r *Replica) Standing() raftgroup.Status { return r.group.status() }
 
 // Now is the outpost's clock, or 0 if that is not known yet.
 func (r *Replica) Now() entry.Time { return r.time.now() }
-
-// DatedFor is the least age, in mission time, of this outpost's entries that are dated at the genesis.
-func (r *Replica) DatedFor() time.Duration { return r.time.datedFor() }
 
 // Wall is the machine's wall clock in mission time, corrected if the rest of the outpost disagrees. It takes no lock.
 func (r *Replica) Wall() entry.Time { return r.time.wall() }

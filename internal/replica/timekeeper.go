@@ -44,9 +44,6 @@ type timekeeper struct {
 	// lastNow and lastMajority are the clock and the majority's wall time as of the
 	// last update. Heartbeats bring an update several times a second.
 	lastNow, lastMajority runningTime
-	// dated says that the open ledger's reading is past the genesis, and datedAt is the uptime at which that was first seen.
-	dated   bool
-	datedAt time.Duration
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
 	file  sync.Mutex
@@ -132,28 +129,7 @@ func (t *timekeeper) heardOf(s *MemberStatus) {
 
 // reach takes in the reading of a ledger that has just been opened, which is 0 at genesis.
 func (t *timekeeper) reach(reading entry.Time) {
-	t.update(func(c *clock.Clock, uptime time.Duration) {
-		c.Reach(reading, uptime)
-		t.dated = false
-		t.noteDated(reading, uptime)
-	})
-}
-
-// noteDated takes in the ledger's reading. The caller holds mu.
-func (t *timekeeper) noteDated(reading entry.Time, uptime time.Duration) {
-	if !t.dated && reading > entry.TimeOf(t.net.Genesis) {
-		t.dated, t.datedAt = true, uptime
-	}
-}
-
-// datedFor is how long the ledger has been seen to give dates after the genesis. It goes by the uptime, since the clock may have leapt.
-func (t *timekeeper) datedFor() (age time.Duration) {
-	t.with(func(_ *clock.Clock, uptime time.Duration) {
-		if t.dated {
-			age = uptime - t.datedAt
-		}
-	})
-	return age
+	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(reading, uptime) })
 }
 
 // follow takes in what is committed: the outpost's reading, and the other outposts'.
@@ -165,7 +141,6 @@ func (t *timekeeper) follow(s *ledger.Summary) {
 		}
 	}
 	t.update(func(c *clock.Clock, uptime time.Duration) {
-		t.noteDated(s.Reading, uptime)
 		if c.Reach(max(s.Reading, s.ControlReading), uptime); len(t.net.Outposts) > 1 {
 			c.HeardOthers(others, uptime)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/ledger"
 )
 
 type fixedHost struct {
@@ -34,26 +33,4 @@ func TestWallCorrectsAWrongClockWithoutTheLock(t *testing.T) {
 	if got := keeper.wall().Sub(noon); got != time.Second {
 		t.Errorf("a second after noon, the wall time is %v after noon", got)
 	}
-}
-
-func TestEntriesDatedAtTheGenesisAgeOnceTheClockIsSet(t *testing.T) {
-	const day = 24 * time.Hour
-	host, net := &fixedHost{wall: noon}, network.Scaled(2, 3)
-	net.Genesis = time.Unix(0, int64(noon))
-	keeper := newTimekeeper(place{net: net}, host, nil, nil)
-	after := func(wait, want time.Duration, when string) {
-		t.Helper()
-		if host.uptime += wait; keeper.datedFor() != want {
-			t.Errorf("%s, they are at least %v old, want %v", when, keeper.datedFor(), want)
-		}
-	}
-	keeper.reach(0)
-	keeper.follow(&ledger.Summary{Reading: noon})
-	after(6*day, 0, "with the clock in doubt")
-	keeper.follow(&ledger.Summary{Reading: noon.Add(time.Minute)})
-	after(day, day, "a day after it is set")
-	keeper.follow(&ledger.Summary{Reading: noon.Add(30 * day)})
-	after(day, 2*day, "a day after it has leapt")
-	keeper.reach(noon.Add(31 * day))
-	after(day, day, "a day after another ledger is opened")
 }

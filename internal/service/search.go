@@ -49,8 +49,7 @@ func (s *service) FindPayments(ctx context.Context, in *api.FindPaymentsRequest)
 		if err := at.trusted(l.Format()); err != nil {
 			return ledger.Page{}, err
 		}
-		search.Since = s.node.Now().Add(-in.Within.AsDuration())
-		search.UndatedAreOld = stream == s.home && s.node.DatedFor() > in.Within.AsDuration()
+		l.Recent(&search, s.node.Now(), in.Within.AsDuration())
 		page, err := l.FindPayments(search, at.place, api.MaxPage)
 		next = cursor{at.label, page.Next, at.bare}.encode(l.Format())
 		return page, err

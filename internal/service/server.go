@@ -61,7 +61,6 @@ type Node interface {
 	SetUnreached(slot int, unreached bool)
 	Leader() int
 	Now() entry.Time
-	DatedFor() time.Duration
 	TokenTime() time.Time
 	Estimate(row ledger.Row, at entry.Outpost) replica.Estimate
 	ClockReports() []ledger.ClockReport

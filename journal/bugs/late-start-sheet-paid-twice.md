@@ -14,11 +14,10 @@ A payment with that date counts as no older than its stream's first entry with a
 
 `ledger.TestAPaymentDatedAtTheGenesisIsAsOldAsTheNextEntry` fails without the fix.
 
-## What failed, and what is left
+## Of the same kind
 
-By reading, one case of the kind is still open. An outpost that was powered off for over five days dates payments from its old reading, until its clock leaps. They are then
-over five days old at once. In the entries a leap looks like a quiet spell, so a fix needs the ledger to record leaps. That was not tried.
+[A long power cut](sheet-paid-twice-after-long-power-cut.md) made new payments seem old too.
 
 ## Cost
 
-Each page of a search reads one or two more blocks. After a late start and a quiet week, an equal sheet could be stopped although its payments were older than five days, which [a later fix](quiet-week-after-late-start-stops-sheet.md) mostly ends.
+Each page of a search reads one or two more blocks. After a late start and a quiet week, an equal sheet could be stopped although its payments were older than five days, which [a later fix](quiet-week-after-late-start-stops-sheet.md) ends.

@@ -9,16 +9,17 @@ That is as designed. But [such a payment counted as no older than its stream's n
 
 ## Fix
 
-A replica notes the uptime at which it first sees its ledger's reading past the genesis. Every entry of its outpost with that date is older. Once that is longer ago than a search looks back, the search leaves them out.
-It goes by the uptime, because the first reading may be a peer's old one, and a later leap would make new payments look old.
+The ledger records its first reading after the genesis. Every entry of its outpost with the genesis's date is older. Once the clock has run for longer than a search looks back, the search leaves them out.
+[Leaps don't count](sheet-paid-twice-after-long-power-cut.md), because the first reading may be a peer's old one.
 
-## Tests
+## Test
 
-`replica.TestEntriesDatedAtTheGenesisAgeOnceTheClockIsSet` and `ledger.TestAPaymentDatedAtTheGenesisIsNotFoundOnceItIsKnownToBeOld` hold the two halves. The script, which fails without the fix, covers them together.
+`ledger.TestAPaymentAgesOnlyWhileTheClockRuns`. The script fails without the fix too.
 
-## What was weighed, and what is left
+## What failed
 
 Allowing a fast network a longer first start would have made the script hold, and left the bug at an outpost that truly starts late.
 
-Nothing is stored, so a restarted replica counts from its start, and another outpost's payments still go by their stream's next entry. Both err towards stopping a sheet. That ends five days after the outpost's first entry with a true date.
-Ending it sooner needs the ledger to record when its clock was set, which changes its snapshots.
+At first each replica noted its own uptime, and stored nothing. A restarted replica counted from its start, so it could still stop a sheet for five days.
+
+Another outpost's payments still go by their stream's next entry. That stops no sheet wrongly, since a payment from another payer counts only if it has the row's own key.

@@ -24,7 +24,8 @@ type State struct {
 	Stamps
 	Schedule
 	// Heard holds the watermarks of each stream. That of the outpost's own stream is not used.
-	Heard []Heard
+	Heard   []Heard
+	Running Running
 }
 
 // Stamps chooses the stamps of the outpost's own stream.

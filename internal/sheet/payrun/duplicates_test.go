@@ -140,6 +140,7 @@ type meddler struct {
 	beforeSearch func() error
 	beforePay    func(*api.PayBatchRequest) error
 	clockAhead   time.Duration
+	leapt        time.Duration // of that
 	afterLookUp  func(*api.LookUpKeysRequest, *api.LookUpKeysResponse)
 }
 
@@ -170,6 +171,7 @@ func (m meddler) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.S
 	status, err := m.Outpost.GetStatus(ctx, r)
 	if err == nil {
 		status.Clock = timestamppb.New(status.Clock.AsTime().Add(m.clockAhead))
+		status.ClockSkipped = durationpb.New(status.ClockSkipped.AsDuration() + m.leapt)
 	}
 	return status, err
 }

@@ -20,7 +20,7 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// A payment is reserved for the current period of mission time, and the periods on both sides are looked
+// A payment is reserved for the current period of the time that its outpost has run, and the periods on both sides are looked
 // at afterwards. So of two runs that start less than a period apart, at least one sees the other. The
 // search for duplicates looks back further than two periods together.
 const reservationPeriod = RecentDays / 2 * 24 * time.Hour
@@ -148,7 +148,7 @@ func (r *Run) reserveBatch(ctx context.Context, batch []*reservation, take bool)
 	if err != nil {
 		return err
 	}
-	now := status.GetClock().GetSeconds() / int64(reservationPeriod/time.Second)
+	now := (status.GetClock().GetSeconds() - status.GetClockSkipped().GetSeconds()) / int64(reservationPeriod/time.Second)
 	others := slices.Concat(firstTurns(batch, now-1), firstTurns(batch, now+1))
 	if take {
 		err = r.takeTurns(ctx, firstTurns(batch, now))

@@ -120,6 +120,13 @@ func TestAnInterruptedRunKeepsItsRowsForAFewDays(t *testing.T) {
 	d.through(meddler{clockAhead: RecentDays * 24 * time.Hour}).expect("new", "april", abandoned)
 }
 
+func TestAReservationOutlastsALeapOfTheClock(t *testing.T) {
+	d := newDesk(t)
+	const row, leap = "r,a:1,a:9,1.00,Salary", 30 * 24 * time.Hour
+	d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }}).expect("unsettled", "one", row)
+	d.through(meddler{clockAhead: leap, leapt: leap}).expect("possible_duplicate", "two", row)
+}
+
 func TestRowsThatWereAllRefusedAreFreeForAnotherRun(t *testing.T) {
 	d := newDesk(t)
 	const row = "r,a:1,a:999,1.00,Salary"
