@@ -95,6 +95,7 @@ const (
 	ReasonWrongOutpost = "wrong_outpost"
 	ReasonMalformed    = "malformed"
 	ReasonTooLarge     = "too_large"
+	ReasonTooLate      = "too_late" // a batch's not_after has passed
 	ReasonNotFound     = "not_found"
 	ReasonNotFinal     = "not_final"
 	ReasonRejected     = "rejected" // an operator's change that the state doesn't allow

@@ -388,7 +388,9 @@ type PayBatchRequest struct {
 	// An atomic batch's key, which it uses up for every one of its payers. Gateways and operators
 	// use it up for each other too, whoever the payers are.
 	// Its payments have no keys, or all have one: those paid earlier are then not paid again.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// If set, the call fails with "too_late" once the outpost's clock has passed this. It is for a caller whose checks go stale.
+	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *PayBatchRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *PayBatchRequest) GetNotAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotAfter
+	}
+	return nil
 }
 
 type PayBatchResponse struct {
@@ -706,11 +715,12 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\vFirstAnswer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"m\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa6\x01\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\xb6\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
+	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\"\xb6\x01\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +
@@ -757,16 +767,17 @@ var file_meridian_v1_payments_proto_depIdxs = []int32{
 	8,  // 2: meridian.v1.Answer.cleared_through:type_name -> google.protobuf.Timestamp
 	7,  // 3: meridian.v1.Matches.newest:type_name -> meridian.v1.Matches.Match
 	0,  // 4: meridian.v1.PayBatchRequest.payments:type_name -> meridian.v1.Payment
-	1,  // 5: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
-	9,  // 6: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
-	2,  // 7: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
-	3,  // 8: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
-	8,  // 9: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: meridian.v1.PayBatchRequest.not_after:type_name -> google.protobuf.Timestamp
+	1,  // 6: meridian.v1.PayBatchResponse.answers:type_name -> meridian.v1.Answer
+	9,  // 7: meridian.v1.Problem.retry_after:type_name -> google.protobuf.Duration
+	2,  // 8: meridian.v1.Problem.matches:type_name -> meridian.v1.Matches
+	3,  // 9: meridian.v1.Problem.first_answer:type_name -> meridian.v1.FirstAnswer
+	8,  // 10: meridian.v1.Matches.Match.accepted_at:type_name -> google.protobuf.Timestamp
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_payments_proto_init() }

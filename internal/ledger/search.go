@@ -44,11 +44,16 @@ func AppendDigests(digests []uint32, to entry.Account, amount entry.Amount, memo
 	digest := PaymentDigest(to, amount, memo)
 	digests = append(digests, digest)
 	if strings.ContainsFunc(memo, func(r rune) bool { return r >= utf8.RuneSelf }) {
-		if folded := PaymentDigest(to, amount, fold(memo)); folded != digest {
+		if folded := PaymentDigest(to, amount, OneI(fold(memo))); folded != digest {
 			digests = append(digests, folded)
 		}
 	}
 	return digests
+}
+
+// OneI gives case-folded text a plain i for the Turkish ı and İ, which folding keeps apart from I and i.
+func OneI(folded string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(folded, "ı", "i"), "i\u0307", "i")
 }
 
 func moneyDigest(to entry.Account, amount entry.Amount) uint32 {

@@ -52,6 +52,9 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		return nil, flaws[0]
 	}
 	response, err := write(ctx, s, apiconnect.LedgerPayBatchProcedure, in, func() (*api.PayBatchResponse, error) {
+		if in.NotAfter != nil && s.node.Now().UTC().After(in.NotAfter.AsTime()) {
+			return nil, rpc.Problemf(api.ReasonTooLate, "the outpost's clock has passed the batch's not_after, so this attempt had no effect")
+		}
 		// The decoded rows are a third of a waiting batch's memory. Unless one has a flaw, the batch says all that they do.
 		if len(flaws) == 0 {
 			in.Payments = nil

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
 )
@@ -81,6 +82,8 @@ func (r jsonReader) batch(b *api.PayBatchRequest, objects int) error {
 			return 2, r.flag(&b.Atomic)
 		case "key":
 			return 3, r.text(&b.Key)
+		case "not_after", "notAfter":
+			return 4, r.time(&b.NotAfter)
 		}
 		return 0, nil
 	})
@@ -144,6 +147,17 @@ func (r jsonReader) text(into *string) error {
 		return nil
 	}
 	return r.flaw("must be a string")
+}
+
+func (r jsonReader) time(into **timestamppb.Timestamp) error {
+	value, err := r.ReadValue()
+	if err != nil || value[0] == 'n' {
+		return err
+	}
+	if *into = new(timestamppb.Timestamp); protojson.Unmarshal(value, *into) != nil {
+		return r.flaw("must be a time in RFC 3339")
+	}
+	return nil
 }
 
 func (r jsonReader) flag(into *bool) error {

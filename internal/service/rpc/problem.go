@@ -40,6 +40,7 @@ var codes = map[string]connect.Code{
 	api.ReasonNotFound:     connect.CodeNotFound,
 	api.ReasonNotFinal:     connect.CodeOutOfRange,
 	api.ReasonRejected:     connect.CodeFailedPrecondition,
+	api.ReasonTooLate:      connect.CodeFailedPrecondition,
 	api.ReasonNoToken:      connect.CodeUnauthenticated,
 	api.ReasonBadToken:     connect.CodeUnauthenticated,
 	api.ReasonTokenExpired: connect.CodeUnauthenticated,

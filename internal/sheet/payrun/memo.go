@@ -3,11 +3,15 @@ package payrun
 import (
 	"strings"
 
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/sheet"
 )
 
 // Memos are the same if they differ only in letter case, spaces and the leading zeros of their numbers. No one
 // spelling can stand for all such memos: 2027 03 is both 2027 3 and 202703, but those two are not the same.
+
+// caseless also makes one letter of the Turkish i with and without its dot, since I is the capital of either.
+func caseless(memo string) string { return ledger.OneI(sheet.Identity(memo)) }
 
 // bareMemo is a memo without its letter case, spaces and zeros. Memos that are the same share it, and so do some others.
 func bareMemo(memo string) string {
@@ -16,7 +20,7 @@ func bareMemo(memo string) string {
 			return -1
 		}
 		return r
-	}, sheet.Identity(memo))
+	}, caseless(memo))
 }
 
 // leadingZero reports whether the byte at i is a zero that its number could do without.
@@ -42,7 +46,7 @@ func zeros(text string, from int) (needed, all, next int) {
 
 // sameMemo reports whether two memos become equal by losing their letter case, their spaces and some of their leading zeros.
 func sameMemo(a, b string) bool {
-	a, b = sheet.Identity(a), sheet.Identity(b)
+	a, b = caseless(a), caseless(b)
 	for i, j := 0, 0; ; i, j = i+1, j+1 {
 		var neededA, allA, neededB, allB int
 		neededA, allA, i = zeros(a, i)
@@ -65,7 +69,7 @@ const zeroSums = 31
 // zeroPatterns stands for all the ways to write a memo without spaces and with fewer leading zeros. It has a bit for each one's sum of
 // zeros, weighted by their places in the bare memo. Memos that are the same share a way, and so a bit. Most memos have only one.
 func zeroPatterns(memo string) (sums uint32) {
-	text := sheet.Identity(memo)
+	text := caseless(memo)
 	sums = 1
 	for i, weight := 0, 1; i <= len(text); weight = weight * 3 % zeroSums {
 		least, most, next := zeros(text, i)

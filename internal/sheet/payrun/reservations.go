@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -20,10 +21,29 @@ import (
 	"meridian.example/meridian/internal/sheet"
 )
 
-// A payment is reserved for the current period of the time that its outpost has run, and the periods on both sides are looked
-// at afterwards. So of two runs that start less than a period apart, at least one sees the other. The
-// search for duplicates looks back further than two periods together.
+// A run notes its outpost's period before it searches. It reserves payments for that period, looks at the periods on both
+// sides afterwards, and may pay until the next one ends. So of two runs, either one has paid before the other searches,
+// or their periods are neighbours and at least one sees the other. The search looks back further than two periods together.
 const reservationPeriod = RecentDays / 2 * 24 * time.Hour
+
+// term is a run's period at one outpost, and the time on that outpost's clock until which it may pay.
+type term struct {
+	period int64
+	ends   *timestamppb.Timestamp
+}
+
+// beginTerm goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
+func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
+	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	const seconds = int64(reservationPeriod / time.Second)
+	skipped := status.GetClockSkipped().GetSeconds()
+	period := (status.GetClock().GetSeconds() - skipped) / seconds
+	r.terms[home] = term{period, &timestamppb.Timestamp{Seconds: (period+2)*seconds + skipped}}
+	return nil
+}
 
 // reservation keeps other runs from making one payment while no search could find it yet.
 //
@@ -143,12 +163,8 @@ func unpayable(payer entry.Account, memo string) sheet.Payment {
 	return sheet.Payment{From: payer, To: payer, Amount: math.MaxInt64, Memo: memo}
 }
 
-func (r *Run) reserveBatch(ctx context.Context, batch []*reservation, take bool) error {
-	status, err := retryRateLimited(ctx, r.Outposts[batch[0].owner.From.Home()].GetStatus, &api.GetStatusRequest{})
-	if err != nil {
-		return err
-	}
-	now := (status.GetClock().GetSeconds() - status.GetClockSkipped().GetSeconds()) / int64(reservationPeriod/time.Second)
+func (r *Run) reserveBatch(ctx context.Context, batch []*reservation, take bool) (err error) {
+	now := r.terms[batch[0].owner.From.Home()].period
 	others := slices.Concat(firstTurns(batch, now-1), firstTurns(batch, now+1))
 	if take {
 		err = r.takeTurns(ctx, firstTurns(batch, now))

@@ -3,10 +3,12 @@ package payrun
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,12 +29,20 @@ func (d *desk) through(m meddler) *desk {
 // waiter holds a run back once it has searched for duplicates.
 type waiter struct {
 	Outpost
-	wait func()
+	wait     func()
+	searched *atomic.Bool
 }
 
-func (w waiter) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
-	w.wait()
-	return w.Outpost.GetStatus(ctx, r)
+func (w waiter) FindPayments(ctx context.Context, r *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	w.searched.Store(true)
+	return w.Outpost.FindPayments(ctx, r)
+}
+
+func (w waiter) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	if w.searched.Load() {
+		w.wait()
+	}
+	return w.Outpost.LookUpKeys(ctx, r)
 }
 
 // race runs sheets that all search before any reserves, and gives each one's sorted outcomes, sorted.
@@ -42,7 +52,7 @@ func (d *desk) race(sheets map[string][]string) (got []string) {
 	outcomes := make(chan string, len(sheets))
 	for name, rows := range sheets {
 		clerk, wait := d.through(meddler{}), sync.OnceFunc(func() { searched.Done(); searched.Wait() })
-		clerk.outposts[0] = waiter{clerk.outposts[0], wait}
+		clerk.outposts[0] = waiter{clerk.outposts[0], wait, new(atomic.Bool)}
 		running.Go(func() {
 			defer wait()
 			words := strings.Fields(clerk.pay(name, rows...))
@@ -125,6 +135,20 @@ func TestAReservationOutlastsALeapOfTheClock(t *testing.T) {
 	const row, leap = "r,a:1,a:9,1.00,Salary", 30 * 24 * time.Hour
 	d.through(meddler{beforePay: func(*api.PayBatchRequest) error { return errLost }}).expect("unsettled", "one", row)
 	d.through(meddler{clockAhead: leap, leapt: leap}).expect("possible_duplicate", "two", row)
+}
+
+// The first run read the clock two periods ago, and is held up again just before it pays.
+func TestARunWhoseReservationsHaveEndedPaysNothing(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	late := d.through(meddler{clockAhead: -2 * reservationPeriod, beforePay: func(*api.PayBatchRequest) error {
+		d.expect("new", "two", row)
+		return nil
+	}})
+	if late.expect("unsettled", "one", row); !errors.Is(late.stuck, errStale) {
+		t.Errorf("the error is %v", late.stuck)
+	}
+	d.expect("possible_duplicate", "one", row)
 }
 
 func TestRowsThatWereAllRefusedAreFreeForAnotherRun(t *testing.T) {

@@ -147,6 +147,7 @@ type Run struct {
 	lastPaid time.Time               // of the rows that were paid earlier
 	keysLost [entry.MaxOutposts]bool // in a restore
 
+	terms      [entry.MaxOutposts]term
 	unanswered sync.Map // the keys of attempts that were left in doubt
 }
 
@@ -267,7 +268,7 @@ func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	}
 	advance := r.counter(Paying, len(ready))
 	return cmp.Or(r.byOutpost(ready, func(batch []*Row) error {
-		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance}).send(ctx, batch)
+		return (&sender{Run: r, atomic: r.Atomic, retry: r.RetryRefused, advance: advance, until: r.terms[batch[0].From.Home()].ends}).send(ctx, batch)
 	}), stuck)
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/ledger"
@@ -15,6 +17,12 @@ import (
 const batchRefused = "another row of this atomic run was refused"
 
 var (
+	// errStale leaves its rows unsettled, as an outage does: the same command pays them.
+	errStale = &client.Error{
+		Outcome: api.OutcomeUnavailable, Reason: api.ReasonTooLate,
+		Message: "by the outpost's clock, days have passed since the rows were checked, so they must be checked again",
+	}
+
 	reasonBatchRefused = ledger.BatchRefused.String()
 	reasonInvalidBatch = ledger.InvalidBatch.String()
 )
@@ -24,6 +32,7 @@ type sender struct {
 	*Run
 	atomic, retry bool
 	advance       func(rows int)
+	until         *timestamppb.Timestamp // the end of the run's reservations, if these rows need them
 	// batchAttempt gives an atomic batch that was refused a new key. Its rows'
 	// own keys are what keeps them from being paid twice.
 	batchAttempt int
@@ -43,6 +52,8 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 			continue
 		case waitForShare(ctx, err):
 			continue
+		case client.Reason(err) == api.ReasonTooLate:
+			return errStale
 		case err != nil:
 			return err
 		}
@@ -65,7 +76,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 }
 
 func (s *sender) request(rows []*Row) *api.PayBatchRequest {
-	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(rows)), Atomic: s.atomic}
+	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(rows)), Atomic: s.atomic, NotAfter: s.until}
 	slab := make([]api.Payment, len(rows))
 	for i, row := range rows {
 		p := &slab[i]
