@@ -3,6 +3,8 @@ package sheet
 import (
 	"regexp"
 	"strings"
+
+	"meridian.example/meridian/internal/base/words"
 )
 
 // shortMonths has the names that spreadsheets give months in a short date, as Identity spells them.
@@ -40,4 +42,32 @@ func namesMonth(identity string) bool {
 		return namedDate.MatchString(identity)
 	}
 	return strings.ContainsAny(identity, ".月월") && numberedDate.MatchString(identity)
+}
+
+var (
+	// dateShape matches a date in any language, once its words are written w, its years y and its other numbers d.
+	dateShape = regexp.MustCompile(`^(w+[dy]w*|[dy]w+|w*dw*[dy]w*|yw+dw*|ydd?|ddy)$`)
+	datePart  = regexp.MustCompile(`[\pL\pM]+|\d+`)
+)
+
+// CouldBeDate reports whether a spreadsheet could have made a text from a date. It goes by the shape alone, so emp-27 could be one.
+func CouldBeDate(text string) bool {
+	const longest = 60
+	if len(text) > longest {
+		return false
+	}
+	var shape []byte
+	for _, part := range datePart.FindAllString(text, -1) {
+		switch {
+		case !words.Digits(part):
+			shape = append(shape, 'w')
+		case len(part) <= 2:
+			shape = append(shape, 'd')
+		case len(part) == 4 && strings.HasPrefix(part, "20"):
+			shape = append(shape, 'y')
+		default: // a date that has lost its format is a count of days, from 2009 to 2064
+			return len(text) == 5 && "40000" <= text && text < "60000"
+		}
+	}
+	return dateShape.Match(shape)
 }

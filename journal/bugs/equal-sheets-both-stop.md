@@ -18,8 +18,7 @@ The run also looks that batch up first. Otherwise it would take this period's ke
 ## What failed, and what is left
 
 Reserving the first key alone would let two short sheets that differ both stop. Batches of 256 throughout don't help long sheets that differ, whose batches don't line up.
-Those may both stop, as may two runs on either side of the moment when a period ends. Both then give their keys up. If both are interrupted just before that,
-they block each other for 2 to 4 days, unless one is run with `--allow-duplicate`.
+Those may both stop, as may two runs on either side of the moment when a period ends. Both then give their keys up. [So does one that was interrupted](interrupted-long-sheets-block-each-other.md), when it is run again.
 
 ## Cost
 

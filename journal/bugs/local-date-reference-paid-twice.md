@@ -18,7 +18,7 @@ The other names are from memory: no spreadsheet in those languages was at hand.
 ## What failed, and what is left
 
 Refusing `2027-01` when it is first paid would need no list, but would refuse a common way to number invoices. Refusing any short word before two digits would refuse `emp-27`.
-A language that is not listed is caught only by the 5-day check.
+Other forms and languages are [caught by the run's record](long-date-reference-paid-twice.md).
 
 ## Cost
 

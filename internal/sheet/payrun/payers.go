@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -102,11 +103,30 @@ func (p *Payers) load() (err error) {
 func (p *Payers) Close() { p.unlock() }
 
 func (p *Payers) get(chain chainID) entry.Account {
+	p.index()
+	return p.of[chain]
+}
+
+// without gives a row, with only its chain and payer, for each recorded reference that rows lack.
+func (p *Payers) without(rows []*Row) (gone []*Row) {
+	if p.index(); len(p.of) == 0 {
+		return nil
+	}
+	left := maps.Clone(p.of)
+	for _, row := range rows {
+		delete(left, row.chain)
+	}
+	for chain, payer := range left {
+		gone = append(gone, &Row{chain: chain, Payment: sheet.Payment{From: payer}})
+	}
+	return gone
+}
+
+func (p *Payers) index() {
 	for ; p.indexed < len(p.log); p.indexed += payerSize {
 		b := p.log[p.indexed:]
 		p.of[chainID(b)] = entry.Account(binary.LittleEndian.Uint32(b[len(chainID{}):]))
 	}
-	return p.of[chain]
 }
 
 // set records the payers of rows with different references.

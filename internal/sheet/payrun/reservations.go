@@ -245,20 +245,29 @@ func (r *Run) freeTurns(ctx context.Context, turns []turn) (free []turn, _ error
 // release gives up the reservations of payments that were refused, so that another run may make them.
 // The others need no release: a payment stops a second run for longer than its reservation does.
 func (r *Run) release(ctx context.Context, all []*reservation) {
+	all = slices.DeleteFunc(all, func(v *reservation) bool {
+		return slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" })
+	})
+	// A row that was not sent now may have been sent by the earlier command that reserved it.
+	var unsent []*Row
+	for _, v := range all {
+		if (v.owner.Reason == ReasonRunStopped || v.lost()) && slices.ContainsFunc(v.held, func(key heldKey) bool { return !key.fresh }) {
+			unsent = append(unsent, v.rows...)
+		}
+	}
+	closers, err := r.closeChains(ctx, unsent, func(row *Row) entry.Account { return row.From })
 	var releases []*Row
 	for _, v := range all {
-		if slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" }) {
-			continue
-		}
+		open := slices.ContainsFunc(v.rows, func(row *Row) bool { return closers[row] != nil && !closers[row].closed() })
 		for _, key := range v.held {
-			if key.fresh || v.owner.Reason != ReasonRunStopped && !v.lost() {
+			if key.fresh || !open {
 				release := marker(v.owner)
 				release.chain, release.attempt = key.chain, key.attempt+1
 				releases = append(releases, release)
 			}
 		}
 	}
-	if err := r.byOutpost(releases, func(batch []*Row) error { _, err := r.useUp(ctx, batch); return err }); err != nil {
+	if err = cmp.Or(r.byOutpost(releases, func(batch []*Row) error { _, err := r.useUp(ctx, batch); return err }), err); err != nil {
 		r.warn("for a few days, the refused rows can be paid only under this run's name (%v)", err)
 	}
 }

@@ -14,6 +14,8 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/sheet"
 )
 
 // through gives a desk at the same outposts, whose calls a meddler changes.
@@ -237,4 +239,59 @@ func TestARunThatFindsAnotherTakesNothingFromIt(t *testing.T) {
 	}}
 	later.pay("two", row)
 	d.through(meddler{clockAhead: reservationPeriod}).expect("new", "one", row)
+}
+
+// Bob's sheet is Ann's without one row of her first batch, so his first batch ends with the row that begins her second.
+// Each takes one of the rows that they share, and is cut off before it can give anything up.
+func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
+	d := newDesk(t)
+	var anns []string
+	for i := range api.BatchPart + 1 {
+		anns = append(anns, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
+	}
+	text := strings.ReplaceAll("reference,from,to,amount,memo\n"+strings.Join(anns, "\n"), "a:", d.net.Name(0)+":")
+	payments, _, err := sheet.Payments(strings.NewReader(text), "", d.net)
+	var rows []*Row
+	for _, p := range rig.Must(payments, err)(t) {
+		rows = append(rows, &Row{Payment: p, Status: New, memo: bareMemo(p.Memo)})
+	}
+	first := slices.Index(rows, reservations(rows)[0][0].owner)
+	bobs := slices.Delete(slices.Clone(anns), first, first+1)
+
+	// interrupted is a desk that calls before, sends one batch of reservations, and is cut off.
+	interrupted := func(before func()) *desk {
+		clerk, sent := d.through(meddler{}), false
+		clerk.outposts[0] = markersVia{d.outposts[0], func(ctx context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
+			if !sent {
+				sent = true
+				before()
+				rig.Must(d.outposts[0].PayBatch(ctx, r))(t)
+			}
+			return nil, errLost
+		}}
+		return clerk
+	}
+	interrupted(func() { interrupted(func() {}).pay("ann", anns...) }).pay("bob", bobs...)
+
+	if ann := d.pay("ann", anns...); !strings.Contains(ann, api.ReasonPossibleDuplicate) || strings.Contains(ann, "new") {
+		t.Errorf("Ann was not stopped: %.60s", ann)
+	}
+	if paid := strings.Count(d.pay("bob", bobs...), "new"); paid != len(bobs) {
+		t.Errorf("Bob paid %d of %d rows", paid, len(bobs))
+	}
+	d.expect("new", "ann", anns[first])
+}
+
+func TestARunThatGivesWayCancelsItsPaymentOnTheWay(t *testing.T) {
+	d := newDesk(t)
+	const own, bobs = "r,a:1,a:9,1.00,Salary", "s,a:1,a:9,2.00,Salary"
+	var held *api.PayBatchRequest
+	cutOff := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }})
+	cutOff.expect("unsettled", "bob", bobs)
+	cutOff.expect("unsettled", "ann", own)
+	d.expect("run_stopped possible_duplicate", "ann", own, bobs)
+	d.expect("new", "cy", own)
+	if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome == api.OutcomeAccepted {
+		t.Errorf("Ann's first attempt was paid too, as %s", late.Id)
+	}
 }

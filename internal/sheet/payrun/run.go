@@ -204,6 +204,9 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []
 	if stuck == nil {
 		stuck = r.findDuplicates(ctx, s, rows)
 	}
+	if stuck == nil {
+		stuck = r.findRewritten(ctx, rows)
+	}
 	if r.holdBack(rows, stuck); r.Atomic && !r.RetryRefused {
 		stuck = cmp.Or(stuck, r.recallBatch(ctx, having(New, rows)))
 	}
@@ -289,23 +292,28 @@ func settleAll(rows []*Row, status Status, reason, message string) {
 
 // claim leaves only those rows New that no other payer has paid, or ever will.
 func (r *Run) claim(ctx context.Context, rows []*Row) error {
-	closers := map[*Row]*Row{}
-	var closing []*Row
-	for _, row := range rows {
-		if old := r.earlierPayer(row); old != row.From && row.Status == New {
-			// An attempt by the old payer may still be on its way, so a look-up is not enough. This request uses
-			// up that attempt's key.
-			closers[row] = &Row{chain: row.chain, Payment: unpayable(old, "")}
-			closing = append(closing, closers[row])
-		}
-	}
-	err := r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
+	moved := slices.DeleteFunc(rows, func(row *Row) bool { return r.earlierPayer(row) == row.From || row.Status != New })
+	closers, err := r.closeChains(ctx, moved, r.earlierPayer)
 	for row, closer := range closers {
 		if !closer.closed() {
 			row.settle(closer.Status, closer.ID, closer.Reason, closer.Message)
 		}
 	}
 	return err
+}
+
+// closeChains uses up each row's next key under a payer. An attempt with that key may still be on its way, so a look-up is not enough.
+// It gives the request that it made for each row.
+func (r *Run) closeChains(ctx context.Context, rows []*Row, payer func(*Row) entry.Account) (map[*Row]*Row, error) {
+	closers := map[*Row]*Row{}
+	var closing []*Row
+	for _, row := range rows {
+		if closers[row] == nil {
+			closers[row] = &Row{chain: row.chain, Payment: unpayable(payer(row), "")}
+			closing = append(closing, closers[row])
+		}
+	}
+	return closers, r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
 }
 
 // closed reports whether the row's latest attempt is recorded as refused, for

@@ -1,0 +1,34 @@
+package payrun
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAReferenceThatBecameADateIsNotPaidAgainInItsRun(t *testing.T) {
+	d := newDesk(t)
+	// By then only the run's record can tell.
+	later := d.through(meddler{clockAhead: 4 * reservationPeriod})
+	later.outposts[0] = forgetful{later.outposts[0]}
+	d.dir = t.TempDir()
+	later.dir = d.dir
+	const stopped, paid = "replayed possible_duplicate", "replayed new"
+	for i, c := range [][3]string{
+		{"March-27", "Rent", stopped}, {"Mar-2027", "rent", stopped}, {"1 March 2027", "Rent", stopped}, {`"Monday, March 1, 2027"`, "Rent", stopped},
+		{"kovas-27", "Rent", stopped}, {"มี.ค.-70", "Rent", stopped}, {"1 de marzo de 2027", "Rent", stopped}, {"2027. március 1.", "Rent", stopped},
+		{"2027-03-01", "Rent", stopped}, {"46447", "Rent", stopped}, {"March-27", "March-27", stopped},
+		{"April-27", "April rent", paid}, {"2027-04-emp-01", "Rent", paid}, {"inv-1042", "Rent", paid}, {"17", "Rent", paid},
+	} {
+		run, kept := fmt.Sprint("run ", i), fmt.Sprintf("kept,a:1,a:8,%d.00,Rent", i+1)
+		row := func(reference, memo string) string { return fmt.Sprintf("%s,a:1,a:9,%d.00,%s", reference, i+1, memo) }
+		if i == 0 { // so that it is paid by its second attempt
+			d.expect("unknown_payee", run, "2027-03,a:1,a:999,1.00,Rent")
+		}
+		d.expect("new new", run, kept, row("2027-03", "Rent"))
+		later.expect(c[2], run, kept, row(c[0], c[1]))
+	}
+	// Beside the first reference it is a second payment, and so it is once it is named.
+	later.expect("replayed new", "run 0", "2027-03,a:1,a:9,1.00,Rent", "April-27,a:1,a:9,1.00,Rent")
+	later.allow = []string{"Mar-2027"}
+	later.expect("new", "run 1", "Mar-2027,a:1,a:9,2.00,Rent")
+}
