@@ -144,6 +144,52 @@ func TestATablesStyleMayHideACell(t *testing.T) {
 	expectPayroll(t, "a light table", func(b testBook) { b.table("TableStyleMedium2"); b.style("D4", navy) })
 }
 
+func TestRulesThatHideACellTogetherAreRefused(t *testing.T) {
+	scale := func(b testBook, least, most string) {
+		b.must(b.SetConditionalFormat(firstSheet, "D4:D6", []excelize.ConditionalFormatOptions{
+			{Type: "2_color_scale", Criteria: "=", MinType: "min", MaxType: "max", MinColor: least, MaxColor: most},
+		}))
+	}
+	ink := func(color string) *excelize.Font { return &excelize.Font{Color: color} }
+	expectRefusals(t, map[string][]func(testBook){
+		`row 4: "amount" has a conditional format under which it has nearly the color`: {
+			func(b testBook) {
+				b.condition("D4", whenLarge, excelize.Style{Font: ink("FF0000")})
+				b.condition("D3:D4", whenLarge, excelize.Style{Fill: filled("FF0000")})
+			},
+			func(b testBook) { b.style("D4", excelize.Style{Font: ink("909090")}); scale(b, "#FFFFFF", "#404040") },
+		},
+		"2 rows need fixing:\n  row 4: \"amount\" has a conditional format": {func(b testBook) { scale(b, "#FFFFFF", "#000000") }},
+		`row 6: "amount" is a number that is repeated`: {
+			func(b testBook) { b.style("D6", excelize.Style{Alignment: &excelize.Alignment{Horizontal: "fill"}}) },
+		},
+		`row 6: "amount" lies under`: {
+			func(b testBook) {
+				b.must(b.AddFormControl(firstSheet, excelize.FormControl{Cell: "D6", Type: excelize.FormControlButton, Width: 40, Height: 16}))
+			},
+		},
+	})
+	expectPayroll(t, "Excel's own scale", func(b testBook) { scale(b, "#F8696B", "#63BE7B") })
+	expectPayroll(t, "two rules that each set both colors", func(b testBook) {
+		b.condition("D4", whenLarge, excelize.Style{Font: ink("FFFFFF"), Fill: filled("9C0006")})
+		b.condition("D3:D4", whenLarge, excelize.Style{Font: ink("9C0006"), Fill: filled("FFC7CE")})
+	})
+}
+
+func TestFormatsThatTheLibraryGetsWrongAreNotReadByItsText(t *testing.T) {
+	for _, code := range []string{`#\ ##0.00`, `# ### ##0.00 "€"`, `#\'##0.00`} {
+		expectPayroll(t, code, func(b testBook) { b.format("D4", code); b.format("D6", code) })
+	}
+	expectRefusals(t, map[string][]func(testBook){
+		`row 6: "reference" has a format`: {func(b testBook) { b.number("A6", "1234"); b.format("A6", `#\ ##0.00`) }},
+		`row 4: "amount" has a format`: {
+			func(b testBook) { b.format("D4", `#\ ##0.00" k"`) },
+			func(b testBook) { b.format("D4", `##0.0E+0`) },
+			func(b testBook) { b.style("D4", excelize.Style{NumFmt: 48}) },
+		},
+	})
+}
+
 func TestOnlyPlainFormulasAreCalculated(t *testing.T) {
 	const lookUp = `IFERROR(VLOOKUP(G7,OFFSET(G1,0,0,2,2),2,FALSE),"")`
 	expectRefusals(t, map[string][]func(testBook){

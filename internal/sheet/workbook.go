@@ -122,7 +122,7 @@ func (w *worksheet) records(yield func(record) bool) {
 			}
 		case r.err == nil && delimited.Trim(row.Text):
 			if r.cells = row.Text; row.Cells[w.amount].Number != "" && place < len(r.cells) {
-				r.cells[place], r.err = storedAmount(row.Cells[w.amount].Number, r.cells[place])
+				r.cells[place], r.err = storedAmount(row.Cells[w.amount], r.cells[place])
 			}
 		}
 		if !yield(r) {
@@ -135,7 +135,8 @@ func (w *worksheet) records(yield func(record) bool) {
 var shownNumber = regexp.MustCompile(`(\B\.)?\d(.*\d)?`)
 
 // storedAmount gives the text of an amount from a cell's number, if the cell shows that very amount.
-func storedAmount(value, shown string) (string, error) {
+func storedAmount(cell xlsx.Cell, shown string) (string, error) {
+	value := cell.Number
 	number, err := strconv.ParseFloat(value, 64)
 	// Spreadsheets keep binary fractions, so 0.07 is saved as 7.0000000000000007E-2, and sums drift further.
 	const drift = 1e-3 // of a cent
@@ -143,7 +144,7 @@ func storedAmount(value, shown string) (string, error) {
 		return "", fmt.Errorf("the amount %s has more than two decimals; round it in the spreadsheet", value)
 	}
 	text := strconv.FormatFloat(number, 'f', words.Decimals, 64)
-	if err == nil && (number == 0 && !strings.ContainsAny(shown, "123456789") || number < 0 || shows(shown, text)) {
+	if err == nil && (number == 0 && !strings.ContainsAny(shown, "123456789") || number < 0 || cell.Spaced || shows(shown, text)) {
 		return text, nil
 	}
 	return "", fmt.Errorf("the amount is shown as %q, but the cell holds %s; format the column as a number with two decimals, and check the amount", shown, value)

@@ -19,7 +19,9 @@ type Cell struct {
 	Unclear error
 	// Restyled says why a number's text may differ from the one shown, though only in a way that leaves a sum of money the same.
 	Restyled error
-	Date     bool // the number is shown as a date or a time
+	// Spaced says that the library has put the format's spaces wrongly. Unless the cell is Unclear, it shows the number that is stored.
+	Spaced bool
+	Date   bool // the number is shown as a date or a time
 }
 
 func (c *Cell) value() float64 {
@@ -126,6 +128,7 @@ func (e *examiner) checkFormat(c *storedCell, cell *Cell, shown string) {
 	case first.kind == unknownSection, cell.Date && shown == cell.Number:
 		cell.Unclear = fmt.Errorf("holds %s in a format that can't be read here, such as a date that each country shows its own way"+formatAdvice, cell.Number)
 	}
+	cell.Spaced = first.misgrouped()
 	own.compare(cell, first)
 	for _, o := range e.current {
 		if o.change.format != nil && o.left <= c.column && c.column <= o.right {
@@ -179,6 +182,9 @@ func (e *examiner) checkInk(l look, f *format, cell *Cell) error {
 func (e *examiner) checkLook(row int, c *storedCell, cell *Cell, style int, filled bool) error {
 	own := at(e.book.styles.looks, style)
 	unseen := cmp.Or(own.unseen, e.checkInk(own, own.format, cell))
+	if own.repeats && cell.Number != "" {
+		unseen = errors.New("is a number that is repeated to fill its cell")
+	}
 	text := *cmp.Or(c.Inline, &richText{})
 	if c.Type == "s" && c.Value != nil {
 		index, _ := strconv.Atoi(strings.TrimSpace(*c.Value)) // the library reads the same string
@@ -203,8 +209,7 @@ func (e *examiner) checkLook(row int, c *storedCell, cell *Cell, style int, fill
 		case o.change.format != nil && slices.ContainsFunc(o.change.format.sectionsFor(cell), func(s section) bool { return s.kind == wordsSection }):
 			return errRuleHides
 		default:
-			changed := own.under(o.change)
-			if err := cmp.Or(e.book.check(changed), e.checkInk(changed, cmp.Or(o.change.format, own.format), cell)); err != nil {
+			if err := e.checkRule(own, o, c.column, cell); err != nil {
 				return fmt.Errorf("has a conditional format under which it %w", err)
 			}
 		}
@@ -213,4 +218,18 @@ func (e *examiner) checkLook(row int, c *storedCell, cell *Cell, style int, fill
 		return nil
 	}
 	return unseen
+}
+
+// checkRule says how a conditional format keeps a cell from being plainly visible: alone, or by its ink on another's background.
+func (e *examiner) checkRule(own look, rule *overlay, column int, cell *Cell) error {
+	check := func(l look) error {
+		return cmp.Or(e.book.check(l), e.checkInk(l, cmp.Or(rule.change.format, own.format), cell))
+	}
+	err := check(own.under(rule.change))
+	for i := 0; i < len(e.current) && err == nil && rule.change.Font.Color != nil; i++ {
+		if o := &e.current[i]; !o.table && o.left <= column && column <= o.right {
+			err = cmp.Or(check(own.under(o.change).under(rule.change)), check(own.under(rule.change).under(o.change)))
+		}
+	}
+	return err
 }

@@ -63,13 +63,14 @@ func (a *anchor) cover(f *frame, what string) overlay {
 	return o
 }
 
-// drawings gives the pictures, charts and shapes, and the comments that stay open.
+// drawings gives the pictures, charts and shapes, the buttons, and the comments that stay open.
 func (w Worksheet) drawings(f *frame) (all []overlay, _ error) {
 	var drawing struct {
 		Anchors []*anchor `xml:",any"`
 	}
 	var comments struct {
 		Boxes []struct {
+			Kind    string `xml:"ObjectType,attr"`
 			Visible *struct{}
 			Anchor  string
 		} `xml:"shape>ClientData"`
@@ -79,11 +80,11 @@ func (w Worksheet) drawings(f *frame) (all []overlay, _ error) {
 		all = append(all, cmp.Or(a.Choice, a).cover(f, "a picture, chart or shape"))
 	}
 	for _, box := range comments.Boxes {
-		if box.Visible != nil {
+		if box.Visible != nil || box.Kind == "Button" {
 			var from, to corner
 			_, bad := fmt.Sscanf(strings.TrimSpace(box.Anchor), "%d,%g,%d,%g,%d,%g,%d,%g", &from.Column, &from.X, &from.Row, &from.Y, &to.Column, &to.X, &to.Row, &to.Y)
 			to.X, to.Y = to.X*unitsPerPixel, to.Y*unitsPerPixel
-			all, err = append(all, (&anchor{From: from, To: &to}).cover(f, "an open comment")), cmp.Or(err, bad)
+			all, err = append(all, (&anchor{From: from, To: &to}).cover(f, "an open comment or a button")), cmp.Or(err, bad)
 		}
 	}
 	return all, err

@@ -125,6 +125,7 @@ func (f *format) add(tokens []string) {
 	case dateSkeleton.MatchString(s.skeleton):
 		s.kind = dateSection
 	}
+	f.unapplied = f.unapplied || strings.HasPrefix(s.skeleton, "##") && strings.Contains(s.skeleton, "e+") // engineers' notation
 	f.sections = append(f.sections, s)
 }
 
@@ -149,9 +150,14 @@ func (f *format) forNumber(number float64) []section {
 
 func (s *section) bare() bool { return strings.TrimSpace(s.before+s.within+s.after) == "" }
 
+// misgrouped reports whether the library puts a section's spaces in the wrong places, as it does in # ##0.00.
+func (s *section) misgrouped() bool {
+	return s.kind == digitsSection && strings.Contains(s.skeleton, ".") && strings.ContainsAny(s.within, " '\u00a0\u202f")
+}
+
 // showsWhole reports whether a section shows a sum of money as it is, with at most a currency beside it.
 func (s *section) showsWhole(number float64) bool {
-	if !OnlyCurrency(s.before, s.after) || strings.Trim(s.within, ", '\u00a0") != "" {
+	if !OnlyCurrency(s.before, s.after) || strings.Trim(s.within, ", '\u00a0\u202f") != "" {
 		return false
 	}
 	if s.kind != digitsSection {
@@ -194,7 +200,7 @@ func (f *format) compare(c *Cell, own section) {
 			if s.before != own.before || s.after != own.after {
 				c.Unclear = cmp.Or(c.Unclear, errTwoWays)
 			}
-		case s.code == own.code && (asStored && s.bare() || !asStored && !f.unapplied):
+		case s.code == own.code && (asStored && s.bare() || !asStored && !f.unapplied && !s.misgrouped()):
 		case s.showsWhole(c.value()):
 			c.Restyled = errTwoWays
 		default:

@@ -53,11 +53,12 @@ type conditions struct {
 	Ranges         string `xml:"sqref,attr"`
 	ExtendedRanges string `xml:"sqref"`
 	Rules          []struct {
-		Type     string `xml:"type,attr"`
-		Operator string `xml:"operator,attr"`
-		Formula  string `xml:"formula"`
-		Style    *int   `xml:"dxfId,attr"`
-		Look     look   `xml:"dxf"`
+		Type     string   `xml:"type,attr"`
+		Operator string   `xml:"operator,attr"`
+		Formula  string   `xml:"formula"`
+		Style    *int     `xml:"dxfId,attr"`
+		Look     look     `xml:"dxf"`
+		Scale    []*color `xml:"colorScale>color"`
 		Graphics []struct {
 			ShowValue *bool `xml:"showValue,attr"`
 		} `xml:",any"` // bars and icons
@@ -109,6 +110,9 @@ func (w Worksheet) overlays(f *frame) ([]overlay, error) {
 			o := overlay{change: rule.Look}
 			if rule.Style != nil {
 				o.change = at(w.book.styles.Conditional, *rule.Style)
+			}
+			if rule.Scale != nil {
+				o.change.Fill.Gradient = rule.Scale
 			}
 			if o.change.Format != nil {
 				o.change.format = new(o.change.Format.parse())

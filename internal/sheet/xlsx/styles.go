@@ -30,7 +30,8 @@ type styles struct {
 		Fill      int `xml:"fillId,attr"`
 		Border    int `xml:"borderId,attr"`
 		Alignment struct {
-			Shrinks bool `xml:"shrinkToFit,attr"`
+			Shrinks    bool   `xml:"shrinkToFit,attr"`
+			Horizontal string `xml:"horizontal,attr"`
 		} `xml:"alignment"`
 	} `xml:"cellXfs>xf"`
 	Conditional []look       `xml:"dxfs>dxf"`
@@ -53,6 +54,7 @@ type look struct {
 	crossed bool    // by a diagonal border
 	unseen  error   // why it is not plainly visible
 	shrinks bool    // to fit its column
+	repeats bool    // to fill its column
 	format  *format // nil if a conditional format leaves it as it is
 }
 
@@ -116,7 +118,7 @@ func (b *Book) readStyles() error {
 		l := look{Font: at(s.Fonts, xf.Font), Fill: at(s.Fills, xf.Fill), crossed: (border.Up || border.Down) && cmp.Or(border.Diagonal.Style, "none") != "none"}
 		own := at(s.Formats, slices.IndexFunc(s.Formats, func(f numberFormat) bool { return f.ID == xf.Format }))
 		own.ID = xf.Format
-		l.format, l.shrinks = new(own.parse()), xf.Alignment.Shrinks
+		l.format, l.shrinks, l.repeats = new(own.parse()), xf.Alignment.Shrinks, xf.Alignment.Horizontal == "fill"
 		l.unseen = b.check(l)
 		s.looks = append(s.looks, l)
 	}
@@ -132,6 +134,8 @@ func (l look) under(change look) look {
 	l.Font = font{cmp.Or(change.Font.Strike, l.Font.Strike), cmp.Or(change.Font.Size, l.Font.Size), cmp.Or(change.Font.Color, l.Font.Color)}
 	if p := change.Fill.Pattern; cmp.Or(p.Back, p.Front) != nil && p.Type != "none" { // a conditional format's solid color is its background
 		l.Fill.Pattern.Type, l.Fill.Pattern.Front = "solid", cmp.Or(p.Back, p.Front)
+	} else if change.Fill.Gradient != nil {
+		l.Fill = fill{Gradient: change.Fill.Gradient}
 	}
 	return l
 }
@@ -153,7 +157,7 @@ func (b *Book) check(l look) error {
 		backgrounds[0] = b.brightness(p.Front, 1)
 	case strings.HasPrefix(p.Type, "dark") || p.Type == "mediumGray":
 		backgrounds[0] = b.brightness(p.Front, 0)
-	case l.Fill.Gradient != nil:
+	case len(l.Fill.Gradient) > 0:
 		backgrounds = nil
 		for _, stop := range l.Fill.Gradient {
 			backgrounds = append(backgrounds, b.brightness(stop, 1))
@@ -165,7 +169,7 @@ func (b *Book) check(l look) error {
 		return errors.New("is struck through")
 	case l.Font.points() < minFontPoints:
 		return errors.New("is too small to read")
-	case slices.ContainsFunc(backgrounds, func(paper float64) bool { return math.Abs(paper-ink) < minContrast }):
+	case slices.Min(backgrounds)-minContrast < ink && ink < slices.Max(backgrounds)+minContrast: // a gradient has all between its stops
 		return ErrFaint
 	}
 	return nil
