@@ -180,7 +180,7 @@ func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {
 		if err != nil {
 			return err
 		}
-		if err := WriteFile(filepath.Join(dir, name), content); err != nil {
+		if err := writeOwn(filepath.Join(dir, name), content); err != nil {
 			return err
 		}
 	}

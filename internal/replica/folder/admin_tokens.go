@@ -136,7 +136,7 @@ func writeOperatorToken(path string, issue func(token.Claims) (string, error), c
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, []byte(text+"\n"))
+	return writeOwn(path, []byte(text+"\n"))
 }
 
 // DirectToken is an outpost's operator token signed again as token.Claims.Direct, so the caller

@@ -51,10 +51,10 @@ func (a *Admin) writeAuthority() error {
 	if err != nil {
 		return err
 	}
-	if err := WriteFile(filepath.Join(a.Dir, CAFile), cert); err != nil {
+	if err := writeOwn(filepath.Join(a.Dir, CAFile), cert); err != nil {
 		return err
 	}
-	return WriteFile(filepath.Join(a.Dir, authorityFile), slices.Concat(cert, key))
+	return writeOwn(filepath.Join(a.Dir, authorityFile), slices.Concat(cert, key))
 }
 
 // writeCertificate puts a new certificate, and the CA's, in a folder. It is
@@ -81,8 +81,8 @@ func (a *Admin) writeCertificate(dir, name string, addresses ...string) error {
 	if err != nil {
 		return err
 	}
-	if err := WriteFile(filepath.Join(dir, CAFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})); err != nil {
+	if err := writeOwn(filepath.Join(dir, CAFile), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})); err != nil {
 		return err
 	}
-	return WriteFile(filepath.Join(dir, CertFile), slices.Concat(cert, key))
+	return writeOwn(filepath.Join(dir, CertFile), slices.Concat(cert, key))
 }

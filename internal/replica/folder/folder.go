@@ -77,14 +77,25 @@ func (k *key) UnmarshalText(text []byte) error {
 }
 
 // WriteFile durably replaces a file that only its owner may read. One that root replaces keeps its owner.
-func WriteFile(path string, data []byte) error {
+func WriteFile(path string, data []byte) error { return writeLike(path, path, data) }
+
+// writeOwn is WriteFile for the admin folder and a replica's, where a new file from root belongs to the folder's owner.
+// That would be wrong for a token that root writes to a folder of its choice.
+func writeOwn(path string, data []byte) error {
+	if _, err := os.Stat(path); err != nil {
+		return writeLike(filepath.Dir(path), path, data)
+	}
+	return WriteFile(path, data)
+}
+
+func writeLike(model, path string, data []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
 	if _, err = f.Write(data); err == nil {
-		err = ownLike(f.Name(), path)
+		err = ownLike(f.Name(), model)
 	}
 	if err == nil {
 		err = f.Sync()
@@ -113,7 +124,7 @@ func WriteTOML(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, append(fmt.Appendf(nil, "version = %d\n", version), body...))
+	return writeOwn(path, append(fmt.Appendf(nil, "version = %d\n", version), body...))
 }
 
 // ReadTOML reads what WriteTOML wrote. A missing file gives os.ErrNotExist.
@@ -196,5 +207,5 @@ func WriteNetwork(dir string, n *network.Network) error {
 	if err != nil {
 		return err
 	}
-	return WriteFile(filepath.Join(dir, NetworkFile), text)
+	return writeOwn(filepath.Join(dir, NetworkFile), text)
 }

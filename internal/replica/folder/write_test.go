@@ -21,6 +21,16 @@ func TestAFileThatRootReplacesKeepsItsOwner(t *testing.T) {
 	requireOwner(t, path, service)
 }
 
+func TestANewSettingsFileFromRootBelongsToItsFoldersOwner(t *testing.T) {
+	dir, service := t.TempDir(), serviceUser()
+	settings, token := filepath.Join(dir, "new.toml"), filepath.Join(dir, "shop.token")
+	if err := errors.Join(os.Chown(dir, service, -1), WriteTOML(settings, struct{ N int }{1}), WriteFile(token, nil)); err != nil {
+		t.Fatal(err)
+	}
+	requireOwner(t, settings, service)
+	requireOwner(t, token, os.Geteuid())
+}
+
 func TestDataThatRootRestoresBelongsToItsFoldersOwner(t *testing.T) {
 	data, service := t.TempDir(), serviceUser()
 	if err := os.Chown(data, service, -1); err != nil {
