@@ -21,8 +21,11 @@ const (
 // Raft has ports of its own, so nothing else shows that no write can be passed to a leader.
 func (s *service) watchReach(ctx context.Context, slot int) {
 	for failed := 0; rpc.Pause(ctx, reachEvery); {
-		was := failed >= reachTries
-		if failed++; !s.node.Standing().Up[slot] || s.connects(ctx, slot) {
+		was, heard := failed >= reachTries, s.node.Standing().Up[slot]
+		if !heard { // its machine may have gone without closing them, and another may come under its name
+			s.peer(slot).DropIdle()
+		}
+		if failed++; !heard || s.connects(ctx, slot) {
 			failed = 0
 		}
 		if is := failed >= reachTries; is != was {

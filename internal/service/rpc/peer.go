@@ -252,12 +252,20 @@ func (p *Peer) release(c *conn, reusable bool) {
 	}
 }
 
-// Close drops idle connections now, and the others as their calls end.
-func (p *Peer) Close() {
+// DropIdle closes the connections that no call is using.
+func (p *Peer) DropIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, c := range p.idle {
 		c.close()
 	}
-	p.idle, p.closed = nil, true
+	p.idle = nil
+}
+
+// Close drops idle connections now, and the others as their calls end.
+func (p *Peer) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.DropIdle()
 }

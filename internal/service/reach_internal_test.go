@@ -1,0 +1,41 @@
+package service
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/service/rpc"
+)
+
+// alone is a node that hears no other replica.
+type alone struct{ Node }
+
+func (alone) Standing() raftgroup.Status { return raftgroup.Status{} }
+
+// Its machine may have gone silent, and a payment that is sent down such a connection hangs.
+func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
+	t.Parallel()
+	closed, other := make(chan struct{}, 1), httptest.NewUnstartedServer(http.NotFoundHandler())
+	other.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closed <- struct{}{}
+		}
+	}
+	other.Start()
+	defer other.Close()
+	s := &service{node: alone{}}
+	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
+	if !s.connects(t.Context(), 0) {
+		t.Fatal("there is no connection to begin with")
+	}
+	go s.watchReach(t.Context(), 0)
+	select {
+	case <-closed:
+	case <-time.After(30 * time.Second):
+		t.Error("the idle connection is still open")
+	}
+}
