@@ -36,17 +36,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting, so one more failure may stop its outpost"
 
-      # The metric has the shortest light time, the contact plan's gaps and planned
-      # conjunctions taken off already. An hour leaves room for a detour round a dark
-      # link. An outpost that is gaining on a backlog is not stalled.
       - alert: MeridianFinalityStalled
-        expr: |
-          min by (outpost, stream) (meridian_watermark_overdue_seconds) > 3600
-          unless on (outpost) max by (outpost) (delta(meridian_finality_lag_seconds[15m])) < -900
-        for: 5m
+        expr: max by (outpost) (meridian_alarm{kind="stalled"}) == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.stream }} holds finality back at {{ $labels.outpost }}, by {{ $value | humanizeDuration }} more than the links explain"
+          summary: "Finality at {{ $labels.outpost }} has stood still for over an hour longer than the links explain; `meridian status` says what it waits for"
+
+      # A stream that falls ever further behind without stopping finality: its link is too slow
+      # for the load, or it has gone dark during another outpost's planned conjunction.
+      # The metric has light time, planned gaps and planned conjunctions taken off already.
+      - alert: MeridianStreamFallingBehind
+        expr: |
+          min by (outpost, stream) (meridian_watermark_overdue_seconds) > 3600
+          and min by (outpost, stream) (delta(meridian_watermark_overdue_seconds[15m])) > 0
+          unless on (outpost) max by (outpost) (delta(meridian_finality_lag_seconds[15m])) < 0
+          unless on (outpost) max by (outpost) (meridian_alarm{kind="stalled"}) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.stream }} is falling behind at {{ $labels.outpost }}, by {{ $value | humanizeDuration }} more than the links explain"
 
       # Only booked time counts, so a planned gap adds nothing. After a pass that never
       # came, this keeps firing until the link is heard again.

@@ -66,20 +66,35 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: MeridianContactMissed, exp_alerts: []}
       - {eval_time: 16h, alertname: MeridianContactMissed, exp_alerts: []}
-      - {eval_time: 16h, alertname: MeridianFinalityStalled, exp_alerts: []}
+      - {eval_time: 16h, alertname: MeridianStreamFallingBehind, exp_alerts: []}
 
   - name: an outpost works through a backlog for three hours, and then stands still
     interval: 1m
     input_series:
-      - {series: 'meridian_finality_lag_seconds{instance="m1", outpost="mars"}', values: 1200000-5000x180 300060+60x60}
-      - {series: 'meridian_watermark_overdue_seconds{instance="m1", outpost="mars", stream="earth"}', values: 0+60x241}
+      - {series: 'meridian_finality_lag_seconds{instance="m1", outpost="mars"}', values: 1200000-5000x180 300060+60x120}
+      - {series: 'meridian_watermark_overdue_seconds{instance="m1", outpost="mars", stream="earth"}', values: 0+60x301}
+      - {series: 'meridian_alarm{instance="m1", outpost="mars", kind="stalled"}', values: 0x239 1x61}
     alert_rule_test:
-      - {eval_time: 2h, alertname: MeridianFinalityStalled, exp_alerts: []}
+      - {eval_time: 3h, alertname: MeridianFinalityStalled, exp_alerts: []}
+      - {eval_time: 3h, alertname: MeridianStreamFallingBehind, exp_alerts: []}
       - eval_time: 4h
         alertname: MeridianFinalityStalled
         exp_alerts:
-          - exp_labels: {severity: page, outpost: mars, stream: earth}
-            exp_annotations: {summary: "earth holds finality back at mars, by 4h 0m 0s more than the links explain"}
+          - exp_labels: {severity: page, outpost: mars}
+            exp_annotations: {summary: "Finality at mars has stood still for over an hour longer than the links explain; `meridian status` says what it waits for"}
+      - {eval_time: 5h, alertname: MeridianStreamFallingBehind, exp_alerts: []}
+
+  - name: a link carries half of what is paid
+    interval: 1m
+    input_series:
+      - {series: 'meridian_finality_lag_seconds{instance="m1", outpost="mars"}', values: 1320+30x240}
+      - {series: 'meridian_watermark_overdue_seconds{instance="m1", outpost="mars", stream="earth"}', values: 0+30x240}
+    alert_rule_test:
+      - eval_time: 4h
+        alertname: MeridianStreamFallingBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, outpost: mars, stream: earth}
+            exp_annotations: {summary: "earth is falling behind at mars, by 2h 0m 0s more than the links explain"}
 
   - name: a disk fills, whatever a replica that has just started makes of it
     interval: 1m
@@ -111,7 +126,6 @@ tests:
   - name: a pass of two hours never comes, and the next one does
     interval: 1m
     input_series:
-      - {series: 'meridian_watermark_overdue_seconds{instance="e1", outpost="earth", stream="mars"}', values: 0+60x120 7200x60 0x10}
       - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="mars"}', values: 0+60x120 7200x60 0x10}
       # Only one replica gets the datagrams of this link.
       - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="ceres"}', values: 0+60x190}
@@ -123,9 +137,4 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, outpost: earth, from: mars}
             exp_annotations: {summary: "earth has heard nothing from mars in 18m 0s of booked contact"}
-      - eval_time: 3h
-        alertname: MeridianFinalityStalled
-        exp_alerts:
-          - exp_labels: {severity: page, outpost: earth, stream: mars}
-            exp_annotations: {summary: "mars holds finality back at earth, by 2h 0m 0s more than the links explain"}
       - {eval_time: 185m, alertname: MeridianContactMissed, exp_alerts: []}

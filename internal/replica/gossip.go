@@ -28,6 +28,7 @@ type gossip struct {
 	groupStatus func() raftgroup.Status
 	vote        func() clock.Vote
 	hearing     func() Hearing
+	standstill  func() Standstill
 	// onReplica and onReplicas are called whenever a replica has described itself, this one included.
 	onReplica  func(*MemberStatus)
 	onReplicas func([]MemberStatus)
@@ -75,6 +76,7 @@ func (g *gossip) self() MemberStatus {
 		s.FinalPosition, s.AppliedAt = summary.Final.Position, summary.Reading
 	}
 	s.Wall, s.Clock, s.Hearing, s.Unreached = g.host.Wall(), g.vote(), g.hearing(), g.unreached.Load()
+	s.Standstill = g.standstill()
 	return s
 }
 

@@ -35,6 +35,7 @@ type Replica struct {
 	gossip     *gossip
 	hearing    hearing
 	favor      favorWatch
+	standstill standstill
 	time       *timekeeper
 	space      *diskSpace
 }

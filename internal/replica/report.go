@@ -115,6 +115,9 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")
 	}
+	if detail := r.stalled(&o); detail != "" {
+		alarm(AlarmStalled, "%s", detail)
+	}
 	if slices.ContainsFunc(replicas, func(s MemberStatus) bool { return s.CertsExpiring }) {
 		alarm(AlarmCertificates, "certificates expire on %s; run `meridian certs renew`", o.CertsExpire.Format(time.DateOnly))
 	}

@@ -41,7 +41,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	r.space = newDiskSpace(here, c.Host, c.Options.LowDisk)
 	r.gossip = newGossip(&gossip{
 		place: here, state: state, host: c.Host, now: now, log: c.Log,
-		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, onReplica: r.heardOf, onReplicas: r.space.update,
+		groupStatus: group.status, vote: r.time.vote, hearing: r.tellHearing, standstill: r.standstill.get, onReplica: r.heardOf, onReplicas: r.space.update,
 	})
 	state.heardFormat = r.gossip.heardFormat
 	r.digests = &digests{
@@ -121,6 +121,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	loop.Every(chores, raftgroup.AboutEvery, func() {
 		self := r.gossip.survey()
 		r.monitor.Observe(watch.look(now()), self.CPU, self.Faults|r.reachFault())
+		r.watchFinality(c.Network.Mission(raftgroup.AboutEvery))
 	})
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)

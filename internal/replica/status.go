@@ -43,6 +43,8 @@ type MemberStatus struct {
 	Clock clock.Vote `json:",omitzero"`
 	// Hearing is empty with no contact plan.
 	Hearing Hearing `json:",omitzero"`
+	// Standstill is the latest that it has counted or heard of.
+	Standstill Standstill `json:",omitzero"`
 	// CPU and Faults reach the others among the health figures.
 	CPU    health.CPU    `json:"-"`
 	Faults health.Faults `json:"-"`
@@ -119,10 +121,11 @@ const (
 	AlarmReceiver     AlarmKind = "receiver"
 	AlarmSlowReplica  AlarmKind = "slow_replica"
 	AlarmContacts     AlarmKind = "contact_plan"
+	AlarmStalled      AlarmKind = "stalled"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

@@ -22,6 +22,7 @@ const ALARMS = {
   covered: "It has covered credits that were lost in a restore, and that debt is not settled.",
   unclaimed: "It holds money in an account whose opening was lost in a restore.",
   contact_plan: "Its contact plan is about to end, has ended or needs loading again.",
+  stalled: "Its finality has stood still for over an hour longer than light times and plans explain.",
   receiver: "Its receiver is down, so other outposts send straight to its leader.",
   slow_replica: "One of its machines is stuck, slow or out of touch, so another leads if it can.",
 };

@@ -1,0 +1,70 @@
+//go:build long
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+)
+
+func TestOnlyAnOverrunRaisesTheAlarmInAPlannedSilence(t *testing.T) {
+	const silence = 3 * time.Hour
+	gap := func(favor contacts.Favor) func(*world, entry.Time) {
+		return func(w *world, start entry.Time) {
+			end := start.Add(silence)
+			var list []contacts.Contact
+			for _, peer := range []entry.Outpost{near, third} {
+				list = slices.Concat(list, channel(peer, far, w.missionTime(), start), channel(peer, far, end, end.Add(30*time.Hour)))
+			}
+			w.loadContacts(list, favor)
+		}
+	}
+	for name, plan := range map[string]func(*world, entry.Time){
+		"a gap":              gap(contacts.Favor{}),
+		"a gap with a favor": gap(contacts.Favor{Outpost: near, Notice: 10 * time.Minute, Drain: drainFor}),
+		"a conjunction": func(w *world, start entry.Time) {
+			w.must(w.command(far, ledger.Control{Plan: new(ledger.NewPlan(start, silence, 10*time.Minute, drainFor))}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := hastyWorld(t, 1, fastLink)
+			start := w.missionTime().Add(30 * time.Minute)
+			plan(w, start)
+			w.darken(far, start, start.Add(silence+100*time.Minute))
+			w.passUnalarmed(start.Sub(w.missionTime()) + silence + 50*time.Minute)
+			w.pass(40 * time.Minute)
+			w.require(w.leader(near).alarmed(replica.AlarmStalled) && w.leader(far).alarmed(replica.AlarmStalled), "the overrun raised no alarm")
+			w.pass(40 * time.Minute)
+			w.passUnalarmed(time.Minute)
+			w.finish()
+		})
+	}
+}
+
+// Nothing of a group is final until all of it has come, and on this link that takes over an hour.
+func TestALongCatchUpRaisesNoAlarm(t *testing.T) {
+	w := hastyWorld(t, 1, 1000)
+	start := w.missionTime().Add(30 * time.Minute)
+	w.must(w.command(far, ledger.Control{Plan: new(ledger.NewPlan(start, 2*time.Hour, 10*time.Minute, drainFor))}))
+	w.darken(far, start, start.Add(2*time.Hour))
+	w.passUntil(start)
+	for range 5 {
+		b := w.bulk(near, 10_000)
+		for i := range b.Requests {
+			b.Requests[i].Memo = fmt.Sprintf("%x%x%x%x", w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64())
+		}
+		w.wait(w.submit(b))
+	}
+	for w.leader(far).own().FinalPosition < 50_000 {
+		w.require(w.missionTime() < start.Add(12*time.Hour), "the backlog never came")
+		w.passUnalarmed(time.Minute)
+	}
+	w.require(w.missionTime() > start.Add(4*time.Hour), "the catch-up took under two hours")
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/replica"
+)
+
+// hastyWorld has a clock so fast that hours are cheap.
+func hastyWorld(t *testing.T, replicas int, rate int64) *world {
+	net := smallNetwork(3, replicas, func() time.Duration { return 2 * farAway })
+	net.Speed = 1200
+	for i := range net.Links {
+		net.Links[i].Rate = rate
+	}
+	return settledWorld(t, net)
+}
+
+// stalledAlarm is the alarm of an outpost in a replica's status, or nil.
+func (m *machine) stalledAlarm(of entry.Outpost) *api.OutpostStatus_Alarm {
+	alarms := m.replica.Status().Outposts[of].Alarms
+	if i := slices.IndexFunc(alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(replica.AlarmStalled) }); i >= 0 {
+		return alarms[i]
+	}
+	return nil
+}
+
+// passUnalarmed lets time pass, in which no replica may call finality stalled.
+func (w *world) passUnalarmed(mission time.Duration) {
+	w.t.Helper()
+	for range mission / time.Minute {
+		w.pass(time.Minute)
+		for _, m := range w.machines() {
+			w.require(!m.alarmed(replica.AlarmStalled), "%v has the alarm", m)
+		}
+	}
+}
+
+// News and live entries get through, so nothing else shows that anything is wrong.
+func TestEveryReplicaRaisesTheAlarmWhileABacklogNeverArrives(t *testing.T) {
+	w := hastyWorld(t, 3, fastLink)
+	w.behind()
+	w.passUnalarmed(55 * time.Minute)
+	w.pass(20 * time.Minute)
+	requireAlarm := func() {
+		for _, m := range w.outposts[far] {
+			w.require(strings.Contains(m.stalledAlarm(far).GetDetail(), "it waits for "), "%v has the alarms %v", m, m.own().Alarms)
+		}
+	}
+	requireAlarm()
+	w.require(w.leader(near).stalledAlarm(far) != nil && w.leader(near).stalledAlarm(near) == nil, "near doesn't show it as far's alone")
+	for _, m := range w.outposts[far] {
+		m.kill()
+		m.start()
+		w.await(5*time.Second, "a leader", func() bool { return m.votes() && w.leader(far) != nil })
+		w.sim.Run(500 * ms)
+		requireAlarm()
+	}
+	clear(w.stalled)
+	w.pass(30 * time.Minute)
+	w.passUnalarmed(time.Minute)
+	w.finish()
+}
