@@ -49,15 +49,9 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	expectMiss(t, "TestFullTrouble/two-links/60-million")
 }
 
-// The limit is TestFullTrouble's.
-func TestKnownIssueLiveEntriesWaitOnAVerySlowLink(t *testing.T) {
-	const limit = 2*marsLight + 2*time.Minute
-	w := returnsVerySlow(t)
-	w.watch()
-	w.run(3 * time.Hour)
-	far := w.outposts[earth2]
-	late := far.lateness(far.seen, 0.99)
-	knowntest.ExpectFailure(t, late <= limit, "the live p99 is %v beyond light time, want at most %v", late, limit)
+func TestKnownIssueLiveEntriesWaitALittleOverARoundTripOnAVerySlowLink(t *testing.T) {
+	late := liveWaitOnAVerySlowLink(t, 5)
+	knowntest.ExpectFailure(t, late <= slowLiveLimit, "the live p99 is %v beyond light time, want at most %v", late, slowLiveLimit)
 }
 
 // The limit is about what one link needs for a group of each of the four streams.

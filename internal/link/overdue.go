@@ -9,12 +9,13 @@ import (
 )
 
 // A stripe is the quickest way to send a few entries, but is worth nothing unless it arrives whole. So entries get
-// stripes only for a round trip. After that they are overdue, and go as groups however few they are.
+// stripes only for a little under a round trip. After that they are overdue, and go as groups however few they are. On a
+// long link that includes all that a report shows to be lost, which a second stripe could lose for another round trip.
 
 // agesPerRoundTrip is how finely the age of entries is known.
 const agesPerRoundTrip = 8
 
-// ages is what the outpost held at moments over the last round trip, oldest first and by stream. What a process
+// ages is what the outpost held at moments over most of the last round trip, oldest first and by stream. What a process
 // finds at its start is overdue at once, so that restarts can't keep it young.
 type ages struct {
 	held [][]spans.Set
@@ -23,7 +24,7 @@ type ages struct {
 
 func (s *sender) noteHeld(now time.Duration) {
 	if h := &s.ages; now >= h.next {
-		h.held, h.next = append(h.held[len(h.held)/(agesPerRoundTrip+1):], s.held), now+s.roundTrip()/agesPerRoundTrip
+		h.held, h.next = append(h.held[len(h.held)/(agesPerRoundTrip-1):], s.held), now+s.roundTrip()/agesPerRoundTrip
 	}
 }
 

@@ -26,7 +26,7 @@ func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
 				continue
 			}
 			if shards := l.unguarded(g, outage, now); shards > 0 {
-				best = Choice{Extra, i, min(shards, l.Run)}
+				best = Choice{Reason: Extra, Group: i, Shards: min(shards, l.Run)}
 			}
 		}
 		if best.Reason == Extra {
@@ -56,7 +56,7 @@ func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Cho
 		left := g.Counted(l.Silences) - exposed
 		sure := min(left, g.Counted(unending))
 		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
-			best, least = Choice{Extra, i, min(max(g.Lacks/extraSteps, few), l.Run)}, spare
+			best, least = Choice{Reason: Extra, Group: i, Shards: min(max(g.Lacks/extraSteps, few), l.Run)}, spare
 		}
 	}
 	return best

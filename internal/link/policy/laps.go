@@ -62,7 +62,7 @@ func weaveAll(groups []*Group, l Link) (c Choice) {
 	most := 0.0
 	for i, g := range groups {
 		if need := l.whole(g); g.owed > 0 && float64(g.owed)/float64(need) > most {
-			c, most = Choice{Lap, i, min(g.owed, max(need/lapSteps+1, few), l.Run)}, float64(g.owed)/float64(need)
+			c, most = Choice{Reason: Lap, Group: i, Shards: min(g.owed, max(need/lapSteps+1, few), l.Run)}, float64(g.owed)/float64(need)
 		}
 	}
 	return c

@@ -42,6 +42,7 @@ type Flight struct {
 	Shards int
 	Span
 	arrives float64 // the share that was expected to when it left, or zero if that is unknown
+	ahead   bool    // as its Choice was
 }
 
 // Group is what a sender knows of one group.
@@ -194,6 +195,7 @@ type Choice struct {
 	Reason Reason
 	Group  int // an index into the groups
 	Shards int
+	Ahead  bool // it goes ahead of any older groups, for being urgent
 }
 
 // Policy is one link's memory of going round its backlog.
@@ -235,12 +237,14 @@ func (p *Policy) Next(groups []*Group, l Link, now time.Duration) Choice {
 }
 
 // weave picks the oldest group that wants shards and is not being sent already. Urgent groups may
-// come first, the smallest of them first, for up to half of the weave.
+// come first, the smallest of them first, for up to half of the weave. One that is sent for its age takes none of that half.
 func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Group) int) (c Choice) {
 	urgent := 0
 	for _, g := range groups {
-		if g.Urgent {
-			urgent += g.queued()
+		for _, f := range g.Flights {
+			if f.ahead && f.End == Queued {
+				urgent++
+			}
 		}
 	}
 	best := -1
@@ -253,7 +257,7 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 		}
 		if rank > best || rank == 2 && g.Lacks < groups[c.Group].Lacks {
 			if shards := wants(g); shards > 0 {
-				best, c = rank, Choice{why, i, min(shards, l.Run)}
+				best, c = rank, Choice{why, i, min(shards, l.Run), rank == 2}
 			}
 		}
 	}
@@ -263,7 +267,7 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 // Sent records that some shards of a choice have been queued. The caller sets the flight's Span once
 // they have left.
 func (g *Group) Sent(c Choice, l Link, shards int, now time.Duration) *Flight {
-	f := &Flight{shards, Span{Queued, Queued}, 1 - l.lossFor(g).Rate}
+	f := &Flight{shards, Span{Queued, Queued}, 1 - l.lossFor(g).Rate, c.Ahead}
 	g.Flights, g.sent = append(g.Flights, f), g.sent+shards
 	switch {
 	case c.Reason == Extra:

@@ -18,20 +18,22 @@ func flown(lacks, shards int, left Span) *Group {
 
 func TestNext(t *testing.T) {
 	early, late, queued := Span{0, 10}, Span{100, 110}, Span{Queued, Queued}
+	oldUrgent := func() *Group { return &Group{Lacks: 1000, Urgent: true, Flights: flown(1000, 512, queued).Flights} }
 	slowly := Span{0, 59 * time.Minute}
 	for name, test := range map[string]struct {
 		groups   []*Group
 		silences []Span
 		want     Choice
 	}{
-		"the oldest that is short":              {[]*Group{flown(1000, 1040, early), {Lacks: 100}, {Lacks: 100}}, nil, Choice{Short, 1, 111}},
-		"one that is not being sent":            {[]*Group{flown(1000, 512, queued), {Lacks: 1000}}, nil, Choice{Short, 1, 512}},
-		"the same again, if it is alone":        {[]*Group{flown(1000, 800, queued)}, nil, Choice{Short, 0, 240}},
-		"an urgent one first":                   {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512}},
-		"what a silence may have taken":         {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422}},
-		"extras for the least to spare":         {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 100}},
-		"extras for what one outage could take": {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34}},
-		"nothing for a group that is done":      {[]*Group{{}}, nil, Choice{}},
+		"the oldest that is short":                   {[]*Group{flown(1000, 1040, early), {Lacks: 100}, {Lacks: 100}}, nil, Choice{Short, 1, 111, false}},
+		"one that is not being sent":                 {[]*Group{flown(1000, 512, queued), {Lacks: 1000}}, nil, Choice{Short, 1, 512, false}},
+		"the same again, if it is alone":             {[]*Group{flown(1000, 800, queued)}, nil, Choice{Short, 0, 240, false}},
+		"an urgent one first":                        {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512, true}},
+		"it too, while urgent ones go for their age": {[]*Group{oldUrgent(), oldUrgent(), {Lacks: 1000}, {Lacks: 10, Urgent: true}}, nil, Choice{Short, 3, 16, true}},
+		"what a silence may have taken":              {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422, false}},
+		"extras for the least to spare":              {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 100, false}},
+		"extras for what one outage could take":      {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34, false}},
+		"nothing for a group that is done":           {[]*Group{{}}, nil, Choice{}},
 	} {
 		link := Link{Loss: stated, Delay: time.Minute, Silences: test.silences, Extras: true, Weave: 4, Run: 512}
 		if got := new(Policy).Next(test.groups, link, time.Hour); got != test.want {
