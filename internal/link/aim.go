@@ -34,7 +34,9 @@ type aim struct {
 	first   address
 	givenUp int
 	// doubtedSince is since when the address in use has not been known to work, or pending.
-	doubtedSince          time.Duration
+	doubtedSince time.Duration
+	// searching means that the address in use seems dead, and that no other is known to work yet.
+	searching             bool
 	nextKnock, nextDirect time.Duration
 }
 
@@ -96,7 +98,11 @@ func (s *sender) takeAim(now time.Duration) {
 		return
 	}
 	s.judgeAddress(inTouch, now)
-	s.paced.To.Store(new(s.destinations(inTouch)))
+	to := s.destinations(inTouch)
+	if s.searching { // beacons take a round trip to try each address, and entries need not wait for that
+		to = s.everyAddress()
+	}
+	s.paced.To.Store(&to)
 	if s.leading && s.doubtedSince != pending && len(s.everyAddress()) > 1 {
 		s.knock(now)
 	}
@@ -128,7 +134,7 @@ func (s *sender) misaimed() bool {
 // Followers do so too, since their calls go the same way.
 func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
 	if s.state == resting || inTouch && !s.misaimed() {
-		s.doubtedSince = pending
+		s.doubtedSince, s.searching = pending, s.searching && s.misaimed()
 		return
 	}
 	if s.doubtedSince = min(s.doubtedSince, now); !s.misaimed() {
@@ -137,7 +143,10 @@ func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
 	h, _ := s.far().inboundState(s.Home)
 	// Each round of the addresses takes longer, in case the delay is longer than is thought.
 	beacons := max(leastBeacons, missedCallsAt(min(h.loss.Rate, knockLoss))) * (1 + s.givenUp/len(s.everyAddress()))
-	if min(h.lasted, s.arrivedBy(s.far(), now)-s.doubtedSince) > time.Duration(beacons)*s.knockPeriod() {
+	unheard := int(min(h.lasted, s.arrivedBy(s.far(), now)-s.doubtedSince) / s.knockPeriod())
+	// If heavy loss took those beacons, copies cost little: few datagrams then arrive twice.
+	s.searching = s.searching || unheard >= leastBeacons
+	if unheard >= beacons {
 		if s.givenUp, s.doubtedSince = s.givenUp+1, now; s.leading {
 			s.Log.Warn("an outpost is not reached at the address in use, so the next is tried; check the network file and the firewall", "to", s.Network.Name(s.link.To))
 		}

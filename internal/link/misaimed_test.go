@@ -50,3 +50,18 @@ func TestAOneWayRingGoesRoundAllItsDeadReceivers(t *testing.T) {
 	w.run(10 * time.Second)
 	t.Log(w.until(100*time.Second, w.caughtUp()))
 }
+
+// Each address used to cost a round trip and up to 50 beacons, in which no entry got through.
+func TestEntriesDoNotWaitWhileEachDeadAddressIsTried(t *testing.T) {
+	t.Parallel()
+	for delay, limit := range map[time.Duration]time.Duration{time.Second: 45 * time.Second, 70 * time.Second: 11 * time.Minute} {
+		w := production(t, 2, delay, true, func(l *network.Link) { l.Rate = 100_000 })
+		w.rate = 20
+		w.run(5*time.Minute + 2*delay)
+		w.outposts[earth2].blocked = []network.Destination{network.ToReceiver, 0, 1}
+		w.run(5 * time.Second)
+		atMost(t, "the first entries", w.until(time.Hour, w.caughtUp()), limit)
+		s := w.outposts[earth1].leader.out[0]
+		w.until(time.Hour, func() bool { return slices.Equal(*s.paced.To.Load(), []network.Destination{2}) })
+	}
+}
