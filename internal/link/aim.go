@@ -82,7 +82,7 @@ func (s *sender) everyAddress() []network.Destination {
 func (s *sender) takeAim(now time.Duration) {
 	far := s.far()
 	if far != s.entranceOf && far != nil && s.Entrance != nil {
-		s.entrance, s.entranceOf = s.Entrance(far.status), far
+		s.entrance, s.entranceOf, s.toFirstRelease = s.Entrance(far.status), far, s.ReadsFormat(far.status) == 1
 	}
 	if best := s.bestAddress(); best != s.first {
 		s.first, s.givenUp, s.doubtedSince = best, 0, pending
@@ -127,7 +127,7 @@ func (h inboundState) missesBeacons() bool { return h.lit && h.seen == 0 }
 // misaimed reports whether the far end says so of this link. No beacons are sent while the time is unknown.
 func (s *sender) misaimed() bool {
 	h, _ := s.far().inboundState(s.Home)
-	return h.missesBeacons() && s.Clock() != 0
+	return h.missesBeacons() && s.far().measured && s.Clock() != 0
 }
 
 // judgeAddress moves on to the next address once a report shows that the one in use is dead while others work.
@@ -209,7 +209,7 @@ func (s *sender) reportDirectly(inTouch bool, now time.Duration) {
 	}
 	var payload []byte
 	for _, r := range s.announcer.reports {
-		if r != nil && r.from != s.link.To && (s.Entrance(r.status).ReceiverDown || slices.ContainsFunc(r.inbound, inboundState.missesBeacons)) {
+		if r != nil && r.from != s.link.To && (s.Entrance(r.status).ReceiverDown || r.measured && slices.ContainsFunc(r.inbound, inboundState.missesBeacons)) {
 			payload = s.appendReport(payload, r, now)
 		}
 	}

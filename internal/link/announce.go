@@ -107,8 +107,13 @@ func (s *sender) ownReportDue(r *report, now time.Duration) bool {
 
 // appendReport adds a report, and the records that complete it.
 func (s *sender) appendReport(payload []byte, r *report, now time.Duration) []byte {
-	payload = r.appendContactsVersion(r.append(append(payload, tagReport), now))
-	payload = r.appendMeasurements(payload)
+	payload = r.append(append(payload, tagReport), now)
+	if s.toFirstRelease {
+		return payload
+	}
+	if payload = r.appendContactsVersion(payload); r.measured {
+		payload = r.appendMeasurements(payload)
+	}
 	// Only a sender that knows of format 3 everywhere can have begun a group.
 	if s.format.Load() >= groupsFormat || len(r.kept.groups) > 0 {
 		payload = r.kept.append(payload)

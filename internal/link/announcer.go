@@ -110,7 +110,7 @@ func (a *announcer) lengthAt(s entry.Outpost, t time.Duration) (length entry.Num
 func (l *Links) report(h *Holdings, now time.Duration) *report {
 	r := &report{
 		from: l.Home, rank: h.Rank, seq: h.Seq, made: now, lag: l.inbox.lag(now),
-		recovering: h.Recovering, status: h.Status, contacts: h.Contacts.Version(), kept: l.keeper.report(now),
+		measured: true, recovering: h.Recovering, status: h.Status, contacts: h.Contacts.Version(), kept: l.keeper.report(now),
 	}
 	if old := l.announcer.reports[l.Home]; old != nil && old.rank == r.rank && old.seq == r.seq {
 		r.turn = old.turn + 1

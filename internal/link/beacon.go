@@ -71,6 +71,7 @@ func (r *report) appendMeasurements(dst []byte) []byte {
 
 func (r *report) readMeasurements(in *wire.Reader) {
 	inbound := r.inbound
+	r.measured = true
 	for i := range inbound {
 		inbound[i].measurement = readMeasurement(in)
 	}

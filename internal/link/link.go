@@ -21,7 +21,7 @@ import (
 // format.
 const Format = 4
 
-// oldestFormat is what is sent until every outpost is known to read more.
+// oldestFormat is what is sent until every outpost is known to read more. A far end that reads less gets reports bare, and no plan.
 const oldestFormat = 2
 
 // Config is what Start needs.

@@ -34,8 +34,10 @@ type sender struct {
 	caller
 	ages         ages
 	contactsCopy contactsCopy
-	missedAt     atomic.Int64 // see Unanswered
-	nextBeacon   time.Duration
+	// toFirstRelease means that the far end reads only format 1. It drops any payload that has a later record.
+	toFirstRelease bool
+	missedAt       atomic.Int64 // see Unanswered
+	nextBeacon     time.Duration
 	leaderState
 }
 
