@@ -46,5 +46,15 @@ on a very slow link. Over eight seeds it gained nothing, and was taken out.
 | Lit for 4 minutes and dark for 2, one way, the same | 1.25 | 1.14 |
 | The 24 narrow cases of `TestFullFlap` | 1.07 to 1.34, with two over their limit | 1.07 to 1.34, with the same two |
 
-**What is left.** Live entries that a very slow link loses can wait a second round trip. In the one seed that was traced, a stripe was sent just before they were overdue, and failed.
-With two narrow links, one stream gains nothing in order for 14 minutes, where it was 20. The link is full of groups that arrive meanwhile, so that is a matter of their order and size.
+[The live p99](live-entries-wait-two-round-trips.md) was mended later. [Two narrow links](two-narrow-links.md) are still open.
+
+**Why stripes stay.** The aim was one carrier. Groups now carry everything that must not start again from nothing, but stripes have four uses that groups can't take:
+
+| Use | Why |
+|---|---|
+| Live entries, watermarks, reports, and chunks of plans and advices | A group is one stream's run of entries, named by its place. Every release reads the rest only from stripes |
+| What is under four blocks, while any outpost runs the third release | That release reads no partial group, and finality would stop at the first such gap |
+| A whole backlog, until every outpost is known to read format 3 | The second release reads no group. A new network, or one with an outpost that was never heard, is in that state too. `wary`, and the order from opposite ends, serve this |
+| Second and spare copies of live entries, and first repairs | One stripe holds the newest entries of all streams. As groups they would be one for each stream every few seconds, each a file at every replica and a line in every report. A light time of those is more than the 1,024 that a receiver keeps |
+
+No code for stripes is unreachable, so none was deleted. The second and third uses can go once no supported release is older than format 4.
