@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -183,51 +184,84 @@ func (a *Audit) lineage(ctx context.Context, c *client.Client) (closing.Lineage,
 	return closing.FromFirstIDs(firsts), err
 }
 
-// lookUpPending compares the receipts that are not final yet with their pending entries. It asks a
-// receipt's home if it can, since only that knows an id which was never given from one that is on its way.
+// lookers is how many receipts are looked up at once. Each takes a call, and a large sheet's are all pending in a blackout.
+const lookers = 32
+
+// pending is what looking a receipt up has shown.
+type pending struct {
+	compared bool
+	broken   string
+}
+
+// lookUpPending compares the receipts that are not final yet with their pending entries.
 func (a *Audit) lookUpPending(ctx context.Context, checker *check.Checker, receipts []copies, longest *check.Summary, result *Result) {
-	var first string // of those not checked
-	failed := make([]bool, len(a.Clients))
-	usable := func(o entry.Outpost) bool { return result.Outposts[o].Checked && !failed[o] }
+	var open []copies
 	for _, r := range receipts {
-		home, id := r.ID.Stream, a.Network.FormatID(r.ID)
-		if checker.Lineage.Lost(r.ID) {
-			continue
+		switch home := r.ID.Stream; {
+		case checker.Lineage.Lost(r.ID):
+		case r.ID.Number > longest.Counts[home]:
+			open = append(open, r)
+		case checker.Lineage.Name(home, r.ID.Number) != r.ID:
+			checker.Fail(check.RuleRead, "no entry has the id %s: the one with that number is %s", a.Network.FormatID(r.ID), a.Network.FormatID(checker.Lineage.Name(home, r.ID.Number)))
 		}
-		if r.ID.Number <= longest.Counts[home] {
-			if final := checker.Lineage.Name(home, r.ID.Number); final != r.ID {
-				checker.Fail(check.RuleRead, "no entry has the id %s: the one with that number is %s", id, a.Network.FormatID(final))
+	}
+	usable := make([]atomic.Bool, len(a.Clients))
+	for o := range usable {
+		usable[o].Store(result.Outposts[o].Checked)
+	}
+	found := make([]pending, len(open))
+	var looking sync.WaitGroup
+	for first := range lookers {
+		looking.Go(func() {
+			for i := first; i < len(open); i += lookers {
+				found[i] = a.lookUp(ctx, open[i], usable)
 			}
-			continue
+		})
+	}
+	looking.Wait()
+	var first string // of those not checked
+	for i, p := range found {
+		if p.broken != "" {
+			checker.Fail(check.RuleRead, "%s", p.broken)
 		}
-		at := home
-		for o := range entry.Outpost(len(a.Clients)) {
-			if !usable(at) {
-				at = o
-			}
+		if p.compared {
+			result.ReceiptsPending++
+		} else if p.broken == "" {
+			result.ReceiptsNotChecked++
+			first = cmp.Or(first, a.Network.FormatID(open[i].ID))
 		}
-		if usable(at) {
-			response, err := a.Clients[at].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
-			switch reason := client.Reason(err); {
-			case err == nil:
-				result.ReceiptsPending++
-				if how := r.differs(a.Network, entryOf(a.Network, response.Entry)); how != "" {
-					checker.Fail(check.RuleRead, "%s is unlike its receipt: %s", id, how)
-				}
-				continue
-			case reason == api.ReasonLost, reason == api.ReasonNotFound && at == home:
-				checker.Fail(check.RuleRead, "%s was acknowledged, and %s does not have it", id, a.Network.Name(at))
-				continue
-			case reason != api.ReasonNotFound:
-				failed[at] = true
-			}
-		}
-		result.ReceiptsNotChecked++
-		first = cmp.Or(first, id)
 	}
 	if result.ReceiptsNotChecked > 0 {
 		result.Unfinished = append(result.Unfinished, fmt.Sprintf("no outpost that answered has %d of the receipts, such as %s; try later, or at their payers' outposts", result.ReceiptsNotChecked, first))
 	}
+}
+
+// lookUp asks a receipt's home if it can, since only that knows an id which was never given from one that is on its way.
+// An outpost that fails is no longer usable.
+func (a *Audit) lookUp(ctx context.Context, r copies, usable []atomic.Bool) (p pending) {
+	home, id := r.ID.Stream, a.Network.FormatID(r.ID)
+	at := home
+	for o := range entry.Outpost(len(usable)) {
+		if !usable[at].Load() {
+			at = o
+		}
+	}
+	if !usable[at].Load() {
+		return p
+	}
+	response, err := a.Clients[at].GetPayment(ctx, &api.GetPaymentRequest{Id: id})
+	switch reason := client.Reason(err); {
+	case err == nil:
+		p.compared = true
+		if how := r.differs(a.Network, entryOf(a.Network, response.Entry)); how != "" {
+			p.broken = fmt.Sprintf("%s is unlike its receipt: %s", id, how)
+		}
+	case reason == api.ReasonLost, reason == api.ReasonNotFound && at == home:
+		p.broken = fmt.Sprintf("%s was acknowledged, and %s does not have it", id, a.Network.Name(at))
+	case reason != api.ReasonNotFound:
+		usable[at].Store(false)
+	}
+	return p
 }
 
 func entryOf(n *network.Network, e *api.Entry) entry.Entry {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"meridian.example/meridian/api"
@@ -25,33 +26,40 @@ type Receipts struct {
 	LeftOut int
 }
 
-// receiptText is a receipt as a file has it. Only the id is required.
-type receiptText struct {
-	ID         string      `json:"id"`
-	Outcome    string      `json:"outcome"`
-	From       string      `json:"from"`
-	To         string      `json:"to"`
-	Amount     json.Number `json:"amount_minor"`
-	Change     json.Number `json:"change_minor"`
-	Memo       *string     `json:"memo"`
-	Stamp      string      `json:"stamp"`
-	AcceptedAt string      `json:"accepted_at"`
-	// These fields identify the output of other commands, and that of a command that failed.
-	Kind    string `json:"kind"`
-	Account string `json:"account"`
-	Error   string `json:"error"`
-}
+// receiptText is a receipt as a file has it, by the names of its columns or fields. Only the id is required.
+type receiptText map[string]string
 
-// paid reports whether t is of a payment that was accepted.
-func (t *receiptText) paid() bool {
-	payment := entry.Payment.String()
-	switch {
-	case t.Error != "" && t.ID == "":
-		return false
-	case t.Account != "" && t.ID != "" && t.From == "" && t.To == "": // an operator's work on one account
-		return false
+var (
+	// compared are the fields that a payment's receipt can't have blank. Its memo is compared too.
+	compared = []string{"outcome", "kind", "from", "to", "amount_minor", "change", "change_minor", "stamp", "accepted_at"}
+	// unpaid are the outcomes of the rows that are left out. A dry run's are not_sent.
+	unpaid = []string{api.OutcomeRefused, api.OutcomeInvalid, api.OutcomeUnavailable, api.OutcomeUnknown, "not_sent"}
+	// statusOutcomes has the outcomes that go with each status of a sheet's row.
+	statusOutcomes = map[string][]string{
+		"new": {api.OutcomeAccepted, "not_sent"}, "replayed": {api.OutcomeAccepted}, "refused": {api.OutcomeRefused}, "unsettled": {api.OutcomeUnknown},
 	}
-	return cmp.Or(t.Outcome, api.OutcomeAccepted) == api.OutcomeAccepted && cmp.Or(t.Kind, payment) == payment
+)
+
+// takenBack is the kind of a followed statement's row that undoes an earlier one.
+const takenBack = "taken_back"
+
+// paid reports whether t is of a payment that was accepted. A row that says both yes and no is an error, or altering one cell would take it out of the check.
+func (t receiptText) paid() (bool, error) {
+	payment := entry.Payment.String()
+	outcome, kind := cmp.Or(t["outcome"], api.OutcomeAccepted), cmp.Or(t["kind"], payment)
+	switch fitting, ofSheet := statusOutcomes[t["status"]]; {
+	case t["error"] != "" && t["id"] == "":
+		return false, nil
+	case t["account"] != "" && t["id"] != "" && t["from"] == "" && t["to"] == "": // an operator's work on one account
+		return false, nil
+	case outcome != api.OutcomeAccepted && !slices.Contains(unpaid, outcome):
+		return false, fmt.Errorf("%q is not an outcome", outcome)
+	case ofSheet && t["outcome"] != "" && !slices.Contains(fitting, outcome):
+		return false, fmt.Errorf("its status is %s, but its outcome is %s", t["status"], outcome)
+	case kind != payment && kind != takenBack && t["from"] != "" && t["to"] != "":
+		return false, fmt.Errorf("its kind is %q, but only a payment has two accounts", kind)
+	}
+	return outcome == api.OutcomeAccepted && kind == payment, nil
 }
 
 // ReadReceipts reads JSON objects, as `pay --json` prints them, or CSV with a
@@ -62,17 +70,19 @@ func ReadReceipts(source io.Reader, n *network.Network) (all Receipts, _ error) 
 	start, _ := buffered.Peek(64)
 	isCSV := !bytes.HasPrefix(bytes.TrimSpace(start), []byte("{"))
 	if !isCSV {
-		decoder := json.NewDecoder(buffered)
-		next, what = func(t *receiptText) error { return decoder.Decode(t) }, "object"
+		next, what = jsonReceipts(buffered), "object"
 	}
 	var holder entry.Account // whose statement a CSV file is
 	for count := 1; ; count++ {
-		var text receiptText
-		err := next(&text)
+		text, err := next()
 		if errors.Is(err, io.EOF) {
 			return all, nil
 		}
-		if err == nil && !text.paid() {
+		paid := false
+		if err == nil {
+			paid, err = text.paid()
+		}
+		if err == nil && !paid {
 			all.LeftOut++
 			continue
 		}
@@ -92,74 +102,107 @@ func ReadReceipts(source io.Reader, n *network.Network) (all Receipts, _ error) 
 	}
 }
 
-func csvReceipts(source io.Reader) func(*receiptText) error {
-	rows := csv.NewReader(source)
+// jsonReceipts gives each string's text, and any other value but null as it is written.
+func jsonReceipts(source io.Reader) func() (receiptText, error) {
+	decoder := json.NewDecoder(source)
+	return func() (receiptText, error) {
+		var fields map[string]json.RawMessage
+		err := decoder.Decode(&fields)
+		t := receiptText{}
+		for name, value := range fields {
+			text := string(value)
+			if value[0] == '"' {
+				err = cmp.Or(err, json.Unmarshal(value, &text))
+			}
+			if value[0] != 'n' {
+				t[strings.ToLower(name)] = text
+			}
+		}
+		return t, err
+	}
+}
+
+// csvReceipts gives rows that are valid until the next.
+func csvReceipts(source io.Reader) func() (receiptText, error) {
+	rows, t := csv.NewReader(source), receiptText{}
 	var header []string
-	return func(t *receiptText) (err error) {
+	return func() (_ receiptText, err error) {
 		if header == nil {
 			if header, err = rows.Read(); err != nil {
-				return err
+				return nil, err
 			}
 			if !slices.Contains(header, "id") {
-				return errors.New(`the header row has no column "id"; columns must have commas between them`)
+				return nil, errors.New(`the header row has no column "id"; columns must have commas between them`)
+			}
+			for i, name := range header {
+				if (name == "id" || name == "memo" || slices.Contains(compared, name)) && slices.Contains(header[:i], name) {
+					return nil, fmt.Errorf("the header row has two columns %q", name)
+				}
 			}
 		}
 		row, err := rows.Read()
 		if err != nil {
-			return err
+			return nil, err
 		}
-		cell := func(name string) string {
-			if i := slices.Index(header, name); i >= 0 {
-				return row[i]
-			}
-			return ""
+		for i, name := range header {
+			t[name] = row[i]
 		}
-		*t = receiptText{
-			ID: cell("id"), Outcome: cell("outcome"), Kind: cell("kind"), From: cell("from"), To: cell("to"),
-			Amount: json.Number(cell("amount_minor")), Stamp: cell("stamp"), AcceptedAt: cell("accepted_at"),
-		}
-		if slices.Contains(header, "memo") {
-			t.Memo = new(cell("memo"))
-		}
-		if change := cell("change"); change != "" {
-			size, debit := strings.CutPrefix(change, "-")
-			minor, err := words.ParseAmount(size)
-			if debit {
-				minor = -minor
-			}
-			t.Change = json.Number(fmt.Sprint(int64(minor)))
-			return err
-		}
-		return nil
+		return t, nil
 	}
 }
 
-func (t *receiptText) parse(n *network.Network, r *Receipt) (err error) {
-	r.memo = t.Memo
-	r.ID, err = n.ParseID(t.ID)
-	if err == nil && t.From != "" {
-		r.From, err = n.ParseAccount(t.From)
+func (t receiptText) parse(n *network.Network, r *Receipt) (err error) {
+	if memo, given := t["memo"]; given {
+		r.memo = &memo
 	}
-	if err == nil && t.To != "" {
-		r.To, err = n.ParseAccount(t.To)
+	if r.ID, err = n.ParseID(t["id"]); err != nil {
+		return err
 	}
-	if err == nil && t.Amount != "" {
-		amount, bad := t.Amount.Int64()
+	// A statement has the id's parts in columns of their own.
+	outpost, hasOutpost := t["outpost"]
+	if number, hasNumber := t["number"]; hasOutpost && hasNumber && (outpost != n.Name(r.ID.Stream) || number != fmt.Sprint(uint64(r.ID.Number))) {
+		return fmt.Errorf("its outpost %q and number %q are not those of its id, %s", outpost, number, t["id"])
+	}
+	for _, name := range compared {
+		switch text, given := t[name]; {
+		case !given:
+		case text == "":
+			return fmt.Errorf("its %q is blank; fill it in, or leave that column out of the file", name)
+		default:
+			if err := r.set(n, name, text); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Receipt) set(n *network.Network, name, text string) (err error) {
+	switch name {
+	case "from":
+		r.From, err = n.ParseAccount(text)
+	case "to":
+		r.To, err = n.ParseAccount(text)
+	case "amount_minor":
+		amount, bad := strconv.ParseInt(text, 10, 64)
 		if r.Amount = entry.Amount(amount); bad != nil || amount <= 0 {
-			err = fmt.Errorf("%q is not a whole number of minor units above zero", t.Amount)
+			err = fmt.Errorf("%q is not a whole number of minor units above zero", text)
 		}
-	}
-	if err == nil && t.Change != "" {
-		change, bad := t.Change.Int64()
+	case "change_minor":
+		change, bad := strconv.ParseInt(text, 10, 64)
 		if r.change = new(entry.Amount(change)); bad != nil {
-			err = fmt.Errorf("%q is not a whole number of minor units", t.Change)
+			err = fmt.Errorf("%q is not a whole number of minor units", text)
 		}
-	}
-	if err == nil && t.Stamp != "" {
-		r.stamp, err = words.ParseTime(t.Stamp)
-	}
-	if err == nil && t.AcceptedAt != "" {
-		r.acceptedAt, err = words.ParseTime(t.AcceptedAt)
+	case "change":
+		size, debit := strings.CutPrefix(text, "-")
+		r.change = new(entry.Amount)
+		if *r.change, err = words.ParseAmount(size); debit {
+			*r.change = -*r.change
+		}
+	case "stamp":
+		r.stamp, err = words.ParseTime(text)
+	case "accepted_at":
+		r.acceptedAt, err = words.ParseTime(text)
 	}
 	return err
 }
