@@ -150,7 +150,8 @@ func (r *runReport) verdict(stuck error) error {
 			promise = "if their outpost has been restored from a backup by then, leave out --allow-duplicate and --allow-duplicate-ref, or rows can be paid twice"
 		}
 		err := fmt.Errorf("%w\n%d rows are not settled. Run the same command again, with --run %s and the sheet unchanged, until they are; %s", stuck, r.Unsettled, shellQuote(r.Run), promise)
-		if badValue(client.Reason(stuck)) { // as a proxy's refusal is, but a usage error would say that nothing was sent
+		// A proxy's refusal is a bad value, and a token may expire on the way. Their own codes would say that nothing was paid.
+		if badValue(client.Reason(stuck)) || r.New > 0 && !r.DryRun {
 			return &exitError{exitUnsettled, err}
 		}
 		return err

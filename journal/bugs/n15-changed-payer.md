@@ -27,6 +27,10 @@ With no record, a reference still pays again in these cases.
 | The payee, amount or memo changed too, or 5 days have passed | Nothing then names the old payer, and trying every account takes 60,000 look-ups a row |
 | Rows times look-alike payers exceed a million | The run warns that it did not check them |
 
+Refusing in place of guessing was weighed again for the first case, which is the script's. The second run's requests are byte for byte those of another holder who
+happens to use the same run name, reference, payee, amount and memo, as two tenants do who fill in their landlord's template. That one must be paid, and must not learn of the other.
+Nor can a missing record stop a run, since every first run lacks one. A flag that says "this run is new" would be in every script, and so say nothing.
+
 A new run name with a reworded memo, or after 5 days, is a new payment by definition: next month's wages look just the same.
 [Guessing at those](../sheets.md#guessing-at-duplicates-and-why-it-went) stopped honest sheets.
 

@@ -248,14 +248,14 @@ func (r *Run) release(ctx context.Context, all []*reservation) {
 	all = slices.DeleteFunc(all, func(v *reservation) bool {
 		return slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" })
 	})
-	// A row that was not sent now may have been sent by the earlier command that reserved it.
-	var unsent []*Row
+	// Unless a row's own key has just been refused, the earlier command that reserved it may yet pay it.
+	var unrecorded []*Row
 	for _, v := range all {
-		if (v.owner.Reason == ReasonRunStopped || v.lost()) && slices.ContainsFunc(v.held, func(key heldKey) bool { return !key.fresh }) {
-			unsent = append(unsent, v.rows...)
+		if (r.Atomic || v.owner.Reason == ReasonRunStopped || v.lost()) && slices.ContainsFunc(v.held, func(key heldKey) bool { return !key.fresh }) {
+			unrecorded = append(unrecorded, v.rows...)
 		}
 	}
-	closers, err := r.closeChains(ctx, unsent, func(row *Row) entry.Account { return row.From })
+	closers, err := r.closeChains(ctx, unrecorded, func(row *Row) entry.Account { return row.From })
 	var releases []*Row
 	for _, v := range all {
 		open := slices.ContainsFunc(v.rows, func(row *Row) bool { return closers[row] != nil && !closers[row].closed() })

@@ -295,3 +295,17 @@ func TestARunThatGivesWayCancelsItsPaymentOnTheWay(t *testing.T) {
 		t.Errorf("Ann's first attempt was paid too, as %s", late.Id)
 	}
 }
+
+func TestARefusedAtomicRunCancelsItsEarlierBatch(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	var held *api.PayBatchRequest
+	cutOff, ann := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }}), d.through(meddler{})
+	cutOff.atomic, ann.atomic = true, true
+	cutOff.expect("unsettled", "ann", row)
+	ann.expect("batch_refused unknown_payee", "ann", row, "s,a:1,a:999,1.00,Salary")
+	d.expect("new", "bob", row)
+	if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t); late.Outcome == api.OutcomeAccepted {
+		t.Errorf("Ann's first batch was paid too, as %s", late.Answers[0].Id)
+	}
+}
