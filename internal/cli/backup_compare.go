@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
@@ -30,7 +32,7 @@ type compareBackupCommand struct {
 }
 
 func (*compareBackupCommand) Help() string {
-	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for another in $TMPDIR.
+	return `Lists the entries that an outpost made in an old copy of its data, and that the running outpost doesn't have. They moved no money, even if they were acknowledged, but a retry may have. A payment with the fields of one that came back without its key is marked, since that may be its retry. Run it on a replica's machine once the restore has ended. It leaves the old copy as it is, and needs room for another in $TMPDIR.
 
 Examples:
 
@@ -43,6 +45,8 @@ type comparison struct {
 	// Shared counts the entries that begin both streams, under the same ids or remade, and Missing those that follow them in the old copy.
 	Shared  entry.Number `json:"shared"`
 	Missing entry.Number `json:"missing"`
+	// MayBePaid counts the missing payments that have the fields of a later entry which came back without its key.
+	MayBePaid entry.Number `json:"may_be_paid,omitempty"`
 }
 
 func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
@@ -78,7 +82,7 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		result.Missing = old.Count(r.Home) - result.Shared
-		return listMissing(ctx, old, r.Home, result.Shared+1, out, text)
+		return result.listMissing(ctx, old, outpost, r.Home, out, text)
 	})
 	switch {
 	case !text:
@@ -87,7 +91,11 @@ func (c *compareBackupCommand) Run(ctx context.Context, env *Env) error {
 	case result.Missing == 0:
 		fmt.Fprintf(env.Stdout, "%s has all %d entries that it made in %s.\n", b.Outpost, result.Shared, c.Old)
 	default:
-		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. They moved no money.\n", result.Missing, c.Old, result.Shared, b.Outpost)
+		verdict := "They moved no money."
+		if result.MayBePaid > 0 {
+			verdict = fmt.Sprintf("%d of them may have been paid by a retry, as marked.", result.MayBePaid)
+		}
+		fmt.Fprintf(env.Stdout, "\n%d entries are only in %s, after %d that %s has too. %s\n", result.Missing, c.Old, result.Shared, b.Outpost, verdict)
 		fmt.Fprintln(env.Stdout, "Before you make one again, look in its payer's statement: a client may have done so already.")
 	}
 	return err
@@ -145,25 +153,64 @@ func sharedEntries(ctx context.Context, r *folder.Replica, old *ledger.Ledger, o
 
 const missingLine = "%-20s  %-18s  %-10s  %-18s  %-18s  %14s  %s"
 
-func listMissing(ctx context.Context, old *ledger.Ledger, home entry.Outpost, first entry.Number, out *listing, text bool) error {
-	n := out.encoder.Network
+// retries gives, by row, the id of an entry beyond the shared ones that has its fields and has lost its key, or "".
+// An old copy may end in requests that it never committed, and that the other replicas paid when they were sent again.
+func (c *comparison) retries(ctx context.Context, outpost *client.Client, n *network.Network, rows []ledger.Row) ([]string, error) {
+	ids, unused := make([]string, len(rows)), rand.Text()
+	var payments []int
+	for i := range rows {
+		if rows[i].Kind == entry.Payment {
+			payments = append(payments, i)
+		}
+	}
+	for part := range slices.Chunk(payments, api.MaxLookUps) {
+		var request api.LookUpKeysRequest
+		for _, i := range part {
+			request.Keys = append(request.Keys, &api.LookUpKeysRequest_Key{
+				Payer: n.FormatAccount(rows[i].From), Key: unused, To: n.FormatAccount(rows[i].To), AmountMinor: int64(rows[i].Amount), Memo: rows[i].Memo,
+			})
+		}
+		answer, err := outpost.LookUpKeys(ctx, &request)
+		if err != nil {
+			return nil, err
+		}
+		for i, result := range answer.Results {
+			if id, err := n.ParseID(result.DuplicateOf); err == nil && id.Number > c.Shared {
+				ids[part[i]] = result.DuplicateOf
+				c.MayBePaid++
+			}
+		}
+	}
+	return ids, nil
+}
+
+func (c *comparison) listMissing(ctx context.Context, old *ledger.Ledger, outpost *client.Client, home entry.Outpost, out *listing, text bool) error {
+	n, first := out.encoder.Network, c.Shared+1
 	for {
 		rows, err := old.Run(home, first)
 		if err = errors.Join(err, ctx.Err()); err != nil || len(rows) == 0 {
+			return err
+		}
+		retries, err := c.retries(ctx, outpost, n, rows)
+		if err != nil {
 			return err
 		}
 		var b []byte
 		if text && !out.begun {
 			out.begun, b = true, fmt.Appendf(b, missingLine+"\n", "ACCEPTED", "ID", "KIND", "FROM", "TO", "AMOUNT", "MEMO")
 		}
-		for _, row := range rows {
+		for i, row := range rows {
+			state, note := "missing", ""
+			if retries[i] != "" {
+				state, note = "may_be_paid", "  (may be paid as "+retries[i]+")"
+			}
 			if !text {
-				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, ID: row.ID(), State: "missing"})
+				b = out.encoder.Append(b, &export.Row{Entry: row.Entry, ID: row.ID(), State: state})
 				continue
 			}
 			line := fmt.Sprintf(missingLine, words.Time(row.AcceptedAt.UTC()), n.FormatID(row.ID()), row.Kind,
 				n.AppendAccount(nil, row.From), n.AppendAccount(nil, row.To), words.Amount(row.Amount), words.Printable(row.Memo))
-			b = append(append(b, strings.TrimRight(line, " ")...), '\n')
+			b = append(append(b, strings.TrimRight(line, " ")+note...), '\n')
 		}
 		if _, err := out.Write(b); err != nil {
 			return err

@@ -15,6 +15,9 @@ func (ba *batchApplier) answerAtomic(b *loggedBatch, answers []Answer) (Answer, 
 		return verdict, err
 	}
 	if verdict.Reason == KeyReused {
+		if verdict, err = ba.preferPaid(b, verdict); err != nil {
+			return verdict, err
+		}
 		for i := range answers {
 			answers[i] = verdict
 		}

@@ -89,6 +89,29 @@ func (ba *batchApplier) claimKey(b *loggedBatch) (Answer, error) {
 	return ba.formerBatch(b, *k.former)
 }
 
+// preferPaid has an answer of KeyReused name a payment that any place of the batch's key has, if it names none yet.
+// One payer's refusal would otherwise tell the sender that the key has moved no money.
+func (ba *batchApplier) preferPaid(b *loggedBatch, reused Answer) (Answer, error) {
+	if reused.Number != 0 || ba.format.get() < Format4 {
+		return reused, nil
+	}
+	var places []keys.Key
+	for i := range b.rows {
+		if i == 0 || b.rows[i].From != b.rows[i-1].From {
+			places = append(places, b.keyOf(b.rows[i].From))
+		}
+	}
+	if b.anyPayer {
+		places = append(places, b.keyOf(entry.NewAccount(ba.keys.home, 0)).Annex(outpostAnnex))
+	}
+	for i := range places {
+		if record, found, err := ba.keys.find(&places[i]); err != nil || found && record.Code == 0 {
+			return Answer{Outcome: Invalid, Reason: KeyReused, Number: entry.Number(record.Number)}, err
+		}
+	}
+	return reused, nil
+}
+
 // formerBatch gives KeyReused unless a record in the outpost's scope is an opening's.
 func (ba *batchApplier) formerBatch(b *loggedBatch, former keys.Record) (Answer, error) {
 	switch Reason(former.Code) {

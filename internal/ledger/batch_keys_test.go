@@ -245,3 +245,22 @@ func TestEveryPayerFindsTheKeyOfAFormat2Batch(t *testing.T) {
 		want(t, "an account that paid just after the batch", errors.Is(err, ledger.ErrNotFound), true)
 	}
 }
+
+// An answer that names only the refusal would say that the key has moved no money.
+func TestAnEditedBatchNamesWhatItsKeyHasPaidBeforeWhatItWasRefused(t *testing.T) {
+	paid, refused := rowFrom(1, 10), rowFrom(2, 2*opening)
+	for name, again := range map[string][]ledger.Request{"first": {rowFrom(2, 5), paid}, "later": {rowFrom(3, 5), rowFrom(2, 5), paid}, "alone": {rowFrom(2, 10)}} {
+		t.Run("the refused payer comes "+name, func(t *testing.T) {
+			o := newOutpost(t, earth)
+			refused.Key = "wages"
+			want(t, "the payment", o.request(refused).Outcome, ledger.Refused)
+			batch := wages(paid)
+			batch.AnyPayer = name == "alone"
+			first := o.submit(batch)[0].Number
+			batch.Requests = again
+			for _, answer := range o.submit(batch) {
+				want(t, "the edited batch", answer, reusedAfter(first))
+			}
+		})
+	}
+}

@@ -41,7 +41,10 @@ func (qs *Queries) StampCoverage(last entry.Stamp) (_ Coverage, err error) {
 	p := qs.past(qs.current())
 	heldBefore := make([]entry.Time, qs.outposts)
 	for s, usable := range p.summary.Usable {
-		heldBefore[s] = entry.Time(max(usable+1, p.tip.Stamp)) // a restore forgets watermarks, and keeps what is final
+		heldBefore[s] = entry.Time(max(usable+1, p.tip.Stamp))                   // a restore forgets watermarks, and keeps what is final
+		if a := &p.summary.Answer; a.HasPromised() && a.Promised.Lives[s] != 0 { // the closing may cut it, or put covers or a tail in it
+			heldBefore[s] = entry.Time(max(min(usable, p.summary.Frontier)+1, p.tip.Stamp))
+		}
 	}
 	c := covering(entry.Time(last), heldBefore)
 	if len(c.Awaited) == 0 {

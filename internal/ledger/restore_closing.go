@@ -161,7 +161,11 @@ func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	rc.order.Promise = entry.Watermark{}
 	s.KeysUpTo = min(s.KeysUpTo, cut.Count)
 	last, _, err := rc.streams.view.Get(rc.home, cut.Count)
-	rc.order.Observe(max(last.AcceptedAt, cut.Dated)) // times of acceptance never fall within a stream
+	// Times of acceptance never fall within a stream, and any lost outpost may have shown periods as final up to its clock.
+	rc.order.Observe(last.AcceptedAt)
+	for _, each := range c.Cuts {
+		rc.order.Observe(each.Dated)
+	}
 	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
 	if cut.Keyless != 0 {
 		r.Proposed = c.Proposed

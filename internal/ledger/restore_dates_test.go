@@ -1,0 +1,53 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+// Every outpost is lost, so no reading pulls Mars's clock before it serves. Earth may have shown any period up to its own clock as final.
+func TestARestoredOutpostDatesNothingBeforeAnyClockThatTheClosingKnows(t *testing.T) {
+	const life = 7
+	o := newOutpost(t, mars)
+	o.tick(time.Second)
+	must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
+	c, reached := &closing.Closing{ID: 1, Needs: make([]closing.Prefix, 3)}, o.clock.Add(time.Minute)
+	for s := range entry.Outpost(3) {
+		c.Cuts = append(c.Cuts, closing.Cut{Stream: s, Count: accountsEach, Opens: life, Floor: entry.Stamp(reached), Dated: o.clock})
+	}
+	c.Cuts[earth].Dated = reached
+	must(t, o.control(ledger.Control{Move: &closing.Move{Learn: c}}))
+	o.tick(time.Second)
+	o.tick(time.Second)
+	found, err := o.Payment(mars, o.pay(account(mars, 1), account(earth, 1), 1).Number)
+	must(t, err)
+	want(t, "its date", found.Row.AcceptedAt, reached)
+}
+
+// A cover or a tail may yet be put just above the frontier, whatever the lost outpost had promised.
+func TestNoPeriodBecomesCompleteDuringARestore(t *testing.T) {
+	o, others := newOutpost(t, earth), []*outpost{newOutpost(t, mars), newOutpost(t, ceres)}
+	advance := func() entry.Stamp {
+		for _, each := range append(others, o) {
+			each.tick(time.Minute)
+		}
+		o.hear(others...)
+		return o.Summary().Frontier
+	}
+	frontier := advance()
+	call := &closing.Call{Ballot: closing.Ballot{Round: 1, Life: 7, Closer: mars}, Lives: []entry.Incarnation{mars: 7, ceres: 0}}
+	must(t, o.control(ledger.Control{Move: &closing.Move{Promise: call}}))
+	advance()
+	for last, awaited := range map[entry.Stamp][]entry.Outpost{frontier: nil, frontier + 1: {mars}} {
+		coverage, err := o.StampCoverage(last)
+		must(t, err)
+		if !slices.Equal(coverage.Awaited, awaited) {
+			t.Errorf("%d past the frontier, it awaits %v", last-frontier, coverage.Awaited)
+		}
+	}
+}
