@@ -76,7 +76,7 @@ func (l *Ledger) controlOnce(c *Control) (answer, err error) {
 	} else if c.LoadContacts != nil {
 		l.keys.LastLoad = lastLoad{c.Call.Fields, l.contacts.Version().Sum}
 	}
-	if !found {
+	if !found && (answer == nil || c.Call.Key != "") { // a refusal has set nothing, so with no key it binds no later call
 		l.keys.Put(&key, record)
 	}
 	return answer, nil

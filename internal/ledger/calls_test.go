@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/contacts"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/order"
 )
 
 func TestALateAttemptUndoesNoLaterChange(t *testing.T) {
@@ -43,6 +44,20 @@ func TestALateAttemptUndoesNoLaterChange(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARefusedCallWithNoKeyCanBeMadeAgain(t *testing.T) {
+	o := newOutpost(t, earth)
+	plan := ledger.NewPlan(genesis.Add(day), day, 0, 0)
+	for i := range order.MaxPlans {
+		must(t, o.control(ledger.Control{Plan: new(ledger.NewPlan(genesis.Add(time.Duration(i+3)*day), time.Hour, 0, 0))}))
+	}
+	call := ledger.Control{Call: &ledger.Call{Fields: 1}, Plan: &plan}
+	want(t, "with too many plans", errors.Is(o.control(call), ledger.ErrControl), true)
+	must(t, o.control(ledger.Control{CancelPlan: 1}))
+	must(t, o.control(call))
+	must(t, o.control(ledger.Control{CancelPlan: order.MaxPlans + 1}))
+	want(t, "its late attempt, once it is cancelled", errors.Is(o.control(call), ledger.ErrControl), true)
 }
 
 func TestACommandsKeyHasOneAnswer(t *testing.T) {
