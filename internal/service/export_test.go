@@ -12,6 +12,9 @@ func FillPages(ctx context.Context) (empty func()) {
 	return func() { pages.Add(-1 << 30) }
 }
 
+// Charged gives a function for the memory that all calls are charged at the server of a call.
+func Charged(ctx context.Context) func() int64 { return callerOf(ctx).shares.memory.total }
+
 // IsCall reports whether ctx is that of a call, and not of the server's own upkeep.
 func IsCall(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
 

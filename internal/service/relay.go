@@ -1,7 +1,10 @@
 package service
 
 import (
+	"bytes"
 	"crypto/tls"
+	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httputil"
@@ -47,10 +50,26 @@ func (s *service) relayIfPaused(local http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.node.LogPaused() && !callerOf(r.Context()).forwarded {
 			if leader := s.node.Leader(); leader >= 0 {
-				s.sites.Load().relays[leader].ServeHTTP(w, r)
+				s.relay(leader, w, r)
 				return
 			}
 		}
 		local.ServeHTTP(w, r)
 	})
+}
+
+// relay reads the whole request first. The transport would read it on a goroutine of its own, which can outlast the call and go on charging it.
+func (s *service) relay(leader int, w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		problem, ok := errors.AsType[*rpc.Problem](err)
+		if !ok {
+			problem = malformed("the request can't be read: %v", err)
+		}
+		callerOf(r.Context()).recordProblem(problem)
+		_ = s.errors.Write(w, r, problem.Wire()) // a caller that has gone needs no answer
+		return
+	}
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	s.sites.Load().relays[leader].ServeHTTP(w, r)
 }
