@@ -143,7 +143,7 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 	router := c.client.router
 	one := &rpc.Call{
 		Procedure: c.procedure, Token: c.client.config.Token, Request: c.request, Response: response,
-		Deadline: deadline, Patience: stallCheck,
+		Deadline: deadline, FirstLeaves: c.gathered.firstDeadline(), Patience: stallCheck,
 		Abandon: func() error {
 			switch {
 			case c.client.ctx.Err() != nil:

@@ -83,6 +83,16 @@ func (g *gathered) beginAttempt() bool {
 	return len(aboard) > 0
 }
 
+// firstDeadline is the earliest of the next attempt's callers.
+func (g *gathered) firstDeadline() time.Time {
+	if g == nil {
+		return time.Time{}
+	}
+	return slices.MinFunc(g.waiting, byDeadline).deadline()
+}
+
+func byDeadline(a, b *pendingPayment) int { return a.deadline().Compare(b.deadline()) }
+
 // deserted reports whether every caller of the last attempt has left.
 func (g *gathered) deserted() bool {
 	return g != nil && !slices.ContainsFunc(*g.aboard.Load(), func(p *pendingPayment) bool { return p.ctx.Err() == nil })

@@ -79,7 +79,7 @@ func (c *Client) gather(p *pendingPayment) (batch []*pendingPayment) {
 }
 
 func (c *Client) send(batch []*pendingPayment) {
-	latest := slices.MaxFunc(batch, func(a, b *pendingPayment) int { return a.deadline().Compare(b.deadline()) })
+	latest := slices.MaxFunc(batch, byDeadline)
 	ctx, cancel := context.WithDeadline(c.ctx, latest.deadline())
 	defer cancel()
 	g, response := &gathered{waiting: batch}, &api.PayBatchResponse{}

@@ -42,12 +42,14 @@ func (c *nodeCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stderr *logqueue.Queue) error {
-	go replica.GovernMemory(ctx)
+	memory := new(replica.Memory)
+	go memory.Govern(ctx)
 	go rpc.ExpectConnections(4096)
 	node, err := replica.Open(local, version(), log)
 	if err != nil {
 		return err
 	}
+	memory.Follow(node)
 	node.Watch("stderr", stderr)
 	// Listening starts only once the replica is open, so that an early client is refused and tries another replica.
 	listener, err := net.Listen("tcp", network.ListenAddress(local.Self().API))
@@ -61,7 +63,8 @@ func runNode(ctx context.Context, local *folder.Replica, log *slog.Logger, stder
 	go followAddresses(serving, local, node, moves, log)
 	go func() {
 		served <- service.Serve(serving, service.Config{
-			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves, Console: console.New(local, switchboard(local), log),
+			Replica: local, Node: node, Log: log, Version: version(), Listener: listener, Moves: moves, Heap: memory,
+			Console: console.New(local, switchboard(local), log),
 		})
 	}()
 	if local.Network.Emulator != nil {

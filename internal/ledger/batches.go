@@ -24,6 +24,7 @@ type batchApplier struct {
 	own      *ownStream
 	streams  *streams
 	recovery *recoveryState
+	debts    *debts
 	work     *int
 
 	scratch batchScratch
@@ -55,6 +56,9 @@ func (ba *batchApplier) apply(batches []loggedBatch, proposals Proposals) error 
 			return err
 		}
 		ba.keys.answered(t.answers)
+		if by, found := ba.tokens.Get(t.batch.token); found && ba.format.get() >= Format4 {
+			ba.debts.charge(&by, t.answers, ba.stamps.Reading)
+		}
 		*ba.work += requestWork * len(t.batch.rows)
 		if proposals != nil {
 			if err := ba.deliver(proposals[i]); err != nil {

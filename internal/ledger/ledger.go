@@ -43,6 +43,8 @@ type Config struct {
 	// Genesis and Openings make the first entries, if there is no snapshot. Openings must be in order of account.
 	Genesis  entry.Time
 	Openings network.Openings
+	// Speed is the mission seconds in a wall second, by which tokens earn their shares. It is 1 by default.
+	Speed float64
 
 	Loops   Loops
 	Runtime loop.Runtime
@@ -103,6 +105,7 @@ type Ledger struct {
 	recoverer *recoverer
 	adviser   *adviser
 	upkeep    upkeep
+	debts     debts
 
 	step    atomic.Pointer[step]
 	summary atomic.Pointer[Summary]
@@ -127,6 +130,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 		streams:  &streams{membership: m},
 		ingester: &ingester{membership: m, format: format},
 		upkeep:   upkeep{onError: c.OnError},
+		debts:    debts{speed: cmp.Or(c.Speed, 1)},
 	}
 	l.streams.spare = l.spare
 	stamps := &l.order.Stamps
@@ -134,7 +138,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	l.own = &ownStream{stamps: stamps, accounts: l.accounts, streams: l.streams, recovery: l.recovery}
 	l.reader = newCommandReader(m, c.Loops.Decode)
 	l.batches = &batchApplier{
-		log: l.log, format: format, work: &l.work,
+		log: l.log, format: format, work: &l.work, debts: &l.debts,
 		stamps: stamps, accounts: l.accounts, tokens: table, keys: l.keys, own: l.own, streams: l.streams, recovery: l.recovery,
 	}
 	l.adviser = &adviser{

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 
@@ -47,6 +48,8 @@ type savedState struct {
 	Digest uint64 `json:",omitempty"`
 	// Contacts is the encoded contact plan.
 	Contacts []byte `json:",omitempty"`
+	// Debts says when each token that is past some of its share will have it whole again.
+	Debts map[TokenID]entry.Time `json:",omitempty"`
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
 }
@@ -61,7 +64,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	}
 	l.work = 0
 	saved := savedState{Names: l.names, Home: l.home, State: l.smallState(), Tip: l.streams.tip, Digest: l.digest, Step: step.append(nil, l.format.get())}
-	saved.Contacts = l.contacts.Encoded()
+	saved.Contacts, saved.Debts = l.contacts.Encoded(), maps.Clone(l.debts.paidAt)
 	format, table, archive := l.format.get(), l.tokens.Clone(), l.streams.archive
 	drafts := l.adviser.author.Copy()
 	l.mu.Lock()
@@ -201,6 +204,7 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
 	l.setSmallState(saved.State)
+	l.debts.paidAt = saved.Debts
 	l.format.set(format)
 	table.SetLives(saved.State.TokenLife, saved.State.AdminLife)
 	table.SetFloor(saved.State.TokenFloor)

@@ -69,6 +69,7 @@ func (l *Ledger) applyStep(index uint64, next *Step, size int) (err error) {
 	}
 	l.work += size / bytesPerWork
 	l.delivered.handTo(next)
+	l.debts.forgetPaid(l.order.Reading)
 	l.foldTranscript()
 	l.snapshotIfDue(index, next)
 	l.begin(index, next)

@@ -29,6 +29,7 @@ const (
 type inbox struct {
 	mu         sync.Mutex
 	limit      int
+	short      func() bool // may be nil
 	bytes      int
 	pieces     []heardPiece // in the order heard
 	watermarks []offer[StreamWatermark]
@@ -74,7 +75,11 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 		return 0
 	}
 	b.pieces = append(b.pieces, p)
-	for b.bytes += p.weight(); b.bytes > b.limit && len(b.pieces) > 1; {
+	limit := b.limit
+	if b.short != nil && b.short() {
+		limit /= 2 // which still holds what hasRoom lets in, the largest group and a Take
+	}
+	for b.bytes += p.weight(); b.bytes > limit && len(b.pieces) > 1; {
 		i := 0 // on a follower that lags, the oldest are those that the leader has committed
 		if leading {
 			i = b.leastNeeded()

@@ -132,19 +132,30 @@ func (k *keeper) work() {
 	a := k.arrivals
 	k.arrivals = k.spare
 	k.mu.Unlock()
-	for _, shard := range a.shards {
+	unwritten := 0
+	for i, shard := range a.shards {
 		if !useless(shard.Group.Cell) {
 			k.store.Add(shard.Group, shard.Index, shard.Bytes, now)
+			unwritten += len(shard.Bytes)
+		}
+		// The store takes a copy, so what has piled up goes a part at a time, and is let go as it does.
+		if a.shards[i] = (frame.Shard{}); unwritten > 4*flushBytes {
+			k.flush(now)
+			unwritten = 0
 		}
 	}
 	k.spare = a.emptied()
-	if err := k.store.Flush(k.diskLimit(), now); err != nil {
-		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
-	}
+	k.flush(now)
 	if !k.handing.Load() && k.inbox.hasRoom() {
 		k.handOn(view, now)
 	}
 	k.publish()
+}
+
+func (k *keeper) flush(now time.Duration) {
+	if err := k.store.Flush(k.diskLimit(), now); err != nil {
+		k.warn("cannot keep shards on disk, so a few are kept in memory and a backlog may take longer", "err", err)
+	}
 }
 
 func (k *keeper) diskLimit() int64 {

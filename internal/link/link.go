@@ -126,6 +126,7 @@ func Start(c Config) *Links {
 		in: make([]*receiver, n), inbox: newInbox(n, c.Options.InboxBytes),
 		learned: map[network.LinkID]*learned{}, announcer: newAnnouncer(n), aged: make([]spans.Set, n), aging: make([]spans.Set, n),
 	}
+	l.inbox.short = c.Options.MemoryShort
 	l.started, l.keeper = l.now(), l.newKeeper()
 	l.pacer = pace.New(pace.Config{Runtime: c.Runtime, Network: c.Network, Send: c.Send, Flush: c.Flush, Control: l.control, Stopped: &l.stopped})
 	for _, link := range c.Network.Links {

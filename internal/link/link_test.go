@@ -251,6 +251,21 @@ func TestSlowCommitsKeepUpWithTheLink(t *testing.T) {
 	}
 }
 
+func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
+	const limit = 1 << 20
+	b, short, next := newInbox(1, limit), false, entry.Number(1)
+	b.short = func() bool { return short }
+	add := func() (dropped int) {
+		next += 4096
+		return b.addPiece(heardPiece{Piece: fakePiece(0, next, next+4095), lane: frame.Backlog}, labels{}, true)
+	}
+	for add() == 0 {
+	}
+	if short = true; b.bytes <= limit/2 || add() == 0 || b.bytes > limit/2 {
+		t.Errorf("it holds %d bytes of %d", b.bytes, limit)
+	}
+}
+
 func TestLivePiecesAreTakenBeforeTheBacklog(t *testing.T) {
 	b := newInbox(2, 1<<20)
 	old, live := fakePiece(0, 1, 4096), fakePiece(0, 9000, 9001)

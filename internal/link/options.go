@@ -15,6 +15,8 @@ type Options struct {
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
+	// MemoryShort, if set, reports whether the process is over its budget. The inbox then holds only half as much.
+	MemoryShort func() bool
 	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
 	// The default is for six cores (journal/catch-up.md).
 	Intake float64

@@ -5,11 +5,21 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
-// memoryGoal leaves room under 512 MiB for the program's own code and for overshoot.
-const memoryGoal = 416 << 20
+// How the promised 512 MiB are divided. journal/byte-bounds.md has the sum and the measurements.
+const (
+	// heapBudget is the heap and stacks that may be in use before calls, the links' inbox and the cache of blocks are cut to
+	// their floors. What is above it is for a snapshot, a trainer, work that was let in already, and garbage.
+	heapBudget = 320 << 20
+	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling. The program's
+	// file takes 30 MiB more, and the rest is slack.
+	memoryGoal, memoryCeiling = 416 << 20, 456 << 20
+	// Each account beyond promisedAccounts adds accountBytes to the budget and the ceiling: its rows, and its part of a snapshot.
+	promisedAccounts, accountBytes = 600_000, 400
+)
 
 // growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
 const growthPercent = 200
@@ -18,24 +28,55 @@ const growthPercent = 200
 // limit follows, the collector runs without pause.
 const governEvery = 100 * time.Millisecond
 
-// GovernMemory tunes the garbage collector of a process that runs one replica,
-// until ctx ends. It aims at memoryGoal. If the accounts need more than that,
-// it raises the limit, as a fixed one would have the collector run without pause.
+// Memory is the budget of a process that runs one replica. The zero value is ready for use.
+type Memory struct {
+	node atomic.Pointer[Node]
+}
+
+// Follow holds n to the budget, which grows with its accounts.
+func (m *Memory) Follow(n *Node) { m.node.Store(n) }
+
+// extra is what the accounts add to the budget.
+func (m *Memory) extra() int64 {
+	if n := m.node.Load(); n != nil {
+		if l := n.ledger.Load(); l != nil {
+			return accountBytes * int64(max(l.Summary().Accounts-promisedAccounts, 0))
+		}
+	}
+	return 0
+}
+
+// Spare is how much of the budget the last collection found unused, whatever took the rest. It
+// is negative if the budget is overdrawn. collection changes whenever there is a new measurement.
+func (m *Memory) Spare() (bytes int64, collection uint64) {
+	live, stacks, collection := measureHeap()
+	return heapBudget + m.extra() - live - stacks, collection
+}
+
+func measureHeap() (live, stacks int64, collection uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()
+}
+
+// Govern tunes the garbage collector, and has the links and the ledger give memory back while the budget is overdrawn, until ctx ends.
 //
 // Neither variable of Go's runtime is set by default, since these values keep the promised 512 MiB. GOMEMLIMIT
-// turns this off, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
+// leaves the collector alone, and suits a machine with less memory than that. GOGC replaces growthPercent: a lower one saves
 // memory at light load, and 800 gained nothing in acknowledgements (journal/wake-ups.md).
-func GovernMemory(ctx context.Context) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	if os.Getenv("GOGC") == "" {
+func (m *Memory) Govern(ctx context.Context) {
+	steer := os.Getenv("GOMEMLIMIT") == ""
+	if steer && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for tick := time.Tick(governEvery); ; {
-		metrics.Read(sample)
-		debug.SetMemoryLimit(memoryLimit(int64(sample[0].Value.Uint64())))
+		if live, _, _ := measureHeap(); steer {
+			debug.SetMemoryLimit(memoryLimit(live, memoryCeiling+m.extra()))
+		}
+		if n := m.node.Load(); n != nil {
+			spare, _ := m.Spare()
+			n.memoryShort.Store(spare < 0)
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -44,6 +85,12 @@ func GovernMemory(ctx context.Context) {
 	}
 }
 
-// memoryLimit leaves a large heap nearly a quarter to grow by. A flood that takes the live heap close to the goal
-// gets less, and costs collections in place of memory (journal/byte-bounds.md).
-func memoryLimit(live int64) int64 { return max(memoryGoal, live+(live-memoryGoal/2)/4) }
+// memoryLimit leaves a large heap nearly a quarter to grow by, but stops at the ceiling, where a flood costs collections
+// in place of memory. Only a heap that no collection could fit under it gets more, as while millions of accounts are loaded.
+func memoryLimit(live, ceiling int64) int64 {
+	limit := max(memoryGoal, live+(live-memoryGoal/2)/4)
+	if live < ceiling {
+		return min(limit, ceiling)
+	}
+	return limit
+}

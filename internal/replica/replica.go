@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
@@ -23,6 +25,8 @@ type Replica struct {
 	// givingUp is on while calls that wait for this replica should be sent to another.
 	givingUp *latch
 	monitor  *health.Monitor
+	// memoryShort is on while the process is over its budget of memory.
+	memoryShort atomic.Bool
 
 	group      groupRef
 	links      *link.Links
@@ -126,6 +130,16 @@ func (r *Replica) Revoked(id ledger.TokenID) bool {
 func (r *Replica) EndedByRestore(id ledger.TokenID, issuedIn entry.Incarnation) bool {
 	l := r.ledger.Load()
 	return l != nil && l.EndedByRestore(id, issuedIn)
+}
+
+// Debt is the wall time until a token has earned the answers that this replica has applied. It is 0 while readings stand still at the genesis.
+func (r *Replica) Debt(id ledger.TokenID) time.Duration {
+	if l := r.ledger.Load(); l != nil {
+		if paidAt := l.DebtPaidAt(id); paidAt != 0 && !r.time.unconfirmed() {
+			return r.net.Wall(max(paidAt.Sub(r.Now()), 0))
+		}
+	}
+	return 0
 }
 
 // TokenLife is Ledger.TokenLife, as far as this replica has applied its log.

@@ -77,6 +77,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		announced: r.announcer.summary, busy: r.proposer.busy, audit: auditor.audit, advise: backlogs.fill,
 		mayStep: r.digests.mayStep, mayPropose: r.controller.mayPropose, propose: group.propose,
 	}
+	c.Options.Link.MemoryShort, c.Options.Ledger.Store.MemoryShort = r.memoryShort.Load, r.memoryShort.Load
 	r.links = link.Start(link.Config{
 		Runtime: r.monitor.Watching(health.Background), Network: c.Network, Home: c.Home, Slot: c.Slot, Keys: c.LinkKeys, Ledger: r.announcer, Clock: r.time.now,
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, "shards"), SpareDisk: func() int64 { return r.space.beyondReserve(c.Slot) },
@@ -93,7 +94,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 		state: state, apply: apply, log: c.Log,
 		config: ledger.Config{
 			FS: c.FS, Names: c.Network.Names(), Home: c.Home, Genesis: entry.TimeOf(c.Network.Genesis), Openings: c.Openings,
-			Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
+			Speed: c.Network.Speed, Loops: loops, Runtime: c.Runtime, Log: c.Log, Options: c.Options.Ledger, OnError: r.fail,
 		},
 		clock: r.time, digests: r.digests, announcer: r.announcer,
 		saveSnapshot: group.saveSnapshot, onApplied: r.monitor.Applied, onChange: r.changed.wake, wakeStepper: wakeStepper, onUnpublished: r.stepper.onWork,

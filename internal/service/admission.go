@@ -47,7 +47,7 @@ func (s *service) withAdmission(pattern string, a access, next http.Handler) *ad
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()

@@ -16,10 +16,11 @@ import (
 // caller is one call in progress: who is making it, and what it has taken of their share.
 type caller struct {
 	*token.Claims
-	secret    string
-	forwarded bool
-	early     bool // the token was checked before the replica was known to have applied its log
-	response  http.Header
+	secret            string
+	forwarded         bool
+	early             bool // the token was checked before the replica was known to have applied its log
+	began             time.Time
+	request, response http.Header
 
 	shares     *shares
 	share      *share
@@ -44,6 +45,8 @@ type caller struct {
 	yielding bool
 	// favoured says that the token was light, and a heavy one was yielding.
 	favoured bool
+	// waits says that the call has been allowed to wait for a change.
+	waits bool
 	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int
 	readTime time.Duration
@@ -159,6 +162,8 @@ func (c *caller) take(declared, arrived int64) *rpc.Problem {
 		common = withReserve(common) + urgentRoom
 	case c.own.used.Load() <= lightUse:
 		common = withReserve(common)
+	default:
+		common = min(common, c.shares.budgetOf(p))
 	}
 	if !c.common.raise(callBytes+arrived, common) {
 		return errOverloaded
@@ -172,8 +177,11 @@ func (c *caller) takePage(bytes int64) *rpc.Problem {
 	if !c.ownPage.raise(bytes, c.share.limits.memory[poolPages]) {
 		return c.overShare()
 	}
-	common := poolLimits[poolPages]
+	common := min(poolLimits[poolPages], c.shares.budgetOf(poolPages))
 	if c.ownPage.used.Load()-c.ownPage.bytes <= lightUse {
+		if bytes <= lightUse { // so that a short page always has the whole reserve
+			common = poolLimits[poolPages]
+		}
 		common = withReserve(common)
 	}
 	if !c.commonPage.raise(bytes, common) {
@@ -184,8 +192,11 @@ func (c *caller) takePage(bytes int64) *rpc.Problem {
 
 // pause sleeps for d, or until the call is ended.
 func (c *caller) pause(ctx context.Context, d time.Duration) {
-	for d > 0 && c.ended.Load() == nil && rpc.Pause(ctx, min(d, sweepEvery)) {
-		d -= sweepEvery
+	if d <= 0 {
+		return
+	}
+	for end := time.Now().Add(d); d > 0 && c.ended.Load() == nil && rpc.Pause(ctx, min(d, sweepEvery)); {
+		d = time.Until(end)
 	}
 }
 

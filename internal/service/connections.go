@@ -83,9 +83,9 @@ func (ss *shares) connect(c *connection) (evicted net.Conn) {
 	return ss.drop(most.idle.Front().Value.(*connection))
 }
 
-// surplus drops a token's idle connections beyond its limit, and gives their sockets to close. The caller holds the lock.
-func (ss *shares) surplus(sh *share, now float64) (sockets []net.Conn) {
-	for sh.idle.Len() > sh.limits.idleConnections {
+// surplus drops a token's idle connections beyond keep, and gives their sockets to close. The caller holds the lock.
+func (ss *shares) surplus(sh *share, keep int, now float64) (sockets []net.Conn) {
+	for sh.idle.Len() > keep {
 		c := sh.idle.Front().Value.(*connection)
 		if seconds(now-c.idleSince) < idleGrace {
 			break

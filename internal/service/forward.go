@@ -79,7 +79,7 @@ func mayTryAgain(err error) bool {
 
 func (s *service) forward(ctx context.Context, leader int, procedure string, request, response proto.Message) *rpc.Problem {
 	who := callerOf(ctx)
-	if !s.forwards.take(ctx, who.share, who.privileged(), forwardLimit) {
+	if !s.forwards.take(ctx, who.share, who.privileged(), who.mayHold(forwardLimit)) {
 		return who.overShare()
 	}
 	defer s.forwards.release(who.share)
@@ -90,7 +90,7 @@ func (s *service) forward(ctx context.Context, leader int, procedure string, req
 	start := time.Now()
 	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
-		Deadline: start.Add(forwardLimit), Patience: forwardCheck,
+		Deadline: start.Add(forwardLimit), FirstLeaves: who.leavesAt(), Patience: forwardCheck,
 		// With no leader known, the old one may be handing over, and about to answer.
 		Abandon: func() error {
 			if now := s.node.Leader(); now != leader && (now >= 0 || time.Since(start) > rpc.ElectionWait) {

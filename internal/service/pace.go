@@ -108,7 +108,7 @@ func (c *caller) awaitAdmission(ctx context.Context) *rpc.Problem {
 	if !sh.limits.public && (!c.indebted || c.privileged()) {
 		return nil
 	}
-	limit := maxHold
+	limit := c.mayHold(maxHold)
 	wait := c.shares.turn(sh, &sh.work, callCost, limit)
 	if wait > 0 && wait <= limit {
 		c.pause(ctx, wait)

@@ -81,7 +81,7 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 			}
 		}
 		wait, crowded := c.shares.holdRejection(c.share, size)
-		if c.pause(r.Context(), min(wait, maxHold)); wait > 0 && !crowded {
+		if c.pause(r.Context(), c.mayHold(min(wait, maxHold))); wait > 0 && !crowded {
 			c.shares.releaseRejection(c.share)
 		}
 		if crowded || wait > maxHold && size > api.MaxRequestBytes {

@@ -54,6 +54,7 @@ type Node interface {
 	Changed() <-chan struct{}
 	revocations
 	TokenLife() entry.Incarnation
+	Debt(ledger.TokenID) time.Duration
 	Overloaded() bool
 	LogPaused() bool
 	Standing() raftgroup.Status
@@ -82,6 +83,8 @@ type Config struct {
 	Console http.Handler
 	// Listener, if set, is used in place of listening at the replica's API address.
 	Listener net.Listener
+	// Heap, if set, holds calls to the memory that the rest of the process leaves.
+	Heap Heap
 	// Moves, if set, brings the network again whenever its addresses have changed.
 	Moves <-chan *network.Network
 }
@@ -156,7 +159,7 @@ func Serve(ctx context.Context, config Config) error {
 		},
 	}
 	s.shares.watchConnections(server)
-	go s.sweep(ctx)
+	go s.sweep(ctx, config.Heap)
 	go s.awaitCatchUp(ctx)
 	for slot := range r.Peers() {
 		if slot != r.Slot {
@@ -205,6 +208,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
 	}
+	s.shares.budget.Store(noBudget)
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}

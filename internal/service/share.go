@@ -3,6 +3,7 @@ package service
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/meridian/internal/base/token"
@@ -44,6 +45,9 @@ type share struct {
 type shares struct {
 	room   room
 	memory usage
+	// budget is for all of memory, as of a collection of the heap. See budget.go.
+	budget     atomic.Int64
+	collection uint64
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share
@@ -112,6 +116,13 @@ func (ss *shares) releaseRejection(sh *share) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	sh.heldRejections--
+}
+
+// owe raises the token's recorded answers to the ledger's count, which has what earlier leaders let in, and lacks the batches in progress.
+func (ss *shares) owe(sh *share, debt time.Duration) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	sh.recorded.paidAt = max(sh.recorded.paidAt, uptime()+debt.Seconds())
 }
 
 // reserveAnswers takes n from the token's share of recorded answers, or says how long until it has that many.

@@ -465,7 +465,7 @@ func TestAHoldersAnswersAreLimited(t *testing.T) {
 	}
 }
 
-// Only the leader remembers a share, so a round with an election in it shows nothing, and is made again.
+// Only the leader remembers the share of a token that has no record, so a round with an election in it shows nothing, and is made again.
 func TestCallsToAnyReplicaUseOneShare(t *testing.T) {
 	t.Parallel()
 	n := rig.Start(t, rig.Options{Node: rig.Real})

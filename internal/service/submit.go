@@ -19,6 +19,9 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Rec
 		receipt, err := s.node.Submit(ctx, batch)
 		return []ledger.Receipt{receipt}, err
 	}
+	if debt := s.node.Debt(who.tokenID()); debt > 0 {
+		s.shares.owe(sh, debt)
+	}
 	if wait := s.shares.reserveAnswers(sh, rows); wait > 0 {
 		return nil, rateLimited(wait, "this token is past its share of payments, which an operator can raise")
 	}
@@ -29,7 +32,7 @@ func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Rec
 	recorded, refused := 0, 0
 	for _, part := range parts {
 		for i := range part.Answers {
-			if a := &part.Answers[i]; a.Outcome != ledger.Invalid && !a.Replayed {
+			if a := &part.Answers[i]; a.Recorded() {
 				if recorded++; a.Outcome == ledger.Refused {
 					refused++
 				}

@@ -37,9 +37,12 @@ var (
 )
 
 // sweep enforces deadlines and revocations, and forgets the shares that are not in use, until ctx ends.
-func (s *service) sweep(ctx context.Context) {
+func (s *service) sweep(ctx context.Context, heap Heap) {
 	var all []*share
 	for rpc.Pause(ctx, sweepEvery) {
+		if heap != nil {
+			s.shares.followHeap(heap)
+		}
 		s.shares.mu.Lock()
 		all = slices.AppendSeq(all[:0], maps.Values(s.shares.byToken))
 		s.shares.mu.Unlock()
@@ -75,8 +78,11 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 			interrupted = append(interrupted, c)
 		}
 	}
-	surplus := ss.surplus(sh, now)
+	surplus := ss.surplus(sh, sh.limits.idleConnections, now)
 	sh.trouble.closed += len(surplus)
+	if ss.overBudget() {
+		surplus = append(surplus, ss.surplus(sh, max(sh.idle.Len()+sparedConnections-ss.connections, 0), now)...)
+	}
 	report, due := sh.trouble.take(now)
 	if sh.unused(now) {
 		delete(ss.byToken, sh.id)

@@ -44,6 +44,9 @@ func (s *service) await(ctx context.Context, wait time.Duration, hint func() boo
 		if done, err := poll(); done || err != nil || waiting.Err() != nil {
 			return err
 		}
+		if !who.mayWait() {
+			return errOverloaded
+		}
 		s.shares.hold(who.share, who.readTime)
 		s.sleepUntilPoll(waiting, who.share, changed, hint)
 		s.shares.unhold(who.share)

@@ -10,6 +10,6 @@
 
 **Test.** `service.TestCallersGetHalfOfTheOpenFiles`.
 
-**Cost.** Under a limit below 20,000 there are fewer connections. The service's unit sets 65,536.
+**Cost.** Under a limit below 20,000 there are fewer connections. The service's unit sets far more.
 
 The tester's script then held without paying anything, since its payer's idle connection was the first to be closed. [The patch](connections-halt-replicas.patch) has it connect again, and requires every payment.

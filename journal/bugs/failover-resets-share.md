@@ -1,14 +1,16 @@
-# A failover gives a token a fresh share of answers
-
-Still open. `service.TestKnownIssueAFailoverResetsATokensShare` passes while it shows.
+# A failover gave a token a fresh share of answers
 
 **Found by** the model that wrote the shares, which listed it as a limit.
 
-**Cause.** Only the leader counts a token's recorded answers, in memory. So each change of leader may let one more burst in. Nothing is lost or answered wrongly, and no holder can cause a failover.
+**Cause.** Only the leader counted a token's recorded answers, in memory. So each change of leader could let one more burst in.
 
-**Weighed, and not built.**
+**Fix.** Every replica counts answers as it applies them, and a snapshot keeps the counts. The leader still reserves for the batches in progress, and raises its count to the ledger's before each.
 
-| Way | Trouble |
-|---|---|
-| The leader tells its followers each token's debt in heartbeats | A heartbeat has room for a few dozen tokens. The debt includes batches in doubt, so their retries, which come just after a failover, could be turned away for as long as the batch takes to earn |
-| Every replica counts answers as it applies them | Exact, but a follower doesn't know a token's rate, and a replay would count old answers as new. The rate and the time would have to be in the command |
+We had set this way aside because a follower knows neither a token's rate nor the time of an old answer. That was wrong: the ledger's record of a token has its share, and
+every command has a reading of the clock. So no command changed. Telling followers the debts in heartbeats would have had room for only a few dozen tokens.
+
+**Tests.** `service.TestATokensShareOutlastsAFailover` hands over between real replicas, and `ledger.TestATokensDebtOutlastsARestart` opens a snapshot. They replace the known issue's test, whose scripted
+replicas had no ledger, and whose token had no record. Every token with a share is issued by the outpost, and so has one.
+
+**Cost.** Applying a batch looks its token up once more. A batch that was recorded but left in doubt by a failover needs room in the share to be sent again, as it does with no failover.
+The count begins at format 4, and is not used while an outpost's readings stand at the genesis.

@@ -1,24 +1,22 @@
-# A replica passes 512 MiB in a flood at 600,000 accounts
-
-Still open. One cause is gone, and the peak is not yet under the bound.
+# A replica passed 512 MiB in a flood at 600,000 accounts
 
 **Found by** the models that measured floods, and confirmed by a tester, also a model. Our runs were of the script's load on 4 cores of a busy host, where 12 replicas fall behind and every queue fills.
-Only earth-1, which takes most payments and hears three links, passes the bound.
+Only earth-1, which takes most payments and hears three links, passed the bound.
 
-**What we fixed.** Shards that waited for the disk were appended to one growing array, and each older array lived on in its shards. So a bound of 24 MiB could hold several times that, and the last array was kept for good.
-Profiles had 36 and 53 MiB there at two peaks. They now go into chunks, and later profiles have at most 6. `link.TestShardsThatWaitForTheDiskTakeLittleMoreThanTheirSize` shows it.
+**Causes.**
 
-**What we tried and took out.** While the live heap was over 320 MiB, every token got only a holder's room for writes. That slows a gateway, and did not hold the bound.
+- Every part had a bound of its own, and nothing tied them together. The pools for calls alone came to 496 MiB.
+- The collector's limit followed the live heap, which counts what is allocated during a collection. So a flood raised its own limit.
+- Shards that waited for the disk were appended to one growing array, whose older copies lived on. When a pile of them was written, it was first copied whole.
 
-| Largest replica, in each run | MiB |
-|---|---|
-| Before | 579, 526 |
-| With the chunks | 530, 544, 508, 540 |
-| With less room for writes too, in two variants | 525, 483, 523 |
+**Fix.** The heap has one budget, of 320 MiB, which is checked against each collection's measurement. Calls get what is left of it. While it is overdrawn, calls, idle connections, the links' inbox and the cache of blocks
+fall to their floors. The collector's limit has a ceiling. Shards go into chunks, and to the disk 4 MiB at a time. [byte-bounds.md](../byte-bounds.md#one-budget) has the sum.
 
-**What is left.** At a peak the heap has about 400 MiB in use, and no part stands out: the accounts with their rows and names 105, pieces from links 50, half-assembled stripes 30, requests up to 45, Raft's entries 30,
-unsealed blocks 25, keys 20, and models and coders about 40. A collection then takes 300 ms, in which 40 to 50 more are allocated and count as live. The governor raises the limit for those, and the process is 30 to 50 above its heap.
-So the heap in use must stay under about 370. That takes one budget for the link's inbox and stripes, requests and unsealed blocks, in place of a bound for each. Dropping what a link has brought costs a round trip,
-so that needs the link's benchmarks, for which we had no time.
+**Tests.** `service.TestAFullHeapTurnsLargeWritesAwayAndNoSmallOne`, `service.TestAFullHeapTakesNoMoreFeedsAndClosesIdleConnections`, `replica.TestNoFloodRaisesTheCollectorsLimitPastTheCeiling`,
+`link.TestTheInboxGivesMemoryBackWhileItIsShort`, `link.TestShardsThatWaitForTheDiskTakeLittleMoreThanTheirSize` and `streamstore.TestTheCacheShrinksWhileNothingIsMerged`.
 
-**Cost.** None.
+**What failed.** A first attempt gave every token only a holder's room for writes while the live heap was over 320 MiB. It left the collector and the links alone, and peaked at 525, 483 and 523 MiB.
+The budget for calls and the ceiling, without the links and the cache, still let the heap reach 471 MiB: the runtime gives a collection room to finish, whatever its limit.
+
+**Cost.** None while the heap is within its budget. Beyond it a gateway has about three full batches in progress, new feeds past 1,000 get `overloaded`, a merge decodes blocks again,
+and a leader that is already 16 MiB behind its links drops pieces, which come again a round trip later.

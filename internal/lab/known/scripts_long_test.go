@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,9 +22,6 @@ const (
 	attempts    = 3
 	attemptTime = 15 * time.Minute
 )
-
-// byChance has the scripts whose bugs show only in some runs, or only on a busy or a quiet host. That one of them holds, or misses its moment, proves nothing.
-var byChance = []string{"stress/known-n4-j11-flood-memory"}
 
 func TestKnownIssues(t *testing.T) {
 	source, err := filepath.Abs(root)
@@ -53,9 +49,6 @@ func expectFailure(t *testing.T, name string, env []string) {
 		case strings.Contains(output, "Traceback (most recent call last)"):
 		case code == exitShows:
 			t.Log("failed, as expected:", last)
-			return
-		case (code == exitHolds || code == exitNoSetUp) && slices.Contains(byChance, name):
-			t.Log("did not show this time:", last)
 			return
 		}
 	}

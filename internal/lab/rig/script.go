@@ -51,10 +51,11 @@ type scripted struct {
 	slot   int
 }
 
-func (n *scripted) Revoked(ledger.TokenID) bool { return false }
-func (n *scripted) LogPaused() bool             { return false }
-func (n *scripted) Blocked() string             { return "" }
-func (n *scripted) Overloaded() bool            { return n.script.Overloaded.Load() }
+func (n *scripted) Revoked(ledger.TokenID) bool       { return false }
+func (n *scripted) Debt(ledger.TokenID) time.Duration { return 0 }
+func (n *scripted) LogPaused() bool                   { return false }
+func (n *scripted) Blocked() string                   { return "" }
+func (n *scripted) Overloaded() bool                  { return n.script.Overloaded.Load() }
 
 func (n *scripted) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
 func (n *scripted) AdminLife() entry.Incarnation                          { return 0 }

@@ -40,6 +40,11 @@ func encodeRequest(buf *[]byte, to Endpoint, call *Call) ([]byte, *Problem) {
 	if _, held := call.Request.(interface{ GetWait() *durationpb.Duration }); held {
 		b = strconv.AppendInt(append(b, "\r\nConnect-Timeout-Ms: "...), min(max(time.Until(call.Deadline), time.Millisecond), time.Hour).Milliseconds(), 10)
 	}
+	patience := time.Until(call.Deadline)
+	if !call.FirstLeaves.IsZero() {
+		patience = min(patience, time.Until(call.FirstLeaves))
+	}
+	b = strconv.AppendInt(append(b, "\r\n"+HeaderPatience+": "...), max(patience, 0).Milliseconds(), 10)
 	if call.Forwarded {
 		b = append(b, "\r\n"+HeaderForwarded+": 1"...)
 	}

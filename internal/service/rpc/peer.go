@@ -69,6 +69,8 @@ type Call struct {
 	Request, Response proto.Message
 	// Deadline ends the call, as the context does.
 	Deadline time.Time
+	// FirstLeaves, if set, is when the first of those for whom the call is made stops waiting.
+	FirstLeaves time.Time
 	// Abandon, if set, is asked every Patience while the call lasts, and ends it by giving a reason.
 	Abandon  func() error
 	Patience time.Duration

@@ -18,6 +18,8 @@ import (
 const (
 	// HeaderForwarded marks a call from another replica of the outpost, which is not forwarded again.
 	HeaderForwarded = "Meridian-Forwarded"
+	// HeaderPatience is the milliseconds for which the caller will wait. Unlike a protocol's timeout it ends nothing, which spares the server a timer.
+	HeaderPatience = "Meridian-Patience-Ms"
 	// HeaderLeader is the leader's address, in the response to a write that was forwarded to it.
 	HeaderLeader = "Meridian-Leader"
 )

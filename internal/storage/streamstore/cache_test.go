@@ -11,7 +11,8 @@ import (
 
 func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
 	const full = 8
-	store, at := open(t, vfs.NewMem(), Options{Streams: 1, CacheBlocks: full}, nil), testStart
+	short := false
+	store, at := open(t, vfs.NewMem(), Options{Streams: 1, CacheBlocks: full, MemoryShort: func() bool { return short }}, nil), testStart
 	cachedAfter := func(blocks int) int {
 		entries := make([]entry.Entry, blocks*block.Size)
 		for i := range entries {
@@ -37,5 +38,11 @@ func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
 		if n := cachedAfter(full); n < full {
 			t.Errorf("%d blocks are cached beside a merge, want %d", n, full)
 		}
+	}
+	if _, err := store.View().PackedBlock(0, 0, nil); err != nil {
+		t.Fatal(err)
+	}
+	if short = true; cachedAfter(1) != full/4 {
+		t.Errorf("%d blocks are cached while memory is short, want %d", len(store.decoded.items), full/4)
 	}
 }

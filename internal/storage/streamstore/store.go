@@ -61,6 +61,8 @@ type Options struct {
 	// step has merged them into the history. While no merge reads blocks, as in a blackout, only a
 	// quarter are kept (journal/byte-bounds.md).
 	CacheBlocks int
+	// MemoryShort, if set, reports whether the process is over its budget. Then too only a quarter are kept.
+	MemoryShort func() bool
 }
 
 // Store holds every stream.
@@ -156,7 +158,7 @@ func newStore(files *directory, o Options) *Store {
 		decoded:      newCache(cmp.Or(o.CacheBlocks, 192)*blockBytes, 4, decoded.size),
 		storedModels: newCache(storedModelBytes, 1, (*model).size),
 	}
-	s.decoded.onEvict = s.recycler.evict
+	s.decoded.onEvict, s.decoded.short = s.recycler.evict, o.MemoryShort
 	if s.parallel == nil {
 		s.parallel = func(n int, f func(int)) {
 			for i := range n {

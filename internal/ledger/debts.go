@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/token"
+)
+
+// maxDebt keeps the sums from overflowing.
+const maxDebt = 100 * 365 * 24 * time.Hour
+
+// debts counts recorded answers against their tokens' shares, from Format4 on. Every replica counts, so
+// that a new leader knows what the old one let in. No answer depends on them, so they are in no digest.
+type debts struct {
+	speed float64
+
+	mu sync.Mutex
+	// paidAt is when each token will have earned all the answers that it has had.
+	paidAt map[TokenID]entry.Time
+}
+
+// charge counts the answers of a batch, at the rate that its token earns them.
+func (d *debts) charge(t *Token, answers []Answer, now entry.Time) {
+	claims := token.Claims{Role: token.Role(t.Role), Share: token.Share{Burst: t.Burst, PerSecond: t.PerSecond}}
+	rate := claims.Answers().PerSecond
+	if rate == 0 {
+		return
+	}
+	recorded := 0
+	for i := range answers {
+		if answers[i].Recorded() {
+			recorded++
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.paidAt == nil {
+		d.paidAt = map[TokenID]entry.Time{}
+	}
+	owed := float64(max(d.paidAt[t.ID], now).Sub(now)) + float64(recorded)*d.speed*float64(time.Second)/float64(rate)
+	d.paidAt[t.ID] = now.Add(time.Duration(min(owed, float64(maxDebt))))
+}
+
+// forgetPaid keeps only the tokens that are in debt.
+func (d *debts) forgetPaid(now entry.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if maps.DeleteFunc(d.paidAt, func(_ TokenID, paidAt entry.Time) bool { return paidAt <= now }); len(d.paidAt) == 0 {
+		d.paidAt = nil
+	}
+}
+
+// Recorded reports whether the answer is a new one that its key will keep.
+func (a *Answer) Recorded() bool { return a.Outcome != Invalid && !a.Replayed }
+
+// DebtPaidAt is when a token will have its whole share of answers again, or 0. It doesn't wait for Apply.
+func (l *Ledger) DebtPaidAt(id TokenID) entry.Time {
+	l.debts.mu.Lock()
+	defer l.debts.mu.Unlock()
+	return l.debts.paidAt[id]
+}
