@@ -259,7 +259,8 @@ func TestTheInboxGivesMemoryBackWhileItIsShort(t *testing.T) {
 		next += 4096
 		return b.addPiece(heardPiece{Piece: fakePiece(0, next, next+4095), lane: frame.Backlog}, labels{}, true)
 	}
-	for add() == 0 {
+	for full := false; !full; {
+		full = add() > 0
 	}
 	if short = true; b.bytes <= limit/2 || add() == 0 || b.bytes > limit/2 {
 		t.Errorf("it holds %d bytes of %d", b.bytes, limit)
