@@ -13,7 +13,7 @@ It can't keep the old number: the third release draws none when a replica moves,
 and take it for its own. So `placements` now says how far the log had come when the disk took its number. The witness stands for that number only if it has seen a later write,
 which an old copy that has been found out never makes.
 
-**What it doesn't guard.** A move under the third release, until the peers have the new number. That is so for a first upgrade too.
+**What it doesn't guard.** A move under the third release, until the peers have the new number. That is so for a first upgrade too, and [another fix](upgrade-placement-not-kept.md) narrows it for both.
 
 **Tests.** `TestUpgradeAfterAStepBackNeedsOnlyAMajority` failed before. `TestInheritedWitnessDoesNotTakeALaterPlacement` fails with the obvious form. The tester's script holds.
 

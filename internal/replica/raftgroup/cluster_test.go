@@ -75,6 +75,8 @@ type node struct {
 	// card, if set, is the bytes a second that it can send in all. It is busy until cardBusy.
 	card     int
 	cardBusy time.Duration
+	// third says that its process acts as the third release.
+	third bool
 	// badSector is a file that can't be read, until it is moved or replaced.
 	badSector string
 
@@ -230,6 +232,9 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	if p.from.losesLong && len(msg) > longMessage {
 		return
 	}
+	if p.from.third {
+		msg = raftgroup.OfThirdRelease(msg)
+	}
 	var queued time.Duration
 	if n, now := c.nodes[to], c.sim.Now(); n.rate > 0 && lane != raftgroup.LaneControl {
 		conn := &n.from[p.from.slot][lane]
@@ -243,6 +248,9 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		queued += n.cardBusy - now
 	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
+	if c.nodes[to].third {
+		deliver = func(g *raftgroup.Group) { g.DeliverToThirdRelease(p.from.slot, msg) }
+	}
 	c.carry(p.from, c.nodes[to], queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
 	if c.rand.Float64() < c.loss {
 		c.carry(p.from, c.nodes[to], c.upTo(time.Second), deliver)

@@ -173,7 +173,7 @@ func (f folder) states() ([]string, error) {
 	slices.Sort(names)
 	var paths []string
 	for _, name := range names {
-		if strings.HasPrefix(name, statePrefix) {
+		if strings.HasPrefix(name, statePrefix) && !strings.HasPrefix(name, logEndName) {
 			paths = append(paths, f.path(name))
 		}
 	}
@@ -181,7 +181,7 @@ func (f folder) states() ([]string, error) {
 }
 
 // tidy makes what the last process left durable, and then removes every machine folder but that of
-// the given generation, and the record of the log's end.
+// the given generation.
 func (f folder) tidy(generation uint64) error {
 	if err := disk.SyncDir(f.fs, f.dir); err != nil {
 		return err
@@ -224,7 +224,7 @@ func (f folder) clear() error {
 	if err := disk.MakeDir(f.fs, f.dir); err != nil {
 		return err
 	}
-	if err := errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(logEndName)), f.fs.RemoveAll(f.path(logEndName+".tmp")), disk.SyncDir(f.fs, f.dir)); err != nil {
+	if err := errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(logEndName)), disk.SyncDir(f.fs, f.dir)); err != nil {
 		return err
 	}
 	states, err := f.states()

@@ -52,6 +52,7 @@ type Group struct {
 	remains      *remains // of the folder that is closed for it, once they have been read
 	trust        trust
 	placement    placement
+	upgraded     uint64 // has a bit for each slot that was last heard running this release
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones
 	hellos       uint64

@@ -51,6 +51,8 @@ type hello struct {
 	// placements are those that it keeps. informed says that it can't have lost one with an old disk.
 	placements witness.Placements
 	informed   bool
+	// reached is how far the receiver had got under an earlier release, if that is known. See earlierRun.
+	reached raftlog.Point
 
 	// hears has a bit for each slot that it hears.
 	hears uint64
@@ -83,7 +85,8 @@ func (h *hello) append(dst []byte) []byte {
 // appendFormat4 follows append, for a receiver that reads it.
 func (h *hello) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
-	return wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
+	dst = wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
+	return wire.Uint(wire.Uint(dst, h.reached.Term), h.reached.Index)
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -96,7 +99,7 @@ func decodeHello(body []byte) (hello, error) {
 	if len(in.Rest) > 0 {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
-		h.probeTook = time.Duration(in.Int())
+		h.probeTook, h.reached = time.Duration(in.Int()), raftlog.Point{Term: in.Uint(), Index: in.Uint()}
 	}
 	return h, in.Close()
 }
@@ -109,7 +112,8 @@ type peer struct {
 	// upUntil.
 	since, upUntil int
 	// echo is the run to repeat in hellos to the peer. See replica.echo.
-	echo uint64
+	echo    uint64
+	earlier earlierRun
 	// refusal is why the peer's last message was refused.
 	refusal string
 	// figures is nil if its current run has sent none.
@@ -153,7 +157,7 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 		}
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
-		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
+		h.placements, h.informed, h.reached = r.placements.kept, r.witnessed || g.placement.settled, p.earlier.reached()
 		h.writing, h.stalled = r.writing, r.watchdog.stalled
 	case g.rejoin != nil && !g.hidesFrom(&p.hello):
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
@@ -188,6 +192,9 @@ func (g *Group) onHello(from int, e envelope) error {
 	}
 	if h.run == p.hello.run && h.serial <= p.hello.serial {
 		return nil
+	}
+	if err := g.hearRelease(from, &h); err != nil {
+		return err
 	}
 	isNew := h.run != p.hello.run
 	if isNew {

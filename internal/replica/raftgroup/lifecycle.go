@@ -37,6 +37,9 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		r.witnessed = r.witnessed && r.placements.witnessCovers(c.Slot, saw)
 	}
 	if err == nil {
+		err = r.forgetUpgradesAfterStepBack()
+	}
+	if err == nil {
 		err = g.folder.tidy(stored.generation)
 	}
 	if err == nil {

@@ -29,7 +29,7 @@ func (e logEnd) append(dst []byte) []byte {
 	return dst
 }
 
-// openLogEnd follows tidy, which has deleted the last one. On a full disk it gives nil, and the replica does without.
+// openLogEnd writes the file afresh. On a full disk it gives nil, and the replica does without.
 func (f folder) openLogEnd(e logEnd) (vfs.File, error) {
 	path := f.path(logEndName)
 	if err := disk.WriteFile(f.fs, path, folderVersion, e.append(nil)); disk.NoRoom(err) {

@@ -43,6 +43,8 @@ type storedPlacements struct {
 	kept witness.Placements
 	// since is how far the disk had come when it took the number of its own slot.
 	since witness.DiskState
+	// upgraded is Group.upgraded.
+	upgraded uint64
 }
 
 // witnessCovers reports whether the placement that the disk names for its slot is no later than the witness.
@@ -67,6 +69,7 @@ func (s storedPlacements) with(slot int, p witness.Placements, now witness.DiskS
 func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
+	g.upgraded |= r.placements.upgraded
 	p.known = p.known.Merge(r.placements.kept).Merge(r.witnessPlacements)
 	r.keepPlacements()
 	r.witnessed = r.witnessed && p.known[slot] == max(r.placements.kept[slot], r.witnessPlacements[slot])
@@ -109,10 +112,11 @@ func (r *replica) settlePlacement() bool {
 	g, p := r.g, &r.g.placement
 	switch {
 	case p.settled:
-	case r.witnessed:
-		p.settled = g.witnessStands()
+	case r.witnessed && r.witnessStands():
+		p.settled = true
+	case r.witnessed && p.own != 0:
 	case p.own != 0 || len(g.unheard()) == 0 || g.oldCampaignsLost():
-		if p.own == 0 {
+		if r.witnessed = false; p.own == 0 {
 			g.drawPlacement(0)
 		}
 		p.settled = g.placementIsKept()
@@ -126,18 +130,25 @@ func (r *replica) settlePlacement() bool {
 
 // witnessStands reports whether enough peers have been heard that one would have known of a later placement. A peer
 // doesn't count if its own disk may be old. One of an earlier release knows no placements, and counts if it is current.
-func (g *Group) witnessStands() bool {
-	backers := 0
+func (r *replica) witnessStands() bool {
+	g, backers, earlier, confirmed := r.g, 0, 0, 0
 	for slot := range g.peers {
-		h := &g.peers[slot].hello
-		if !g.trust.shown[slot].heard || h.echo != g.run {
-			continue
-		}
-		if h.informed && h.placements[slot] == g.placement.known[slot] || !readsFormat4(h.run) && h.standing == standingCurrent {
+		switch h := &g.peers[slot].hello; {
+		case !g.trust.shown[slot].heard || h.echo != g.run:
+		case !readsFormat4(h.run) && h.standing == standingCurrent:
 			backers++
+			earlier++
+		case h.informed && h.placements[slot] == g.placement.known[slot]:
+			if backers++; r.confirmsInherited(h) {
+				confirmed++
+			}
 		}
 	}
-	return backers >= len(g.peers)/2 || len(g.unheard()) == 0
+	enough := len(g.peers) / 2
+	if g.placement.own == 0 {
+		return earlier > 0 && backers >= enough || confirmed >= enough
+	}
+	return backers >= enough || len(g.unheard()) == 0
 }
 
 // placementIsKept reports whether the new placement is on the disk of every peer that can keep it, or of a majority
@@ -209,10 +220,10 @@ func (f folder) readPlacements(lineage uint64) (storedPlacements, error) {
 	if errors.Is(err, disk.ErrCorrupt) || UnreadableFile(err) != "" || err == nil && in.Uint() != lineage {
 		return storedPlacements{}, nil
 	}
-	return storedPlacements{readPlacements(&in), witness.DiskState{Lineage: lineage, ID: in.Uint(), Seq: in.Uint()}}, err
+	return storedPlacements{readPlacements(&in), witness.DiskState{Lineage: lineage, ID: in.Uint(), Seq: in.Uint()}, in.Uint()}, err
 }
 
 func (f folder) writePlacements(lineage uint64, s storedPlacements) error {
 	data := wire.Uint(wire.Uint(appendPlacements(wire.Uint(nil, lineage), s.kept), s.since.ID), s.since.Seq)
-	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, data)
+	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Uint(data, s.upgraded))
 }

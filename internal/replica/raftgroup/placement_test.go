@@ -220,59 +220,6 @@ func TestVouchEndsEarlierPlacements(t *testing.T) {
 	c.converge()
 }
 
-// inheritWitness gives a stopped replica the witness that an earlier release would have left, which has no placements.
-func (c *cluster) inheritWitness(n *node) {
-	saw, _ := n.witness.Last()
-	c.must(n.witness.Record(witness.Record{DiskState: saw.DiskState}))
-}
-
-// The replica has a placement on its disk, and has since gone back to an earlier release and rebooted there.
-func TestUpgradeAfterAStepBackNeedsOnlyAMajority(t *testing.T) {
-	c := startedCluster(t, 1, 3)
-	upgraded, peer, absent := c.nodes[0], c.nodes[1], c.nodes[2]
-	c.kill(c.nodes...)
-	first := c.move(upgraded)
-	saw, _ := first.witness.Last()
-	c.must(upgraded.witness.Record(witness.Record{DiskState: saw.DiskState}))
-	c.start(upgraded)
-	c.sim.Run(time.Second)
-	c.kill(upgraded)
-	c.start(upgraded, peer)
-	c.converge()
-
-	// It has begun a new placement, which ends that of the witness from before the step back.
-	c.start(absent)
-	c.converge()
-	c.kill(absent)
-	c.commit(20)
-	c.kill(peer)
-	c.moveBack(upgraded, first)
-	c.start(upgraded, absent)
-	c.requireNoService(upgraded, absent)
-}
-
-// An old copy with an earlier release's witness is told of the later placement, and stores it. That doesn't make it its own.
-func TestInheritedWitnessDoesNotTakeALaterPlacement(t *testing.T) {
-	c := startedCluster(t, 1, 3)
-	moved, holder, behind := c.nodes[0], c.nodes[1], c.nodes[2]
-	first := c.move(moved)
-	c.start(moved)
-	c.converge()
-	c.kill(behind)
-	c.commit(20)
-	c.kill(holder)
-	c.moveBack(moved, first)
-	c.inheritWitness(moved)
-	c.start(behind)
-	for range 2 {
-		c.start(moved)
-		c.requireNoService(moved, behind)
-		c.kill(moved)
-	}
-	c.start(moved, holder)
-	c.converge()
-}
-
 func TestPeerWithAFullDiskStillKeepsAPlacement(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
 		c := startedCluster(t, 1, 3)

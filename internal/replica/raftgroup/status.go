@@ -141,14 +141,14 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
-	case r.node == nil && r.witnessed:
+	case r.node == nil && r.witnessed && g.placement.own != 0:
 		return noMajority
 	case r.node == nil:
 		var awaited []string
 		for _, slot := range g.unheard() {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
-		return fmt.Sprintf("the machine has booted or the replica has moved since this disk was last known to be current, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+		return fmt.Sprintf("the machine has booted, or the replica has moved or been upgraded, since this disk was last known to be current, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
 	case s.LogPaused:
 		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
 	case r.fetching:

@@ -62,7 +62,8 @@ func (r *replica) startWrite() {
 	r.queued = write{}
 	record, after := r.nextRecord(&w)
 	placements := r.placements.with(slot, r.placements.queued, after)
-	newPlacements := placements.kept != r.placements.kept
+	placements.upgraded = r.g.upgraded
+	newPlacements := placements != r.placements.storedPlacements
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
 		return

@@ -38,6 +38,7 @@ func pathOf(name string) string {
 // storage, which outlives the process but not the boot.
 type File struct {
 	file *os.File
+	slot int
 	tag  []byte // the version, and a hash of the boot, network and path
 	buf  []byte
 }
@@ -46,7 +47,13 @@ type File struct {
 var ErrInUse = errors.New("another process on this machine is running this replica")
 
 // Open opens a replica's witness. It fails while another process has it open.
-func Open(name Name) (*File, error) { return open(name.path(), os.O_CREATE, version, name.Network) }
+func Open(name Name) (*File, error) {
+	f, err := open(name.path(), os.O_CREATE, version, name.Network)
+	if err == nil {
+		f.slot = name.Slot
+	}
+	return f, err
+}
 
 func open(path string, flags int, version byte, network string) (*File, error) {
 	boot, err := BootID()
