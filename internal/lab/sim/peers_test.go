@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -41,6 +42,23 @@ func (m *machine) queue(peer *machine, lane raftgroup.Lane, size int) time.Durat
 // Arriving implements raftgroup.ArrivalCounter.
 func (p port) Arriving(from int, lane raftgroup.Lane) uint64 {
 	return uint64(min(p.from.w.sim.Now(), p.from.wiring.from[from][lane].long))
+}
+
+// measuredPort tells what a real transport learns from the kernel.
+type measuredPort struct{ port }
+
+func (measuredPort) Packets(int) health.Packets { return health.Packets{} }
+
+func (p measuredPort) Backlog(to int) health.Backlog {
+	m := p.from
+	return health.Backlog{Wait: max(m.w.outposts[m.home][to].wiring.from[m.slot][raftgroup.LaneLog].busy-m.w.sim.Now(), 0)}
+}
+
+func (p port) transport() raftgroup.Transport {
+	if p.from.w.measured {
+		return measuredPort{p}
+	}
+	return p
 }
 
 // peerFaults each leave a majority of m's outpost well.
@@ -91,7 +109,8 @@ func TestFaultsBetweenReplicas(t *testing.T) {
 	eachPeerSeed(t, func(t *testing.T, v variant) {
 		var w *world
 		runStorm(t, v, func(s *storm, m *machine) []fault {
-			if w = s.world; !s.mayHarm(m) {
+			w, s.measured = s.world, true
+			if !s.mayHarm(m) {
 				return s.peerFaults(m)
 			}
 			return append(s.peerFaults(m), s.rebootUnreadable(m))
@@ -106,6 +125,7 @@ func TestAWellMajorityServes(t *testing.T) {
 		sim := loop.NewSim(v.seed)
 		w := newWorld(t, sim, smallNetwork(3, pick(sim, 3, 3, 5), func() time.Duration { return lightTime }))
 		s := &storm{world: w}
+		w.measured = true
 		w.heal()
 		w.watch()
 		for i := range 4 {
@@ -126,6 +146,25 @@ func TestAWellMajorityServes(t *testing.T) {
 		w.finish()
 		w.requireEveryReplicaReady()
 	})
+}
+
+// No follower gets the whole log in the second that a hand-over has, and more is appended whenever one is given up.
+func TestALeaderThatCannotSendItsLogInTimeIsReplaced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, loop.NewSim(1), smallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w.measured = true
+	w.heal()
+	w.payEverywhere()
+	narrow, _, _ := w.roles(far)
+	narrow.wiring.rate = 10 << 10
+	stop := w.load(100)
+	for range 4 {
+		w.submit(w.bulk(far, 500))
+	}
+	w.await(8*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != narrow })
+	w.settle(far)
+	stop()
+	w.finish()
 }
 
 // requireEveryReplicaReady waits for a moment at which all replicas vote, follow one leader, and have applied all that it had committed.

@@ -70,6 +70,8 @@ type world struct {
 	peerEcho float64
 	// lastEntries, if set, keeps entries in order, as a connection does. It has when the last will reach each machine.
 	lastEntries map[*machine]time.Duration
+	// measured has replicas that start from now on measure the ways to their peers, as real ones do.
+	measured bool
 	// slowLoops holds the longest wait of some loops, by name.
 	slowLoops map[string]time.Duration
 	// supervised restarts a replica that halts on an injected error. It can take
@@ -320,7 +322,7 @@ func (m *machine) start() {
 			return hook(op)
 		})),
 		Network: w.net, Home: m.home, Slot: m.slot, Openings: network.Listed(w.openings), LinkKeys: linkKeys,
-		Transport: port{m, process}, Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
+		Transport: port{m, process}.transport(), Witness: m.witness, SendDatagram: port{m, process}.sendDatagram,
 		Log: slog.New(slog.NewMultiHandler(m.logger().Handler(), divergenceCheck{slog.DiscardHandler, m})), OnFatal: halt, Options: w.options,
 	})
 	m.lastID = m.raftID()

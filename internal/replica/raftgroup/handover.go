@@ -82,9 +82,24 @@ func (r *replica) yieldIfSick() {
 	if !own.StopsWorkUnlike(&g.verdicts[slot]) && (g.ticks < y.lastAt+y.backoff || g.space(slot) > g.space(g.config.Slot)) {
 		return
 	}
+	if r.cannotSendLogInTime(slot) {
+		g.log.Warn("this replica is sick, and its log doesn't reach a successor in time; stepping down", "own", own.String())
+		r.sitOut()
+		y.triedUntil = r.election.handOverUntil
+		return
+	}
 	g.log.Warn("this replica is sick; handing over leadership", "to_slot", slot, "own", own.String(), "its", g.verdicts[slot].String())
 	r.transferLeadership(slot)
 	y.triedUntil = r.election.handOverUntil
+}
+
+// cannotSendLogInTime reports whether a hand-over has just been given up because of the leader's own network. Another would
+// fare no better, since proposals fill the queue again in between.
+func (r *replica) cannotSendLogInTime(successor int) bool {
+	g := r.g
+	own, tried := &g.verdicts[g.config.Slot], g.yielding.triedUntil
+	return tried > 0 && g.ticks < tried+handOverTicks && own.Slow && own.Cause() == health.RoundTrip &&
+		r.progress()[successor].Match < r.lastIndex && r.followersStarve()
 }
 
 func (g *Group) onDeposed() {

@@ -116,7 +116,13 @@ func (r *replica) followersStarve() bool {
 func (r *replica) stepDown() {
 	g := r.g
 	g.log.Error("the other replicas hear this one but don't get its entries, so it steps down; look for a network that drops large packets")
-	r.election.handOverUntil, g.undeliveredUntil = g.ticks+sitOutTicks, g.ticks+undeliveredTicks
+	g.undeliveredUntil = g.ticks + undeliveredTicks
+	r.sitOut()
+}
+
+// sitOut gives up the lead, and leaves the others to elect one of themselves.
+func (r *replica) sitOut() {
+	r.election.handOverUntil = r.g.ticks + sitOutTicks
 	// Raft steps down only for a later term, so make up a heartbeat from one. To skip a term is always safe.
 	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(nobody), Term: new(r.state.Term + 1)})
 	_ = r.node.ForgetLeader() // never fails
