@@ -153,51 +153,53 @@ func (p *Peer) acquire(ctx context.Context, call *Call) (*conn, error) {
 	return c, err
 }
 
+// watch gives a context that ends with the call, and says why. A call that waits on it keeps its place in a channel's queue.
+// If it left the queue to ask ended, later calls would overtake it again and again.
+func (call *Call) watch(parent context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	watched := *call
+	timer := time.AfterFunc(time.Until(call.nextCheck()), func() {
+		err := watched.ended(ctx)
+		for ; err == nil; err = watched.ended(ctx) {
+			Pause(ctx, time.Until(watched.nextCheck()))
+		}
+		cancel(err)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
 // connect dials in its turn, unless another call is done with its connection first.
 func (p *Peer) connect(ctx context.Context, call *Call) (*conn, error) {
-	for {
-		select {
-		case c := <-p.freed:
-			return c, nil
-		case p.dials <- struct{}{}:
-			c, err := p.dial(ctx, call)
-			<-p.dials
-			return c, err
-		case <-ctx.Done():
-		case <-time.After(time.Until(call.nextCheck())):
-		}
-		if err := call.ended(ctx); err != nil {
-			return nil, err
-		}
+	ctx, stop := call.watch(ctx) // also for the dial: a paused replica accepts connections, but never finishes a TLS handshake
+	defer stop()
+	select {
+	case c := <-p.freed:
+		return c, nil
+	case p.dials <- struct{}{}:
+		defer func() { <-p.dials }()
+		return p.dial(ctx, call)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
 	}
 }
 
 func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
-	for {
-		select {
-		case p.slots <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-		case <-time.After(time.Until(call.nextCheck())):
-		}
-		if err := call.ended(ctx); err != nil {
-			return err
-		}
+	ctx, stop := call.watch(ctx)
+	defer stop()
+	select {
+	case p.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
 func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, min(p.dialFor, time.Until(call.Deadline)))
 	defer cancel()
-	// A paused replica accepts connections, but never finishes a TLS handshake.
-	watched := *call
-	watch := time.AfterFunc(time.Until(call.nextCheck()), func() {
-		for watched.ended(ctx) == nil {
-			Pause(ctx, time.Until(watched.nextCheck()))
-		}
-		cancel()
-	})
-	defer watch.Stop()
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
 	if err != nil {
 		return nil, err

@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/api"
@@ -45,5 +48,49 @@ func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
 	callers.Wait()
 	if most.Load() > maxDials {
 		t.Fatalf("%d handshakes at once", most.Load())
+	}
+}
+
+// Each of them asks now and then whether to give up, and the first does.
+func TestCallsGetConnectionsInTheOrderInWhichTheyCame(t *testing.T) {
+	for name, noSlots := range map[string]bool{"waiting to dial": false, "waiting for a slot": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const calls = 20
+				p := NewPeer(Endpoint{}, nil)
+				for range maxDials {
+					p.dials <- struct{}{}
+				}
+				for noSlots && len(p.slots) < maxConns {
+					p.slots <- struct{}{}
+				}
+				served := make(chan int, calls)
+				for i := range calls {
+					var quit error
+					if i == 0 {
+						quit = ErrOtherLeader
+					}
+					go func() {
+						call := &Call{Deadline: time.Now().Add(time.Minute), Patience: 40 * time.Millisecond, Abandon: func() error { return quit }}
+						if _, err := p.acquire(t.Context(), call); !errors.Is(err, quit) {
+							t.Errorf("call %d got %v", i, err)
+						}
+						served <- i
+					}()
+					time.Sleep(7 * time.Millisecond)
+				}
+				order := []int{<-served}
+				for range calls - 1 {
+					if noSlots {
+						<-p.slots
+					}
+					p.freed <- &conn{}
+					order = append(order, <-served)
+				}
+				if !slices.IsSorted(order) {
+					t.Errorf("they were served in the order %v", order)
+				}
+			})
+		})
 	}
 }
