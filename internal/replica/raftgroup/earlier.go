@@ -20,16 +20,6 @@ var errBeforeUpgrade = errors.New("it has been upgraded, and this is an earlier 
 
 func (g *Group) isUpgraded(slot int) bool { return g.upgraded&(1<<slot) != 0 }
 
-func (g *Group) setUpgraded(slot int, upgraded bool) {
-	if g.isUpgraded(slot) == upgraded {
-		return
-	}
-	g.upgraded ^= 1 << slot
-	if r := g.replica; r != nil {
-		r.queued.then = append(r.queued.then, func() {}) // the next write stores it
-	}
-}
-
 // forgetUpgradesAfterStepBack is for a folder on which an earlier release has run, and so has not noted which peers went back meanwhile.
 func (r *replica) forgetUpgradesAfterStepBack() error {
 	f := r.g.folder
@@ -60,13 +50,15 @@ func (e earlierRun) reached() raftlog.Point {
 // hearRelease notes which release a hello is of, unless it is to be ignored.
 func (g *Group) hearRelease(slot int, h *hello) error {
 	if readsFormat4(h.run) {
-		g.setUpgraded(slot, g.isUpgraded(slot) || h.echo == g.run)
+		if h.echo == g.run {
+			g.upgraded |= 1 << slot
+		}
 		return nil
 	}
 	if g.isUpgraded(slot) && h.standing == standingCurrent {
 		return errBeforeUpgrade
 	}
-	g.setUpgraded(slot, false)
+	g.upgraded &^= 1 << slot // the write before the echo stores it
 	e := &g.peers[slot].earlier
 	if e.run != h.run || h.standing != standingCurrent {
 		*e = earlierRun{run: h.run, first: h.last}

@@ -62,7 +62,10 @@ func (r *replica) startWrite() {
 	r.queued = write{}
 	record, after := r.nextRecord(&w)
 	placements := r.placements.with(slot, r.placements.queued, after)
-	placements.upgraded = r.g.upgraded
+	// A peer's upgrade comes with a placement, so only a step back is worth a write of its own.
+	if record != nil || placements.kept != r.placements.kept || placements.upgraded&^r.g.upgraded != 0 {
+		placements.upgraded = r.g.upgraded
+	}
 	newPlacements := placements != r.placements.storedPlacements
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
