@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
@@ -88,6 +89,7 @@ func Open(f *folder.Replica, version string, log *slog.Logger) (_ *Node, err err
 
 // openWitness first makes sure that no other process uses the data. If one runs the same slot from other data, as one
 // that hangs on a dead disk may, this replica does without a witness, and starts as it would on another machine.
+// So it does if there is no room for one.
 func (n *Node) openWitness(f *folder.Replica, log *slog.Logger) (raftgroup.Witness, error) {
 	lock, err := f.LockData()
 	if err != nil {
@@ -95,7 +97,7 @@ func (n *Node) openWitness(f *folder.Replica, log *slog.Logger) (raftgroup.Witne
 	}
 	n.resources = append(n.resources, lock)
 	seen, err := f.OpenWitness()
-	if errors.Is(err, witness.ErrInUse) {
+	if errors.Is(err, witness.ErrInUse) || disk.NoRoom(err) {
 		log.Warn("this start and the next count as reboots", "cause", err)
 		return &witness.Memory{}, nil
 	} else if err != nil {

@@ -115,3 +115,15 @@ func TestMajorityOfFullDisksTurnsPaymentsAway(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullDiskIsUsedWhileItsPeersAreCutFromEachOther(t *testing.T) {
+	w := calmWorld(t)
+	leader, other, short := w.roles(far)
+	short.diskFree = full
+	w.await(2*time.Second, "its log to pause", func() bool { return short.replica.Group().Status().LogPaused })
+	leader.wiring.apart = other
+	w.sim.Run(10 * time.Second)
+	leader, _, _ = w.roles(far)
+	w.stopsFraud(leader)
+	w.finish()
+}

@@ -71,14 +71,17 @@ func replaceData(fs vfs.FS, data string, build func(dir string) error) (aside st
 		return "", err
 	}
 	building := fs.PathJoin(data, buildingFolder)
+	if err := fs.RemoveAll(building); err != nil {
+		return "", err
+	}
 	if err = disk.MakeDir(fs, building); err == nil {
 		err = build(building)
 	}
 	if err == nil {
 		err = filepath.WalkDir(building, func(path string, _ os.DirEntry, err error) error { return cmp.Or(err, ownLike(path, data)) })
 	}
-	if err == nil {
-		err = disk.MakeDir(fs, fs.PathJoin(data, outgoingFolder))
+	if outgoing := fs.PathJoin(data, outgoingFolder); err == nil {
+		err = cmp.Or(disk.MakeDir(fs, outgoing), ownLike(outgoing, data))
 	}
 	if err != nil {
 		return "", errors.Join(err, fs.RemoveAll(building))
@@ -91,7 +94,11 @@ func replaceData(fs vfs.FS, data string, build func(dir string) error) (aside st
 
 func finishReplacing(fs vfs.FS, data string) (aside string, err error) {
 	if !present(fs, data, incomingFolder) {
-		return "", fs.RemoveAll(fs.PathJoin(data, buildingFolder))
+		// What root had begun to build is not the service's to remove, and is in no replica's way.
+		if err := fs.RemoveAll(fs.PathJoin(data, buildingFolder)); !errors.Is(err, os.ErrPermission) {
+			return "", err
+		}
+		return "", nil
 	}
 	if err := disk.SyncDir(fs, data); err != nil {
 		return "", err

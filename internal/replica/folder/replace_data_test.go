@@ -100,3 +100,35 @@ func TestDataBehindALinkStaysOnItsDisk(t *testing.T) {
 		t.Errorf("the link leads to %q, and the old data is in %q: %v", target, aside, err)
 	}
 }
+
+// ofRoot is a file system as the service's user finds it after root's restore was killed.
+type ofRoot struct{ vfs.FS }
+
+func (ofRoot) RemoveAll(string) error { return syscall.EACCES }
+
+func TestARestoreThatRootLeftUnfinishedStopsNoStart(t *testing.T) {
+	data := t.TempDir()
+	if _, err := finishReplacing(ofRoot{vfs.Default}, data); err != nil {
+		t.Errorf("a start failed: %v", err)
+	}
+	if _, err := replaceData(ofRoot{vfs.Default}, data, func(string) error { t.Error("it built on what was left"); return nil }); err == nil {
+		t.Error("another restore went ahead")
+	}
+	if os.Geteuid() != 0 {
+		return
+	}
+	const service = 61234
+	if err := errors.Join(os.Chown(data, service, service), fillData(data, "old")); err != nil {
+		t.Fatal(err)
+	}
+	for changes := 0; !present(vfs.Default, data, incomingFolder); changes++ {
+		if _, err := replaceData(&mounted{FS: vfs.Default, changes: changes}, data, func(dir string) error { return fillData(dir, "new") }); !errors.Is(err, errCrash) {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{incomingFolder, outgoingFolder} {
+		if uid := must(os.Stat(filepath.Join(data, name))).Sys().(*syscall.Stat_t).Uid; uid != service {
+			t.Errorf("%s belongs to user %d", name, uid)
+		}
+	}
+}

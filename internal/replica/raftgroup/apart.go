@@ -43,3 +43,19 @@ func (g *Group) apart(slot int) uint64 {
 	}
 	return 0
 }
+
+// canCommit reports whether one of the slots, which are given as bits, is in touch with enough of them to make a majority.
+func (g *Group) canCommit(slots uint64) bool {
+	for leader := range g.peers {
+		inTouch := 0
+		for slot := range g.peers {
+			if slots&(1<<slot) != 0 && g.apart(leader)&(1<<slot) == 0 && g.apart(slot)&(1<<leader) == 0 {
+				inTouch++
+			}
+		}
+		if slots&(1<<leader) != 0 && inTouch > len(g.peers)/2 {
+			return true
+		}
+	}
+	return false
+}

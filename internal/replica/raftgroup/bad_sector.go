@@ -87,15 +87,15 @@ func (g *Group) reread(cause error, failures int) {
 }
 
 // othersAreWell reports whether a majority without this replica is of voters whose disks are current, and
-// that are not blocked. To ask that of all the others would have two replicas of five wait for each other.
+// that are not blocked and hear each other. To ask that of all the others would have two replicas of five wait for each other.
 func (g *Group) othersAreWell() bool {
-	well := 0
+	var well uint64
 	for slot := range g.peers {
 		if h := &g.peers[slot].hello; g.isUp(slot) && h.standing == standingCurrent && h.votes(slot) && !g.verdicts[slot].Has(health.Blocking) {
-			well++
+			well |= 1 << slot
 		}
 	}
-	return well > len(g.peers)/2
+	return g.canCommit(well)
 }
 
 // hidesFrom reports whether a rejoining replica must not tell a peer that it is empty. One that can't be read may yet hold

@@ -33,13 +33,13 @@ func (r *replica) standsAside(slot int) bool {
 	if g.space(slot) == SpaceEnough {
 		return false
 	}
-	able := 0
+	var able uint64
 	for other, m := range r.members() {
 		if !m.learner && g.space(other) == SpaceEnough && g.seemsCurrent(other) {
-			able++
+			able |= 1 << other
 		}
 	}
-	return able > len(g.peers)/2
+	return g.canCommit(able)
 }
 
 // seemsCurrent reports whether a slot's disk is up and current. Just after a start it assumes so

@@ -46,7 +46,7 @@ type File struct {
 // ErrInUse says that the witness is another process's.
 var ErrInUse = errors.New("another process on this machine is running this replica")
 
-// Open opens a replica's witness. It fails while another process has it open.
+// Open opens a replica's witness. It fails while another process has it open, or if there is no room for it.
 func Open(name Name) (*File, error) {
 	f, err := open(name.path(), os.O_CREATE, version, name.Network)
 	if err == nil {
@@ -82,6 +82,9 @@ func claim(file *os.File) error {
 	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return ErrInUse
+	}
+	if err == nil && stat.Size == 0 {
+		_, err = file.WriteAt([]byte{0}, 0) // takes the page that the records will need
 	}
 	return err
 }

@@ -58,6 +58,17 @@ func TestFile(t *testing.T) {
 	expect(t, name, dir, Record{})
 }
 
+// Otherwise a full /dev/shm would show only at the first record, when the replica can no longer do without.
+func TestOpenTakesTheRoomForARecord(t *testing.T) {
+	dir := t.TempDir()
+	name := Name{dir, "mars", 1}
+	expect(t, name, dir, Record{})
+	info, err := os.Stat(name.path())
+	if must(t, err); info.Size() == 0 {
+		t.Fatal("the file is empty")
+	}
+}
+
 func TestAnEarlierReleasesWitnessIsReadOnce(t *testing.T) {
 	root := t.TempDir()
 	dir, alias, name := filepath.Join(root, "data"), filepath.Join(root, "alias"), Name{root, "mars", 1}
