@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -72,6 +73,14 @@ func (c *charged) Read(p []byte) (int, error) {
 
 // Close is left to net/http, since admission may still have to discard the rest.
 func (*charged) Close() error { return nil }
+
+// admitRows charges for the rows of a request, which can take far more than their bytes suggest.
+func admitRows(ctx context.Context, rows int) error {
+	if problem := callerOf(ctx).take(0, int64(rows)*rowBytes); problem != nil {
+		return problem
+	}
+	return nil
+}
 
 // encodingHeaders say how a request is compressed: as a whole, or message by message in gRPC or a Connect stream.
 var encodingHeaders = [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"}

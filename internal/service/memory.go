@@ -9,7 +9,7 @@ const (
 	callBytes = 24 << 10 // the connection's buffers and stacks
 	// bodyCopies is the size of a request as read, decoded, proposed and logged, over that of its body.
 	bodyCopies = 6
-	// rowBytes is the least that a row of a batch takes, with its answer.
+	// rowBytes is the least that a row of a request takes, with its answer.
 	rowBytes = 640
 	// pageRowBytes is a row of a page, as read, converted and encoded.
 	pageRowBytes = 1 << 10

@@ -68,9 +68,7 @@ func TestUsefulWorkCostsStaffNothing(t *testing.T) {
 	for _, rowSize := range []int{40, rowTextBytes} {
 		who := enterAs(ss, 1, token.Gateway)
 		who.waste.bodyBytes = api.MaxBatch * rowSize
-		if err := who.takeRows(api.MaxBatch); err != nil {
-			t.Fatal(err)
-		}
+		who.chargeRows(api.MaxBatch)
 		who.chargeScan(time.Minute, api.MaxPage) // with the replica to itself
 		who.leave()
 	}

@@ -33,9 +33,7 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 		return nil, malformed(`only an atomic batch has a key of its own; set "atomic", or give each payment a key`)
 	}
 	who := callerOf(ctx)
-	if err := who.takeRows(len(in.Payments)); err != nil {
-		return nil, err
-	}
+	who.chargeRows(len(in.Payments))
 	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
 	for i, payment := range in.Payments {

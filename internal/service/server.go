@@ -229,7 +229,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	grpcreflect.Register(calls)
 	mux := http.NewServeMux()
 	connecthttp.Mount(admissionMux{s, mux}, calls,
-		connecthttp.WithCodecs(rpc.Codecs()...),
+		connecthttp.WithCodecs(rpc.Codecs(admitRows)...),
 		connecthttp.WithCompressMinBytes(gzipFrom),
 		connecthttp.WithConditionalOptions(func(spec connect.Spec) []connecthttp.Option {
 			return []connecthttp.Option{connecthttp.WithReadMaxBytes(rpc.MaxRequestBytes(spec.Procedure))}

@@ -98,14 +98,10 @@ func (l *limits) nextPart(batch *ledger.Batch, requests []ledger.Request) []ledg
 
 func textBytes(r *ledger.Request) int { return len(r.Memo) + len(r.PayeeName) }
 
-// takeRows charges for the rows of a batch, which can cost far more than their bytes suggest.
-func (c *caller) takeRows(rows int) error {
+// chargeRows charges for the work on a batch's rows. Their memory was taken before they were decoded.
+func (c *caller) chargeRows(rows int) {
 	c.cost += float64(rows) * batchRowCost
 	c.waste.neededBytes += rows * rowTextBytes
-	if problem := c.take(0, int64(rows)*rowBytes); problem != nil {
-		return problem
-	}
-	return nil
 }
 
 // explainedRowBytes is what an answer takes beyond rowBytes if it has a message of its own, and names other entries.

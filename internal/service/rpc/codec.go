@@ -19,10 +19,12 @@ import (
 // Codecs are the API's two encodings. Binary protobuf uses generated code and
 // doesn't check UTF-8, so the server does. JSON refuses unknown fields, prints
 // zeros, and uses the schema's field names.
-func Codecs() []connect.Codec {
+//
+// Two bytes of a request can decode to a whole row. So before it is decoded, admit is told the most rows that it can have, and may refuse it.
+func Codecs(admit func(ctx context.Context, rows int) error) []connect.Codec {
 	return []connect.Codec{
-		codec{connect.CodecNameProto, appendBinary, decodeBinary},
-		codec{connect.CodecNameJSON, AppendJSON, decodeJSON},
+		codec{connect.CodecNameProto, appendBinary, decodeBinary, countBinary, admit},
+		codec{connect.CodecNameJSON, AppendJSON, decodeJSON, countJSON, admit},
 	}
 }
 
@@ -30,6 +32,8 @@ type codec struct {
 	name   string
 	append func(dst []byte, msg proto.Message) ([]byte, error)
 	decode func(data []byte, msg proto.Message) error
+	count  func(data []byte, list list) int
+	admit  func(ctx context.Context, rows int) error
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -67,10 +71,19 @@ func (c codec) MarshalWrite(_ context.Context, dst io.Writer, msg any) (err erro
 	return err
 }
 
-func (c codec) UnmarshalRead(_ context.Context, src io.Reader, msg any) error {
+func (c codec) UnmarshalRead(ctx context.Context, src io.Reader, msg any) error {
 	data, err := readAll(src)
 	if err != nil {
 		return err
+	}
+	if list, ok := listOf(msg); ok {
+		rows := c.count(data, list)
+		if list.tooMany != nil && rows > api.MaxBatch {
+			return list.tooMany
+		}
+		if err := c.admit(ctx, min(rows, list.most)); err != nil {
+			return err
+		}
 	}
 	return c.decode(data, msg.(proto.Message))
 }

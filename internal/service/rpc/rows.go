@@ -1,0 +1,51 @@
+package rpc
+
+import (
+	"bytes"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"meridian.example/meridian/api"
+)
+
+// list is a request's repeated field of messages, or its map.
+type list struct {
+	number protowire.Number
+	// mark comes once for each row in JSON. It may also be in a string, which counts too many.
+	mark byte
+	// most is how many rows the decoder stops at. If it stops at none that bounds its memory, tooMany refuses more than api.MaxBatch.
+	most    int
+	tooMany error
+}
+
+var errTooManyNodes = Problemf(api.ReasonTooLarge, "a contact plan's map names at most about %d nodes", api.MaxBatch)
+
+// listOf knows every request that has a list.
+func listOf(msg any) (_ list, has bool) {
+	switch msg.(type) {
+	case *api.PayBatchRequest:
+		return list{number: 1, mark: '{', most: api.MaxBatch}, true
+	case *api.LookUpKeysRequest: // its body is small
+		return list{number: 1, mark: '{', most: math.MaxInt}, true
+	case *api.LoadContactsRequest:
+		return list{number: 2, mark: ',', most: api.MaxBatch, tooMany: errTooManyNodes}, true
+	}
+	return list{}, false
+}
+
+func countJSON(data []byte, l list) int { return bytes.Count(data, []byte{l.mark}) }
+
+// countBinary stops at what is malformed, where decoding fails too.
+func countBinary(data []byte, l list) (rows int) {
+	for len(data) > 0 {
+		number, _, n := protowire.ConsumeField(data)
+		if n < 0 {
+			break
+		}
+		if data = data[n:]; number == l.number {
+			rows++
+		}
+	}
+	return rows
+}
