@@ -35,3 +35,12 @@ It would turn the test, and leave the loss:
   since a clone can't be told from the machine that it was made from.
 
 So the only rule that closes the whole kind is to have no vouch, and then a reboot beside a dead peer ends in a restore, beside which old A and C serve just the same.
+
+## The strongest rule, tried
+
+We later built the most cautious rule that there is: a witness stands only once every peer has been heard. It turns the test, and fails in both of the ways that the argument predicts.
+
+- An outpost with one dead machine no longer survives a restart. `TestTwoKilledAndOneRestarted` and `TestAnyMajorityOfRestartedReplicasServes` fail.
+- The loss stays. With old A paused and not stopped, and C cut off and not down, neither ever starts, so no rule for starting is asked. They elected a leader that had 31 of 51 acknowledged values.
+
+It was undone. What did change is that [a copy no longer starts beside its original](copy-of-network-locks-original-out.md) on one machine.
