@@ -34,9 +34,16 @@ func (s *service) watchReach(ctx context.Context, slot int) {
 	}
 }
 
-// connects asks for a health check with an empty message. It doesn't mind what the answer is, or how slow.
+// connects uses a new connection, since an old one may have outlasted a firewall's change, or died in it unseen.
 func (s *service) connects(ctx context.Context, slot int) bool {
-	_, problem := s.peer(slot).Do(ctx, &rpc.Call{
+	fresh := s.peer(slot).Another()
+	defer fresh.Close()
+	return answers(ctx, fresh)
+}
+
+// answers asks for a health check with an empty message. It doesn't mind what the answer is, or how slow.
+func answers(ctx context.Context, peer *rpc.Peer) bool {
+	_, problem := peer.Do(ctx, &rpc.Call{
 		Procedure: "/" + grpchealth.HealthV1ServiceName + "/Check", Request: &api.Done{}, Response: &api.Done{}, Deadline: time.Now().Add(reachWithin),
 	})
 	return problem == nil || problem.Reason != api.ReasonUnreachable && problem.Reason != rpc.ReasonUntrusted

@@ -29,7 +29,7 @@ func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
 	defer other.Close()
 	s := &service{node: alone{}}
 	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
-	if !s.connects(t.Context(), 0) {
+	if !answers(t.Context(), s.peer(0)) {
 		t.Fatal("there is no connection to begin with")
 	}
 	go s.watchReach(t.Context(), 0)
@@ -37,5 +37,21 @@ func TestNoConnectionIsKeptToAReplicaThatIsNotHeard(t *testing.T) {
 	case <-closed:
 	case <-time.After(30 * time.Second):
 		t.Error("the idle connection is still open")
+	}
+}
+
+// Most firewalls let the connections stand that were open before.
+func TestAnOpenConnectionDoesNotShowThatAPortCanBeReached(t *testing.T) {
+	t.Parallel()
+	other := httptest.NewServer(http.NotFoundHandler())
+	defer other.Close()
+	s := &service{}
+	s.sites.Store(&sites{peers: []*rpc.Peer{rpc.NewPeer(rpc.Endpoint{Address: other.Listener.Addr().String()}, nil)}})
+	defer s.peer(0).Close()
+	if !answers(t.Context(), s.peer(0)) || !s.connects(t.Context(), 0) {
+		t.Fatal("the open port is not reached")
+	}
+	if err := other.Listener.Close(); err != nil || s.connects(t.Context(), 0) {
+		t.Errorf("the closed port counts as reached (%v)", err)
 	}
 }

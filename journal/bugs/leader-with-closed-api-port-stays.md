@@ -10,7 +10,8 @@
 It hands over, is nobody's successor, and is named. Only a failure to connect counts, so a slow answer moves nothing.
 
 **Wrong guess.** Watching the forwarded writes would cost nothing while all is well. But a follower with no callers would then have no opinion, and the evidence would end with the hand-over.
+The first fix also made its check on a pooled connection. A tester showed that this hides a firewall which refuses only new ones, and that each dead one in the pool passed for a slow answer. The check now dials each time.
 
-**Test.** `service.TestALeaderWhoseAPICannotBeReachedHandsOver` failed before. The script holds.
+**Tests.** `service.TestALeaderWhoseAPICannotBeReachedHandsOver` and `TestAnOpenConnectionDoesNotShowThatAPortCanBeReached` failed before. The three scripts hold.
 
-**Cost.** A health check a second between each two replicas. Payments stop for 3 to 10 s before the lead moves. The lead stays if one follower can still connect, or runs an earlier release.
+**Cost.** A new connection and a health check a second between each two replicas. Payments stop for 3 to 13 s before the lead moves. The lead stays if one follower can still connect, or runs an earlier release.

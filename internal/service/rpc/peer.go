@@ -61,6 +61,9 @@ func NewPeer(to Endpoint, config *tls.Config) *Peer {
 	return p
 }
 
+// Another calls the same replica, and shares no connection with p.
+func (p *Peer) Another() *Peer { return NewPeer(p.Endpoint, p.tls) }
+
 // Call is one unary call. Response must be empty, and Token fit for a header.
 type Call struct {
 	Procedure         string
