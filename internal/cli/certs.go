@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -50,16 +49,13 @@ func (*renewCommand) Run(ctx context.Context, env *Env) error {
 		Unchecked []string `json:"unchecked,omitempty"`
 	}{Expires: time.Now().Add(folder.CertificateLife).UTC().Truncate(time.Second)}
 	renew := func(name, dir string, write func() error) error {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
 		result.Certificates = append(result.Certificates, renewed{name, filepath.Join(dir, folder.CertFile), folder.Holder(dir) != 0})
 		return write()
 	}
 	for _, r := range l.Replicas() {
 		dir := folder.ReplicaDir(l.Dir(), l.Network, r.Home, r.Slot)
 		if err := renew(r.Name, dir, func() error {
-			return errors.Join(l.Admin.WriteSecrets(dir, r.Home, r.Slot), l.Admin.RenewCertificate(dir, r.Home, r.Slot))
+			return errors.Join(l.Admin.RenewCertificate(dir, r.Home, r.Slot), l.Admin.WriteSecrets(dir, r.Home, r.Slot))
 		}); err != nil {
 			return err
 		}

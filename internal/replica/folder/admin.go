@@ -158,6 +158,9 @@ func (a *Admin) WriteSecrets(dir string, home entry.Outpost, slot int) error {
 // RenewCertificate puts a new certificate in a replica's folder. A replica
 // that is running from there uses it from its next handshake.
 func (a *Admin) RenewCertificate(dir string, home entry.Outpost, slot int) error {
+	if err := a.makeFolder(dir); err != nil {
+		return err
+	}
 	o := a.Network.Outposts[home]
 	return a.writeCertificate(dir, peerName(o.Name, slot), o.Replicas[slot].API)
 }
@@ -171,8 +174,17 @@ func (a *Admin) WriteEmulator(dir string) error {
 	return a.writeCertificate(dir, emulatorName, a.Network.Emulator.Control)
 }
 
+// makeFolder makes a folder if there is none. One that root makes belongs to the admin folder's owner.
+func (a *Admin) makeFolder(dir string) error {
+	_, missing := os.Stat(dir)
+	if err := makeDir(dir); err != nil || missing == nil {
+		return err
+	}
+	return ownLike(dir, a.Dir)
+}
+
 func (a *Admin) writeFolder(dir string, secrets any, shared []string) error {
-	if err := makeDir(dir); err != nil {
+	if err := a.makeFolder(dir); err != nil {
 		return err
 	}
 	for _, name := range shared {

@@ -117,7 +117,7 @@ func (a *Admin) WriteAll() error {
 	}
 	for _, o := range a.Network.Outposts {
 		if dir := ReceiverDir(a.Root(), o); o.Receiver != "" {
-			writes.Go(func() error { return errors.Join(makeDir(dir), WriteNetwork(dir, a.Network)) })
+			writes.Go(func() error { return errors.Join(a.makeFolder(dir), WriteNetwork(dir, a.Network)) })
 		}
 	}
 	return writes.Wait()

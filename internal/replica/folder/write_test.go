@@ -31,6 +31,15 @@ func TestANewSettingsFileFromRootBelongsToItsFoldersOwner(t *testing.T) {
 	requireOwner(t, token, os.Geteuid())
 }
 
+func TestAFolderThatRootMakesForARenewalBelongsToTheOperator(t *testing.T) {
+	a, operator, dir := create(t), serviceUser(), filepath.Join(t.TempDir(), "mars-1")
+	if err := errors.Join(os.Chown(a.Dir, operator, -1), a.RenewCertificate(dir, network.Mars, 0)); err != nil {
+		t.Fatal(err)
+	}
+	requireOwner(t, dir, operator)
+	requireOwner(t, filepath.Join(dir, CertFile), operator)
+}
+
 func TestDataThatRootRestoresBelongsToItsFoldersOwner(t *testing.T) {
 	data, service := t.TempDir(), serviceUser()
 	if err := os.Chown(data, service, -1); err != nil {
