@@ -151,6 +151,26 @@ func TestANarrowPlotIsDrawn(t *testing.T) {
 	}
 }
 
+func TestAFaultButtonDoesNotWaitForAReplicaThatHasStoppedAnswering(t *testing.T) {
+	t.Parallel()
+	l, p := start(t, lab.Options{Outposts: 1})
+	p.await("#attention", "Nothing.")
+	// The page's rounds of status are held, so that it still takes the paused replica for the leader.
+	p.intercept(`if (name === "GetStatus" && !window.pressed) {
+		window.held = true;
+		await new Promise((resolve) => setInterval(() => window.pressed && resolve(), 50));
+	}`)
+	p.until("window.held")
+	labtest.Fault(t, l, "pause", "earth-1/leader", "")
+	p.click("#faults [value=kill]")
+	p.eval("window.pressed = true")
+	pressed := time.Now()
+	p.until(`!/Working/.test(document.getElementById("fault-result").textContent)`)
+	if took := time.Since(pressed); took > 50*time.Second {
+		t.Errorf("the button was busy for %v", took)
+	}
+}
+
 func TestAKillAsksFirstWhileAReplicaRunsAndCannotVote(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"pause", "isolate"} {

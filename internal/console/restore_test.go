@@ -27,6 +27,7 @@ func runBackup(t *testing.T, l *lab.Lab, args ...string) {
 func TestAHolderAfterARestore(t *testing.T) {
 	l := labtest.Start(t, lab.Options{Outposts: 2, Replicas: 1})
 	kept, doubtful, lost := signIn(t, l, "earth-1:1"), signIn(t, l, "earth-1:2"), signIn(t, l, "earth-1:3")
+	reader := signIn(t, l, "earth-1:5")
 	// A restore ends every token that its backup lacks, so this one has the tokens and none of the payments.
 	// One more write first puts on disk that the last holder's token is committed.
 	holderToken(t, l, &api.IssueTokenRequest{Account: "earth-1:4"})
@@ -45,6 +46,11 @@ func TestAHolderAfterARestore(t *testing.T) {
 	labtest.Fault(t, l, "blackout", "earth-1", "")
 	lost.payTen("rent")
 	lost.await("#paid", "Accepted.")
+	reader.sell(120)
+	reader.await("#balance", "1,001.20")
+	reader.click("#statement .older")
+	const listed = `document.querySelectorAll("#statement [data-id]").length`
+	reader.until(listed + " === 100")
 
 	labtest.Fault(t, l, "kill", "earth-1", "")
 	labtest.Fault(t, l, "wipe", "earth-1", "")
@@ -57,6 +63,7 @@ func TestAHolderAfterARestore(t *testing.T) {
 
 	lost.await("#paid", "Check your statement.")
 	lost.await("#balance", "1,000.00")
+	reader.until(listed + " === 1") // its opening
 
 	// Its key is gone, and the payment is not.
 	doubtful.intercept("")

@@ -35,6 +35,7 @@ export class Account {
   // when older entries were asked for.
   #view = {};
   #read = {};
+  #restores;
   // The id of the entry whose details are open.
   #open;
 
@@ -68,6 +69,10 @@ export class Account {
   // update redraws the statement, and gives the balance.
   async update() {
     const balance = await this.#session.call("GetBalance", { account: this.#name });
+    // A restore can take entries away, so a list that stands still, or has a fixed far end, starts again.
+    const restores = this.#session.lastStatus.outposts.map((o) => o.restorations?.length ?? 0).join();
+    if (restores !== this.#restores && this.#view.base) this.#view = { period: this.#view.period };
+    this.#restores = restores;
     const view = this.#view, figures = JSON.stringify({ ...balance, final_position: undefined });
     if (view !== this.#read.view || figures !== this.#read.figures || Date.now() - this.#read.at > REREAD_MS) {
       this.#read = { view, figures, shown: await this.#list(view), at: Date.now() };

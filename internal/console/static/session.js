@@ -63,6 +63,8 @@ export class Session {
   // How long the first answer took, in the last few rounds of status.
   #times = [];
   #end = new AbortController();
+  // By origin. Each is aborted once that replica misses a round of status that another answers.
+  #answering = new Map();
   // ended is aborted on signing out, or once the token is no longer good, which failure then explains.
   ended = this.#end.signal;
   failure;
@@ -101,14 +103,14 @@ export class Session {
     return CALL_MS + ROUND_TRIPS * this.roundTrip;
   }
 
-  async #send(origin, path, body, limit) {
+  async #send(origin, path, body, limit, signal = this.ended) {
     let response, answer;
     try {
       response = await fetch(origin + path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body: body && JSON.stringify(body),
-        signal: AbortSignal.any([AbortSignal.timeout(Math.ceil(limit)), this.ended]),
+        signal: AbortSignal.any([AbortSignal.timeout(Math.ceil(limit)), this.ended, signal]),
       });
       if (response.headers.get("Content-Type")?.startsWith("application/json")) answer = await response.json();
     } catch {
@@ -129,11 +131,11 @@ export class Session {
   }
 
   // #first asks one replica after another, for as long as goOn(failure) says so.
-  async #first(path, body, limit, goOn) {
+  async #first(path, body, limit, goOn, signalOf) {
     const failures = [];
     for (const origin of this.#live.length ? this.#live : this.#origins) {
       try {
-        return await this.#send(origin, path, body, limit);
+        return await this.#send(origin, path, body, limit, signalOf?.(origin));
       } catch (failure) {
         failures.push(failure);
         if (!goOn(failure)) break;
@@ -175,6 +177,11 @@ export class Session {
     const answers = results.flatMap((r) => r.value ?? []).sort((a, b) => authority(b.status) - authority(a.status));
     this.#live = answers.map((a) => a.origin);
     if (!answers.length) this.#fail(results.map((r) => r.reason));
+    for (const origin of this.#origins) {
+      const was = this.#answering.get(origin);
+      if (!this.#live.includes(origin)) was?.abort();
+      else if (!was || was.signal.aborted) this.#answering.set(origin, new AbortController());
+    }
     this.lastStatus = answers[0].status;
     return this.lastStatus;
   }
@@ -195,7 +202,9 @@ export class Session {
   }
 
   // A fault is safe to repeat, since a kill is refused while a replica is down that the request doesn't name.
+  // It may rightly take long, so it is given up when its replica stops answering.
   fault(request) {
-    return this.#first("/operator/faults", request, FAULT_MS, (failure) => [0, MISDIRECTED].includes(failure.status));
+    return this.#first("/operator/faults", request, FAULT_MS, (failure) => [0, MISDIRECTED].includes(failure.status),
+      (origin) => this.#answering.get(origin)?.signal);
   }
 }
