@@ -82,6 +82,10 @@ func (s *sender) everyAddress() []network.Destination {
 func (s *sender) takeAim(now time.Duration) {
 	far := s.far()
 	if far != s.entranceOf && far != nil && s.Entrance != nil {
+		// A full queue on the way can drop every beacon. But groups go only to the address in use, so their progress vouches for it.
+		if s.doubtedSince != pending && !s.searching && s.entranceOf != nil && far.kept.gainedOn(s.entranceOf.kept) {
+			s.doubtedSince = now
+		}
 		s.entrance, s.entranceOf, s.toFirstRelease = s.Entrance(far.status), far, s.ReadsFormat(far.status) == 1
 	}
 	if best := s.bestAddress(); best != s.first {
@@ -144,7 +148,6 @@ func (s *sender) judgeAddress(inTouch bool, now time.Duration) {
 	// Each round of the addresses takes longer, in case the delay is longer than is thought.
 	beacons := max(leastBeacons, missedCallsAt(min(h.loss.Rate, knockLoss))) * (1 + s.givenUp/len(s.everyAddress()))
 	unheard := int(min(h.lasted, s.arrivedBy(s.far(), now)-s.doubtedSince) / s.knockPeriod())
-	// If heavy loss took those beacons, copies cost little: few datagrams then arrive twice.
 	s.searching = s.searching || unheard >= leastBeacons
 	if unheard >= beacons {
 		if s.givenUp, s.doubtedSince = s.givenUp+1, now; s.leading {

@@ -274,6 +274,14 @@ func (r keptReport) byHash() func(group.Name) int {
 	}
 }
 
+// gainedOn reports whether any group has had more shards since an earlier report.
+func (r keptReport) gainedOn(old keptReport) bool {
+	lacked := old.byHash()
+	return slices.ContainsFunc(r.groups, func(g groupProgress) bool {
+		return g.lacks < lacked(group.Name{Hash: g.hash, Shards: group.MaxShards})
+	})
+}
+
 // append adds the record that follows a report, if there is anything to say.
 func (r keptReport) append(dst []byte) []byte {
 	if r.age == 0 && len(r.groups) == 0 {

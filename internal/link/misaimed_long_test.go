@@ -39,6 +39,28 @@ func TestABacklogFindsTheAddressThatWorks(t *testing.T) {
 	}
 }
 
+// A link that is slower than stated has a full queue, which can drop every beacon.
+func TestAnAddressIsKeptWhileItsGroupsArrive(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(2*time.Minute, 100_000), 1, 1, Options{})
+	w.rate = 20
+	w.run(5 * time.Minute)
+	w.shortest = 120
+	w.grow(earth1, 10e6)
+	s, missed := w.outposts[earth1].leader.out[0], 0
+	for range 45 {
+		if w.run(time.Minute); s.misaimed() {
+			missed++
+		}
+		if s.searching || s.givenUp > 0 {
+			t.Fatalf("after %v, the address is thought to be dead", w.now())
+		}
+	}
+	if missed < 10 {
+		t.Errorf("beacons were missing for only %d minutes", missed)
+	}
+}
+
 func TestAReceiverIsKeptThroughLossAndOutages(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{time.Second, 70 * time.Second} {

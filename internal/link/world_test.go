@@ -54,6 +54,7 @@ type world struct {
 	format   byte             // that every outpost says it reads
 	moved    *network.Network // the network file, once it has changed
 	tap      func(network.LinkID, []byte)
+	shortest int // shorter datagrams are lost
 }
 
 type outpost struct {
@@ -176,6 +177,9 @@ func (o *outpost) startOn(fs vfs.FS, slot int) *replica {
 func (w *world) send(id network.LinkID, to network.Destination, datagram []byte) int {
 	if w.tap != nil {
 		w.tap(id, datagram)
+	}
+	if len(datagram) < w.shortest {
+		return len(datagram) + network.HeaderBytes
 	}
 	var arrivals [2]emulator.Arrival
 	for _, a := range w.models[id].Send(arrivals[:0], w.now(), len(datagram)) {

@@ -20,4 +20,4 @@ Knocking all the time would save two, at a cost to every healthy link. That was 
 **Test.** `TestEntriesDoNotWaitWhileEachDeadAddressIsTried`.
 
 **Cost.** If the second address works, a round trip is spent at a quarter of the rate, with parity for the loss that the dead address seemed to be. That is the 105 minutes in place of 93.
-A link that loses nearly everything can miss 16 beacons by chance. Copies cost it little, as few arrive twice, and eight seeds at a twentieth of the rate were unchanged. A healthy link never does this.
+A link that is slower than stated can lose all its beacons too, and [must not be taken for a dead address](full-queue-drops-beacons.md).
