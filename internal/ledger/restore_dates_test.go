@@ -51,3 +51,23 @@ func TestNoPeriodBecomesCompleteDuringARestore(t *testing.T) {
 		}
 	}
 }
+
+// The clock moves on by six days: as the outpost is restored, while it recovers, or while it catches up.
+func TestTheTimeUntilARestoreAgesNoPayment(t *testing.T) {
+	const life, down = 7, 6 * 24 * time.Hour
+	for moment := range 3 {
+		o := newOutpost(t, mars)
+		o.tick(time.Second)
+		paid, date := o.pay(account(mars, 1), account(earth, 1), 1).Number, o.clock
+		c := &closing.Closing{ID: 1, Needs: make([]closing.Prefix, 3), Shown: entry.Stamp(date)}
+		c.Cuts = []closing.Cut{{Stream: mars, Count: paid, Opens: life, Floor: entry.Stamp(date) + 1, Dated: date}}
+		for i, control := range []ledger.Control{{Restore: &ledger.Restore{Life: life}}, {Move: &closing.Move{Learn: c}}, {Lead: new(time.Duration)}} {
+			if i == moment {
+				o.clock = o.clock.Add(down)
+			}
+			must(t, o.control(control))
+		}
+		o.tick(time.Second)
+		want(t, "the time that doesn't count", o.Summary().Skipped().Round(time.Minute), down)
+	}
+}

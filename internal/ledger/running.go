@@ -8,9 +8,9 @@ import (
 
 // observe takes in a clock reading. Readers don't look at what it changes.
 //
-// A restore's jump from its backup's time is no leap: the outpost ran meanwhile, and gave the entries that come back their dates.
+// A restore's jump from its backup's time is no leap, since the outpost ran for some of it. Its closing says how much: see closeOwn.
 func (l *Ledger) observe(reading entry.Time, restores bool) {
-	if l.format.get() >= Format4 && !restores && !l.recovery.recovering() && !l.recovery.catchingUp() {
+	if l.format.get() >= Format4 && !restores && !l.recovery.recovering() {
 		l.order.Running.Record(l.order.Reading, reading, l.genesis)
 	}
 	l.order.Observe(reading)
