@@ -15,6 +15,7 @@
 
 **Fix.** The choice is put to the operator while nothing is at stake. A replica's folder notes its own path at each start, so a copy knows its original. While that holds the same replica's data, the copy exits, and says how to move or rehearse.
 The note is on disk and not in the witness, so that it outlasts a reboot. The original serves with no operator.
+A tester, a model, saw that the check could hang on the dead disk that a replica is moved from. An original that gives no answer in 5 s now counts as gone (`TestACopyStartsIfItsOriginalsDiskHangs`).
 
 **What stays.** An original that was renamed for its copy to run, and is then put back, is an old copy, and its status says what to do. So is one that was copied before it had ever run this release.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Health watched only the traffic that there was, and a follower sends little but acknowledgements.
 
-**Fix.** Every 2 s a replica sends each peer a short message with 16 KiB behind it. The peer reports how far apart they came, and that counts as part of the round trip. It reports the least of three,
+**Fix.** Every 2 s a replica sends each peer a short message with 16 KiB behind it. The peer reports how far apart they came, and that counts as the round trip if it is longer. At first it was added, and a tester, a model, saw that a probe exceeds the window of an idle connection, so that a distant replica's round trip counted twice (`health.TestAProbeThatNeedsASecondFlightCountsNoRoundTripTwice`). It reports the least of three,
 since a busy machine can hold up any one, while a narrow card holds up all. The rules for slow replicas are unchanged: only the way to the nearest majority counts, so the card's peers are not blamed, and machines that are all alike are all well.
 
 The kernel's delivery rate would need no message, but a sender that is idle never measures more than it sends.

@@ -25,6 +25,8 @@ A process that calls itself current from the start has a witness from before the
 
 The stored bits would go stale in the same way. So they are dropped if `state-of-log` is missing, which an earlier release deletes as it starts.
 
+A tester found [three holes in this](move-with-step-back-unguarded.md), which are closed.
+
 **What it can't guard.** A peer that runs the third release, or one that has never heard the replica run this one while the old machine runs the third. To that peer the outpost is still in mid-upgrade with one machine dead.
 
 **Tests.** `TestMachineThatWasLeftBeforeAnUpgradeDoesNotVote` and `TestEarlierReleaseOnAMachineThatWasLeftIsIgnored` fail with either rule taken out. `TestPeerThatSteppedBackUnheardIsNotIgnored` has the second try.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,7 +31,7 @@ func (r *Replica) CheckNotACopy() error {
 	if last == here {
 		return nil
 	}
-	if original := filepath.Join(last, DataFolder); last != "" && !sameFile(original, r.DataDir) && raftgroup.SameReplica(vfs.Default, r.DataDir, original) {
+	if last != "" && r.isCopyOf(filepath.Join(last, DataFolder)) {
 		return fmt.Errorf("%s is a copy of %s, which could not be used again once the copy had run; "+
 			"to move %s here, rename or delete that folder first, and to rehearse, use another machine", here, last, r.Name())
 	}
@@ -38,6 +39,21 @@ func (r *Replica) CheckNotACopy() error {
 		_ = ownLike(path, r.Dir)
 	}
 	return nil
+}
+
+// isCopyOf takes an original whose disk hangs for gone, since that is why a replica is moved.
+func (r *Replica) isCopyOf(original string) bool {
+	const patience = 5 * time.Second
+	same := make(chan bool, 1)
+	go func() {
+		same <- !sameFile(original, r.DataDir) && raftgroup.SameReplica(vfs.Default, r.DataDir, original)
+	}()
+	select {
+	case is := <-same:
+		return is
+	case <-time.After(patience):
+		return false
+	}
 }
 
 func sameFile(a, b string) bool {

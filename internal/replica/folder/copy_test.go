@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"meridian.example/meridian/internal/base/network"
@@ -35,4 +36,20 @@ func TestACopyRunsOnlyOnceItsOriginalIsGone(t *testing.T) {
 	}
 	starts("a copy that has taken over", copied, os.Rename(original.Dir, original.Dir+".old"))
 	starts("and has run", copied, os.Rename(original.Dir+".old", original.Dir))
+}
+
+func TestACopyStartsIfItsOriginalsDiskHangs(t *testing.T) {
+	t.Parallel()
+	original := create(t).load(network.Mars, 0)
+	copied := *original
+	copied.Dir = t.TempDir()
+	copied.DataDir = filepath.Join(copied.Dir, DataFolder)
+	hung := filepath.Join(original.DataDir, "identity")
+	if err := errors.Join(original.CheckNotACopy(), os.CopyFS(copied.Dir, os.DirFS(original.Dir)), os.Remove(hung), syscall.Mkfifo(hung, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if err := copied.CheckNotACopy(); err != nil {
+		t.Error(err)
+	}
+	must(os.OpenFile(hung, os.O_RDWR, 0)).Close() // lets the reader go
 }

@@ -188,3 +188,12 @@ func FuzzFigures(f *testing.F) {
 		NewJudge(3).Look([]*Figures{figures, {}, nil})
 	})
 }
+
+func TestAProbeThatNeedsASecondFlightCountsNoRoundTripTwice(t *testing.T) {
+	const trip = 8 * time.Millisecond
+	path := Path{Carried: trip}
+	path.Hear(time.Second+trip, Timing{echo: time.Second})
+	if got := path.waits(time.Second + trip)[RoundTrip]; got != trip {
+		t.Errorf("a round trip of %v counts as %v", trip, got)
+	}
+}

@@ -126,7 +126,8 @@ func (p *Path) waits(now time.Duration) (w Waits) {
 		return w
 	}
 	queued, _ := p.queued.mean(now)
-	w[RoundTrip], w[Loss] = time.Duration(trip+queued)+min(max(p.Carried, 0), span), max(p.loss, p.heard.loss)
+	// A probe may exceed the window of an idle connection, and then takes a round trip however wide the card is.
+	w[RoundTrip], w[Loss] = max(time.Duration(trip), min(p.Carried, span))+time.Duration(queued), max(p.loss, p.heard.loss)
 	return w
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // An earlier release draws no placements, so a machine that a replica left under it still has a witness that looks good. The peers make up for that.
@@ -17,6 +18,19 @@ import (
 // the slot's last process. journal/bugs/upgrade-placement-not-kept.md has the argument.
 
 var errBeforeUpgrade = errors.New("it has been upgraded, and this is an earlier release on a disk that may be from before that; run the later release there, or reboot its machine")
+
+// ended is set in a slot's placement by the peers that hear it step back, which it may do on another machine. Drawn placements are even.
+// It voids a witness of this release, and not the one that the replica inherits at its next upgrade.
+const ended = 1
+
+func endPlacements(p witness.Placements, slots uint64) witness.Placements {
+	for slot := range p {
+		if slots&(1<<slot) != 0 && p[slot] != 0 {
+			p[slot] |= ended
+		}
+	}
+	return p
+}
 
 func (g *Group) isUpgraded(slot int) bool { return g.upgraded&(1<<slot) != 0 }
 
@@ -51,14 +65,17 @@ func (e earlierRun) reached() raftlog.Point {
 func (g *Group) hearRelease(slot int, h *hello) error {
 	if readsFormat4(h.run) {
 		if h.echo == g.run {
-			g.upgraded |= 1 << slot
+			g.upgraded, g.steppedBack = g.upgraded|1<<slot, g.steppedBack&^(1<<slot)
 		}
 		return nil
 	}
 	if g.isUpgraded(slot) && h.standing == standingCurrent {
 		return errBeforeUpgrade
 	}
-	g.upgraded &^= 1 << slot // the write before the echo stores it
+	if h.standing != standingCurrent { // the write before the echo stores this
+		g.upgraded, g.steppedBack = g.upgraded&^(1<<slot), g.steppedBack|1<<slot
+		g.placement.known = endPlacements(g.placement.known, 1<<slot)
+	}
 	e := &g.peers[slot].earlier
 	if e.run != h.run || h.standing != standingCurrent {
 		*e = earlierRun{run: h.run, first: h.last}

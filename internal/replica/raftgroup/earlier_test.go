@@ -1,9 +1,13 @@
 package raftgroup_test
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
@@ -131,6 +135,78 @@ func TestUpgradeAfterAStepBackNeedsOnlyAMajority(t *testing.T) {
 		c.moveBack(upgraded, first)
 		c.start(upgraded, absent)
 		c.requireNoService(upgraded, absent)
+	}
+}
+
+// The spare machine still has the third release, so the replica draws no placement there.
+func TestMoveToAnEarlierReleaseEndsThePlacement(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	moved, holder, away := c.nodes[0], c.nodes[1], c.nodes[2]
+	first := c.move(moved)
+	c.stepBack(moved)
+	c.converge()
+	c.kill(away)
+	c.commit(20)
+	c.kill(holder)
+	c.moveBack(moved, first)
+	moved.third = false
+	c.start(moved, away)
+	c.requireNoService(moved, away)
+	c.start(holder)
+	c.converge()
+}
+
+func noRoomForNewFiles(op errorfs.Op) error {
+	if op.Kind == errorfs.OpCreate {
+		return errors.Join(syscall.ENOSPC, errorfs.ErrInjected)
+	}
+	return nil
+}
+
+func TestAStartOnAFullDiskForgetsNoUpgrade(t *testing.T) {
+	c, left := movedUnderThirdRelease(t)
+	moved, holder, full := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.upgrade(moved)
+	c.converge()
+	c.sim.Run(time.Second)
+	c.kill(full)
+	full.onWrite = noRoomForNewFiles
+	c.start(full)
+	c.kill(full)
+	full.onWrite = nil
+	c.commit(20)
+	c.kill(holder)
+	c.moveBack(moved, left)
+	c.startThird(moved)
+	c.start(full)
+	c.requireNoService(moved, full)
+}
+
+func TestAStepBackIsRememberedByAPeerWithABadDisk(t *testing.T) {
+	for _, unreadable := range []bool{false, true} {
+		for _, then := range []func(*cluster, ...*node){nil, (*cluster).kill, (*cluster).cutPower} {
+			c := startedCluster(t, 1, 3)
+			c.sim.Run(time.Second)
+			back, bad := c.followers()[0], c.followers()[1]
+			if unreadable {
+				c.kill(bad)
+				bad.badSector = dataDir + "/snapshot"
+				c.start(bad)
+			} else {
+				bad.onWrite = noRoomForNewFiles
+			}
+			c.stepBack(back)
+			c.sim.Run(100 * ms)
+			bad.badSector, bad.onWrite = "", nil
+			c.converge()
+			if then != nil {
+				then(c, bad)
+				c.start(bad)
+			}
+			c.sim.Run(time.Second)
+			c.converge()
+			c.require(bad.group.Status().Why == "", "it says: %s", bad.group.Status().Why)
+		}
 	}
 }
 

@@ -53,6 +53,7 @@ type Group struct {
 	trust        trust
 	placement    placement
 	upgraded     uint64 // has a bit for each slot that was last heard running this release
+	steppedBack  uint64 // and for each that this process has since heard going back
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones
 	hellos       uint64

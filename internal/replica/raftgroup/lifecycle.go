@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
 // load opens the folder and checks it against the witness. No other replica may be open.
@@ -45,8 +44,9 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	if err == nil {
 		err = log.Continue(stored.point)
 	}
-	if err == nil && r.witnessed { // the disk may be a write or two ahead
-		err = c.Witness.Record(witness.Record{DiskState: r.diskState(), Placements: saw.Placements})
+	if r.upgradedAtOpening = r.placements.upgraded; err == nil && r.witnessed {
+		r.upgradedAtOpening, saw.DiskState = saw.Upgraded, r.diskState() // the disk may be a write or two ahead
+		err = c.Witness.Record(saw)
 	}
 	if err == nil && c.Replicas > 1 {
 		r.endFile, err = g.folder.openLogEnd(logEnd{r.diskState(), log.Last().Term})

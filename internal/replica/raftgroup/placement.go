@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -34,7 +35,7 @@ type placement struct {
 
 func (g *Group) drawPlacement(leap uint64) {
 	p, slot := &g.placement, g.config.Slot
-	p.own = p.known[slot] + leap + 1 + g.config.Runtime.Uint64()%placementSpread
+	p.own = (p.known[slot] + leap + 2 + g.config.Runtime.Uint64()%placementSpread) &^ ended
 	p.known[slot] = p.own
 }
 
@@ -58,7 +59,7 @@ func (s *storedPlacements) witnessCovers(slot int, saw witness.Record) bool {
 
 // with gives what a disk in the state now stores to keep p.
 func (s storedPlacements) with(slot int, p witness.Placements, now witness.DiskState) storedPlacements {
-	if p[slot] != s.kept[slot] {
+	if p[slot]|ended != s.kept[slot]|ended {
 		s.since = now
 	}
 	s.kept = p
@@ -69,8 +70,8 @@ func (s storedPlacements) with(slot int, p witness.Placements, now witness.DiskS
 func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
-	g.upgraded |= r.placements.upgraded
-	p.known = p.known.Merge(r.placements.kept).Merge(r.witnessPlacements)
+	g.upgraded |= r.upgradedAtOpening &^ g.steppedBack
+	p.known = endPlacements(p.known.Merge(r.placements.kept).Merge(r.witnessPlacements), g.steppedBack)
 	r.keepPlacements()
 	r.witnessed = r.witnessed && p.known[slot] == max(r.placements.kept[slot], r.witnessPlacements[slot])
 	switch {
@@ -84,7 +85,7 @@ func (r *replica) resumePlacement() {
 // learnPlacements takes in what a peer knows. It reports false if the replica has stopped as a result.
 func (r *replica) learnPlacements(others witness.Placements) bool {
 	g, p := r.g, &r.g.placement
-	later := others[g.config.Slot] > p.known[g.config.Slot]
+	later := others[g.config.Slot] > cmp.Or(p.own, p.known[g.config.Slot]|ended)
 	p.known = p.known.Merge(others)
 	r.keepPlacements()
 	if !later || p.own == 0 && !r.witnessed {

@@ -56,9 +56,13 @@ type replica struct {
 	placements struct {
 		storedPlacements
 		queued witness.Placements
+		// unwritten says that the disk had no room for them.
+		unwritten bool
 	}
 	// witnessPlacements are those that the witness had when the folder was opened.
 	witnessPlacements witness.Placements
+	// upgradedAtOpening is Group.upgraded as the witness had it, or else the disk.
+	upgradedAtOpening uint64
 
 	queued   write
 	writing  bool

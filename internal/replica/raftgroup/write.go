@@ -66,12 +66,12 @@ func (r *replica) startWrite() {
 	if record != nil || placements.kept != r.placements.kept || placements.upgraded&^r.g.upgraded != 0 {
 		placements.upgraded = r.g.upgraded
 	}
-	newPlacements := placements != r.placements.storedPlacements
+	newPlacements := placements != r.placements.storedPlacements || r.placements.unwritten && record != nil
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
 		return
 	}
-	seen := witness.Record{DiskState: after, Placements: placements.kept}
+	seen := witness.Record{DiskState: after, Placements: placements.kept, Upgraded: r.g.upgraded}
 	seen.Placements[slot] = r.g.placement.own
 	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
 	r.writing = true
@@ -80,12 +80,13 @@ func (r *replica) startWrite() {
 			return
 		}
 		var err error
+		var unwritten bool
 		if record != nil {
 			err = r.writeRecord(record, after)
 		}
 		if err == nil && newPlacements {
 			if err = r.g.folder.writePlacements(r.identity.lineage, placements); disk.NoRoom(err) {
-				err = nil // the witness keeps them, since a replica on a full disk still votes
+				err, unwritten = nil, true // the witness keeps them, since a replica on a full disk still votes
 			}
 		}
 		if err == nil && witnessed {
@@ -101,7 +102,7 @@ func (r *replica) startWrite() {
 				r.log.Publish(record)
 				r.announceSynced()
 			}
-			r.writing, r.placements.storedPlacements = false, placements
+			r.writing, r.placements.storedPlacements, r.placements.unwritten = false, placements, unwritten
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.updateTrust()

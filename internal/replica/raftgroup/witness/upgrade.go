@@ -31,7 +31,7 @@ func (f *File) Inherit(networkID, dir string, owns func(id uint64) bool) error {
 	// After a step back to that release there are two.
 	if own, ok := f.Last(); !ok || own.Before(saw) {
 		own.Placements[f.slot] = 0 // the step back has ended it
-		if err := f.Record(Record{saw, own.Placements}); err != nil {
+		if err := f.Record(Record{DiskState: saw, Placements: own.Placements}); err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,8 @@ func (p Placements) Merge(other Placements) Placements {
 type Record struct {
 	DiskState
 	Placements Placements
+	// Upgraded has a bit for each slot that was last heard running a release which draws placements.
+	Upgraded uint64
 }
 
 // Memory is the witness of a simulated machine, or of one process. Its zero value has seen
