@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/health"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -184,4 +186,19 @@ func (w *world) requireEveryReplicaReady() {
 			})
 		})
 	}
+}
+
+// A starved outpost answers later than its callers wait, so they send their batches again. It keeps every copy, and
+// journal/bugs/n6-starved-outpost-collapses.md shows what that does on real processes.
+func TestKnownIssueRetriesOfOneBatchFillAStarvedLeadersQueue(t *testing.T) {
+	w := calmWorld(t)
+	leader, _, _ := w.roles(far)
+	for _, m := range w.outposts[far] {
+		m.hang("apply")
+	}
+	batch := w.bulk(far, 4000)
+	for range 60 {
+		leader.replica.SubmitAsync(batch, func(ledger.Receipt, error) {})
+	}
+	knowntest.ExpectFailure(t, !leader.replica.Overloaded(), "copies of one batch leave no room for any other payment")
 }
