@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
 
@@ -58,7 +59,8 @@ func (qs *Queries) Feed(id entry.Account, cursor []byte, limit int) (Page, error
 	}
 	final, seen := numbers[:qs.outposts], numbers[qs.outposts:2*qs.outposts]
 	for s := range entry.Outpost(qs.outposts) {
-		if kept := cuts.Kept(s); max(final[s], seen[s]) > kept {
+		// Even if the cursor is below the cut: its reader may have handled a later page, and not saved that one's.
+		if kept := cuts.Kept(s); kept != closing.Uncut {
 			page.TakenBack = append(page.TakenBack, entry.ID{Stream: s, Number: kept + 1})
 		}
 	}

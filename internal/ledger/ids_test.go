@@ -70,6 +70,7 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	cursor, err := o.FeedCursor(ledger.Bound{})
 	must(t, err)
 	var takenBack []entry.ID
+	first := cursor
 	next := func() string {
 		page, err := o.Feed(account(mars, 2), cursor, 100)
 		must(t, err)
@@ -105,6 +106,9 @@ func TestFeedShowsEntriesThatTakeLostNumbers(t *testing.T) {
 	want(t, "a cursor from an unknown lineage is refused", errors.Is(err, ledger.ErrBadCursor), true)
 	cursor = stale
 	want(t, "from a cursor that missed both", next(), "[16 27]")
+	wantTakenBack(entry.ID{Stream: mars, Number: 6})
+	cursor = first
+	want(t, "from a cursor below the cuts, whose reader may have handled a later page", next(), "[5 16 27]")
 	wantTakenBack(entry.ID{Stream: mars, Number: 6})
 
 	rows := o.history(ledger.Period{})

@@ -116,7 +116,7 @@ type Page struct {
 	Next []byte
 	// Ahead is set in a statement.
 	Ahead money.Ahead
-	// TakenBack is set in a feed. For each stream that a restore has cut below the cursor, it has the first number that is void.
+	// TakenBack is set in a feed. For each stream that a restore has cut since the cursor was made, it has the first number that is void.
 	TakenBack     []entry.ID
 	FinalPosition entry.Position
 }
