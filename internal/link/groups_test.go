@@ -82,9 +82,8 @@ func TestAnyLinkDeliversNearItsFloor(t *testing.T) {
 			w.announce(shifted(plan, w.now()))
 			took, floor := w.deliver(40 * time.Minute / time.Duration(min(slower, 4)))
 			t.Logf("seed %d, %vx, %v away, 1/%d of the rate, loss %v, outages %v, %d contacts: %v where the floor is %v", seed, speed, delay, slower, loss, outages, len(plan), took, floor)
-			if limit := scale(floor, multiple) + 2*delay; took > limit {
-				t.Errorf("want at most %v", limit)
-			}
+			limit := scale(floor, multiple) + 2*delay
+			withinLimit(t, took <= limit, "want at most %v", limit)
 		})
 	}
 }

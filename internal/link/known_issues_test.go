@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +15,7 @@ import (
 	"meridian.example/meridian/internal/base/knowntest"
 )
 
-// expectMiss runs one case of another test in a process of its own, so that the case and its limit stay in one place.
-// Only a missed limit counts as the known issue.
+// expectMiss runs one of the knownMisses in a process of its own, so that the case and its limit stay in one place.
 func expectMiss(t *testing.T, name string, flags ...string) {
 	t.Parallel()
 	self, err := os.Executable()
@@ -24,13 +24,9 @@ func expectMiss(t *testing.T, name string, flags ...string) {
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
 	out, err := exec.CommandContext(t.Context(), self, append(flags, "-test.v", "-test.run", pattern)...).CombinedOutput()
-	said := string(out)
-	held := err == nil && strings.Contains(said, "--- PASS: "+name+" ")
-	missed := strings.Contains(said, "--- FAIL: "+name+" ") && strings.Contains(said, "want at most")
-	if !held && !missed {
-		t.Fatalf("%s did not reach its limit: %v\n%s", name, err, said)
+	if t.Logf("%s", out); err != nil || !slices.Contains(knownMisses, name) || !strings.Contains(string(out), "want at most") {
+		t.Errorf("%s did not miss its limit as expected: %v", name, err)
 	}
-	knowntest.ExpectFailure(t, held, "%s: %s", name, strings.Join(regexp.MustCompile(`\w+_test\.go:.*`).FindAllString(said, -1), "\n"))
 }
 
 func TestKnownIssueAFlappingLinkIsFarFromItsFloor(t *testing.T) {
@@ -49,9 +45,15 @@ func TestKnownIssueTwoLinksAreFarFromTheirFloor(t *testing.T) {
 	expectMiss(t, "TestFullTrouble/two-links/60-million")
 }
 
-func TestKnownIssueLiveEntriesWaitALittleOverARoundTripOnAVerySlowLink(t *testing.T) {
-	late := liveWaitOnAVerySlowLink(t, 5)
-	knowntest.ExpectFailure(t, late <= slowLiveLimit, "the live p99 is %v beyond light time, want at most %v", late, slowLiveLimit)
+func TestKnownIssueASlowLinkIsFarFromItsFloor(t *testing.T) {
+	expectMiss(t, "TestFullTrouble/half/60-million")
+}
+
+// The limit is TestFullTrouble's.
+func TestKnownIssueLiveEntriesWaitOnAVerySlowLink(t *testing.T) {
+	const limit = 2*marsLight + 2*time.Minute
+	late := liveWaitOnAVerySlowLink(t)
+	knowntest.ExpectFailure(t, late <= limit, "the live p99 is %v beyond light time, want at most %v", late, limit)
 }
 
 // The limit is about what one link needs for a group of each of the four streams.

@@ -35,9 +35,7 @@ func TestFullFlap(t *testing.T) {
 					if way == backwardOnly { // the first outage can't be told from one of both links
 						limit = max(limit, scale(floor, 1.15)+r.dark)
 					}
-					if took > limit {
-						t.Errorf("took %v, want at most %v", took, limit)
-					}
+					withinLimit(t, took <= limit, "took %v, want at most %v", took, limit)
 				})
 			}
 		}
@@ -65,9 +63,8 @@ func TestFullOutage(t *testing.T) {
 						t.Run(fmt.Sprintf("for=%v/%v/before=%v", test.lasting, way, before), func(t *testing.T) {
 							t.Parallel()
 							cost := c.run(t, outageAt(plain-marsLight-before, test.lasting, way)) - plain
-							if t.Logf("costs %.1f min", cost.Minutes()); cost > test.limit {
-								t.Errorf("costs %v, want at most %v", cost, test.limit)
-							}
+							t.Logf("costs %.1f min", cost.Minutes())
+							withinLimit(t, cost <= test.limit, "costs %v, want at most %v", cost, test.limit)
 						})
 					}
 				}

@@ -31,5 +31,8 @@ func (s *sender) noteHeld(now time.Duration) {
 // overdueRuns is the runs of some entries that begin with an overdue one. It takes the set over.
 func (s *sender) overdueRuns(stream entry.Outpost, entries spans.Set) spans.Set {
 	overdue := s.ages.held[0][stream]
+	if s.batch != nil && s.starved() { // a stripe would be likely to fail, and take twice the bytes
+		overdue = s.batch[stream]
+	}
 	return slices.DeleteFunc(entries, func(r entry.Range) bool { return !overdue.Covers(entry.Range{First: r.First, Last: r.First}) })
 }

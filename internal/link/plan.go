@@ -15,8 +15,8 @@ const (
 	// the second. The first two leave within 20 s, so one short outage could take both.
 	thirdCopyUse   = 0.25
 	thirdCopyAfter = 40 * time.Second
-	// On a starved link, stripes go batchesPerDelay times in a light time, with the entries that have filled no
-	// group since the time before.
+	// On a starved link, the entries that have filled no group since the time before go batchesPerDelay times in a
+	// light time. From format 4 they are overdue at once, and until then they go as stripes.
 	batchesPerDelay = 3
 )
 

@@ -49,9 +49,8 @@ func TestFullTrouble(t *testing.T) {
 				c := test.c
 				c.shrink, c.loss, c.payments, c.lightTimes, c.farOnly = 1, 0.02, payments, 1.3, true
 				o := c.run(t)
-				if t.Log(t.Name(), o); o.overFloor() > test.limit || o.live > test.live {
-					t.Errorf("want at most %.2f times the floor, and a live p99 of %v", test.limit, test.live)
-				}
+				t.Log(t.Name(), o)
+				withinLimit(t, o.overFloor() <= test.limit && o.live <= test.live, "want at most %.2f times the floor, and a live p99 of %v", test.limit, test.live)
 			})
 		}
 	}
