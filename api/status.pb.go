@@ -227,7 +227,9 @@ type Status struct {
 	Links []*LinkStatus `protobuf:"bytes,6,rep,name=links,proto3" json:"links,omitempty"`
 	// This outpost's.
 	Clock *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
-	// How much of that it has leapt, or been down for, in gaps of over an hour. The clock less this runs steadily.
+	// Its last reading that this replica knows to be committed. It is absent until the clock has been set.
+	ClockCommitted *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=clock_committed,json=clockCommitted,proto3" json:"clock_committed,omitempty"`
+	// How much of that it has leapt, or been down for, in gaps of over an hour. clock_committed less this runs steadily.
 	ClockSkipped  *durationpb.Duration `protobuf:"bytes,21,opt,name=clock_skipped,json=clockSkipped,proto3" json:"clock_skipped,omitempty"`
 	FinalPosition uint64               `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Empty while the replica is starting, and has yet to read its history. final_position then means nothing.
@@ -313,6 +315,13 @@ func (x *Status) GetLinks() []*LinkStatus {
 func (x *Status) GetClock() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *Status) GetClockCommitted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClockCommitted
 	}
 	return nil
 }
@@ -1492,7 +1501,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xb0\x04\n" +
+	"\x10GetStatusRequest\"\xf5\x04\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1500,7 +1509,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\fhas_majority\x18\x04 \x01(\bR\vhasMajority\x126\n" +
 	"\boutposts\x18\x05 \x03(\v2\x1a.meridian.v1.OutpostStatusR\boutposts\x12-\n" +
 	"\x05links\x18\x06 \x03(\v2\x17.meridian.v1.LinkStatusR\x05links\x120\n" +
-	"\x05clock\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12>\n" +
+	"\x05clock\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12C\n" +
+	"\x0fclock_committed\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclockCommitted\x12>\n" +
 	"\rclock_skipped\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\fclockSkipped\x12%\n" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12\x1d\n" +
 	"\n" +
@@ -1664,46 +1674,47 @@ var file_meridian_v1_status_proto_depIdxs = []int32{
 	6,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
 	8,  // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
 	14, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
-	15, // 8: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
-	4,  // 9: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	14, // 10: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 11: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	14, // 12: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	14, // 13: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	14, // 14: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	10, // 15: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	15, // 16: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	15, // 17: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	14, // 18: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	15, // 19: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	14, // 20: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	14, // 21: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	11, // 22: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	15, // 23: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	16, // 24: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	12, // 25: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	14, // 26: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 27: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	15, // 28: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	14, // 29: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 30: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	15, // 31: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	14, // 32: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	14, // 33: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	13, // 34: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	14, // 35: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 36: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	15, // 37: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	15, // 38: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	15, // 39: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	14, // 40: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	15, // 41: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	14, // 42: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	14, // 8: meridian.v1.Status.clock_committed:type_name -> google.protobuf.Timestamp
+	15, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
+	4,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
+	14, // 11: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 12: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	14, // 13: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	14, // 14: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	14, // 15: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	10, // 16: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	15, // 17: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	15, // 18: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	14, // 19: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 20: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	14, // 21: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	14, // 22: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	11, // 23: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	15, // 24: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	16, // 25: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	12, // 26: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	14, // 27: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	7,  // 28: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	15, // 29: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	14, // 30: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	14, // 31: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	15, // 32: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	14, // 33: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	14, // 34: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	13, // 35: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	14, // 36: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	15, // 37: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	15, // 38: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	15, // 39: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	15, // 40: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	14, // 41: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	15, // 42: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	14, // 43: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }

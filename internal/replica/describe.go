@@ -24,7 +24,9 @@ func (r *Replica) Status() *api.Status {
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
 	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock)}
 	if l := r.ledger.Load(); l != nil {
-		s.ClockSkipped = durationpb.New(l.Summary().Skipped())
+		if sum := l.Summary(); sum.Reading > entry.TimeOf(r.net.Genesis) {
+			s.ClockCommitted, s.ClockSkipped = entry.Timestamp(sum.Reading), durationpb.New(sum.Skipped())
+		}
 	}
 	members := r.gossip.all()
 	members[r.slot] = r.gossip.self()

@@ -141,6 +141,7 @@ type meddler struct {
 	beforePay    func(*api.PayBatchRequest) error
 	clockAhead   time.Duration
 	leapt        time.Duration // of that
+	uncommitted  time.Duration // a leap beyond that
 	afterLookUp  func(*api.LookUpKeysRequest, *api.LookUpKeysResponse)
 }
 
@@ -170,7 +171,10 @@ func (m meddler) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.Pay
 func (m meddler) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
 	status, err := m.Outpost.GetStatus(ctx, r)
 	if err == nil {
-		status.Clock = timestamppb.New(status.Clock.AsTime().Add(m.clockAhead))
+		status.Clock = timestamppb.New(status.Clock.AsTime().Add(m.clockAhead + m.uncommitted))
+		if status.ClockCommitted != nil {
+			status.ClockCommitted = timestamppb.New(status.ClockCommitted.AsTime().Add(m.clockAhead))
+		}
 		status.ClockSkipped = durationpb.New(status.ClockSkipped.AsDuration() + m.leapt)
 	}
 	return status, err

@@ -33,6 +33,7 @@ type term struct {
 }
 
 // beginTerm goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
+// Only a committed reading goes with the sum of the leaps. If it is an old one, the term just ends sooner.
 func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
 	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
 	if err != nil {
@@ -40,7 +41,7 @@ func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
 	}
 	const seconds = int64(reservationPeriod / time.Second)
 	skipped := status.GetClockSkipped().GetSeconds()
-	period := (status.GetClock().GetSeconds() - skipped) / seconds
+	period := (cmp.Or(status.GetClockCommitted(), status.GetClock()).GetSeconds() - skipped) / seconds
 	r.terms[home] = term{period, &timestamppb.Timestamp{Seconds: (period+2)*seconds + skipped}}
 	return nil
 }

@@ -139,6 +139,34 @@ func TestAReservationOutlastsALeapOfTheClock(t *testing.T) {
 	d.through(meddler{clockAhead: leap, leapt: leap}).expect("possible_duplicate", "two", row)
 }
 
+func TestALeapThatIsNotCommittedYetMovesNoReservation(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
+	d.through(meddler{uncommitted: 3 * reservationPeriod, beforePay: func(*api.PayBatchRequest) error {
+		d.expect("possible_duplicate", "two", row)
+		return nil
+	}}).expect("new", "one", row)
+}
+
+// While Ann's command is held up, another of her run gives its reservation up, and Bob pays the row.
+func TestACommandWhoseKeysWereUsedUpPaysNothing(t *testing.T) {
+	d := newDesk(t)
+	for i, retry := range []bool{false, true} {
+		ann, row := fmt.Sprint("ann ", i), fmt.Sprintf("r,a:1,a:9,%d.00,Salary", i+1)
+		second := d.through(meddler{})
+		second.atomic = true
+		meanwhile := sync.OnceFunc(func() {
+			second.expect("batch_refused unknown_payee", ann, row, "s,a:1,a:999,1.00,Salary")
+			d.expect("new", fmt.Sprint("bob ", i), row)
+		})
+		first := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { meanwhile(); return nil }})
+		first.retry = retry
+		first.expect("unsettled", ann, row)
+		first.expect("possible_duplicate", ann, row)
+	}
+}
+
 // The first run read the clock two periods ago, and is held up again just before it pays.
 func TestARunWhoseReservationsHaveEndedPaysNothing(t *testing.T) {
 	d := newDesk(t)

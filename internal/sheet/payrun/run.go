@@ -313,7 +313,9 @@ func (r *Run) closeChains(ctx context.Context, rows []*Row, payer func(*Row) ent
 			closing = append(closing, closers[row])
 		}
 	}
-	return closers, r.byOutpost(closing, func(batch []*Row) error { return (&sender{Run: r, retry: true, advance: uncounted}).send(ctx, batch) })
+	return closers, r.byOutpost(closing, func(batch []*Row) error {
+		return (&sender{Run: r, retry: true, closing: true, advance: uncounted}).send(ctx, batch)
+	})
 }
 
 // closed reports whether the row's latest attempt is recorded as refused, for

@@ -17,10 +17,14 @@ import (
 const batchRefused = "another row of this atomic run was refused"
 
 var (
-	// errStale leaves its rows unsettled, as an outage does: the same command pays them.
+	// These leave their rows unsettled, as an outage does: the same command pays them.
 	errStale = &client.Error{
 		Outcome: api.OutcomeUnavailable, Reason: api.ReasonTooLate,
 		Message: "by the outpost's clock, days have passed since the rows were checked, so they must be checked again",
+	}
+	errOvertaken = &client.Error{
+		Outcome: api.OutcomeUnavailable, Reason: api.ReasonKeyReused,
+		Message: "another attempt at this run has used a row's key since the rows were checked, so they must be checked again",
 	}
 
 	reasonBatchRefused = ledger.BatchRefused.String()
@@ -31,6 +35,7 @@ var (
 type sender struct {
 	*Run
 	atomic, retry bool
+	closing       bool // the rows only use keys up
 	advance       func(rows int)
 	until         *timestamppb.Timestamp // the end of the run's reservations, if these rows need them
 	// batchAttempt gives an atomic batch that was refused a new key. Its rows'
@@ -120,6 +125,9 @@ func (s *sender) take(row *Row, a *api.Answer) bool {
 
 // examine deals with rows whose keys were used before, and didn't pay them as
 // they stand. It settles each, or moves it on to its next attempt.
+//
+// Only a closer moves on. A payment's key was unused at the check, and whoever has had
+// it refused since may have given up its reservation, or paid it from another payer.
 func (s *sender) examine(ctx context.Context, rows []*Row) error {
 	// An answer is not enough to move on: a reused key may have paid, and an
 	// atomic batch's refusal may be that of its own key, with the row's still unused.
@@ -127,7 +135,7 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 	if err != nil {
 		return err
 	}
-	var standing []*Row
+	var standing, passed []*Row
 	for i, row := range rows {
 		switch edited := row.Reason == api.ReasonKeyReused; {
 		case earlier[i].Outcome == api.OutcomeAccepted:
@@ -135,7 +143,7 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 		case !isRefused(earlier[i]):
 			row.Status = Refused
 		case edited || s.retry:
-			row.attempt++
+			passed = append(passed, row)
 		default:
 			standing = append(standing, row)
 		}
@@ -149,8 +157,15 @@ func (s *sender) examine(ctx context.Context, rows []*Row) error {
 		if !isUsed(later[i]) {
 			row.Status = Refused
 		} else {
-			row.attempt++
+			passed = append(passed, row)
 		}
+	}
+	if len(passed) > 0 && !s.closing {
+		settleAll(passed, Unsettled, "", "")
+		return errOvertaken
+	}
+	for _, row := range passed {
+		row.attempt++
 	}
 	return nil
 }

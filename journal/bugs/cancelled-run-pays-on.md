@@ -1,0 +1,12 @@
+# A command whose keys had been cancelled paid under the next ones
+
+**Found by** a model that tested [the giving up of reservations](interrupted-long-sheets-block-each-other.md), which brought it. A command reserved its rows and was suspended. The same run was refused as atomic on another machine,
+which used up the rows' keys and gave the reservations up. A colleague paid the sheet, and so did the first command once it was resumed.
+
+**Cause.** The sender took a used key for an edit of the row, and went on to the next key with no new check. But the check already follows each chain to its first unused key, so a used one always means that somebody has come between.
+
+**Fix.** A payment never goes on to another key while it is being sent. The command stops with those rows unsettled, and the next one checks and reserves them again. That also keeps a live command from undoing the closing of an old payer's chain.
+
+**Test.** `payrun.TestACommandWhoseKeysWereUsedUpPaysNothing` pays twice without the fix, with and without `--retry-refused`.
+
+**Cost.** With `--retry-refused`, a refusal whose answer was lost looks the same, so that command must be repeated.
