@@ -41,9 +41,9 @@ type timekeeper struct {
 
 	mu    sync.Mutex
 	clock *clock.Clock
-	// lastNow and lastMajority are the clock and the majority's wall time as of the
+	// These are the clock, the majority's wall time and the fastest machine's as of the
 	// last update. Heartbeats bring an update several times a second.
-	lastNow, lastMajority runningTime
+	lastNow, lastMajority, lastFastest runningTime
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
 	file  sync.Mutex
@@ -76,6 +76,7 @@ func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 		now := c.Now(uptime)
 		t.lastNow.set(now, uptime)
 		t.lastMajority.set(c.NearestWall(now, uptime), uptime)
+		t.lastFastest.set(c.FastestWall(uptime), uptime)
 	})
 }
 
@@ -153,13 +154,14 @@ func (t *timekeeper) pull(reading entry.Time) {
 }
 
 // wall is the median of this machine's wall time, the majority's and the
-// outpost's clock, since any one of them can be years off. Every token check
+// outpost's clock, since any one of them can be years off. So that slow machines revive no token,
+// it is at least what both the outpost's clock and any one machine have reached. Every token check
 // calls it, so it takes no lock.
 func (t *timekeeper) wall() entry.Time {
 	own, uptime := t.host.Wall(), t.host.Uptime()
 	now := cmp.Or(t.lastNow.at(uptime), own)
 	majority := cmp.Or(t.lastMajority.at(uptime), now)
-	return max(min(own, now), min(max(own, now), majority))
+	return max(min(max(own, t.lastFastest.at(uptime)), now), min(max(own, now), majority))
 }
 
 // alarm says what is wrong between the outpost's clock and its machines', if anything is.

@@ -34,3 +34,20 @@ func TestWallCorrectsAWrongClockWithoutTheLock(t *testing.T) {
 		t.Errorf("a second after noon, the wall time is %v after noon", got)
 	}
 }
+
+func TestSlowMachinesReviveNoTokenWhileOneAgreesWithTheOutpost(t *testing.T) {
+	host := &fixedHost{wall: noon.Add(-70 * time.Minute), uptime: time.Minute}
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+	keeper.reach(noon)
+	keeper.heard(0, host.wall)
+	keeper.heard(1, noon.Add(-50*time.Minute))
+	keeper.heard(2, noon)
+	if got := keeper.wall().Sub(noon); got != 0 {
+		t.Errorf("tokens are judged %v from the outpost's clock", got)
+	}
+	// With no machine to vouch for it, it is the outpost's clock that has leapt.
+	keeper.heard(2, noon.Add(-50*time.Minute))
+	if got := keeper.wall().Sub(noon); got != -50*time.Minute {
+		t.Errorf("with every machine behind it, tokens are judged %v from the outpost's clock", got)
+	}
+}

@@ -216,6 +216,16 @@ func (c *Clock) NearestWall(t entry.Time, uptime time.Duration) entry.Time {
 	return min(max(t, walls[len(walls)-majority]), walls[majority-1])
 }
 
+// FastestWall is the highest wall time that was heard lately, or 0.
+func (c *Clock) FastestWall(uptime time.Duration) (wall entry.Time) {
+	for _, s := range c.walls {
+		if age := uptime - s.at; s.time != 0 && age <= c.keepFor {
+			wall = max(wall, s.time.Add(age))
+		}
+	}
+	return wall
+}
+
 // WallOffset gives how far the majority's wall time is ahead of the clock, and
 // whether that is beyond the bound or more than the clock will jump, which calls for an operator.
 func (c *Clock) WallOffset(uptime time.Duration) (time.Duration, bool) {
