@@ -111,3 +111,44 @@ We left the collector's limit alone. A ceiling on it would make a replica with a
 
 The limit still rests on measurement. By the governor's rule the process passes 512 MiB at a live heap of about 425, which is 30 above the most that we saw. Full filters would take 14 of that, and a leader of three also
 has queues for its followers. With `--planned` the merge runs in the dark, so the cache stays full. None of those three was measured. The next savings are to write a snapshot's state as it is encoded (25), and a smaller inbox for the live lane.
+
+## One budget
+
+Three replicas and all five habits took that flood to between 508 and 544 MiB. We first tried to make fixed bounds add up. They came to over 1,500 MiB, a third of it for calls, and a part cut to its
+share of 400 would be far too small whenever it is the only one that is busy. So the parts that can wait now take only what the others leave, as each collection measures it.
+
+| The process, in MiB | |
+|---|---|
+| The heap's budget, with stacks | 320 |
+| Work that has begun, the floors below, and what is allocated during a collection | 100 |
+| The runtime's own, and gaps in the heap | 36 |
+| **The collector's ceiling** | **456** |
+| The program's file | 30 |
+| Slack | 26 |
+| **Promised** | **512** |
+
+| The heap at 600,000 accounts, in MiB | Most | While the budget is overdrawn | Seen at peaks |
+|---|---|---|---|
+| Accounts, credits and names | 70 | The same | 55 to 60 |
+| The rows and lists that sum a step | 65 | The same | 52 |
+| Keys: memtables and filters | 67 | The same | 14 |
+| Models | 56 | The same | About 30 |
+| A trainer | 45 | The same | 0 to 25 |
+| A snapshot's state, and old values kept for it | 27 and 57 | The same | 0 or 27 |
+| Calls | 496, and a quarter more for light tokens | 56, and light tokens' short calls | 10 to 25 |
+| The cache of blocks | 48 | 12 | With the next row, 10 to 28 |
+| Home's unsealed blocks, and an Offer's | 16 and 48 | The same, but fed less | |
+| The inbox | 32 | 16 | 10 to 24 |
+| Stripes and shards on their way | 36 a link, 72, 48 and 22 | The same | 10 to 45 |
+| Raft's entries and queues | 96 | The same, but fed less | 25 to 40 |
+
+The first table adds up, and the second's middle columns still don't. What rests, which is its first four rows, fits the budget with 60 to spare. The rest is all work that calls and links bring, and calls are cut off first.
+But nothing stops a snapshot, a trainer and every link's queue from being at their largest together, and the runtime's limit is a soft one. The next steps would be one bound for all links' stripes, and writing a snapshot as it is encoded.
+
+| The script's flood, on 4 cores of a busy host | Largest heap | Largest process |
+|---|---|---|
+| Before | | 530, 544, 508, 540 |
+| Calls within the budget, and the ceiling | 471 | Not recorded |
+| And the inbox, the cache, shards in parts, and half the floor for writes | 418, 439 | 458, 476 |
+
+The run of 458 was stopped at 4.7 million of its 8 million payments. One of the old code, stopped at 3.7 million on the same crowded cores, had reached only 454, so a short run proves little.

@@ -1,0 +1,19 @@
+# With 6 million accounts, acknowledgements queued for 40 s in a catch-up
+
+**Found by** the model that measured growth, once, at 60x on 8 cores. Nothing was changed for it: the queue is the benchmark's, on a machine that can't take the load.
+
+**What we ran.** `bench conjunction --accounts 6000000 --replicas 1 --payments 10000000 --dark-rate 300000 --seed 1`, with five replicas and the load on 4 cores of a busy host. We stopped it while it checked the histories, so it is not verified.
+
+**It showed,** with an `ack_p99_ms` of 201 s. But the benchmark times a payment from when it was due, and at 60x it offers 24,000 single payments a second.
+
+| | Payments a second |
+|---|---|
+| Offered | 24,000 |
+| Accepted in the dark, with no catch-up | About 7,000 |
+| Accepted in the catch-up, over each 5 s | 7,600 to 12,400 |
+| The real peak | 400 |
+
+So the catch-up did not slow payments. With 512 in flight for each outpost, one spent a mean of at most 0.26 s at its replica, and the longest time with no acknowledgement was 1.0 s.
+
+**Not settled.** That gap misses its target of 100 ms, as [the last measurement's](../../docs/performance.md#growth) did, and a restart took 100 s on those cores. A second run, at 1,200 payments a second, was to show that the queue then goes. At a load average near 300
+it gave up waiting for a restart, before its catch-up began.
