@@ -59,7 +59,10 @@ func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	case c.Restore != nil:
 		return nil, l.betweenSteps(index, func() error { return l.recoverer.restore(c.Restore) })
 	case c.Move != nil:
-		return nil, l.betweenSteps(index, func() error { return l.recoverer.move(c.Move) })
+		return nil, l.betweenSteps(index, func() error {
+			defer l.recordRise(l.order.Reading) // a closing may pull the clock
+			return l.recoverer.move(c.Move)
+		})
 	}
 	l.mu.Lock()
 	answer, err = l.controlOnce(c)
@@ -113,7 +116,7 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil:
 		l.recovery.reportFork(c.Fork, entry.Watermark{Count: l.streams.ownCount(), Time: l.order.Watermark})
 	case c.AcceptClock:
-		l.observe(c.Accepted, false)
+		l.observe(c.Accepted)
 	default:
 		refusal = errors.New("the command is empty")
 	}

@@ -261,7 +261,7 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 			return nil, err
 		}
 	}
-	l.observe(c.reading, c.kind == controlCommand && c.control.Restore != nil)
+	l.observe(c.reading)
 	l.work += commandWork
 	if err := l.keepUp(c.kind, len(data)); err != nil {
 		return nil, err

@@ -166,9 +166,6 @@ func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	for _, each := range c.Cuts {
 		rc.order.Observe(each.Dated)
 	}
-	if s.Closing.Opens(c, rc.home) && rc.format.get() >= Format4 { // nothing shows that the old life ran any longer
-		rc.order.Running.Record(max(last.AcceptedAt, cut.Dated), rc.order.Reading, rc.genesis)
-	}
 	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
 	if cut.Keyless != 0 {
 		r.Proposed = c.Proposed

@@ -7,13 +7,18 @@ import (
 )
 
 // observe takes in a clock reading. Readers don't look at what it changes.
-//
-// A restore's jump from its backup's time is no leap, since the outpost ran for some of it. Its closing says how much: see closeOwn.
-func (l *Ledger) observe(reading entry.Time, restores bool) {
-	if l.format.get() >= Format4 && !restores && !l.recovery.recovering() {
-		l.order.Running.Record(l.order.Reading, reading, l.genesis)
-	}
+func (l *Ledger) observe(reading entry.Time) {
+	last := l.order.Reading
 	l.order.Observe(reading)
+	l.recordRise(last)
+}
+
+// recordRise notes how far the reading has risen. A restore's jump is a leap like any other,
+// since nothing tells for how much of it the outpost ran, or whether its backup's clock was behind.
+func (l *Ledger) recordRise(last entry.Time) {
+	if l.format.get() >= Format4 {
+		l.order.Running.Record(last, l.order.Reading, l.genesis)
+	}
 }
 
 // Skipped is the sum of the clock's leaps.

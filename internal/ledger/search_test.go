@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/block"
 )
 
@@ -117,6 +118,32 @@ func TestAPaymentAgesOnlyWhileTheClockRuns(t *testing.T) {
 		o.run(day + 2*time.Hour)
 		o.crash()
 		want(t, name+", five days and a restart later", o.recent(o.clock), 0)
+	}
+}
+
+// Nothing tells how long the outpost ran after its backup, nor whether its clock was behind when that was made.
+func TestARestoreAgesNoPaymentOfItsBackup(t *testing.T) {
+	const life = 7
+	for name, lag := range map[string]time.Duration{"at the restore": 0, "at the closing": 6 * day} {
+		o := newOutpost(t, earth)
+		o.tick(time.Minute)
+		paid := o.pay(account(earth, 1), account(mars, 1), 5).Number
+		o.tick(time.Minute)
+		reached := o.clock.Add(6 * day)
+		o.clock = reached.Add(-lag)
+		must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
+		o.tick(time.Second)
+		c := &closing.Closing{ID: 1, Needs: make([]closing.Prefix, 3)}
+		for s := range entry.Outpost(3) {
+			c.Cuts = append(c.Cuts, closing.Cut{Stream: s, Count: accountsEach, Opens: life, Floor: entry.Stamp(reached), Dated: reached})
+		}
+		c.Cuts[earth].Count = paid
+		must(t, o.control(ledger.Control{Move: &closing.Move{Learn: c}}))
+		o.clock = reached
+		o.run(4 * day)
+		want(t, "four days after a leap "+name, o.recent(o.clock), 1)
+		o.run(day + time.Hour)
+		want(t, "five days after a leap "+name, o.recent(o.clock), 0)
 	}
 }
 

@@ -1,11 +1,14 @@
-# A restore aged a sheet that had just been paid, which then paid again
+# After a restore, a sheet that had just been paid was paid again
 
-**Found by** a tester, a model, on real processes. Wages were paid and backed up, and the outpost was restored six days later. Or it was restored at once, with a clock that a power cut had left six days behind. The same sheet under another name then paid.
+**Found by** a model that tested [the fix for leaps of the clock](sheet-paid-twice-after-long-power-cut.md). Mars paid wages with its clock six days behind, was backed up, and was restored. The same sheet was then paid under another name.
+So it was when the restore came six days after the loss.
 
-**Cause.** Time for which an outpost is down [doesn't age its payments](sheet-paid-twice-after-long-power-cut.md), but all of a restore's jump counted as running.
+**Cause.** A restore's jump was not recorded as a leap, on the ground that the outpost had run meanwhile. It may not have.
 
-**Fix.** As its incarnation opens, the outpost records a leap from the last date that its old one is known to have reached. Leaps count again from then on, and not only once it has caught up.
+**Fix.** The exception is gone. Every rise of the reading by over an hour is a leap, whether a restore or its closing makes it. A rise from the genesis still is none, so a restore with no backup doesn't make searches cover the whole history.
 
-**Test.** `ledger.TestTheTimeUntilARestoreAgesNoPayment` failed before. The tester's script holds, in both of its cases.
+**Tests.** `ledger.TestARestoreAgesNoPaymentOfItsBackup` and `TestTheTimeUntilARestoreAgesNoPayment` fail without the fix.
 
-**Cost.** If the outpost was dark and idle before it was lost, that time doesn't age its payments either, so a sheet is stopped as a repeat for longer.
+**First attempt.** It recorded a leap only from the last date that came back from the peers. That missed a clock that was set between the backup and the loss, as the first test shows.
+
+**Cost.** For five days after a restore, a search reaches back to as much as five days before its backup. After one from a backup of over two days ago, a weekly sheet with the very same memos is stopped once.

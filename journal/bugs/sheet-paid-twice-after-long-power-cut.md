@@ -12,7 +12,7 @@ The same record has the first reading after the genesis, which replaces [each re
 **Tests.** `ledger.TestAPaymentAgesOnlyWhileTheClockRuns` and `payrun.TestAReservationOutlastsALeapOfTheClock`. Both fail if the gaps are not used.
 
 **Weighed.** Recording only the gaps during which the `clock` alarm was up would spare outages. But a machine with no battery starts at the time when it stopped, and raises no alarm.
-A restore's jump is left out: after one from the genesis, every search would have covered the whole history for five days. Only [its end](restore-ages-payments.md) counts. So a leap that came after the backup, and that a peer heard of, is forgotten.
+A restore's jump was left out at first, which was [a mistake](restore-ages-payments.md).
 
 **Cost.** A few comparisons for each command. Nothing tells an outage from a leap, so after an outpost was down for over two days, a weekly sheet with the very same memos is stopped once, until `--allow-duplicate` is given.
 It needs format 4.
