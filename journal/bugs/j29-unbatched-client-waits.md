@@ -22,6 +22,6 @@ At 6,000 single calls a second these cores were overloaded before any fault.
 
 The two other waits of that item, at the healing of a cut and of 1,130 ms for one pause, were each seen once and were not looked for again. In some 30 pauses here, answers resumed within 0.53 s.
 
-**Test.** `rpc.TestCallsGetConnectionsInTheOrderInWhichTheyCame` fails without the fix.
+**Test.** `rpc.TestCallsGetConnectionsInTheOrderInWhichTheyCame` fails without the fix. The wait of about a second that is left stays a known issue. `rpc.TestKnownIssueEachCallOfABurstCostsAHandshake` shows the connections that are part of it, and no test shows the time.
 
 **Cost.** A goroutine for each call that has waited over 40 ms for a connection.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -24,6 +25,26 @@ func TestRebootedPeersGoOnWithoutAnUnreadableLog(t *testing.T) {
 			c.require(bad.group.Status().ID > id, "it has not been rebuilt")
 		}
 	})
+}
+
+// The entry was never acknowledged, but an old copy at a peer would look the same if it had been.
+func TestKnownIssuePeersWaitForAnUnreadableLogThatIsLongerThanTheirs(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	bad := c.leader()
+	bad.isolate(true)
+	c.propose(bad)
+	c.sim.Run(20 * ms)
+	c.cutPower(c.nodes...)
+	bad.isolate(false)
+	bad.badSector = slices.Max(c.segments(bad))
+	c.start(c.nodes...)
+	knowntest.ExpectFailure(t, c.sim.RunUntil(30*time.Second, func() bool { return c.leader() != nil }), "two sound replicas elect no leader")
+	for _, n := range c.nodes {
+		if n != bad {
+			c.vouch(n)
+		}
+	}
+	c.converge()
 }
 
 // Power fails under load. One replica comes back on a recent copy, and another can't be read for a while.

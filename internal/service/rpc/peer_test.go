@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
@@ -49,6 +50,38 @@ func TestABurstOfCallsSharesFewHandshakes(t *testing.T) {
 	if most.Load() > maxDials {
 		t.Fatalf("%d handshakes at once", most.Load())
 	}
+}
+
+// After a failover a busy client has hundreds of calls at once for a replica to which it has no connection.
+func TestKnownIssueEachCallOfABurstCostsAHandshake(t *testing.T) {
+	const calls = 64
+	var handshakes atomic.Int64
+	var arrived, callers sync.WaitGroup
+	arrived.Add(calls)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		arrived.Done()
+		arrived.Wait() // as for one commit
+		w.Header().Set("Content-Type", "application/proto")
+	}))
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		handshakes.Add(1)
+		return nil, nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	p := NewPeer(Endpoint{Address: server.Listener.Addr().String(), TLS: true}, server.Client().Transport.(*http.Transport).TLSClientConfig)
+	defer p.Close()
+	p.dialFor = time.Minute
+	for range calls {
+		callers.Go(func() {
+			call := &Call{Procedure: apiconnect.LedgerLocateProcedure, Request: &api.LocateRequest{}, Response: &api.Location{}, Deadline: time.Now().Add(time.Minute)}
+			if _, problem := p.Do(t.Context(), call); problem != nil {
+				t.Error(problem)
+			}
+		})
+	}
+	callers.Wait()
+	knowntest.ExpectFailure(t, handshakes.Load() < calls, "%d calls took %d handshakes", calls, handshakes.Load())
 }
 
 // Each of them asks now and then whether to give up, and the first does.
