@@ -9,6 +9,6 @@ So it was when the restore came six days after the loss.
 
 **Tests.** `ledger.TestARestoreAgesNoPaymentOfItsBackup` and `TestTheTimeUntilARestoreAgesNoPayment` fail without the fix.
 
-**First attempt.** It recorded a leap only from the last date that came back from the peers. That missed a clock that was set between the backup and the loss, as the first test shows.
+**First attempt.** It recorded a leap only from the last date that came back from the peers. That missed a clock that was set between the backup and the loss, as the first test shows. Real processes paid twice that way too, and don't now.
 
 **Cost.** For five days after a restore, a search reaches back to as much as five days before its backup. After one from a backup of over two days ago, a weekly sheet with the very same memos is stopped once.

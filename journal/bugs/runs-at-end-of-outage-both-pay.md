@@ -10,4 +10,4 @@
 
 **Weighed.** Counting the uncommitted gap as a leap needs no field. But a follower that was paused by itself would then give an old period with a late `not_after`, which pays twice too.
 
-**Cost.** One field. A run that asks in the moment before the leap is committed ends as `too_late`, and must be repeated.
+**Cost.** One field. A run that asks before the leap is committed waits up to two seconds for that. Without the wait it ended as `too_late` in five rounds of eight, as `payrun.TestARunWaitsForALeapToBeCommitted` shows.

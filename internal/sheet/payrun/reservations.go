@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/service/rpc"
 	"meridian.example/meridian/internal/sheet"
 )
 
@@ -32,10 +33,21 @@ type term struct {
 	ends   *timestamppb.Timestamp
 }
 
+// An outpost that is back from an outage commits its clock's leap at once. A run waits a little for that, or its term would be over already.
+const leapTries, leapPause = 20, 100 * time.Millisecond
+
+func leapUncommitted(s *api.Status) bool {
+	return s.GetClockCommitted() != nil && s.GetClock().AsTime().Sub(s.GetClockCommitted().AsTime()) > reservationPeriod/2
+}
+
 // beginTerm goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
 // Only a committed reading goes with the sum of the leaps. If it is an old one, the term just ends sooner.
 func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
 	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+	for tries := 0; err == nil && tries < leapTries && leapUncommitted(status); tries++ {
+		rpc.Pause(ctx, leapPause)
+		status, err = retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
+	}
 	if err != nil {
 		return err
 	}

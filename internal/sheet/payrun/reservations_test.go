@@ -149,6 +149,28 @@ func TestALeapThatIsNotCommittedYetMovesNoReservation(t *testing.T) {
 	}}).expect("new", "one", row)
 }
 
+func TestARunWaitsForALeapToBeCommitted(t *testing.T) {
+	d := newDesk(t)
+	d.expect("new", "once the clock is set", "r,a:1,a:9,2.00,Salary")
+	d.outposts[0] = &returning{Outpost: d.outposts[0]}
+	d.expect("new", "one", "r,a:1,a:9,1.00,Salary")
+}
+
+// returning is an outpost whose first status has the last reading from before an outage.
+type returning struct {
+	Outpost
+	asked bool
+}
+
+func (o *returning) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
+	status, err := o.Outpost.GetStatus(ctx, r)
+	if status.GetClockCommitted() != nil && !o.asked {
+		status.ClockCommitted.Seconds -= int64(3 * reservationPeriod / time.Second)
+	}
+	o.asked = true
+	return status, err
+}
+
 // While Ann's command is held up, another of her run gives its reservation up, and Bob pays the row.
 func TestACommandWhoseKeysWereUsedUpPaysNothing(t *testing.T) {
 	d := newDesk(t)
