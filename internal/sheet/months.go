@@ -2,6 +2,8 @@ package sheet
 
 import (
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"meridian.example/meridian/internal/base/words"
@@ -70,4 +72,42 @@ func CouldBeDate(text string) bool {
 		}
 	}
 	return dateShape.Match(shape)
+}
+
+// CouldHaveBecome reports whether a spreadsheet could have taken one text for a date, and shown it as another.
+func CouldHaveBecome(typed, shown string) bool {
+	names, numbers := dateParts(typed)
+	shownNames, shownNumbers := dateParts(shown)
+	switch {
+	case !CouldBeDate(shown), len(names) == 0 && len(numbers) < 2, len(names) > 0 && !CouldBeDate(typed):
+		return false
+	case len(names) == 0 && len(shownNames) > 0, len(shownNames)+len(shownNumbers) == 1: // a month has gained its name, or all is a count of days
+		return true
+	}
+	sameMonth := len(shownNames) == 0 || slices.ContainsFunc(names, func(name string) bool {
+		return slices.ContainsFunc(shownNames, func(other string) bool { return shortens(name, other) || shortens(other, name) })
+	})
+	return sameMonth && !slices.ContainsFunc(numbers, func(n int) bool { return !slices.Contains(shownNumbers, n) })
+}
+
+// dateParts gives a text's words, and the last two digits of each of its numbers.
+func dateParts(text string) (names []string, numbers []int) {
+	for _, part := range datePart.FindAllString(Identity(text), -1) {
+		if n, err := strconv.Atoi(part); err == nil {
+			numbers = append(numbers, n%100)
+		} else {
+			names = append(names, part)
+		}
+	}
+	return names, numbers
+}
+
+// shortens reports whether a word is another with letters left out, as mrz is of märz.
+func shortens(short, long string) (found bool) {
+	for _, letter := range short {
+		if _, long, found = strings.Cut(long, string(letter)); !found {
+			break
+		}
+	}
+	return found
 }

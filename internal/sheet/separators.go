@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"meridian.example/meridian/internal/base/delimited"
 	"meridian.example/meridian/internal/base/words"
@@ -48,6 +49,10 @@ func resemblesAmount(cell string) bool {
 	return number && xlsx.OnlyCurrency(strings.Trim(before, "+-("), strings.Trim(after, ")"))
 }
 
+func hasWords(cell string) bool {
+	return strings.ContainsFunc(cell, unicode.IsLetter) && !resemblesAmount(cell)
+}
+
 // shiftedAmount finds a row whose amount may be the end of the text before it, as in Invoices 12, 13,1310.00, or may have moved
 // into the place of a cell that was left out. A cell before an account can do neither unnoticed, since it would shift the account too.
 func (t *textTable) shiftedAmount(row int, cells []string, line string) error {
@@ -65,17 +70,22 @@ func (t *textTable) shiftedAmount(row int, cells []string, line string) error {
 	full := len(cells) == len(t.names)
 	if accountShape.MatchString(cells[t.places[t.account]]) {
 		t.ragged = t.ragged || !full
+		t.wordsBefore = t.wordsBefore || hasWords(cells[place-1])
 	}
 	quoted := strings.Contains(line, cells[place-1]+`"`+string(t.Separator))
 	whole := words.Digits(cells[place])
 	// Text goes on with a whole number, or with another in a list of sums.
 	mayBeText := !quoted && t.Separator != '\t' && (whole || endsInCents.MatchString(cells[place-1]))
+	// The memo is text whatever it holds, and words further left may begin a list that reaches the amount.
+	inText := mayBeText && (slices.Contains(t.places, place-1) || slices.ContainsFunc(cells[afterAccounts:place], func(cell string) bool {
+		return hasWords(cell) && (whole || endsInCents.MatchString(cell))
+	}))
 	for column := place; column < len(cells); column++ {
 		if !resemblesAmount(cells[column]) {
 			continue
 		}
 		t.count(column, cells[column])
-		switch d := (doubt{row, column, cells[place], cells[column]}); {
+		switch d := (doubt{row, column, cells[place], cells[column], inText}); {
 		case column == place || quoted || full && !mayBeText:
 		case !full, whole && column == place+1 && t.Separator == ',',
 			t.typed(line, cells[place]+string(t.Separator)) && !t.typed(line, cells[place-1]): // spaced as text is, and cells here are not
@@ -95,9 +105,10 @@ var (
 // habits is how a file's rows are written. A row whose text has unquoted separators, and whose last cells are left out, can have just as
 // many cells as the header. Only the other rows tell it from one that a spreadsheet saved, with a number in a later column.
 type habits struct {
-	ragged bool // some row has more or fewer cells than the header
-	sums   map[int]columnHabit
-	doubts []doubt
+	ragged      bool // some row has more or fewer cells than the header
+	wordsBefore bool // some row has words in the cell before its amount
+	sums        map[int]columnHabit
+	doubts      []doubt
 }
 
 // columnHabit is about the sums in the amount's column, or in a later one.
@@ -113,6 +124,7 @@ func (c columnHabit) mixed() bool { return c.whole && c.padded }
 type doubt struct {
 	row, column   int
 	amount, other string
+	inText        bool // the cell before the amount is text, even if its column has only numbers
 }
 
 func (h *habits) count(column int, number string) {
@@ -125,6 +137,9 @@ func (h *habits) count(column int, number string) {
 
 // fits reports whether a doubtful row is written as the others are, in a file that a spreadsheet could have saved.
 func (t *textTable) fits(d doubt) bool {
+	if !t.ragged && !t.wordsBefore && !d.inText { // a column of numbers, such as the tax, is no text that could go on
+		return true
+	}
 	own, later := t.sums[t.places[t.amount]], t.sums[d.column]
 	// Every row may have slipped alike. Hours may have decimals where wages have none, but are the smaller number.
 	a, _ := amount(d.amount)

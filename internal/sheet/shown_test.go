@@ -157,6 +157,10 @@ func TestRulesThatHideACellTogetherAreRefused(t *testing.T) {
 				b.condition("D4", whenLarge, excelize.Style{Font: ink("FF0000")})
 				b.condition("D3:D4", whenLarge, excelize.Style{Fill: filled("FF0000")})
 			},
+			func(b testBook) {
+				b.condition("D3:D4", whenLarge, excelize.Style{Fill: filled("F2F2F2")})
+				b.condition("D4", whenLarge, excelize.Style{Font: ink("FFFFFF"), Fill: filled("C00000")})
+			},
 			func(b testBook) { b.style("D4", excelize.Style{Font: ink("909090")}); scale(b, "#FFFFFF", "#404040") },
 		},
 		"2 rows need fixing:\n  row 4: \"amount\" has a conditional format": {func(b testBook) { scale(b, "#FFFFFF", "#000000") }},
@@ -170,6 +174,11 @@ func TestRulesThatHideACellTogetherAreRefused(t *testing.T) {
 		},
 	})
 	expectPayroll(t, "Excel's own scale", func(b testBook) { scale(b, "#F8696B", "#63BE7B") })
+	expectPayroll(t, "a highlight that comes before stripes and red ink", func(b testBook) {
+		b.condition("D4", whenLarge, excelize.Style{Font: ink("FFFFFF"), Fill: filled("C00000")})
+		b.condition("D3:D4", whenLarge, excelize.Style{Fill: filled("F2F2F2")})
+		b.condition("D4:D6", whenLarge, excelize.Style{Font: ink("C00000")})
+	})
 	expectPayroll(t, "two rules that each set both colors", func(b testBook) {
 		b.condition("D4", whenLarge, excelize.Style{Font: ink("FFFFFF"), Fill: filled("9C0006")})
 		b.condition("D3:D4", whenLarge, excelize.Style{Font: ink("9C0006"), Fill: filled("FFC7CE")})

@@ -159,6 +159,31 @@ func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
 	}
 }
 
+func TestAColumnOfNumbersIsNoTextThatCouldShiftTheAmount(t *testing.T) {
+	for text, wantRead := range map[string]bool{
+		"gross,tax,amount,memo,advance / 1610.00,300.00,1310.00,March,50.00":                      true,
+		"memo,tax,amount,advance / March,300.00,1310.00, / March,,95.00, / March,9.00,95.00,5.00": true,
+		"tax,amount,memo,advance / 3.00,1310.00,March,0 / 3.00,95.00,March,12.50":                 true,
+		"hours,amount,memo,year / 38,1310,March,3650.50 / 20,95,March,285.00":                     true,
+
+		"memo,tax,amount,hours / Fees 1.50,2.50,300.00,1310.00":               false,
+		"memo,amount,hours / 1.50,2.50,1310.00":                               false,
+		"fees,amount,hours / 1.50,2.50,1310.00 / none,95.00,":                 false,
+		"fees,amount,hours / 1.50,2.50,1310.00 / ,95.00":                      false,
+		"memo,tax,amount,department,hours / Invoices 11,12,13,and 14,1310.00": false,
+	} {
+		lines := strings.Split(text, " / ")
+		file := "reference,from,to," + lines[0] + "\n"
+		for i, end := range lines[1:] {
+			file += fmt.Sprintf("r%d,mars:1,mars:2,%s\n", i, end)
+		}
+		got, err := read(file)
+		if wantRead && (err != nil || got[0].Amount != 1310_00) || !wantRead && !strings.Contains(fmt.Sprint(err), "row 2: the amount is ambiguous") {
+			t.Errorf("%s: got %v, %v", text, got, err)
+		}
+	}
+}
+
 func TestAReferenceThatBecameADateIsRefusedInAnyLanguage(t *testing.T) {
 	dates := []string{"Jan 27", "03. Mrz", "mar-27", "feb-27", "03-janv", "janv.-27", "3.tammi", "III.27", "01.XII", "3月1日", "03월 01일", "2027年1月"}
 	// The library has names of months of its own, by the codes of languages.

@@ -5,7 +5,7 @@
 **Cause.** A rewritten reference was recognized by its text. No list of months and formats ends, and people also type `March 2027` on purpose.
 
 **Fix.** Rewriting leaves other evidence, in any language: one reference has left the sheet, and a new one makes its payment. The run's record has every reference that was sent.
-If a new reference has the shape of a date, the run looks up those that are gone, and stops if one paid the same payer's sum to the same payee. The memo must be the same, or have a date's shape too.
+If a new reference has the shape of a date, the run looks up those that are gone, and stops if one paid the same payer's sum to the same payee. The memo must be the same, or [have become a date too](next-weeks-rows-stopped-as-dates.md).
 The shape is only a filter, so it can be wide: it takes in `emp-27`, `2027-03-01` and a count of days such as `46447`.
 
 **Test.** `payrun.TestAReferenceThatBecameADateIsNotPaidAgainInItsRun`.

@@ -4,7 +4,7 @@
 
 **Cause.** A scale's colors were not read, each rule was laid over the cell alone, and only comments counted among the old kind of shapes.
 
-**Fix.** A scale counts as a gradient, and a gradient has every brightness between its stops. A rule that sets the ink is tried over and under every other rule for the cell. Buttons cover cells, and a repeated number is refused.
+**Fix.** A scale counts as a gradient, and a gradient has every brightness between its stops. A rule that sets the ink is tried with every other rule for the cell, [by priority](white-on-red-with-stripes-refused.md). Buttons cover cells, and a repeated number is refused.
 
 **Test.** `sheet.TestRulesThatHideACellTogetherAreRefused`.
 

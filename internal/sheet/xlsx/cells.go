@@ -228,7 +228,12 @@ func (e *examiner) checkRule(own look, rule *overlay, column int, cell *Cell) er
 	err := check(own.under(rule.change))
 	for i := 0; i < len(e.current) && err == nil && rule.change.Font.Color != nil; i++ {
 		if o := &e.current[i]; !o.table && o.left <= column && column <= o.right {
-			err = cmp.Or(check(own.under(o.change).under(rule.change)), check(own.under(rule.change).under(o.change)))
+			if rule.priority <= o.priority {
+				err = check(own.under(o.change).under(rule.change))
+			}
+			if o.priority <= rule.priority {
+				err = cmp.Or(err, check(own.under(rule.change).under(o.change)))
+			}
 		}
 	}
 	return err

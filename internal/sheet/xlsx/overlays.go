@@ -54,6 +54,7 @@ type conditions struct {
 	ExtendedRanges string `xml:"sqref"`
 	Rules          []struct {
 		Type     string   `xml:"type,attr"`
+		Priority int      `xml:"priority,attr"`
 		Operator string   `xml:"operator,attr"`
 		Formula  string   `xml:"formula"`
 		Style    *int     `xml:"dxfId,attr"`
@@ -74,6 +75,8 @@ type overlay struct {
 	covers error // if it hides all of its cells
 	change look  // otherwise, of a conditional format or a table's style
 	table  bool
+	// priority orders conditional formats. Where two set the same thing, the lower number wins.
+	priority int
 }
 
 func (o overlay) over(cells string) (overlay, error) {
@@ -107,7 +110,7 @@ func (w Worksheet) overlays(f *frame) ([]overlay, error) {
 	}
 	for _, c := range slices.Concat(f.Conditions, f.Extended) {
 		for _, rule := range c.Rules {
-			o := overlay{change: rule.Look}
+			o := overlay{change: rule.Look, priority: rule.Priority}
 			if rule.Style != nil {
 				o.change = at(w.book.styles.Conditional, *rule.Style)
 			}
