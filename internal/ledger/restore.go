@@ -97,6 +97,7 @@ func (rc *recoverer) restore(r *Restore) error {
 	}
 	rc.beginLife(r.Life, r.Rank)
 	rc.restoreTokens(r)
+	rc.countKept()
 	return nil
 }
 

@@ -103,7 +103,7 @@ func (rc *recoverer) learn(m *closing.Move) error {
 			rc.confirmTokens(cut.Revoked)
 		} else {
 			rc.tailOutlives(cut)
-			s.followTokens(cut)
+			rc.followTokens(cut)
 		}
 	}
 	if s.Closing.Opens(c, rc.home) {

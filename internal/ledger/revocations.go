@@ -29,6 +29,8 @@ type restoredTokens struct {
 	Backup token.Tally
 	Since  []token.ID `json:",omitempty"`
 	Kept   bool       `json:",omitempty"`
+	// Tokens stands for those that it keeps.
+	Tokens token.Tally `json:",omitzero"`
 	// Outdated means that another restore since the backup may have ended some.
 	Outdated bool `json:",omitempty"`
 }
@@ -87,20 +89,53 @@ func (rc *recoverer) doubtTokens(r *Restore) {
 	}
 }
 
-// keepsAll gives the backup's tally if the restore has ended no token so far, or else nil.
-func (s *revocationState) keepsAll() *token.Tally {
+// keepsAll describes the backup's tokens if the restore has ended none so far, or else gives nil.
+func (s *revocationState) keepsAll() *closing.Keeping {
 	if r := s.Restored; r != nil && r.Kept && !r.Outdated && r.Since == nil {
-		return &r.Backup
+		return &closing.Keeping{Revoked: r.Backup, Tokens: r.Tokens}
 	}
 	return nil
 }
 
-// followTokens follows a cut that opened another life than this one. It needs the lock.
-func (s *revocationState) followTokens(cut closing.Cut) {
-	if s.Restored != nil && !cut.KeptTokens {
-		restored := *s.Restored
-		restored.Outdated, s.Restored = true, &restored
+// backupTokens lists the tokens that the backup has as working, oldest first.
+func (rc *recoverer) backupTokens() []TokenID {
+	s := rc.state
+	return rc.tokens.Oldest(func(t *Token) bool {
+		return token.ID(t.ID) != token.OfRestore(s.TokenLife) && (!t.Revoked || slices.Contains(s.Restored.Since, token.ID(t.ID)))
+	})
+}
+
+func tallyOfIDs(ids []TokenID) (t token.Tally) {
+	for _, id := range ids {
+		t = t.With(token.ID(id))
 	}
+	return t
+}
+
+// countKept notes which tokens a restore keeps. It needs the lock.
+func (rc *recoverer) countKept() {
+	if s := rc.state; s.tokensInDoubt() {
+		restored := *s.Restored
+		restored.Tokens = tallyOfIDs(rc.backupTokens())
+		s.Restored = &restored
+	}
+}
+
+// followTokens follows a cut that opened another life than this one, which ended every token that its backup lacked.
+// The times of issue only suggest which those are, and the tally must bear that out. It needs the lock.
+func (rc *recoverer) followTokens(cut closing.Cut) {
+	s := rc.state
+	if s.Restored == nil {
+		return
+	}
+	ids := rc.backupTokens()
+	if kept := cut.KeptTokens; kept != nil && kept.Count <= uint64(len(ids)) && tallyOfIDs(ids[:kept.Count]) == *kept {
+		rc.tokens.Drop(ids[kept.Count:])
+		rc.countKept()
+		return
+	}
+	restored := *s.Restored
+	restored.Outdated, s.Restored = true, &restored
 }
 
 // confirmTokens ends that account, given what the other outposts remember. It needs the lock.

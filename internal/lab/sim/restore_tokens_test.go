@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 )
@@ -166,6 +168,28 @@ func TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext(t *testing.T) {
 			w.restore(far, backup, c.second)
 			w.recovered(far)
 			w.require(works() == c.works, "after the second restore, the token works: %t", works())
+		})
+	}
+}
+
+func TestANewerBackupRevivesNoTokenThatAnOlderOnesRestoreEnded(t *testing.T) {
+	t.Parallel()
+	// With no times of issue, the ids are the only hint of which token came later.
+	for name, c := range map[string]struct {
+		later ledger.TokenID
+		kept  bool
+	}{"the later one can be told": {13, true}, "it can't": {9, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			first := w.issueAtFar(11, 0)
+			older := w.backUp(far)
+			later := w.issueAtFar(c.later, 0)
+			for i, backup := range []*vfs.MemFS{older, w.backUp(far)} {
+				w.destroy(far)
+				w.restore(far, backup, ledger.Restore{KeepTokens: true})
+				w.recovered(far)
+				w.require(!later() && first() == (i == 0 || c.kept), "after restore %d, the first works: %t, and the later: %t", i+1, first(), later())
+			}
 		})
 	}
 }

@@ -26,8 +26,8 @@ type Answer struct {
 	Tail Tail
 	// Keyed is the number up to which it has, or will have, its entries' keys.
 	Keyed entry.Number
-	// Keeps is its backup's tally of revocations, if its restore has ended none of that backup's tokens.
-	Keeps *token.Tally
+	// Keeps is set if its restore has ended none of its backup's tokens.
+	Keeps *Keeping
 
 	// The fields from Final to Revoked are set only while it has promised a ballot. Final is the
 	// number of final entries in each stream. Heard is the highest number and watermark that it
@@ -54,6 +54,9 @@ type Answer struct {
 	// Ranks is by outpost: the highest rank that it has heard of.
 	Ranks []uint64
 }
+
+// Keeping is the tallies of a backup's revocations, and of its working tokens.
+type Keeping struct{ Revoked, Tokens token.Tally }
 
 // Tail describes entries that an outpost has set aside, since it doesn't know that they were committed.
 type Tail struct {
@@ -102,7 +105,7 @@ func (a *Answer) Append(dst []byte) []byte {
 func (a *Answer) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, a.Tail.Last), a.Tail.Leads), a.Tail.Advised), a.Keyed)
 	if dst = wire.Bool(dst, a.Keeps != nil); a.Keeps != nil {
-		dst = a.Keeps.Append(dst)
+		dst = a.Keeps.Tokens.Append(a.Keeps.Revoked.Append(dst))
 	}
 	dst = wire.Uint(wire.Int(wire.Int(dst, a.Frontier), a.Spendable), len(a.Settled))
 	for s, count := range a.Settled {
@@ -111,7 +114,10 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 	for _, c := range a.closings() {
 		for _, cut := range c.Cuts {
 			dst = wire.Uint(wire.Int(wire.Uint(wire.Uint(dst, cut.Remade), cut.Covers), cut.OpensAfter), cut.Keyless)
-			dst = wire.Uint(wire.Int(wire.Bool(wire.Bool(dst, cut.InPlace), cut.KeptTokens), cut.Dated), len(cut.Revoked))
+			if dst = wire.Bool(wire.Bool(dst, cut.InPlace), cut.KeptTokens != nil); cut.KeptTokens != nil {
+				dst = cut.KeptTokens.Append(dst)
+			}
+			dst = wire.Uint(wire.Int(dst, cut.Dated), len(cut.Revoked))
 			for _, t := range cut.Revoked {
 				dst = t.Append(dst)
 			}
@@ -127,8 +133,7 @@ func (a *Answer) appendFormat4(dst []byte) []byte {
 func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 	a.Tail, a.Keyed = Tail{Last: readCount(r), Leads: readCount(r), Advised: entry.Stamp(r.Int())}, readCount(r)
 	if r.Bool() {
-		keeps := token.ReadTally(r)
-		a.Keeps = &keeps
+		a.Keeps = &Keeping{token.ReadTally(r), token.ReadTally(r)}
 	}
 	a.Frontier, a.Spendable = entry.Stamp(r.Int()), entry.Stamp(r.Int())
 	for range r.Below(uint64(outposts) + 1) {
@@ -139,7 +144,10 @@ func (a *Answer) readFormat4(r *wire.Reader, outposts int) {
 		for i := range c.Cuts {
 			cut := &c.Cuts[i]
 			cut.Remade, cut.Covers, cut.OpensAfter, cut.Keyless = readCount(r), readCount(r), entry.Stamp(r.Int()), readCount(r)
-			cut.InPlace, cut.KeptTokens, cut.Dated = r.Bool(), r.Bool(), entry.Time(r.Int())
+			if cut.InPlace = r.Bool(); r.Bool() {
+				cut.KeptTokens = new(token.ReadTally(r))
+			}
+			cut.Dated = entry.Time(r.Int())
 			for range r.Below(uint64(outposts) + 1) {
 				cut.Revoked = append(cut.Revoked, token.ReadTally(r))
 			}

@@ -37,8 +37,8 @@ type Cut struct {
 	Dated entry.Time `json:",omitempty"`
 	// Revoked is what the other outposts remember of its revocations. It is left out likewise.
 	Revoked []token.Tally `json:",omitempty"`
-	// KeptTokens means that the restore ends none of its backup's tokens. It is left out likewise.
-	KeptTokens bool `json:",omitempty"`
+	// KeptTokens stands for its backup's tokens, if the restore ends none of them. It is left out likewise.
+	KeptTokens *token.Tally `json:",omitempty"`
 	// Keyless is the first number whose key the new incarnation lacks. It is only reported, so it is left out
 	// while some outpost doesn't read format 4.
 	Keyless entry.Number `json:",omitempty"`

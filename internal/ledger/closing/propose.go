@@ -204,7 +204,8 @@ func (l *Leader) cut(s entry.Outpost, count entry.Number, last *entry.Entry) Cut
 			cut.Dated, cut.Revoked = max(cut.Dated, p.Clocks[s]), p.Revoked[s].Merge(cut.Revoked)
 		}
 	}
-	keeps := l.Peers[s].Keeps
-	cut.KeptTokens = keeps != nil && keeps.IncludesAll(cut.Revoked, nil)
+	if keeps := l.Peers[s].Keeps; keeps != nil && keeps.Revoked.IncludesAll(cut.Revoked, nil) {
+		cut.KeptTokens = new(keeps.Tokens)
+	}
 	return cut
 }

@@ -2,6 +2,7 @@ package tokens
 
 import (
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
@@ -36,6 +37,36 @@ func (ts *Table) EndedByRestore(id ID, issuedIn entry.Incarnation) bool {
 func (ts *Table) DropAll() {
 	for i := range ts.buckets {
 		ts.drop(i, func(record) bool { return true })
+	}
+}
+
+// Oldest lists the tokens that pass a test, in order of issue.
+func (ts *Table) Oldest(passes func(*Token) bool) (ids []ID) {
+	type issue struct {
+		at time.Time
+		id ID
+	}
+	var all []issue
+	for t := range ts.After(0) {
+		if passes(&t) {
+			all = append(all, issue{t.Issued, t.ID})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b issue) int { return a.at.Compare(b.at) })
+	for _, each := range all {
+		ids = append(ids, each.id)
+	}
+	return ids
+}
+
+// Drop forgets some records, unless they are revocations.
+func (ts *Table) Drop(ids []ID) {
+	ids = slices.Sorted(slices.Values(ids))
+	for i := range ts.buckets {
+		ts.drop(i, func(r record) bool {
+			_, found := slices.BinarySearch(ids, r.id())
+			return found
+		})
 	}
 }
 
