@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
 )
@@ -83,4 +84,23 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first closing is as any is while some outpost runs the third release. It doesn't say that its life had no tail.
+func TestKnownIssueATailBringsBackWhatARestoreDuringAnUpgradeCalledLost(t *testing.T) {
+	const life = 7
+	o := newOutpost(t, mars)
+	o.tick(time.Second)
+	o.commit(ledger.TailMark(), nil)
+	id := entry.ID{Stream: mars, Number: o.pay(account(mars, 1), account(mars, 2), 1).Number}
+	must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
+	for _, opens := range []entry.Incarnation{life + 1, life} {
+		cuts := []closing.Cut{{Stream: mars, Count: accountsEach, Opens: opens, Floor: entry.Stamp(o.clock)}}
+		decided := &closing.Closing{ID: uint64(opens), Cuts: cuts, Needs: make([]closing.Prefix, 3)}
+		must(t, o.control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
+		want(t, "whether the id is lost", o.Summary().Lineage.Lost(id), true)
+	}
+	o.tick(time.Second)
+	o.tick(time.Second)
+	knowntest.ExpectFailure(t, o.Count(mars) == accountsEach, "%d lost payments were made again", o.Count(mars)-accountsEach)
 }

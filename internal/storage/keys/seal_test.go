@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // storeWithTwins saves a store of one section, and gives the offsets and size of two records of each kind that have one size.
@@ -110,4 +111,21 @@ func TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood(t *testing.T) {
 			expectPresent(t, s.Get, items...)
 		})
 	}
+}
+
+func TestKnownIssueALineInAnothersPlaceHidesKeysUntilItsOldTableIsRewritten(t *testing.T) {
+	fs := vfs.NewMem()
+	manifest, items, c, pairs := storeWithTwins(t, fs, false)
+	data, pair := readFile(t, fs, c.table.name()), pairs["a line of the filter"]
+	copy(data[pair[1]:][:pair[2]], data[pair[0]:])
+	writeFile(t, fs, c.table.name(), data)
+	s := open(t, fs, Options{MemtableKeys: 4096}, manifest)
+	defer s.Close()
+	hidden := 0
+	for _, it := range items {
+		if _, found, err := s.Get(&it.key); !found && err == nil {
+			hidden++
+		}
+	}
+	knowntest.ExpectFailure(t, hidden == 0, "%d keys are hidden", hidden)
 }
