@@ -36,8 +36,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting, so one more failure may stop its outpost"
 
+      # The second half is for an outpost on the third release, which has no such alarm.
       - alert: MeridianFinalityStalled
-        expr: max by (outpost) (meridian_alarm{kind="stalled"}) == 1
+        expr: |
+          max by (outpost) (meridian_alarm{kind="stalled"}) == 1
+          or (
+            max by (outpost) (min by (outpost, stream) (meridian_watermark_overdue_seconds)) > 3600
+            unless max by (outpost) (delta(meridian_finality_lag_seconds[15m])) < -900
+            unless max by (outpost) (meridian_alarm{kind="stalled"})
+          )
+        for: 5m
         labels: {severity: page}
         annotations:
           summary: "Finality at {{ $labels.outpost }} has stood still for over an hour longer than the links explain; `meridian status` says what it waits for"

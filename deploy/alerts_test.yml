@@ -66,6 +66,7 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: MeridianContactMissed, exp_alerts: []}
       - {eval_time: 16h, alertname: MeridianContactMissed, exp_alerts: []}
+      - {eval_time: 16h, alertname: MeridianFinalityStalled, exp_alerts: []}
       - {eval_time: 16h, alertname: MeridianStreamFallingBehind, exp_alerts: []}
 
   - name: an outpost works through a backlog for three hours, and then stands still
@@ -73,7 +74,7 @@ tests:
     input_series:
       - {series: 'meridian_finality_lag_seconds{instance="m1", outpost="mars"}', values: 1200000-5000x180 300060+60x120}
       - {series: 'meridian_watermark_overdue_seconds{instance="m1", outpost="mars", stream="earth"}', values: 0+60x301}
-      - {series: 'meridian_alarm{instance="m1", outpost="mars", kind="stalled"}', values: 0x239 1x61}
+      - {series: 'meridian_alarm{instance="m1", outpost="mars", kind="stalled"}', values: 0x234 1x66}
     alert_rule_test:
       - {eval_time: 3h, alertname: MeridianFinalityStalled, exp_alerts: []}
       - {eval_time: 3h, alertname: MeridianStreamFallingBehind, exp_alerts: []}
@@ -123,9 +124,10 @@ tests:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "The contact plan at mars needs replacing; `meridian status` says why"}
 
-  - name: a pass of two hours never comes, and the next one does
+  - name: a pass of two hours never comes to an outpost on the third release, and the next one does
     interval: 1m
     input_series:
+      - {series: 'meridian_watermark_overdue_seconds{instance="e1", outpost="earth", stream="mars"}', values: 0+60x120 7200x60 0x10}
       - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="mars"}', values: 0+60x120 7200x60 0x10}
       # Only one replica gets the datagrams of this link.
       - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="ceres"}', values: 0+60x190}
@@ -137,4 +139,9 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, outpost: earth, from: mars}
             exp_annotations: {summary: "earth has heard nothing from mars in 18m 0s of booked contact"}
+      - eval_time: 3h
+        alertname: MeridianFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: page, outpost: earth}
+            exp_annotations: {summary: "Finality at earth has stood still for over an hour longer than the links explain; `meridian status` says what it waits for"}
       - {eval_time: 185m, alertname: MeridianContactMissed, exp_alerts: []}

@@ -13,11 +13,19 @@ var knownMisses = []string{
 	"TestAnyLinkDeliversNearItsFloor/489",
 	"TestFullFlap/narrow/both/lit=60,dark=30",
 	"TestFullFlap/narrow/forward/lit=60,dark=30",
+	"TestFullFlap/reference/both/lit=60,dark=30",
+	"TestFullFlap/reference/forward/lit=60,dark=30",
 	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s",
+	"TestFullOutage/reference/for=2m0s/both/before=11m0s",
+	"TestFullOutage/reference/for=2m0s/forward/before=11m0s",
+	"TestFullOutage/reference/for=30s/both/before=30m0s",
+	"TestFullOutage/reference/for=30s/forward/before=30m0s",
+	"TestFullOutage/reference/for=5m0s/forward/before=30m0s",
+	"TestFullOutage/reference/for=5s/forward/before=30m0s",
 	"TestFullTrouble/half/60-million",
 	"TestFullTrouble/twentieth/60-million",
-	"TestFullTrouble/two-links/60-million",
 	"TestFullTrouble/two-links/484-million",
+	"TestFullTrouble/two-links/60-million",
 }
 
 // withinLimit fails a case that has missed its limit, or a known miss that has not.

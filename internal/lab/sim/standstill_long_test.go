@@ -48,6 +48,23 @@ func TestOnlyAnOverrunRaisesTheAlarmInAPlannedSilence(t *testing.T) {
 	}
 }
 
+func TestTheAlarmOfAMissedPassStaysThroughTheNextGap(t *testing.T) {
+	w := hastyWorld(t, 1, fastLink)
+	start := w.missionTime().Add(30 * time.Minute)
+	next := start.Add(4 * time.Hour)
+	var list []contacts.Contact
+	for _, peer := range []entry.Outpost{near, third} {
+		list = slices.Concat(list, channel(peer, far, w.missionTime(), start.Add(2*time.Hour)), channel(peer, far, next, next.Add(30*time.Hour)))
+	}
+	w.loadContacts(list, contacts.Favor{})
+	w.darken(far, start, next)
+	w.passUntil(start.Add(3 * time.Hour))
+	w.require(w.leader(near).alarmed(replica.AlarmStalled), "there is no alarm in the gap")
+	w.passUntil(next.Add(30 * time.Minute))
+	w.passUnalarmed(time.Minute)
+	w.finish()
+}
+
 // Nothing of a group is final until all of it has come, and on this link that takes over an hour.
 func TestALongCatchUpRaisesNoAlarm(t *testing.T) {
 	w := hastyWorld(t, 1, 1000)
