@@ -149,6 +149,6 @@ But nothing stops a snapshot, a trainer and every link's queue from being at the
 |---|---|---|
 | Before | | 530, 544, 508, 540 |
 | Calls within the budget, and the ceiling | 471 | Not recorded |
-| And the inbox, the cache, shards in parts, and half the floor for writes | 418, 439 | 458, 476 |
+| And the inbox, the cache, shards in parts, and half the floor for writes | 418, 439, not recorded | 458, 476, 485 |
 
 The run of 458 was stopped at 4.7 million of its 8 million payments. One of the old code, stopped at 3.7 million on the same crowded cores, had reached only 454, so a short run proves little.
