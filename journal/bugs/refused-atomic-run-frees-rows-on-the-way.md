@@ -4,8 +4,8 @@
 
 **Cause.** A refusal was taken to use the row's key up, but a refused atomic batch leaves its rows' keys unused.
 
-**Fix.** Such a run [uses those keys up first](interrupted-long-sheets-block-each-other.md), if the reservations are an earlier command's.
+**Fix.** Such a run [uses those keys up first](interrupted-long-sheets-block-each-other.md). At first it did so only if the reservations were an earlier command's, which [was not enough](cancelled-run-pays-on.md).
 
 **Test.** `payrun.TestARefusedAtomicRunCancelsItsEarlierBatch` pays twice without the fix.
 
-**Cost.** That sheet is tried once more when it is next run, even without `--retry-refused`, since its batch then has other keys.
+**Cost.** One more refusal for each row of a refused atomic sheet.

@@ -72,6 +72,7 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 			switch {
 			case isRefused(earlier[i]):
 				row.Reason, row.edited = refusalReason(earlier[i]), earlier[i].Fingerprint != row.fingerprint()
+				row.cancelled = earlier[i].Fingerprint == (&Row{Payment: unpayable(row.From, "")}).fingerprint()
 				row.attempt++
 				next = append(next, row)
 			case earlier[i].Outcome == api.OutcomeAccepted:
@@ -101,12 +102,18 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 }
 
 // recallBatch refuses an atomic run's unpaid rows if the very batch that they make was refused before.
-// That left the rows' own keys unused.
+// That left the rows' own keys unused, and giving up their reservations then cancelled those.
 func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	batch := (&sender{Run: r, atomic: true}).request(rows)
+	asSent := make([]*Row, len(rows))
+	for i, row := range rows {
+		if asSent[i] = new(*row); row.cancelled {
+			asSent[i].attempt--
+		}
+	}
+	batch := (&sender{Run: r, atomic: true}).request(asSent)
 	earlier, err := r.ask(ctx, rows[:1], 1, func(_ *Row, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
 	if err != nil {
 		return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)

@@ -73,7 +73,6 @@ type reservation struct {
 type heldKey struct {
 	chain   chainID
 	attempt uint32
-	fresh   bool // taken by this command, so no earlier one has a payment on its way under it
 }
 
 // reservations has one for each different payment among the rows to check, in an order that every run shares.
@@ -201,7 +200,7 @@ func (r *Run) takeTurns(ctx context.Context, turns []turn) error {
 		tried := map[*reservation]uint32{}
 		for i, t := range turns {
 			if answers[i].Outcome == api.OutcomeRefused && !answers[i].Replayed {
-				t.held = append(t.held, heldKey{t.marker.chain, t.marker.attempt, true})
+				t.held = append(t.held, heldKey{t.marker.chain, t.marker.attempt})
 			} else {
 				used, tried[t.reservation] = append(used, t), t.marker.attempt
 			}
@@ -261,10 +260,10 @@ func (r *Run) release(ctx context.Context, all []*reservation) {
 	all = slices.DeleteFunc(all, func(v *reservation) bool {
 		return slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" })
 	})
-	// Unless a row's own key has just been refused, the earlier command that reserved it may yet pay it.
+	// Unless a row's own key has just been refused, another command of this run may yet pay it under the same reservation.
 	var unrecorded []*Row
 	for _, v := range all {
-		if (r.Atomic || v.owner.Reason == ReasonRunStopped || v.lost()) && slices.ContainsFunc(v.held, func(key heldKey) bool { return !key.fresh }) {
+		if (r.Atomic || v.owner.Reason == ReasonRunStopped || v.lost()) && len(v.held) > 0 {
 			unrecorded = append(unrecorded, v.rows...)
 		}
 	}
@@ -273,7 +272,7 @@ func (r *Run) release(ctx context.Context, all []*reservation) {
 	for _, v := range all {
 		open := slices.ContainsFunc(v.rows, func(row *Row) bool { return closers[row] != nil && !closers[row].closed() })
 		for _, key := range v.held {
-			if key.fresh || !open {
+			if !open {
 				release := marker(v.owner)
 				release.chain, release.attempt = key.chain, key.attempt+1
 				releases = append(releases, release)

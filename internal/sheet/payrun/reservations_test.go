@@ -189,6 +189,22 @@ func TestACommandWhoseKeysWereUsedUpPaysNothing(t *testing.T) {
 	}
 }
 
+// Ann's first command reserves the row. Her second, on another machine, relies on that, and is held up. The first is then refused, and Bob pays the row.
+func TestARefusedAtomicRunCancelsALaterCommandsPayment(t *testing.T) {
+	d := newDesk(t)
+	const row = "r,a:1,a:9,1.00,Salary"
+	var held *api.PayBatchRequest
+	second := d.through(meddler{beforePay: func(r *api.PayBatchRequest) error { held = r; return errLost }})
+	meanwhile := sync.OnceFunc(func() { second.expect("unsettled", "ann", row) })
+	first := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { meanwhile(); return nil }})
+	first.atomic = true
+	first.expect("batch_refused unknown_payee", "ann", row, "s,a:1,a:999,1.00,Salary")
+	d.expect("new", "bob", row)
+	if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome == api.OutcomeAccepted {
+		t.Errorf("Ann's second command was paid too, as %s", late.Id)
+	}
+}
+
 // The first run read the clock two periods ago, and is held up again just before it pays.
 func TestARunWhoseReservationsHaveEndedPaysNothing(t *testing.T) {
 	d := newDesk(t)

@@ -80,11 +80,12 @@ type Row struct {
 	DuplicateOf string
 	KeyLost     bool
 
-	memo    string // bare
-	chain   chainID
-	attempt uint32
-	edited  bool // since its last refusal
-	allowed bool // to repeat a payment
+	memo      string // bare
+	chain     chainID
+	attempt   uint32
+	edited    bool // since its last refusal
+	cancelled bool // its last refusal only used the key up
+	allowed   bool // to repeat a payment
 }
 
 // chainID stands for a run and a reference.
