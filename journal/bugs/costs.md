@@ -1,13 +1,18 @@
 # What the round of bug fixes costs
 
-Paying a 100,000-row sheet takes twice as long as before: 1.43 s against 0.73. Steady load and capacity show no cost that
-stands clear of the noise. **The conjunction's runs were cut short, and neither they nor the sheet's are verified.**
-The fixes were timed together, so no cost can be laid on one of them. A model ran this and wrote it up.
+**Under steady load an acknowledgement takes about 60% longer:** 6.0 ms against 3.7 at p50, and 11.9 against 8.2 at p99.
+**A 100,000-row sheet takes nearly twice as long:** 1.48 s against 0.80. Capacity, finality, the catch-up and memory show
+no cost that stands clear of the noise. Every run was verified. A model ran this and wrote it up.
 
-The old commit is 3c9c54b and the new one is 080fca3. They ran alternately, old first, three times each, with fresh seeds
+The fixes were timed together, so no cost can be laid on one of them for certain. The likely cause of the slower acknowledgements
+is the [second `fdatasync`](power-cut-bad-sector-deadlock.md) with every write of the log. All 15 replicas shared one virtual disk here.
+
+## Method
+
+The old commit is 3c9c54b. The new one is a3e104c for the sheet, steady and capacity, and 6bfd38a, five commits later, for the conjunction.
+Later fixes, some of them in the sheet's code, were not timed. Old and new ran alternately, old first, three times each, with fresh seeds
 and no warm-up. The machine was a virtual one with 32 AMD EPYC cores and 125 GiB, which ran nothing else, on a shared host.
-
-## Commands
+The conjunction had a second such machine.
 
     go build -o meridian ./cmd/meridian
 
@@ -15,13 +20,16 @@ and no warm-up. The machine was a virtual one with 32 AMD EPYC cores and 125 GiB
     python3 sheet.py SEED > $D/s.csv
     ./meridian up --detach --base-port 0
     time ./meridian pay --file $D/s.csv --run a --results $D/r.csv --json
-    timeout 40 ./meridian verify --receipts $D/r.csv --json
+    ./meridian verify --json    # again, until every outpost has 100,000 final payments
     ./meridian down
     unset MERIDIAN_DIR MERIDIAN_RUNS_DIR
 
     ./meridian bench steady --duration 15s --json
     ./meridian bench capacity --outposts 1 --payments 15000000 --json
     ./meridian bench conjunction --payments 10000000 --json
+
+The sheet, steady and capacity take 90 s together, and a conjunction takes 160 s. One this small mostly waits for light, and its
+wire bytes are mostly repeats, so compare its figures only with each other.
 
 `sheet.py` is:
 
@@ -41,61 +49,69 @@ while len(s)<100000:
 
 | Figure | Old runs | New runs | Old median | New median |
 |---|---|---|---|---|
-| Sheet, wall ms | 1,173, 724, 727 | 1,452, 1,388, 1,427 | 727 | **1,427** |
-| Steady, `ack_p50_ms` | 3.92, 2.87, 2.90 | 3.39, 3.49, 2.80 | 2.90 | 3.39 |
-| Steady, `ack_p99_ms` | 9.07, 5.68, 5.32 | 6.16, 6.84, 5.54 | 5.68 | 6.16 |
-| Steady, `finality_excess_p99_s` | 8.00, 8.00, 7.77 | 7.87, 7.95, 7.83 | 8.00 | 7.87 |
-| Steady, peak memory in MiB | 322.7, 325.1, 307.4 | 312.3, 313.5, 316.0 | 322.7 | 313.5 |
-| Capacity, millions a second | 1.675, 1.647, 1.584 | 1.589, 1.577, 1.587 | 1.647 | 1.587 |
-| Capacity, `ack_p50_ms` | 15.95, 16.22, 16.86 | 16.72, 17.02, 16.91 | 16.22 | 16.91 |
-| Capacity, `ack_p99_ms` | 32.5, 36.1, 33.5 | 34.7, 34.4, 32.0 | 33.5 | 34.4 |
-| Capacity, peak memory in MiB | 427.6, 425.3, 424.5 | 423.4, 429.0, 425.2 | 425.3 | 425.2 |
-| Conjunction (cut short), `live_excess_p50_s` | 22.0, 22.4, 22.1 | 21.9, 22.2, 22.2 | 22.1 | 22.2 |
-| Conjunction (cut short), `live_excess_p99_s` | 38.3, 36.1, 35.7 | 35.7, 35.6, 36.3 | 36.1 | 35.7 |
-| Conjunction (cut short), `credits_excess_p50_s` | 19.1, 18.8, 19.0 | 18.7, 19.4, 19.3 | 19.0 | 19.3 |
-| Conjunction (cut short), `credits_excess_p99_s` | 36.0, 36.2, 36.4 | 37.6, 37.7, 38.2 | 36.2 | 37.7 |
+| Sheet, wall ms | 1,152, 800, 759 | 1,595, 1,481, 1,478 | 800 | **1,481** |
+| Steady, `ack_p50_ms` | 4.08, 3.42, 3.70 | 6.52, 5.98, 5.41 | 3.70 | **5.98** |
+| Steady, `ack_p99_ms` | 14.30, 6.24, 8.22 | 11.92, 12.03, 9.82 | 8.22 | **11.92** |
+| Steady, `finality_excess_p99_s` | 8.11, 7.86, 7.89 | 8.23, 8.17, 8.06 | 7.89 | 8.17 |
+| Steady, peak MiB | 320.1, 309.4, 311.3 | 313.3, 313.9, 326.8 | 311.3 | 313.9 |
+| Capacity, millions a second | 1.421, 1.618, 1.514 | 1.404, 1.556, 1.515 | 1.514 | 1.515 |
+| Capacity, `ack_p50_ms` | 18.64, 16.48, 17.73 | 19.26, 17.36, 17.74 | 17.73 | 17.74 |
+| Capacity, `ack_p99_ms` | 38.6, 34.1, 35.8 | 39.5, 34.4, 34.4 | 35.8 | 34.4 |
+| Capacity, peak MiB | 424.3, 426.9, 425.0 | 429.2, 427.5, 423.5 | 425.0 | 427.5 |
+| Conjunction, `catchup_s` | 3,022, 3,005, 2,986 | 2,991, 2,992, 2,983 | 3,005 | 2,991 |
+| Conjunction, `live_excess_p99_s` | 45.2, 38.2, 35.8 | 35.6, 36.5, 35.7 | 38.2 | 35.7 |
+| Conjunction, `credits_excess_p99_s` | 37.1, 36.6, 36.2 | 35.9, 36.5, 35.6 | 36.6 | 35.9 |
+| Conjunction, `ack_p50_ms` | 5.43, 4.45, 3.35 | 5.61, 5.35, 4.84 | 4.45 | 5.35 |
+| Conjunction, `ack_p99_ms` | 29.5, 19.0, 13.3 | 17.4, 25.9, 15.9 | 19.0 | 17.4 |
+| Conjunction, `wire_bytes_per_payment` | 72.45, 72.81, 74.69 | 74.45, 73.55, 75.60 | 72.81 | 74.45 |
+| Conjunction, peak MiB | 440.6, 440.1, 440.6 | 441.1, 440.6, 442.4 | 440.6 | 441.1 |
 
-| Seeds | Old runs | New runs |
+| | Old runs | New runs |
 |---|---|---|
-| Sheet | 238664984, 3102914521, 371148687 | 870260252, 610970220, 456222672 |
-| Steady | 2398354593, 3546135864, 3406574166 | 502069284, 710211564, 2805469939 |
-| Capacity | 2817798248, 2683575876, 2203916644 | 849920091, 458210333, 1505197718 |
+| Sheet's seed | 200712722, 1363049291, 211149372 | 854377929, 1581142510, 2366191827 |
+| Steady's seed | 1770636986, 3827959672, 3307449181 | 1483780442, 4213435736, 2715683199 |
+| Capacity's seed | 3066244136, 1614757434, 3076433352 | 2762148409, 1482601566, 3343794572 |
+| Conjunction's seed | 2175262081, 16900430, 957400272 | 1694088942, 2822000800, 1962837667 |
+| Seconds that the CPUs waited for the host: sheet, steady and capacity | 37, 7, 14 | 24, 19, 7 |
+| The same in the conjunction | 196, 178, 12 | 28, 15, 7 |
 
 ## What was checked
 
-- All 12 runs of steady and capacity said `verified`.
-- The model limited each round to 250 seconds to meet a deadline, which was too short. All six conjunctions were interrupted
-  after about 150 s, before their reports. Their figures above come from the end of what they had logged. Their seeds,
-  catch-up times, acknowledgement times, wire bytes and memory were not captured. They were not run again.
-- Each `pay` exited with 0 and reported 100,000 new rows, none refused or unsettled. All six runs of `verify --receipts`
-  were stopped at 40 s. The old commit then printed `verified` and `complete`, but with no receipt final and all 100,000
-  pending, so that doesn't count. The new commit said that it was interrupted before it had finished, and gave no verdict.
+- All 18 runs of `bench` said `verified`, with no findings.
+- Each of the six sheets reported 100,000 new rows, none refused or unsettled, and its results file had 100,000 different accepted ids.
+  `verify` then said `verified` and `complete`, with exactly 100,000 final payments and the same hash at all five outposts.
+  Rows were not compared with the history one by one, because the old commit's `verify --receipts` is too slow.
 
-## What is beyond the runs' range
+## What stands clear of the noise
 
-- The sheet is. Its fastest new run is 0.22 s slower than its slowest old one, and the medians are 0.70 s apart. One size was
-  timed, on a fresh network, so this doesn't show whether the cost is fixed or grows with the rows.
-- The conjunction's `credits_excess_p99_s` is up 4%, and every new run is worse than every old one. Its p50 is up 2%, just
-  above the old range, and those ranges overlap. Both come from unverified runs, so they need timing again.
-- Capacity's `ack_p50_ms` is up 4%, just above the old range. The ranges overlap.
-- Every other new median is within the old range. That includes steady's acknowledgements, up 17% at p50 and 9% at p99,
-  and capacity, down 3.6% and barely within it. Capacity was down in the earlier timing too, so a small cost may be real.
-  Three runs can't settle costs of that size.
+- Steady's `ack_p50_ms` is up 62%, or 2.3 ms, and every new run is worse than every old one.
+- Steady's `ack_p99_ms` is up 45%. That is within the old range only because of the first old run, in which the CPUs waited longest for the host.
+  Every new run is worse than the other two old ones, so take the cost as real.
+- The sheet is up 85%, or 0.68 s, and every new run is worse than every old one. One size was timed, on a fresh network,
+  so this doesn't show whether the cost is fixed or grows with the rows.
+- Steady's `finality_excess_p99_s` is up 0.28 mission seconds, which is 5 wall ms. Capacity's and the conjunction's memory are up by under 1%.
+  These three medians are just above the old ranges, and the ranges overlap.
+- **The conjunction's medians flatter the new commit.** The host was busy during the first two old runs, so the lower figures are no gain.
+  In the third pair, where it was quiet for both, `ack_p50_ms` went from 3.35 to 4.84 and `ack_p99_ms` from 13.3 to 15.9,
+  while the catch-up and both excesses were no worse.
+- Wire bytes are up 2%, within the old range, though each new run is 1 to 3% above the old one before it. Three runs can't settle a cost of that size.
 
-The CPUs waited for the host for 31, 54 and 12 s in all in the old rounds, and for 14, 18 and 20 s in the new ones.
-The first old round has the slowest old sheet and the worst steady acknowledgements, and so widens the old ranges.
+## Earlier timings
 
-## The earlier timing, of 9e81e60
+These are medians of three runs each, old then new, from before the second `fdatasync`. The old commit is 3c9c54b in both. The sheets were not verified.
+Steady ran for 25 s at 9e81e60. At 080fca3 the model's time limit cut all six conjunctions short, so their figures are unverified.
+The 4% more `credits_excess_p99_s` that they showed did not come back.
 
-These are medians of three runs each, with steady at 25 s. All runs of `bench` were verified, and the sheet's were not.
-They are the only complete conjunctions. One this small mostly waits for light, so compare its figures only with each other.
-
-| Figure | 3c9c54b | 9e81e60 |
+| Figure | 9e81e60 | 080fca3 |
 |---|---|---|
-| Sheet, wall ms | 738 | 1,474 |
-| Steady, `ack_p50_ms` and `ack_p99_ms` | 3.23, 6.56 | 3.42, 6.58 |
-| Steady, `finality_excess_p99_s` | 7.90 | 7.86 |
-| Capacity, millions a second | 1.694 | 1.654 |
-| Conjunction, `catchup_s` and `live_excess_p99_s` | 2,995, 36.2 | 2,980, 36.6 |
-| Conjunction, `ack_p99_ms` | 13.6 | 15.9 |
-| Conjunction, wire bytes a payment and peak MiB | 74.61, 440.8 | 74.27, 441.8 |
+| Sheet, wall ms | 738, 1,474 | 727, 1,427 |
+| Steady, `ack_p50_ms` | 3.23, 3.42 | 2.90, 3.39 |
+| Steady, `ack_p99_ms` | 6.56, 6.58 | 5.68, 6.16 |
+| Steady, `finality_excess_p99_s` | 7.90, 7.86 | 8.00, 7.87 |
+| Capacity, millions a second | 1.694, 1.654 | 1.647, 1.587 |
+| Conjunction, `catchup_s` | 2,995, 2,980 | |
+| Conjunction, `live_excess_p99_s` | 36.2, 36.6 | 36.1, 35.7 |
+| Conjunction, `credits_excess_p99_s` | | 36.2, 37.7 |
+| Conjunction, `ack_p99_ms` | 13.6, 15.9 | |
+| Conjunction, `wire_bytes_per_payment` | 74.61, 74.27 | |
+| Conjunction, peak MiB | 440.8, 441.8 | |
