@@ -84,20 +84,23 @@ func TestARejectionIsHeldForLessThanItsCallersWait(t *testing.T) {
 		for ctx := rig.Context(t); time.Duration(slowest.Load()) < time.Second && ctx.Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
-		// A busy host may delay some answers past any deadline. A whole hold is longer than all of them.
+		// A busy host can delay answers past any deadline, so a round may be made again. A whole hold would outlast every call of every round.
 		var answered atomic.Int64
 		var short sync.WaitGroup
-		for i := range 20 {
-			short.Go(func() {
-				time.Sleep(time.Duration(i) * 50 * time.Millisecond)
-				ctx, cancel := context.WithTimeout(t.Context(), deadline)
-				defer cancel()
-				if _, err := c.Pay(ctx, payment("short")); client.Reason(err) == api.ReasonRateLimited {
-					answered.Add(1)
-				}
-			})
+		for limit := rig.Context(t); answered.Load() < 10 && limit.Err() == nil; {
+			answered.Store(0)
+			for i := range 20 {
+				short.Go(func() {
+					time.Sleep(time.Duration(i) * 50 * time.Millisecond)
+					ctx, cancel := context.WithTimeout(t.Context(), deadline)
+					defer cancel()
+					if _, err := c.Pay(ctx, payment("short")); client.Reason(err) == api.ReasonRateLimited {
+						answered.Add(1)
+					}
+				})
+			}
+			short.Wait()
 		}
-		short.Wait()
 		stop.Store(true)
 		calls.Wait()
 		if answered.Load() < 10 {

@@ -135,7 +135,7 @@ share of 400 would be far too small whenever it is the only one that is busy. So
 | Models | 56 | The same | About 30 |
 | A trainer | 45 | The same | 0 to 25 |
 | A snapshot's state, and old values kept for it | 27 and 57 | The same | 0 or 27 |
-| Calls | 496, and a quarter more for light tokens | 56, and light tokens' short calls | 10 to 25 |
+| Calls | 496, and a quarter more for light tokens | 56, 24 more for light tokens, and their smallest calls | 10 to 25 |
 | The cache of blocks | 48 | 12 | With the next row, 10 to 28 |
 | Home's unsealed blocks, and an Offer's | 16 and 48 | The same, but fed less | |
 | The inbox | 32 | 16 | 10 to 24 |

@@ -13,6 +13,12 @@ type Heap interface {
 // poolFloors are what calls get however full the heap is. They hold 3 full batches, 1,000 feeds and 16,000 rows of pages.
 var poolFloors = [pools]int64{poolWrites: 16 << 20, poolReads: 24 << 20, poolPages: 16 << 20}
 
+const (
+	// smallCall holds the longest single payment. lightReserve is beyond the budget, so that heavy tokens can't shut light ones out.
+	smallCall    = 8 << 10
+	lightReserve = 8 << 20
+)
+
 // sparedConnections may stay idle however full the heap is.
 const sparedConnections = 1000
 
@@ -38,10 +44,19 @@ func (ss *shares) budgetOf(p pool) int64 {
 	return max(ss.budget.Load()-(ss.memory.total()-ss.memory[p].Load()), poolFloors[p])
 }
 
+// lightLimit is a pool's limit for a request or page of so many bytes, of a token that has little in progress.
+// Only one as small as a single payment or balance is let in whatever the heap holds.
+func (ss *shares) lightLimit(p pool, bytes int64) int64 {
+	if bytes <= smallCall {
+		return withReserve(poolLimits[p])
+	}
+	return min(withReserve(poolLimits[p]), ss.budgetOf(p)+lightReserve)
+}
+
 // overBudget reports whether calls and their connections should give memory back.
 func (ss *shares) overBudget() bool { return ss.memory.total() > ss.budget.Load() }
 
-// mayWait reports whether a read may be held. Every other call of a light token ends soon, and so is let in beyond the budget.
+// mayWait reports whether a read may be held. A small one was let in beyond the budget, since most end at once.
 func (c *caller) mayWait() bool {
 	c.waits = c.waits || c.shares.memory[poolReads].Load()-c.common.bytes < c.shares.budgetOf(poolReads)
 	return c.waits

@@ -1,9 +1,10 @@
 package service_test
 
 import (
+	"context"
 	"errors"
 	"os"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/folder"
 	"meridian.example/meridian/internal/service"
 )
 
@@ -30,56 +33,82 @@ func (h *fakeHeap) set(t *testing.T, spare int64) {
 	eventually(t, "the server to measure the heap", func() bool { return h.collections.Load() > seen+2 })
 }
 
-func startWithHeap(t *testing.T) (*rig.Network, *fakeHeap) {
+// crowdedNode makes its server look as if other calls held 40 MiB of each pool. That is far within their limits, and above their floors.
+type crowdedNode struct {
+	service.Node
+	once *sync.Once
+}
+
+func (n crowdedNode) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
+	n.once.Do(func() { service.Occupy(ctx, 40<<20) })
+	return n.Node.Submit(ctx, b)
+}
+
+func startCrowded(t *testing.T) (*rig.Network, *fakeHeap) {
 	heap := new(fakeHeap)
-	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) { c.Heap = heap }})
-	rig.Must(n.Client(0, 0, client.Config{}).GetHistory(rig.Context(t), &api.HistoryRequest{Wait: wait}))(t)
+	n := rig.Start(t, rig.Options{
+		Replicas: 1, Configure: func(c *service.Config) { c.Heap = heap },
+		Node: func(t testing.TB, r *folder.Replica) service.Node { return crowdedNode{rig.Real(t, r), new(sync.Once)} },
+	})
+	rig.Must(n.Client(0, 0, client.Config{}).Pay(rig.Context(t), payment("first")))(t)
 	return n, heap
 }
 
+// wantOverloaded asks again if a busy host made the replica fail in another way.
+func wantOverloaded(t *testing.T, what string, call func() error) {
+	t.Helper()
+	eventually(t, what+" to be turned away", func() bool {
+		err := call()
+		if err == nil {
+			t.Fatal(what, "was let in")
+		}
+		return client.Reason(err) == api.ReasonOverloaded
+	})
+}
+
 func TestAFullHeapTurnsLargeWritesAwayAndNoSmallOne(t *testing.T) {
-	n, heap := startWithHeap(t)
-	gateway := triesOnce(n, n.Mint(token.Claims{Role: token.Gateway}))
-	large := func() error {
-		_, err := gateway.PayBatch(rig.Context(t), batchFrom("earth-1:1", client.NewKey(), 1000, 1))
+	t.Parallel()
+	n, heap := startCrowded(t)
+	gateway, holder := n.Mint(token.Claims{Role: token.Gateway}), holderToken(n, 1)
+	batch := func(c *client.Client, rows int) error {
+		_, err := c.PayBatch(rig.Context(t), batchFrom("earth-1:1", client.NewKey(), rows, 1))
 		return err
 	}
-	heap.set(t, -1)
-	equal(t, "a batch with no other in progress", large(), nil)
-
-	// This is within the token's share and the pool's limit, and above the pool's floor.
-	sent := []byte(strings.Repeat(" ", 6<<20))
-	startCall(t, n, n.Mint(token.Claims{Role: token.Gateway}), apiconnect.LedgerPayBatchProcedure, "application/json", 2*len(sent), sent)
-	eventually(t, "a batch to be turned away", func() bool { return client.Reason(large()) == api.ReasonOverloaded })
-	rig.Must(triesOnce(n, holderToken(n, 1)).Pay(rig.Context(t), payment("small")))(t)
-	rig.Must(triesOnce(n, n.Mint(token.Claims{Role: token.Operator})).Freeze(rig.Context(t), &api.FreezeRequest{Key: "f", Account: "earth-1:3"}))(t)
+	heap.set(t, -32<<20)
+	wantOverloaded(t, "a gateway's batch", func() error { return batch(triesOnce(n, gateway), 1000) })
+	wantOverloaded(t, "a light token's batch", func() error { return batch(triesOnce(n, holder), 100) })
+	rig.Must(n.Client(0, 0, client.Config{Token: holder}).Pay(rig.Context(t), payment("small")))(t)
+	rig.Must(n.Client(0, 0, client.Config{}).Freeze(rig.Context(t), &api.FreezeRequest{Key: "f", Account: "earth-1:3"}))(t)
 
 	heap.set(t, 64<<20)
-	equal(t, "a batch once the heap has room", large(), nil)
+	equal(t, "a batch once the heap has room", batch(n.Client(0, 0, client.Config{Token: gateway}), 1000), nil)
 }
 
 func TestAFullHeapTakesNoMoreFeedsAndClosesIdleConnections(t *testing.T) {
-	const feeds, idle, query = 1030, 20, `{"account":"earth-1:1"}`
-	n, heap := startWithHeap(t)
+	const idle = 1020 // which is within a gateway's share
+	n, heap := startCrowded(t)
 	heap.set(t, 64<<20)
-	auditor := n.Mint(token.Claims{Role: token.Auditor})
-	keepFeedsOpen(t, n, auditor, query, feeds)
-	awaitHeld(t, n, feeds)
-	var calls []rawCall
-	for range idle {
-		calls = append(calls, startCall(t, n, auditor, apiconnect.LedgerLocateProcedure, "application/json", 2, []byte("{}")))
-		calls[len(calls)-1].answer()
-	}
-
-	heap.set(t, -1)
-	holder := triesOnce(n, holderToken(n, 1))
-	page := rig.Must(holder.GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:1"}))(t)
-	_, err := holder.GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:1", Cursor: page.Cursor, Wait: wait})
-	wantReason(t, err, api.ReasonOverloaded)
-	for _, call := range calls {
-		_ = call.SetReadDeadline(time.Now().Add(30 * time.Second))
-		if _, err := call.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Fatal("an idle connection was kept")
+	gateway := n.Mint(token.Claims{Role: token.Gateway})
+	var oldest rawCall
+	for i := range idle {
+		call := startCall(t, n, gateway, apiconnect.LedgerLocateProcedure, "application/json", 2, []byte("{}"))
+		if call.answer(); i == 0 {
+			oldest = call
 		}
 	}
+
+	heap.set(t, -32<<20)
+	_ = oldest.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := oldest.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("an idle connection was kept")
+	}
+	holder := holderToken(n, 5)
+	page := rig.Must(n.Client(0, 0, client.Config{Token: holder}).GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:5"}))(t)
+	eventually(t, "a read that would wait to be turned away", func() bool {
+		next, err := triesOnce(n, holder).GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:5", Cursor: page.Cursor, Wait: wait})
+		if err == nil {
+			page = next // it had an entry to give
+		}
+		return client.Reason(err) == api.ReasonOverloaded
+	})
 }

@@ -161,7 +161,7 @@ func (c *caller) take(declared, arrived int64) *rpc.Problem {
 	case c.class == classUrgent:
 		common = withReserve(common) + urgentRoom
 	case c.own.used.Load() <= lightUse:
-		common = withReserve(common)
+		common = c.shares.lightLimit(p, max(declared, arrived))
 	default:
 		common = min(common, c.shares.budgetOf(p))
 	}
@@ -179,10 +179,7 @@ func (c *caller) takePage(bytes int64) *rpc.Problem {
 	}
 	common := min(poolLimits[poolPages], c.shares.budgetOf(poolPages))
 	if c.ownPage.used.Load()-c.ownPage.bytes <= lightUse {
-		if bytes <= lightUse { // so that a short page always has the whole reserve
-			common = poolLimits[poolPages]
-		}
-		common = withReserve(common)
+		common = c.shares.lightLimit(poolPages, bytes)
 	}
 	if !c.commonPage.raise(bytes, common) {
 		return errOverloaded

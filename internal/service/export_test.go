@@ -15,6 +15,13 @@ func FillPages(ctx context.Context) (empty func()) {
 // Charged gives a function for the memory that all calls are charged at the server of a call.
 func Charged(ctx context.Context) func() int64 { return callerOf(ctx).shares.memory.total }
 
+// Occupy makes the server of a call look as if other calls held so many bytes of each pool.
+func Occupy(ctx context.Context, bytes int64) {
+	for p := range pools {
+		callerOf(ctx).shares.memory[p].Add(bytes)
+	}
+}
+
 // IsCall reports whether ctx is that of a call, and not of the server's own upkeep.
 func IsCall(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
 

@@ -18,5 +18,7 @@ fall to their floors. The collector's limit has a ceiling. Shards go into chunks
 **What failed.** A first attempt gave every token only a holder's room for writes while the live heap was over 320 MiB. It left the collector and the links alone, and peaked at 525, 483 and 523 MiB.
 The budget for calls and the ceiling, without the links and the cache, still let the heap reach 471 MiB: the runtime gives a collection room to finish, whatever its limit.
 
+[Many light tokens](light-tokens-pass-memory.md) got past the first version of the budget.
+
 **Cost.** None while the heap is within its budget. Beyond it a gateway has about three full batches in progress, new feeds past 1,000 get `overloaded`, a merge decodes blocks again,
 and a leader that is already 16 MiB behind its links drops pieces, which come again a round trip later.
