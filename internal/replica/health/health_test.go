@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -196,4 +197,19 @@ func TestAProbeThatNeedsASecondFlightCountsNoRoundTripTwice(t *testing.T) {
 	if got := path.waits(time.Second + trip)[RoundTrip]; got != trip {
 		t.Errorf("a round trip of %v counts as %v", trip, got)
 	}
+}
+
+// All three machines are short of CPU alike, and only the first has a narrow card.
+func TestKnownIssueANarrowCardIsExcusedOnABusyMachine(t *testing.T) {
+	named := func(cpu CPU) bool {
+		judge, slow := NewJudge(3), false
+		for range usualRounds {
+			slow = judge.Look([]*Figures{{CPU: cpu, Waits: Waits{RoundTrip: 500 * time.Millisecond}}, {CPU: cpu}, {CPU: cpu}})[0].Slow
+		}
+		return slow
+	}
+	if !named(CPU{}) {
+		t.Fatal("it is not named even on an idle machine")
+	}
+	knowntest.ExpectFailure(t, named(CPU{Queued: time.Millisecond}), "a replica that makes others wait half a second is not named")
 }
