@@ -56,6 +56,26 @@ func TestKnownIssueLiveEntriesWaitOnAVerySlowLink(t *testing.T) {
 	knowntest.ExpectFailure(t, late <= limit, "the live p99 is %v beyond light time, want at most %v", late, limit)
 }
 
+// A paused process reads the beacons that waited. If it stalls again between two, the second seems to be on time.
+func TestKnownIssueABeaconThatWaitedCountsAfterASecondStall(t *testing.T) {
+	const delay, pause = 5 * time.Minute, 20 * time.Minute
+	w := newWorld(t, pair(delay, 2e6), 1, 1, Options{})
+	w.run(3 * delay)
+	far := w.outposts[earth2].leader
+	r, paused := far.in[earth1], far.Clock().Add(-delay)
+	w.setChannelDark(bothWays, true)
+	w.run(pause)
+	r.ahead = nil // as after any silence
+	for i := range time.Duration(2) {
+		waited := beacon{clock: paused.Add(i * far.timing.round), pace: 2e6}
+		if err := r.hearBeacon(waited.shard(), w.now()); err != nil {
+			t.Fatal(err)
+		}
+		w.run(far.timing.round)
+	}
+	knowntest.ExpectFailure(t, r.delay < 2*delay, "the delay is measured as %v, where it is %v", r.delay, delay)
+}
+
 // The limit is about what one link needs for a group of each of the four streams.
 func TestKnownIssueFinalityStandsStillWithTwoNarrowLinks(t *testing.T) {
 	t.Parallel()

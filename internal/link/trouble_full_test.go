@@ -50,7 +50,8 @@ func TestFullTrouble(t *testing.T) {
 				c.shrink, c.loss, c.payments, c.lightTimes, c.farOnly = 1, 0.02, payments, 1.3, true
 				o := c.run(t)
 				t.Log(t.Name(), o)
-				withinLimit(t, o.overFloor() <= test.limit && o.live <= test.live, "want at most %.2f times the floor, and a live p99 of %v", test.limit, test.live)
+				withinLimit(t, o.overFloor() <= test.limit, "want at most %.2f times the floor", test.limit)
+				atMost(t, "the live p99", o.live, test.live)
 			})
 		}
 	}

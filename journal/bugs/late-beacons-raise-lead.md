@@ -10,3 +10,7 @@ which the kernel's time of arrival would not. Holding the lead to the plan's del
 **Test.** `TestBeaconsThatWaitedOutAPauseChangeNoDelay`, which checks both ends. In the script the stamps stay 5 minutes ahead.
 
 **Cost.** A delay that changed in a blackout is learned from the second beacon, 10 s later.
+
+**Still open.** On a host with a load of 300, the script once showed stamps 32 minutes ahead again, and the lead came back after 8 minutes. The run was not traced. The likely cause is a second stall, of about
+one beacon's spacing, between two beacons that had waited. The later one then seems on time, and after a silence no earlier beacon outvotes it. `TestKnownIssueABeaconThatWaitedCountsAfterASecondStall` does that, with a pause of 20 minutes.
+Asking for several on time in a row should cure it. That changes when every link learns its delay, and there was no time left to test it.

@@ -24,9 +24,10 @@ stated 250 kbit/s, the live p99 was 93 minutes beyond light time. One round trip
 **Wrong guesses.** An earlier attempt tried the second change alone, saw no gain and took it out: the first cause hid it. Groups for a starved link's batches were left out at first, since they gained nothing here, and
 without them the test's own seed met its limit by two seconds. But at a twentieth of 2 Mbit/s (`TestFullTrouble`) they take the live p99 from 72 minutes to 45.
 
-**Tests.** `TestLiveEntriesWaitNoSecondRoundTripOnAVerySlowLink` allows 54 minutes. `policy.TestNext` has a case for the half. Only `TestFullTrouble` shows the third cause, in a case that is marked for its ratio.
+**Tests.** `TestLiveEntriesWaitNoSecondRoundTripOnAVerySlowLink` allows 54 minutes. `policy.TestNext` has a case for the half. Only `TestFullTrouble` shows the third cause, in its case of a twentieth and 60 million payments.
 
 **What is left.** Three of the eight seeds miss the target of 46 minutes, by 1 to 6. Once the loss is known, 46 minutes of live entries must cross a link that delivers 67 shards a minute, and
 they go smallest first. `TestKnownIssueLiveEntriesWaitOnAVerySlowLink` stays marked, with its seed and its limit, at 47 minutes.
 
 **Cost.** It is on a catch-up's path. That backlog took 148 to 151 minutes over the eight seeds, and 148 in the first seed before.
+[Some small catch-ups](full-size-link-tests.md) take 2 to 3% longer.
