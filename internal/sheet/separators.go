@@ -80,13 +80,13 @@ func (t *textTable) shiftedAmount(row int, cells []string, line string) error {
 	inText := mayBeText && (slices.Contains(t.places, place-1) || slices.ContainsFunc(cells[afterAccounts:place], func(cell string) bool {
 		return hasWords(cell) && (whole || endsInCents.MatchString(cell))
 	}))
-	for column := place; column < len(cells); column++ {
+	for column := afterAccounts; column < len(cells); column++ {
 		if !resemblesAmount(cells[column]) {
 			continue
 		}
 		t.count(column, cells[column])
 		switch d := (doubt{row, column, cells[place], cells[column], inText}); {
-		case column == place || quoted || full && !mayBeText:
+		case column <= place || quoted || full && !mayBeText:
 		case !full, whole && column == place+1 && t.Separator == ',',
 			t.typed(line, cells[place]+string(t.Separator)) && !t.typed(line, cells[place-1]): // spaced as text is, and cells here are not
 			return t.ambiguous(d)
@@ -111,7 +111,7 @@ type habits struct {
 	doubts      []doubt
 }
 
-// columnHabit is about the sums in the amount's column, or in a later one.
+// columnHabit is about the sums in a column after the accounts.
 type columnHabit struct {
 	numbers       int
 	whole, padded bool // some are like 12, and some like 12.50 or 12.00
@@ -137,7 +137,12 @@ func (h *habits) count(column int, number string) {
 
 // fits reports whether a doubtful row is written as the others are, in a file that a spreadsheet could have saved.
 func (t *textTable) fits(d doubt) bool {
-	if !t.ragged && !t.wordsBefore && !d.inText { // a column of numbers, such as the tax, is no text that could go on
+	// A column of numbers, such as the tax, is no text that could go on. But a number that was split, as 1,500.00 is, leaves a part unlike its column.
+	split := false
+	for column, habit := range t.sums {
+		split = split || column <= t.places[t.amount] && habit.mixed()
+	}
+	if !t.ragged && !t.wordsBefore && !d.inText && !split {
 		return true
 	}
 	own, later := t.sums[t.places[t.amount]], t.sums[d.column]

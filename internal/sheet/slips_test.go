@@ -166,6 +166,8 @@ func TestAColumnOfNumbersIsNoTextThatCouldShiftTheAmount(t *testing.T) {
 		"tax,amount,memo,advance / 3.00,1310.00,March,0 / 3.00,95.00,March,12.50":                 true,
 		"hours,amount,memo,year / 38,1310,March,3650.50 / 20,95,March,285.00":                     true,
 
+		"gross,tax,amount,memo / 1,500.00,300.00,1200.00 / 900.00,90.00,810.00,March": false,
+
 		"memo,tax,amount,hours / Fees 1.50,2.50,300.00,1310.00":               false,
 		"memo,amount,hours / 1.50,2.50,1310.00":                               false,
 		"fees,amount,hours / 1.50,2.50,1310.00 / none,95.00,":                 false,
