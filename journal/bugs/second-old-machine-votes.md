@@ -6,3 +6,6 @@ A replica was moved twice under the third release, and the outpost then reached 
 and lowered its guard. The second machine then voted, and elected a leader that lacked 20 acknowledged payments. With all three replicas back, the outpost took no payment.
 
 No step back is possible once the outpost is in format 4, so a replica that knows that format to be committed should never lower the guard.
+
+Whether that leader wins again once the others are back is a matter of chance, so the script here ends at the vote.
+It did in 20 of 34 runs. No payment was shown to be lost, but three runs that served again answered fewer than 20 of the look-ups, which was not explained.

@@ -47,22 +47,9 @@ def case(net):
         x.start()
         time.sleep(5)
         print(f"old machine {olds.index(x) + 1}: {x.role()}, exits {x.exits}; mars/3: {c.role()}, term {term} -> {c.status()['replica']['term']}")
-        fresh = c.pay(timeout=2)[1].get("id")
         x.kill()
-    print("the 20 were", paid["k0"], "to", paid["k19"], "| beside the old machine a new payment gets", fresh)
-    y.program = net.newest
-    y.start(), a.start()
-    if not wait(None, lambda: any(m.pay(timeout=2)[0] == 200 for m in ms), 15):
-        for m in ms:
-            print(m.name, {k: v for k, v in m.status().get("replica", {}).items() if k in ("role", "term", "commit", "why")})
-        c.restart()
-        again = wait(None, lambda: any(m.pay(timeout=2)[0] == 200 for m in ms), 12)
-        time.sleep(4)
-        codes = again and [[m.call("GetPayment", {"payer": "mars:1", "key": key}, 1)[0] for key in paid] for m in ms]
-        return True, "BUG: all three replicas are up, and take no payment for 15 s; after a restart of mars/3 " + (f"they do, and the 20 look-ups at each give {[{k: r.count(k) for k in set(r)} for r in codes]}" if again else "still none")
-    time.sleep(3)
-    lost = [id for key, id in paid.items() if wait("a look-up", lambda: (code := c.call("GetPayment", {"payer": "mars:1", "key": key})[0]) in (200, 404) and code) == 404]
-    return bool(lost), f"BUG: {len(lost)} of 20 acknowledged payments are lost" if lost else "ok: all 20 payments are there"
+    voted = c.status()["replica"]["term"] != term  # alone, mars/3 wins no pre-vote
+    return voted, f"the old machine {'voted' if voted else 'did not vote'} for mars/3, which lacks {len(paid)} acknowledged payments"
 
 
 run(case, program=os.environ["MERIDIAN_V3"])
