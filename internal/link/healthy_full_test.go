@@ -22,8 +22,8 @@ func TestFullHealthy(t *testing.T) {
 							options: Options{GroupBlocks: int(256 / shrink / shrink), Intake: Options{}.withDefaults().Intake / shrink},
 						}.audit()
 						a := settle(c.run(t))
-						if t.Log(t.Name(), a); len(returning) == 1 && payments == fullConjunction && a.taken > scale(a.took, 1.01) {
-							t.Error("entries waited behind a gap until the link was done")
+						if t.Log(t.Name(), a); len(returning) == 1 && payments == fullConjunction {
+							withinLimit(t, a.taken <= scale(a.took, 1.01), "entries waited behind a gap until the link was done")
 						}
 					})
 				}

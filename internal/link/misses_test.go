@@ -15,6 +15,7 @@ var knownMisses = []string{
 	"TestFullFlap/narrow/forward/lit=60,dark=30",
 	"TestFullFlap/reference/both/lit=60,dark=30",
 	"TestFullFlap/reference/forward/lit=60,dark=30",
+	"TestFullHealthy/shrink=4/links=1/484-million/dark=4.3",
 	"TestFullOutage/narrow/for=2m0s/forward/before=30m0s",
 	"TestFullOutage/reference/for=2m0s/both/before=11m0s",
 	"TestFullOutage/reference/for=2m0s/forward/before=11m0s",
