@@ -36,14 +36,10 @@ type gossip struct {
 	// surveyed is the part of this replica's description that takes I/O to find out.
 	surveyed  atomic.Pointer[MemberStatus]
 	unreached atomic.Uint64
+	growth    growth
 
 	mu     sync.Mutex
 	latest []MemberStatus
-	// first is the replica's size when first known, to tell how fast it grows.
-	first struct {
-		bytes int64
-		at    time.Duration
-	}
 }
 
 // newGossip completes g, whose dependencies are set.
@@ -59,6 +55,7 @@ func (g *gossip) survey() *MemberStatus {
 	s := &MemberStatus{Slot: g.slot, ReadsFormat: link.Format}
 	if l := g.state.ledger.Load(); l != nil {
 		s.HistoryBytes, s.KeyBytes = l.Bytes()
+		g.growth.observe(size{s.HistoryBytes + s.KeyBytes, l.Summary().Reading, g.net.Mission(g.now())})
 	}
 	g.host.Describe(s)
 	if was := g.surveyed.Swap(s); s.CertTrouble != was.CertTrouble && s.CertTrouble != "" {
@@ -100,9 +97,6 @@ func (g *gossip) record(s MemberStatus) {
 	s.wallAhead = s.Wall.Sub(g.host.Wall())
 	g.mu.Lock()
 	g.latest[s.Slot] = s
-	if s.Slot == g.slot && g.first.bytes == 0 && s.Applied >= s.Commit {
-		g.first.bytes, g.first.at = s.HistoryBytes+s.KeyBytes, g.now()
-	}
 	g.mu.Unlock()
 	g.onReplicas(g.all())
 }
@@ -170,16 +164,4 @@ func (g *gossip) formatOf(undescribed func(slot int) int) ledger.Format {
 		format = min(format, max(ledger.Format(reads), ledger.Format1))
 	}
 	return format
-}
-
-// diskDays is the mission days until spare bytes are used up at the growth seen so far, or -1 if that is unknown.
-func (g *gossip) diskDays(spare int64) float64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	self := g.latest[g.slot]
-	grown, span := self.HistoryBytes+self.KeyBytes-g.first.bytes, g.net.Mission(g.now()-g.first.at)
-	if g.first.bytes == 0 || grown <= 0 || span < time.Minute {
-		return -1
-	}
-	return float64(spare) / float64(grown) * span.Hours() / 24
 }

@@ -49,7 +49,7 @@ func (r *Replica) outposts() []OutpostStatus {
 // ownStatus describes this outpost as of s, which is nil before the ledger has been opened.
 func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	g, replicas := r.group.status(), r.gossip.all()
-	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.diskDays(r.space.spare())}
+	o := OutpostStatus{Heard: true, Clock: r.time.now(), Leader: g.Leader, Version: replicas[r.slot].Version, DiskDays: r.gossip.growth.daysUntilUsed(r.space.spare())}
 	replicas[r.slot].Role = string(g.Role)
 	o.ReadsFormat = link.Format
 	for _, replica := range replicas {
