@@ -125,6 +125,7 @@ func (c *statusCommand) gather(ctx context.Context, env *Env) (*statusReport, er
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 		defer cancel()
 		report.addLocal(ctx, l)
+		report.alarmForTokens(l.Admin)
 	}
 	for i := range report.Outposts {
 		report.Outposts[i].alarmForSick()

@@ -69,7 +69,7 @@ func (h *host) Boot() string { return h.boot }
 
 func (h *host) Describe(s *MemberStatus) {
 	expires, err := h.folder.TLS.Check()
-	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < certWarning
+	s.Version, s.PID, s.CertsExpire, s.CertsExpiring = h.version, os.Getpid(), expires, time.Until(expires) < folder.RenewalWarning
 	if err != nil {
 		s.CertTrouble = err.Error()
 	}

@@ -15,9 +15,6 @@ import (
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// certWarning is how long before certificates expire the alarm goes up.
-const certWarning = 30 * 24 * time.Hour
-
 // unclaimedListed is how many accounts the alarm names at a time.
 const unclaimedListed = 20
 

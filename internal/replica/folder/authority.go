@@ -21,6 +21,8 @@ const (
 	authorityLife = 30 * 365 * 24 * time.Hour
 	// CertificateLife is how long a replica's certificate lasts, in wall time.
 	CertificateLife = 2 * 365 * 24 * time.Hour
+	// RenewalWarning is how long before a certificate or the admin folder's token expires the alarm goes up.
+	RenewalWarning = 30 * 24 * time.Hour
 	// backdate lets machines whose clocks are behind accept a new certificate.
 	backdate = 48 * time.Hour
 )
