@@ -102,7 +102,7 @@ func (rc *recoverer) learn(m *closing.Move) error {
 		if s.Closing.Opens(c, rc.home) {
 			rc.confirmTokens(cut.Revoked)
 		} else {
-			rc.tailOutlives(cut)
+			rc.tailOutlives(cut, c.KnowsTails())
 			rc.followTokens(cut)
 		}
 	}

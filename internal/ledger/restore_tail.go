@@ -108,10 +108,10 @@ func (rc *recoverer) setTailAside() error {
 // tailOutlives follows a cut that opened another life than this one. That life may have come from
 // the same disk, so the tail stays as long as the entries that it follows do. It needs the lock.
 // What that life lacked of it has been called lost, and may have been covered, so it is never made again.
-// A cut from before Format4 doesn't say what that was, and has no covers.
-func (rc *recoverer) tailOutlives(cut closing.Cut) {
+// Unless told is set, the cut doesn't say what that was, and has no covers.
+func (rc *recoverer) tailOutlives(cut closing.Cut, told bool) {
 	s := rc.state
-	if s.Tail != nil && cut.Keyless != 0 && cut.Count+cut.Remade < s.Tail.After+entry.Number(s.Tail.live()) {
+	if s.Tail != nil && told && cut.Count+cut.Remade < s.Tail.After+entry.Number(s.Tail.live()) {
 		t := *s.Tail
 		more := t.live() - int(max(cut.Count+cut.Remade, t.After)-t.After)
 		if t.Overlooked += more; t.live() == 0 || t.Told.Last == 0 {

@@ -17,7 +17,7 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 		// back counts the entries of the tail that the peers have.
 		back       entry.Number
 		creditLost bool
-		// overtaken means that another life was opened first.
+		// overtaken means that the third release opened another life first.
 		overtaken      bool
 		remade, covers entry.Number
 	}{
@@ -66,7 +66,7 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 						cuts[1].Count++
 					}
 				}
-				decided := &closing.Closing{ID: uint64(opens), Cuts: cuts, Needs: make([]closing.Prefix, 3), Shown: floor}
+				decided := &closing.Closing{ID: uint64(opens)<<1 | 1, Cuts: cuts, Needs: make([]closing.Prefix, 3), Shown: floor}
 				must(t, o.control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
 			}
 			if c.overtaken {
@@ -86,21 +86,31 @@ func TestWhatBecomesOfALastDisksTail(t *testing.T) {
 	}
 }
 
-// The first closing is as any is while some outpost runs the third release. It doesn't say that its life had no tail.
-func TestKnownIssueATailBringsBackWhatARestoreDuringAnUpgradeCalledLost(t *testing.T) {
+// remadeAfter restores a last disk whose one payment an earlier closing, with that ID, has called lost. Its cut has only the
+// fields that the third release stores. It gives the number of payments that are made again.
+func remadeAfter(t *testing.T, earlier uint64) entry.Number {
 	const life = 7
 	o := newOutpost(t, mars)
 	o.tick(time.Second)
 	o.commit(ledger.TailMark(), nil)
 	id := entry.ID{Stream: mars, Number: o.pay(account(mars, 1), account(mars, 2), 1).Number}
 	must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
-	for _, opens := range []entry.Incarnation{life + 1, life} {
+	for i, opens := range []entry.Incarnation{life + 1, life} {
 		cuts := []closing.Cut{{Stream: mars, Count: accountsEach, Opens: opens, Floor: entry.Stamp(o.clock)}}
-		decided := &closing.Closing{ID: uint64(opens), Cuts: cuts, Needs: make([]closing.Prefix, 3)}
+		decided := &closing.Closing{ID: earlier << i, Cuts: cuts, Needs: make([]closing.Prefix, 3)}
 		must(t, o.control(ledger.Control{Move: &closing.Move{Lineage: o.Summary().Lineage.ID(), Learn: decided}}))
 		want(t, "whether the id is lost", o.Summary().Lineage.Lost(id), true)
 	}
 	o.tick(time.Second)
 	o.tick(time.Second)
-	knowntest.ExpectFailure(t, o.Count(mars) == accountsEach, "%d lost payments were made again", o.Count(mars)-accountsEach)
+	return o.Count(mars) - accountsEach
+}
+
+func TestATailBringsBackNothingThatARestoreDuringAnUpgradeCalledLost(t *testing.T) {
+	want(t, "the lost payments that are made again", remadeAfter(t, 2), 0)
+}
+
+func TestKnownIssueATailBringsBackWhatTheThirdReleasesRestoreCalledLost(t *testing.T) {
+	remade := remadeAfter(t, 1)
+	knowntest.ExpectFailure(t, remade == 0, "%d lost payments were made again", remade)
 }

@@ -9,7 +9,7 @@ They were paid after all, and their ids turned to `remade`. Whoever had believed
 
 **Fix.** A tail outlives a closing only as far as that closing knew of one. The rest only gives keys back. Covers no longer come into it, and committed entries have always gone by the same rule: no later backup brings back what an agreed restore went on without.
 
-A closing of an earlier release doesn't say whether it had a tail. It may have come from this very disk, so the tail outlives it whole, as before: a wrong `lost` is the lesser harm.
+An outpost that an earlier release restored didn't say whether it had a tail, so [the tail outlives that closing](mixed-closing-lost-then-paid.md).
 
 **Test.** `sim.TestATailBringsBackNothingThatAnEarlierRestoreCalledLost`, whose three cases failed before. Two of them passed at first, because a leader holds a small batch back until the one before is committed, so the longer tail was no longer.
 

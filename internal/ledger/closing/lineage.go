@@ -52,7 +52,7 @@ type Prefix struct {
 
 // Closing is one decision of the whole network: the cuts of the outposts that were lost together.
 type Closing struct {
-	// ID is random, and never 0.
+	// ID is random, and never 0. See KnowsTails.
 	ID uint64
 	// Proposed is the closer's wall clock, which may be wrong. It dates the restore, and no entry.
 	Proposed entry.Time
@@ -66,6 +66,10 @@ type Closing struct {
 	// It is nil unless something has to be covered, or a cut falls below an advice that was relied on.
 	Spendable []entry.Stamp `json:",omitempty"`
 }
+
+// KnowsTails reports whether the lives that c opens make again no more than their cuts say. It is false if one of them ran an
+// earlier release, which told nobody of its tail. Survivors of that release store only the fields that they know, so the ID says it: theirs are odd.
+func (c *Closing) KnowsTails() bool { return c.ID&1 == 0 }
 
 // Cut gives the cut of a stream, if the closing has one.
 func (c *Closing) Cut(stream entry.Outpost) (Cut, bool) {

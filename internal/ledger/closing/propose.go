@@ -101,7 +101,7 @@ func (l *Leader) incomplete(s entry.Outpost, home *Peer) bool {
 func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 	var lost []entry.Outpost
 	counts := make([]entry.Number, len(l.Peers))
-	c := &Closing{ID: l.Random() | 1, Proposed: l.Wall, Shown: math.MaxInt64}
+	c := &Closing{ID: l.newID(), Proposed: l.Wall, Shown: math.MaxInt64}
 	for i, p := range l.Peers {
 		if s := entry.Outpost(i); !p.Recovering {
 			counts[s], c.Shown = l.seen(s), min(c.Shown, p.AtPromise.Time)
@@ -139,6 +139,14 @@ func (l *Leader) choose() (_ *Closing, _ Wait, err error) {
 		c.Needs = append(c.Needs, Prefix{count, chain})
 	}
 	return c, Wait{}, nil
+}
+
+// newID draws the ID of a closing, by the rule of KnowsTails.
+func (l *Leader) newID() uint64 {
+	if slices.ContainsFunc(l.Peers, func(p *Peer) bool { return p.Recovering && p.Before4 }) {
+		return l.Random() | 1
+	}
+	return max(l.Random()&^1, 2)
 }
 
 // lostWatermark bounds the lost outposts' own watermarks, and so their frontiers, unless one had made a
