@@ -47,6 +47,7 @@ type Scrubber struct {
 	pass   []Written
 	seen   summer
 	credit int64
+	begun  bool
 }
 
 type summer struct {
@@ -78,7 +79,9 @@ func (s *summer) Write(data []byte) (int, error) {
 func (s *Scrubber) Step() error {
 	s.credit = min(s.credit, 0) + s.Pace
 	if len(s.pass) == 0 {
-		s.pass = s.List()
+		if s.pass = s.List(); !s.begun && len(s.pass) > 0 {
+			s.pass, s.begun = fromAnywhere(s.pass), true
+		}
 	}
 	for s.credit > 0 && len(s.pass) > 0 {
 		if err := s.read(); err != nil {
@@ -90,6 +93,17 @@ func (s *Scrubber) Step() error {
 		}
 	}
 	return nil
+}
+
+// fromAnywhere turns a first pass so that it begins at a file chosen by their sums. A pass over years of history
+// takes days, so a process that always began with the first file might never reach the last.
+func fromAnywhere(pass []Written) []Written {
+	var sums uint32
+	for _, w := range pass {
+		sums += w.Sum
+	}
+	first := int(sums % uint32(len(pass)))
+	return slices.Concat(pass[first:], pass[:first])
 }
 
 // Prune drops from this pass the files that have left the list, or have been listed shorter. Call it

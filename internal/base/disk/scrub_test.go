@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,5 +94,35 @@ func TestScrubFindsAMisplacedRecordAtAnyPace(t *testing.T) {
 			}
 		}
 		copy(data[size*(records-1):], data[:size])
+	}
+}
+
+func TestScrubsThatAreEachCutShortStillReachEveryFile(t *testing.T) {
+	const files, size = 8, 20_000
+	fs, data := vfs.NewMem(), make([]byte, 2*size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	var list []disk.Written
+	for i := range files {
+		list = append(list, disk.Written{Path: strconv.Itoa(i), Size: size, Sum: disk.Sum(data[:size])})
+		f, err := fs.Create(list[i].Path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = f.Write(bytes.Clone(data))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for damaged := 1; damaged < files; damaged++ {
+		list[damaged].Sum++
+		var err error
+		for restarts := 0; restarts < 100 && err == nil; restarts++ {
+			list[0].Size++ // one file grows between restarts
+			list[0].Sum = disk.Sum(data[:list[0].Size])
+			s := disk.Scrubber{FS: fs, Pace: 2 * size, List: func() []disk.Written { return slices.Clone(list) }}
+			err = s.Step()
+		}
+		if list[damaged].Sum--; !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("file %d: got %v", damaged, err)
+		}
 	}
 }
