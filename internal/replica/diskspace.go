@@ -83,6 +83,8 @@ func (d *diskSpace) alarm() string {
 	return fmt.Sprintf("a replica has only %d MiB free, and payments are turned away until a majority has %d MiB", least>>20, d.low>>20)
 }
 
-// beyondReserve is how many bytes a replica's disk has above twice the low level, which may be negative.
-// Data that can be sent again may use only those.
-func (d *diskSpace) beyondReserve(slot int) int64 { return d.free[slot].Load() - 2*d.low }
+// reserveOf is the free space that is kept from work which can wait: data that can be sent again, and merges of keys.
+func reserveOf(low int64) int64 { return 2 * low }
+
+// beyondReserve is how many bytes a replica's disk has above the reserve, which may be negative.
+func (d *diskSpace) beyondReserve(slot int) int64 { return d.free[slot].Load() - reserveOf(d.low) }

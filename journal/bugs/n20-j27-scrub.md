@@ -19,8 +19,8 @@ From format 4 on, a new table mixes each record's place into its checksum. Look-
 A second checksum in the snapshot was considered. Earlier releases couldn't read it, and it would not have stopped the wrong answer before the scrub came by.
 
 **Tables that earlier formats wrote** kept that fault, and those of time-ordered keys are never merged. Look-ups and merges now check that a page begins with the key that it is listed under, in any table.
-Nothing can check a line of an old filter but its keys. So once the format is 4, each old table is rewritten, one at a time while no other merge runs, which makes its filter afresh and gives it the new checksums.
-Until its turn comes, a misplaced line there can still hide keys, as `keys.TestKnownIssueALineInAnothersPlaceHidesKeysUntilItsOldTableIsRewritten` shows. `keys.TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood` failed before, for both kinds of record.
+Once the format is 4, each old table is rewritten, one at a time while no other merge runs, which gives it the new checksums. Its filter [is not read meanwhile](old-filter-hides-keys.md).
+`keys.TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood` failed before, for both kinds of record.
 It replaces a test that gave the scrub two made-up records: the scrub still can't see this in an old table, but none stays. The cost is one more write of every old key, at the pace of merges: four for each new key.
 
 The scrub misses a whole set of past balances in another's place, which a read does find. None of this is likely: a disk misdirects sectors, these records aren't aligned to sectors, and any record that is cut fails the present sum.

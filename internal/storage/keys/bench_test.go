@@ -108,6 +108,7 @@ func BenchmarkReplay(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			s, err := Open(vfs.Default, b.TempDir(), Options{Parallel: goParallel}, nil)
 			must(b, err)
+			s.PlaceSeals()
 			pass := func() {
 				t, batch := &traffic{rng: rand.New(rand.NewPCG(1, 2)), randomPercent: randomPercent}, make([]Key, benchBatch)
 				for done := 0; done < b.N; done += benchBatch {
@@ -136,6 +137,7 @@ func benchmark(b *testing.B, o Options, t *traffic) {
 	fs, dir := &meteredFS{FS: vfs.Default}, b.TempDir()
 	s, err := Open(fs, dir, o, nil)
 	must(b, err)
+	s.PlaceSeals()
 	saves, wait := background(b, s)
 	var times []time.Duration
 	var heap, number uint64
@@ -167,6 +169,7 @@ func benchmark(b *testing.B, o Options, t *traffic) {
 	start := time.Now()
 	s, err = Open(fs, dir, o, manifest)
 	must(b, err)
+	s.PlaceSeals()
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
 	if _, ok, err := s.Get(&batch[0]); !ok || err != nil {
 		b.Fatalf("a saved key is gone: %v", err)

@@ -92,9 +92,17 @@ func (s *Store) resizeFilters() (err error) {
 	part := s.resizes[:min(len(s.resizes), resizesPerCall)]
 	var filters [resizesPerCall]filter
 	for i, r := range part {
-		if filters[i], err = s.workReader.readFilter(r.section, r.planes); err != nil {
-			return err
+		if !r.section.table.placed { // that takes about as long as reading a whole part
+			filters[i], err = s.workReader.makeFilter(r.section, s.hasher, r.planes)
+			part = part[:i+1]
+			break
 		}
+		if filters[i], err = s.workReader.readFilter(r.section, r.planes); err != nil {
+			break
+		}
+	}
+	if err != nil {
+		return err
 	}
 	s.install(part, filters[:])
 	s.resizes = slices.Delete(s.resizes, 0, len(part))

@@ -120,6 +120,14 @@ func (s *source) rewind(n int) []item {
 
 func open(t failer, fs vfs.FS, o Options, manifest []byte) *Store {
 	t.Helper()
+	s := openOld(t, fs, o, manifest)
+	s.PlaceSeals()
+	return s
+}
+
+// openOld opens a store that writes tables of version 1.
+func openOld(t failer, fs vfs.FS, o Options, manifest []byte) *Store {
+	t.Helper()
 	s, err := Open(fs, testDir, o, manifest)
 	must(t, err)
 	return s

@@ -128,6 +128,8 @@ func (s *Store) check(w *searcher, candidates []candidate, k *Key, hash uint64) 
 func (w *searcher) searchDisk(c *section, k *Key, hash uint64) (Record, bool, error) {
 	if c.filter.planes < planes {
 		w.lineReads++
+	}
+	if c.filter.planes < planes && c.table.placed {
 		line, err := w.lines.readLine(c, lineOf(hash, c.lines))
 		if err != nil || !w.probe.passes(line[:]) {
 			return Record{}, false, err

@@ -113,7 +113,7 @@ func (m *model) restart(t *rapid.T) {
 		m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survives, RNG: rand.New(rand.NewPCG(1, 2))})
 	}
 	must(t, m.store.Close())
-	m.store, m.taken, m.saved = open(t, m.fs, drawOptions(t), m.durable.manifest), nil, nil
+	m.store, m.taken, m.saved = openOld(t, m.fs, drawOptions(t), m.durable.manifest), nil, nil
 	for _, lost := range m.source.rewind(m.durable.keys) {
 		expectAbsent(t, m.store.Get, lost.key)
 	}
@@ -123,10 +123,11 @@ func (m *model) restart(t *rapid.T) {
 func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{fs: vfs.NewCrashableMem(), source: newSource(rapid.Uint64().Draw(t, "keys"))}
-		m.store = open(t, m.fs, drawOptions(t), nil)
+		m.store = openOld(t, m.fs, drawOptions(t), nil)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": m.apply, "apply more": m.apply, "apply again": m.apply, "maintain": m.maintain,
 			"checkpoint": m.checkpoint, "save": m.save, "release": m.release, "restart": m.restart,
+			"place seals": func(*rapid.T) { m.store.PlaceSeals() },
 		})
 		expectPresent(t, m.store.Get, m.source.items...)
 		must(t, m.store.Close())

@@ -87,15 +87,22 @@ func overlapping(tables []*table) []*table {
 	return slices.DeleteFunc(tables, func(t *table) bool { return at.less(&t.first) || t.last.less(at) })
 }
 
-// roomFor reports whether a merge would leave at least half of the free disk space. Postponing
-// a merge is safe, and only slows look-ups down.
+// roomFor reports whether a merge would leave at least half of the disk space that is free beyond the
+// reserve, once those under way have ended. Postponing a merge is safe, and only slows look-ups down.
 func (s *Store) roomFor(inputs []*table) bool {
-	var size uint64
-	for _, t := range inputs {
-		size += uint64(t.size)
+	needed := s.options.Reserve + 2*sizeOf(inputs)
+	for _, m := range s.merges {
+		needed += max(sizeOf(m.inputs)-m.output.size, 0)
 	}
 	usage, err := s.fs.GetDiskUsage(s.dir)
-	return err != nil || usage.AvailBytes > 2*size
+	return err != nil || usage.AvailBytes > uint64(needed)
+}
+
+func sizeOf(tables []*table) (size int64) {
+	for _, t := range tables {
+		size += t.size
+	}
+	return size
 }
 
 // mergeDue reports whether merges have fallen behind their pace.

@@ -132,6 +132,30 @@ func (r *reader) readFilter(c *section, n int) (filter, error) {
 	return f, nil
 }
 
+// makeFilter returns the first n planes of c's filter, and works them out from its keys.
+func (r *reader) makeFilter(c *section, h hasher, n int) (filter, error) {
+	at, err := r.openCursor(c)
+	if err != nil {
+		return filter{}, err
+	}
+	f := filter{words: make([]uint64, c.lines*n), planes: n}
+	var p probe
+	for len(at.pages) > 0 {
+		if err := r.nextPage(at); err != nil {
+			return filter{}, err
+		}
+		for i := range at.items {
+			hash := h.hash(&at.items[i].key)
+			p.set(hash)
+			line := f.line(lineOf(hash, c.lines))
+			for plane := range line {
+				line[plane] |= p[plane]
+			}
+		}
+	}
+	return f, nil
+}
+
 // A cursor reads a section's items in order.
 type cursor struct {
 	section *section

@@ -8,7 +8,8 @@ import (
 
 // A checksum says that a page or a line of a filter is whole, and not that it is the right one. One in
 // another's place would hide keys, and leave its file's checksum as it was. So in a table of
-// placedVersion, each checksum is mixed with the table's id and the record's offset.
+// placedVersion, each checksum is mixed with the table's id and the record's offset. In an earlier table a page
+// is checked against its listing, and the filter, which nothing but the keys could check, is never read.
 const placedVersion = 2
 
 // PlaceSeals makes new tables of placedVersion, and has Maintain rewrite the others. Call it only once nothing will read the files that can't read those.

@@ -3,18 +3,19 @@ package keys
 import (
 	"bytes"
 	"errors"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/disk"
-	"meridian.example/meridian/internal/base/knowntest"
 )
 
 // storeWithTwins saves a store of one section, and gives the offsets and size of two records of each kind that have one size.
 func storeWithTwins(t *testing.T, fs vfs.FS, placed bool) ([]byte, []item, *section, map[string][3]int64) {
 	from := newSource(1)
-	s := open(t, fs, Options{MemtableKeys: 4096}, nil)
+	s := openOld(t, fs, Options{MemtableKeys: 4096}, nil)
 	if placed {
 		s.PlaceSeals()
 	}
@@ -62,7 +63,7 @@ func TestARecordInAnothersPlaceIsDamage(t *testing.T) {
 
 func TestTablesOfBothVersionsAreMerged(t *testing.T) {
 	fs, from := vfs.NewMem(), newSource(1)
-	s := open(t, fs, Options{MemtableKeys: 16}, nil)
+	s := openOld(t, fs, Options{MemtableKeys: 16}, nil)
 	fill(t, s, from, allPatterns, 3000)
 	s.PlaceSeals()
 	fill(t, s, from, random, 300)
@@ -94,7 +95,7 @@ func TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood(t *testing.T) {
 				t.Error("look-ups missed it")
 			}
 
-			s := open(t, fs, Options{MemtableKeys: 4096}, manifest)
+			s := openOld(t, fs, Options{MemtableKeys: 4096}, manifest)
 			defer s.Close()
 			s.PlaceSeals()
 			var err error
@@ -113,19 +114,60 @@ func TestARecordInAnothersPlaceInAnOldTableHidesNoKeyForGood(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALineInAnothersPlaceHidesKeysUntilItsOldTableIsRewritten(t *testing.T) {
+func TestALineInAnothersPlaceHidesNoKeyOfAnOldTable(t *testing.T) {
 	fs := vfs.NewMem()
 	manifest, items, c, pairs := storeWithTwins(t, fs, false)
 	data, pair := readFile(t, fs, c.table.name()), pairs["a line of the filter"]
 	copy(data[pair[1]:][:pair[2]], data[pair[0]:])
 	writeFile(t, fs, c.table.name(), data)
-	s := open(t, fs, Options{MemtableKeys: 4096}, manifest)
-	defer s.Close()
-	hidden := 0
-	for _, it := range items {
-		if _, found, err := s.Get(&it.key); !found && err == nil {
-			hidden++
+	if inspect(t, fs, manifest, items) {
+		t.Error("look-ups failed")
+	}
+}
+
+func TestAnOldSectionsFilterIsMadeAsItWasWritten(t *testing.T) {
+	fs, from := vfs.NewMem(), newSource(1)
+	s := openOld(t, fs, Options{MemtableKeys: 4096}, nil)
+	fill(t, s, from, allPatterns, 1000)
+	save(t, s)
+	for _, table := range s.tables {
+		for n := range planes + 1 {
+			made, err := s.workReader.makeFilter(table.sections[0], s.hasher, n)
+			must(t, err)
+			written, err := s.workReader.readFilter(table.sections[0], n)
+			must(t, err)
+			if !reflect.DeepEqual(made, written) {
+				t.Errorf("%d planes of %s differ", n, table.path)
+			}
 		}
 	}
-	knowntest.ExpectFailure(t, hidden == 0, "%d keys are hidden", hidden)
+}
+
+// The inputs of each rewrite stay until the next checkpoint.
+func TestRewritesLeaveTheReserveOfDisk(t *testing.T) {
+	fs, from := vfs.NewMem(), newSource(1)
+	s := openOld(t, fs, Options{MemtableKeys: 16}, nil)
+	fill(t, s, from, timed, 7000)
+	manifest, _ := save(t, s)
+	must(t, s.Close())
+	const reserve = 1 << 20
+	s = open(t, fs, Options{MemtableKeys: 16, Reserve: reserve}, manifest)
+	used := func() int64 { return sizeOf(s.tables) + sizeOf(s.retired) }
+	capacity := used() + reserve + used()/16
+	rewriteAll := func(after func()) {
+		for range 2 * len(s.tables) {
+			fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: uint64(capacity), AvailBytes: uint64(capacity - used())})
+			settle(t, s)
+			if free := capacity - used(); free < reserve {
+				t.Fatalf("only %d bytes are free", free)
+			}
+			after()
+		}
+	}
+	rewriteAll(func() {})
+	capacity += used()
+	rewriteAll(func() { save(t, s) })
+	if slices.ContainsFunc(s.tables, func(table *table) bool { return !table.placed }) {
+		t.Error("with room, a table was not rewritten")
+	}
 }

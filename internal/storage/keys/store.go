@@ -57,6 +57,8 @@ type Options struct {
 	MemtableKeys int
 	// FilterBytes is the memory for filters and for the index of sections.
 	FilterBytes int
+	// Reserve is the bytes of disk that merges leave free.
+	Reserve int64
 	// Seed seeds the hash function of a new store. If it is unpredictable, clients can't slow
 	// the store down by choosing keys that collide.
 	Seed uint64
@@ -87,7 +89,7 @@ type Store struct {
 	closed  bool
 
 	searchers sync.Pool    // for Lookup and Prefetch
-	lineReads atomic.Int64 // filter lines read from disk since the last planFilterMemory
+	lineReads atomic.Int64 // filter lines that memory has lacked since the last planFilterMemory
 	puts      atomic.Int64 // counted in steps of putStep
 	bytes     atomic.Int64
 	placed    atomic.Bool // new tables are of placedVersion
@@ -169,11 +171,7 @@ func (s *Store) publish(f family) {
 	s.mu.Lock()
 	s.indexes[f] = x
 	s.mu.Unlock()
-	var size int64
-	for _, t := range s.tables {
-		size += t.size
-	}
-	s.bytes.Store(size)
+	s.bytes.Store(sizeOf(s.tables))
 }
 
 // Put records the answer under a key that the store doesn't have. It does no I/O.
