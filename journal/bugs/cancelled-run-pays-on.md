@@ -11,5 +11,6 @@ which used up the rows' keys and gave the reservations up. A colleague paid the 
 
 **The same mistake elsewhere.** A command gave up reservations that it had taken itself without using the rows' keys up, though a later command of its run may rely on them. Now it always uses them up,
 and a rerun allows for that when it looks for its refused batch. `payrun.TestARefusedAtomicRunCancelsALaterCommandsPayment` pays twice without this. It was found by reading, and was not tried on separate processes.
+That still left holes, and [every command now signs its reservations](retry-pays-without-reservation.md). The test became `TestARefusedAtomicRunLeavesALaterCommandItsReservation`.
 
 **Cost.** One more refusal for each row that a stopped or refused atomic run had reserved. With `--retry-refused`, a refusal whose answer was lost looks the same, so that command must be repeated.

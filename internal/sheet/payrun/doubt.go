@@ -59,5 +59,5 @@ func (r *Run) weighDoubt(row *Row, retry bool) {
 	default:
 		return
 	}
-	row.attempt--
+	row.backToRefusal()
 }

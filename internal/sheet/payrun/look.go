@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -69,20 +70,22 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 		}
 		var next []*Row
 		for i, row := range rows {
-			switch {
+			switch refused := row.attempt > row.cancelled; {
+			case earlier[i].Outcome == api.OutcomeRefused && marks(earlier[i].Fingerprint, row.From, cancelledMemo):
+				row.attempt, row.cancelled = row.attempt+1, row.cancelled+1
+				next = append(next, row)
 			case isRefused(earlier[i]):
 				row.Reason, row.edited = refusalReason(earlier[i]), earlier[i].Fingerprint != row.fingerprint()
-				row.cancelled = earlier[i].Fingerprint == (&Row{Payment: unpayable(row.From, "")}).fingerprint()
-				row.attempt++
+				row.attempt, row.cancelled = row.attempt+1, 0
 				next = append(next, row)
 			case earlier[i].Outcome == api.OutcomeAccepted:
 				r.paidBefore(row, earlier[i].Entry)
-			case row.attempt > 0 && row.Reason == ReasonInDoubt:
+			case refused && row.Reason == ReasonInDoubt:
 				unpaid, doubted = append(unpaid, row), append(doubted, row)
-			case row.attempt == 0 || row.edited || retry:
+			case !refused || row.edited || retry:
 				unpaid = append(unpaid, row)
 			default:
-				row.attempt--
+				row.backToRefusal()
 				row.settle(Refused, "", row.Reason, "it was refused before, and is tried again only once it is edited, or with --retry-refused")
 			}
 		}
@@ -101,27 +104,36 @@ func (r *Run) follow(ctx context.Context, rows []*Row, retry bool) error {
 	return nil
 }
 
+// backToRefusal moves a row from its first unused key to that of its last refusal.
+func (r *Row) backToRefusal() { r.attempt, r.cancelled = r.attempt-r.cancelled-1, 0 }
+
 // recallBatch refuses an atomic run's unpaid rows if the very batch that they make was refused before.
-// That left the rows' own keys unused, and giving up their reservations then cancelled those.
+// That left the rows' own keys unused, but giving up their reservations may then have cancelled those.
 func (r *Run) recallBatch(ctx context.Context, rows []*Row) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	asSent := make([]*Row, len(rows))
-	for i, row := range rows {
-		if asSent[i] = new(*row); row.cancelled {
-			asSent[i].attempt--
+	asSent := [][]*Row{rows}
+	if slices.ContainsFunc(rows, func(row *Row) bool { return row.cancelled > 0 }) {
+		before := make([]*Row, len(rows))
+		for i, row := range rows {
+			before[i] = new(*row)
+			before[i].attempt -= min(row.cancelled, 1)
 		}
+		asSent = append(asSent, before)
 	}
-	batch := (&sender{Run: r, atomic: true}).request(asSent)
-	earlier, err := r.ask(ctx, rows[:1], 1, func(_ *Row, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
-	if err != nil {
-		return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
-	}
-	if isRefused(earlier[0]) {
-		message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", refusalReason(earlier[0]))
-		settleAll(rows, Refused, reasonBatchRefused, message)
-		r.warn("%s", message)
+	for _, sent := range asSent {
+		batch := (&sender{Run: r, atomic: true}).request(sent)
+		earlier, err := r.ask(ctx, rows[:1], 1, func(_ *Row, key *api.LookUpKeysRequest_Key) { key.Key = batch.Key })
+		if err != nil {
+			return fmt.Errorf("%s: %w", r.Network.Name(rows[0].From.Home()), err)
+		}
+		if isRefused(earlier[0]) {
+			message := fmt.Sprintf("this atomic run was refused before (%s), and is tried again only once it is edited, or with --retry-refused", refusalReason(earlier[0]))
+			settleAll(rows, Refused, reasonBatchRefused, message)
+			r.warn("%s", message)
+			break
+		}
 	}
 	return nil
 }

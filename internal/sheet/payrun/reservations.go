@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -26,6 +24,9 @@ import (
 // sides afterwards, and may pay until the next one ends. So of two runs, either one has paid before the other searches,
 // or their periods are neighbours and at least one sees the other. The search looks back further than two periods together.
 const reservationPeriod = RecentDays / 2 * 24 * time.Hour
+
+// termSlack ends a run's term early, so that a batch which is let in at the last moment is paid before the next run searches.
+const termSlack = time.Hour
 
 // term is a run's period at one outpost, and the time on that outpost's clock until which it may pay.
 type term struct {
@@ -54,26 +55,24 @@ func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
 	const seconds = int64(reservationPeriod / time.Second)
 	skipped := status.GetClockSkipped().GetSeconds()
 	period := (cmp.Or(status.GetClockCommitted(), status.GetClock()).GetSeconds() - skipped) / seconds
-	r.terms[home] = term{period, &timestamppb.Timestamp{Seconds: (period+2)*seconds + skipped}}
+	r.terms[home] = term{period, timestamppb.New(time.Unix((period+2)*seconds+skipped, 0).Add(-termSlack))}
 	return nil
 }
 
-// reservation keeps other runs from making one payment while no search could find it yet.
+// reservation keeps other runs from making one payment while no search could find it yet. One rule keeps that payment
+// from being made twice: a command sends a key only after it has itself signed the reservation, and a reservation is given
+// up only when no key of any command that has signed it can still pay.
 //
-// Its keys are made from the payment, and not from the run's name. The run that uses one up first has
-// the reservation, and the recorded fingerprint tells which run that was. In each period the keys are a
-// chain like a row's: an even attempt takes the reservation, and the odd one after it gives it up.
+// It has a book for each period.
 type reservation struct {
 	sum   xxh3.Uint128 // of the payment
 	rows  []*Row       // all of the sheet that are alike
 	owner *Row         // the first of them that is to be paid
-	held  []heldKey
+	books [3]book      // of the period before the run's, of its own and of the next
 }
 
-type heldKey struct {
-	chain   chainID
-	attempt uint32
-}
+// current is the index of the book that a command signs.
+const current = 1
 
 // reservations has one for each different payment among the rows to check, in an order that every run shares.
 func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
@@ -117,57 +116,94 @@ func reservations(rows []*Row) (homes [entry.MaxOutposts][]*reservation) {
 //
 // A run stops at the first batch that it can't have. Its first is one that every outpost settles in one step,
 // so of equal sheets one gets them all, and the others take nothing that could stop it.
-func (r *Run) reserve(ctx context.Context, rows []*Row, take bool) (all []*reservation, _ error) {
-	for home, rest := range reservations(rows) {
-		for size := api.BatchPart; len(rest) > 0; size = api.MaxBatch {
+func (r *Run) reserve(ctx context.Context, homes *[entry.MaxOutposts][]*reservation, take bool) error {
+	first := true
+	for home, rest := range homes {
+		rest = slices.DeleteFunc(slices.Clone(rest), func(v *reservation) bool { return !slices.ContainsFunc(v.rows, (*Row).needsCheck) })
+		for size := api.BatchPart; len(rest) > 0; size, first = api.MaxBatch, false {
 			batch := rest[:min(size, len(rest))]
+			rest = rest[len(batch):]
 			var err error
-			if take && len(all) == 0 { // nor may it take this period's keys if another run has the last one's
-				err = r.reserveBatch(ctx, batch, false)
+			if !take || first { // nor may it take this period's keys if another run has the last one's
+				err = r.read(ctx, r.pages(batch, current-1, current, current+1))
 			}
-			if err == nil && !slices.ContainsFunc(batch, (*reservation).lost) {
-				err = r.reserveBatch(ctx, batch, take)
+			if take && err == nil && !slices.ContainsFunc(batch, (*reservation).lost) {
+				if err = r.sign(ctx, r.pages(batch, current)); err == nil {
+					err = r.read(ctx, r.pages(batch, current-1, current+1))
+				}
 			}
-			if all, rest = append(all, batch...), rest[len(batch):]; err != nil {
-				return all, fmt.Errorf("%s: %w", r.Network.Name(entry.Outpost(home)), err)
+			if err != nil {
+				return fmt.Errorf("%s: %w", r.Network.Name(entry.Outpost(home)), err)
 			}
 			if slices.ContainsFunc(batch, (*reservation).lost) {
-				return all, nil
+				for _, v := range batch {
+					if v.lost() {
+						settleAll(toCheck(v.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to make the same payment")
+					}
+				}
+				return nil
 			}
 		}
 	}
-	return all, nil
+	return nil
 }
 
-func (v *reservation) lost() bool { return v.owner.Stops() }
-
-// turn is a reservation's place in one period's chain of keys.
-type turn struct {
-	*reservation
-	marker *Row
+func (v *reservation) lost() bool {
+	return slices.ContainsFunc(v.books[:], func(b book) bool { return b.holder == anotherRun })
 }
 
-func markers(turns []turn) []*Row {
-	rows := make([]*Row, len(turns))
-	for i, t := range turns {
-		rows[i] = t.marker
+// release gives up the reservations of payments that were refused, so that another run may make them.
+// The others need no release: a payment stops a second run for longer than its reservation does.
+// With stopped, it also looks for those that only the run's earlier commands have signed.
+func (r *Run) release(ctx context.Context, homes *[entry.MaxOutposts][]*reservation, stopped bool) {
+	var failure error
+	for _, all := range homes {
+		all = slices.DeleteFunc(all, func(v *reservation) bool {
+			return slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" })
+		})
+		if stopped {
+			unpaid := slices.DeleteFunc(slices.Clone(all), func(v *reservation) bool { return v.owner.DuplicateOf != "" })
+			for batch := range slices.Chunk(unpaid, api.MaxBatch) {
+				if failure == nil {
+					failure = r.read(ctx, r.pages(batch, current-1, current, current+1))
+				}
+			}
+		}
+		for batch := range slices.Chunk(all, api.MaxBatch) {
+			failure = cmp.Or(failure, r.giveUp(ctx, batch))
+		}
 	}
-	return rows
-}
-
-func firstTurns(batch []*reservation, period int64) []turn {
-	turns := make([]turn, len(batch))
-	for i, v := range batch {
-		sum := v.sum.Bytes()
-		turns[i] = turn{v, marker(v.owner)}
-		turns[i].marker.chain = xxh3.Hash128Seed(sum[:], uint64(period)).Bytes()
+	if failure != nil {
+		r.warn("for a few days, the refused rows can be paid only under this run's name (%v)", failure)
 	}
-	return turns
 }
 
-// marker is the payment that a row records under a reservation's keys.
-func marker(row *Row) *Row {
-	return &Row{Payment: unpayable(row.From, hex.EncodeToString(row.chain[:8]))}
+// giveUp frees the books that this run holds, once the keys that were signed for are dead. It reads no book after
+// it has cancelled keys, so a command that signs later, for a later key, has the place that the freeing needs.
+func (r *Run) giveUp(ctx context.Context, batch []*reservation) error {
+	var live []*Row
+	var held []page
+	for _, v := range batch {
+		has := func(h holder) bool {
+			return slices.ContainsFunc(v.books[:], func(b book) bool { return b.holder == h })
+		}
+		if has(theseRows) || has(thisCommand) && slices.ContainsFunc(v.rows, func(row *Row) bool { return row.outstanding }) {
+			live = append(live, v.rows...)
+		}
+		for i, b := range v.books {
+			if b.holder == thisCommand || b.holder == theseRows {
+				held = append(held, r.page(v, i))
+			}
+		}
+	}
+	closers, err := r.closeChains(ctx, live, func(row *Row) sheet.Payment { return unpayable(row.From, cancelledMemo) })
+	held = slices.DeleteFunc(held, func(p page) bool {
+		return slices.ContainsFunc(p.rows, func(row *Row) bool { return closers[row] != nil && !closers[row].closed() })
+	})
+	return cmp.Or(r.byOutpost(lines(held, func(page) string { return freeMemo }), func(batch []*Row) error {
+		_, err := r.useUp(ctx, batch)
+		return err
+	}), err)
 }
 
 // unpayable is a payment that uses a key up and moves no money: nobody has that much.
@@ -175,113 +211,9 @@ func unpayable(payer entry.Account, memo string) sheet.Payment {
 	return sheet.Payment{From: payer, To: payer, Amount: math.MaxInt64, Memo: memo}
 }
 
-func (r *Run) reserveBatch(ctx context.Context, batch []*reservation, take bool) (err error) {
-	now := r.terms[batch[0].owner.From.Home()].period
-	others := slices.Concat(firstTurns(batch, now-1), firstTurns(batch, now+1))
-	if take {
-		err = r.takeTurns(ctx, firstTurns(batch, now))
-	} else {
-		others = append(others, firstTurns(batch, now)...)
-	}
-	if err == nil {
-		_, err = r.freeTurns(ctx, others)
-	}
-	return err
-}
-
-// takeTurns uses up each chain's first free turn, unless a run holds an earlier one.
-func (r *Run) takeTurns(ctx context.Context, turns []turn) error {
-	for len(turns) > 0 {
-		answers, err := r.useUp(ctx, markers(turns))
-		if err != nil {
-			return err
-		}
-		var used []turn
-		tried := map[*reservation]uint32{}
-		for i, t := range turns {
-			if answers[i].Outcome == api.OutcomeRefused && !answers[i].Replayed {
-				t.held = append(t.held, heldKey{t.marker.chain, t.marker.attempt})
-			} else {
-				used, tried[t.reservation] = append(used, t), t.marker.attempt
-			}
-		}
-		if turns, err = r.freeTurns(ctx, used); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(turns, func(t turn) bool { return t.marker.attempt == tried[t.reservation] }) {
-			return errors.New("a payment could not be reserved, since a look-up doesn't show who has used its key")
-		}
-	}
-	return nil
-}
-
-// freeTurns follows each chain past the turns that were given up, and gives those that end in a free one.
-// The others are held: by this run from before, or else by another, which stops their rows.
-func (r *Run) freeTurns(ctx context.Context, turns []turn) (free []turn, _ error) {
-	for len(turns) > 0 {
-		taken, err := r.lookUp(ctx, markers(turns), 0)
-		if err != nil {
-			return nil, err
-		}
-		var used []turn
-		var fingerprints []uint64
-		for i, t := range turns {
-			if !isUsed(taken[i]) {
-				free = append(free, t)
-			} else {
-				used, fingerprints = append(used, t), append(fingerprints, taken[i].Fingerprint)
-			}
-		}
-		released, err := r.lookUp(ctx, markers(used), 1)
-		if err != nil {
-			return nil, err
-		}
-		turns = nil
-		for i, t := range used {
-			switch {
-			case isUsed(released[i]):
-				t.marker.attempt += 2
-				turns = append(turns, t)
-			case slices.ContainsFunc(t.rows, func(row *Row) bool { return marker(row).fingerprint() == fingerprints[i] }):
-				if key := (heldKey{chain: t.marker.chain, attempt: t.marker.attempt}); !slices.Contains(t.held, key) {
-					t.held = append(t.held, key)
-				}
-			default:
-				settleAll(toCheck(t.rows), Refused, api.ReasonPossibleDuplicate, "a run with another name, or other references, has started to make the same payment")
-			}
-		}
-	}
-	return free, nil
-}
-
-// release gives up the reservations of payments that were refused, so that another run may make them.
-// The others need no release: a payment stops a second run for longer than its reservation does.
-func (r *Run) release(ctx context.Context, all []*reservation) {
-	all = slices.DeleteFunc(all, func(v *reservation) bool {
-		return slices.ContainsFunc(v.rows, func(row *Row) bool { return row.Status != Refused || row.ID != "" })
-	})
-	// Unless a row's own key has just been refused, another command of this run may yet pay it under the same reservation.
-	var unrecorded []*Row
-	for _, v := range all {
-		if (r.Atomic || v.owner.Reason == ReasonRunStopped || v.lost()) && len(v.held) > 0 {
-			unrecorded = append(unrecorded, v.rows...)
-		}
-	}
-	closers, err := r.closeChains(ctx, unrecorded, func(row *Row) entry.Account { return row.From })
-	var releases []*Row
-	for _, v := range all {
-		open := slices.ContainsFunc(v.rows, func(row *Row) bool { return closers[row] != nil && !closers[row].closed() })
-		for _, key := range v.held {
-			if !open {
-				release := marker(v.owner)
-				release.chain, release.attempt = key.chain, key.attempt+1
-				releases = append(releases, release)
-			}
-		}
-	}
-	if err = cmp.Or(r.byOutpost(releases, func(batch []*Row) error { _, err := r.useUp(ctx, batch); return err }), err); err != nil {
-		r.warn("for a few days, the refused rows can be paid only under this run's name (%v)", err)
-	}
+// marks reports whether a fingerprint is that of an unpayable payment.
+func marks(fingerprint uint64, payer entry.Account, memo string) bool {
+	return fingerprint == (&Row{Payment: unpayable(payer, memo)}).fingerprint()
 }
 
 // useUp records markers under their keys, unless those have answers. The markers are of one outpost.

@@ -189,8 +189,8 @@ func TestACommandWhoseKeysWereUsedUpPaysNothing(t *testing.T) {
 	}
 }
 
-// Ann's first command reserves the row. Her second, on another machine, relies on that, and is held up. The first is then refused, and Bob pays the row.
-func TestARefusedAtomicRunCancelsALaterCommandsPayment(t *testing.T) {
+// Ann's first command reserves the row. Her second, on another machine, signs too, and is held up. The first is then refused.
+func TestARefusedAtomicRunLeavesALaterCommandItsReservation(t *testing.T) {
 	d := newDesk(t)
 	const row = "r,a:1,a:9,1.00,Salary"
 	var held *api.PayBatchRequest
@@ -199,9 +199,9 @@ func TestARefusedAtomicRunCancelsALaterCommandsPayment(t *testing.T) {
 	first := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { meanwhile(); return nil }})
 	first.atomic = true
 	first.expect("batch_refused unknown_payee", "ann", row, "s,a:1,a:999,1.00,Salary")
-	d.expect("new", "bob", row)
-	if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome == api.OutcomeAccepted {
-		t.Errorf("Ann's second command was paid too, as %s", late.Id)
+	d.expect("possible_duplicate", "bob", row)
+	if late := rig.Must(d.outposts[0].PayBatch(t.Context(), held))(t).Answers[0]; late.Outcome != api.OutcomeAccepted {
+		t.Errorf("Ann's second command got %s", late.Reason)
 	}
 }
 

@@ -80,12 +80,13 @@ type Row struct {
 	DuplicateOf string
 	KeyLost     bool
 
-	memo      string // bare
-	chain     chainID
-	attempt   uint32
-	edited    bool // since its last refusal
-	cancelled bool // its last refusal only used the key up
-	allowed   bool // to repeat a payment
+	memo        string // bare
+	chain       chainID
+	attempt     uint32
+	cancelled   uint32 // how many keys have been cancelled since its last refusal
+	edited      bool   // since that refusal
+	allowed     bool   // to repeat a payment
+	outstanding bool   // this command has sent it, and has no refusal that the ledger recorded
 }
 
 // chainID stands for a run and a reference.
@@ -199,10 +200,11 @@ func (r *Run) Preview(ctx context.Context, rows []*Row) error {
 }
 
 // check is Preview. With reserve, it also keeps other runs from paying the New rows.
-func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []*reservation, _ error) {
+func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved [entry.MaxOutposts][]*reservation, _ error) {
 	s, stuck := r.recallAndSearch(ctx, rows)
 	r.warnOfLostKeys(rows)
 	if stuck == nil {
+		reserved = reservations(rows)
 		stuck = r.findDuplicates(ctx, s, rows)
 	}
 	if stuck == nil {
@@ -212,7 +214,7 @@ func (r *Run) check(ctx context.Context, rows []*Row, reserve bool) (reserved []
 		stuck = cmp.Or(stuck, r.recallBatch(ctx, having(New, rows)))
 	}
 	if stuck == nil {
-		reserved, stuck = r.reserve(ctx, rows, reserve)
+		stuck = r.reserve(ctx, &reserved, reserve)
 	}
 	r.holdBack(rows, stuck)
 	return reserved, stuck
@@ -259,7 +261,7 @@ func (r *Run) recallAndSearch(ctx context.Context, rows []*Row) (s *search, stuc
 // Pay settles the rows. Its error says why some are left Unsettled.
 func (r *Run) Pay(ctx context.Context, rows []*Row) error {
 	reserved, stuck := r.check(ctx, rows, true)
-	defer r.release(ctx, reserved)
+	defer r.release(ctx, &reserved, stuck == nil && slices.ContainsFunc(rows, (*Row).Stops))
 	if stuck == nil {
 		stuck = r.claim(ctx, having(New, rows))
 		r.holdBack(rows, stuck)
@@ -294,7 +296,7 @@ func settleAll(rows []*Row, status Status, reason, message string) {
 // claim leaves only those rows New that no other payer has paid, or ever will.
 func (r *Run) claim(ctx context.Context, rows []*Row) error {
 	moved := slices.DeleteFunc(rows, func(row *Row) bool { return r.earlierPayer(row) == row.From || row.Status != New })
-	closers, err := r.closeChains(ctx, moved, r.earlierPayer)
+	closers, err := r.closeChains(ctx, moved, func(row *Row) sheet.Payment { return unpayable(r.earlierPayer(row), "") })
 	for row, closer := range closers {
 		if !closer.closed() {
 			row.settle(closer.Status, closer.ID, closer.Reason, closer.Message)
@@ -303,14 +305,14 @@ func (r *Run) claim(ctx context.Context, rows []*Row) error {
 	return err
 }
 
-// closeChains uses up each row's next key under a payer. An attempt with that key may still be on its way, so a look-up is not enough.
+// closeChains uses up each row's next key with an unpayable payment. An attempt with that key may still be on its way, so a look-up is not enough.
 // It gives the request that it made for each row.
-func (r *Run) closeChains(ctx context.Context, rows []*Row, payer func(*Row) entry.Account) (map[*Row]*Row, error) {
+func (r *Run) closeChains(ctx context.Context, rows []*Row, with func(*Row) sheet.Payment) (map[*Row]*Row, error) {
 	closers := map[*Row]*Row{}
 	var closing []*Row
 	for _, row := range rows {
 		if closers[row] == nil {
-			closers[row] = &Row{chain: row.chain, Payment: unpayable(payer(row), "")}
+			closers[row] = &Row{chain: row.chain, Payment: with(row)}
 			closing = append(closing, closers[row])
 		}
 	}

@@ -67,6 +67,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 		}
 		var doubtful []*Row
 		for i, answer := range response.Answers {
+			rows[i].outstanding = answer.Outcome != api.OutcomeRefused
 			if !s.take(rows[i], answer) {
 				doubtful = append(doubtful, rows[i])
 			}
