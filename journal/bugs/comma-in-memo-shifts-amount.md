@@ -18,6 +18,8 @@ No rule about one row can part `Invoices 12,13,and 14,1310.00` from `Week 12,131
 whole or follows text that ends in cents. It is paid only if the file could be a spreadsheet's, and so would have quoted its commas: every row has the header's length,
 another row has a number in that later column, and neither column mixes `12` with `12.50`. A later number with such cents that is larger than a whole amount is always refused, since every row may have slipped alike.
 
+That rule has since become [one about second readings](split-number-before-amount-paid.md).
+
 ## Test
 
 `sheet.TestAMemosCommaDoesNotShiftTheAmount` and `TestCommasThatFillTheRowDoNotShiftTheAmount` fail without the fix. Ten of the second's sheets paid a wrong amount before the other rows were asked.
@@ -28,6 +30,7 @@ Refusing every whole amount before a number with cents stopped ordinary sheets w
 
 Still open is a file like `Invoices 12,13,and 14,1310` above `Rent,95,Sales,38`. A spreadsheet saves those very bytes for a payment of 13.00, so no reader can tell.
 The only cure is to refuse every CSV file that has text before its amount and a number after it, which many payrolls have.
+[It was measured](split-number-before-amount-paid.md#what-failed-and-what-is-left), and not kept.
 
 ## Cost
 
