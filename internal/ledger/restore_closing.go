@@ -163,6 +163,7 @@ func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 	last, _, err := rc.streams.view.Get(rc.home, cut.Count)
 	// Times of acceptance never fall within a stream, and any lost outpost may have shown periods as final up to its clock.
 	rc.order.Observe(last.AcceptedAt)
+	rc.order.Running.ReachBack(last.AcceptedAt, rc.genesis)
 	for _, each := range c.Cuts {
 		rc.order.Observe(each.Dated)
 	}

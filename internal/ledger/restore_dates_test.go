@@ -71,3 +71,23 @@ func TestTheTimeUntilARestoreAgesNoPayment(t *testing.T) {
 		want(t, "the time that doesn't count", o.Summary().Skipped().Round(time.Minute), down)
 	}
 }
+
+func TestTheTimeForWhichARestoreWaitsAgesNoPayment(t *testing.T) {
+	const life = 7
+	o := newOutpost(t, earth)
+	o.tick(time.Minute)
+	paid := o.pay(account(earth, 1), account(mars, 1), 5).Number
+	must(t, o.control(ledger.Control{Restore: &ledger.Restore{Life: life}}))
+	o.run(6 * day)
+	c := &closing.Closing{ID: 1, Needs: make([]closing.Prefix, 3)}
+	for s := range entry.Outpost(3) {
+		c.Cuts = append(c.Cuts, closing.Cut{Stream: s, Count: accountsEach, Opens: life, Floor: entry.Stamp(o.clock), Dated: o.clock})
+	}
+	c.Cuts[earth].Count = paid
+	must(t, o.control(ledger.Control{Move: &closing.Move{Learn: c}}))
+	o.tick(time.Second) // in which it catches up
+	o.run(4 * day)
+	want(t, "four days after the closing", o.recent(o.clock), 1)
+	o.run(day + time.Hour)
+	want(t, "five days after the closing", o.recent(o.clock), 0)
+}

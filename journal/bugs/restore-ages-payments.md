@@ -5,7 +5,7 @@ So it was when the restore came six days after the loss.
 
 **Cause.** A restore's jump was not recorded as a leap, on the ground that the outpost had run meanwhile. It may not have.
 
-**Fix.** The exception is gone. Every rise of the reading by over an hour is a leap, whether a restore or its closing makes it. A rise from the genesis still is none, so a restore with no backup doesn't make searches cover the whole history.
+**Fix.** The exception is gone. Every rise of the reading by over an hour is a leap, whether a restore or its closing makes it. A rise from the genesis still is none, so a restore with no backup doesn't make searches cover the whole history. It missed [a restore that waits](long-restore-ages-payments.md).
 
 **Tests.** `ledger.TestARestoreAgesNoPaymentOfItsBackup` and `TestTheTimeUntilARestoreAgesNoPayment` fail without the fix.
 

@@ -31,19 +31,35 @@ type Leap struct {
 	By time.Duration
 }
 
-// Record takes in a command's reading, and the highest before it.
-func (r *Running) Record(last, reading, genesis entry.Time) {
+// Record takes in a command's reading, and the highest before it. Any rise is a leap unless the outpost is serving.
+func (r *Running) Record(last, reading, genesis entry.Time, serving bool) {
 	if r.Dated == 0 && max(last, reading) > genesis {
 		r.Dated = max(last, reading)
 	}
 	by := reading.Sub(last)
-	if last <= genesis || by <= leastLeap { // at the genesis the clock was not set
+	if last <= genesis || by <= 0 || serving && by <= leastLeap { // at the genesis the clock was not set
 		return
 	}
-	r.Leaps = append(slices.Clone(r.Leaps), Leap{reading, by})
-	if len(r.Leaps) > maxLeaps {
-		r.Leaps[1].By += r.Leaps[0].By
-		r.Leaps = r.Leaps[1:]
+	leaps := slices.Clone(r.Leaps)
+	if n := len(leaps) - 1; n >= 0 && leaps[n].To == last {
+		by, leaps = by+leaps[n].By, leaps[:n]
+	}
+	r.keep(append(leaps, Leap{reading, by}))
+}
+
+// ReachBack makes a leap of the time from an entry's date until the record began, as it does at a restore with no backup.
+func (r *Running) ReachBack(date, genesis entry.Time) {
+	if genesis < date && date < r.Dated {
+		r.keep(append([]Leap{{r.Dated, r.Dated.Sub(date)}}, r.Leaps...))
+		r.Dated = date
+	}
+}
+
+// keep takes leaps that nothing else holds.
+func (r *Running) keep(leaps []Leap) {
+	if r.Leaps = leaps; len(leaps) > maxLeaps {
+		leaps[1].By += leaps[0].By
+		r.Leaps = leaps[1:]
 	}
 }
 
