@@ -122,19 +122,11 @@ func (c *createBackupCommand) Run(ctx context.Context, env *Env) error {
 }
 
 func (c *createBackupCommand) backUp(ctx context.Context, r *folder.Replica) (folder.Backup, error) {
-	began := time.Now()
-	committed, err := committedAt(ctx, r)
-	if err != nil {
-		return folder.Backup{}, fmt.Errorf("back up %s: %w", r.Name(), err)
-	}
 	// An idle outpost writes its log once a mission second.
-	waiting, cancel := context.WithTimeout(ctx, catchUpWait+r.Network.Wall(time.Second))
-	defer cancel()
-	return r.BackUp(waiting, c.To, began, committed)
+	return r.BackUp(ctx, c.To, catchUpWait+r.Network.Wall(time.Second), func() (uint64, error) { return committedAt(ctx, r) })
 }
 
-// committedAt learns what is committed from a linearizable read at the replica itself. Another replica's
-// index would not do, because this disk may be from before a restore, and count another log.
+// committedAt learns what is committed from a linearizable read at the replica's address.
 func committedAt(ctx context.Context, r *folder.Replica) (index uint64, err error) {
 	config, err := directConfig(r, token.Auditor)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -56,26 +57,55 @@ func (b *Backup) sum() uint32 {
 // ErrBehind says that a replica's disk lacks commands that its outpost has committed.
 var ErrBehind = errors.New("it is not keeping up with its outpost")
 
-// BackUp copies the data of a replica whose outpost is serving to the new folder to. The outpost
-// had committed nothing past the given index at the time began. If the disk has not reached that
-// index when ctx ends, the error is ErrBehind.
-func (r *Replica) BackUp(ctx context.Context, to string, began time.Time, committed uint64) (Backup, error) {
-	const pollEvery = 100 * time.Millisecond
-	return r.backUp(to, func(b *Backup) (err error) {
-		// A commit is marked on disk only with the next write. A read can also fail because the
-		// replica moves on meanwhile, and Export reports any failure that lasts.
-		for ctx.Err() == nil {
-			if index, err := raftgroup.LastCommitted(vfs.Default, r.DataDir); err == nil && index >= committed {
-				break
-			}
-			time.Sleep(pollEvery)
+// CommitIndex gives the index up to which some log is committed.
+type CommitIndex func() (uint64, error)
+
+// BackUp copies the data of a replica whose outpost is serving to the new folder to. If
+// the disk is not seen to follow the outpost's log within patience, the error is ErrBehind.
+func (r *Replica) BackUp(ctx context.Context, to string, patience time.Duration, outpost CommitIndex) (Backup, error) {
+	return r.backUp(to, func(b *Backup) error {
+		b.Made = time.Now()
+		committed, err := outpost()
+		if err == nil {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			err = awaitSameLog(ctx, committed, outpost, func() (uint64, error) { return raftgroup.LastCommitted(vfs.Default, r.DataDir) })
 		}
-		b.Made = began
+		if err != nil {
+			return err
+		}
 		if b.Index, err = raftgroup.Export(vfs.Default, r.DataDir, b.Data); err == nil && b.Index < committed {
 			err = fmt.Errorf("%w: its disk reaches log entry %d of %d", ErrBehind, b.Index, committed)
 		}
 		return err
 	})
+}
+
+// awaitSameLog waits until a disk records a new commit, between one that the outpost has given and its next answer. Data from
+// before a restore counts another log, which may be longer, and which stands still unless it has a majority of its own.
+func awaitSameLog(ctx context.Context, committed uint64, outpost, onDisk CommitIndex) error {
+	const pollEvery = 100 * time.Millisecond
+	for lowest := uint64(math.MaxUint64); ; time.Sleep(pollEvery) {
+		// A read can fail because the replica moves on meanwhile, so only the last failure counts.
+		index, err := onDisk()
+		if err == nil {
+			lowest = min(lowest, index)
+		}
+		if err == nil && index > lowest && index >= committed {
+			if since, err := outpost(); err != nil || index <= since {
+				return err
+			}
+		}
+		switch {
+		case ctx.Err() == nil:
+		case err != nil:
+			return err
+		case index < committed:
+			return fmt.Errorf("%w: its disk reaches log entry %d of %d", ErrBehind, index, committed)
+		default:
+			return fmt.Errorf("%w: its data doesn't follow the outpost's log, and may be from before a restore", ErrBehind)
+		}
+	}
 }
 
 // Salvage is BackUp for an outpost with no majority. The disk may be the last one left, so the copy

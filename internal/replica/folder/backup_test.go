@@ -1,0 +1,48 @@
+package folder
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/ledger"
+)
+
+// counting gives first, and then so much more at each call.
+func counting(first, step uint64) CommitIndex {
+	return func() (uint64, error) {
+		first += step
+		return first - step, nil
+	}
+}
+
+// After a restore, the replica that answers at this folder's address counts another log.
+func TestDataThatStandsStillGivesNoCurrentBackup(t *testing.T) {
+	r, to := create(t).load(0, 0), filepath.Join(t.TempDir(), "backup")
+	must(r.Restore(t.Context(), Backup{}, new(ledger.Step).Command(ledger.Format2, 0)))
+	_, err := r.BackUp(t.Context(), to, 300*time.Millisecond, counting(1, 1))
+	if _, missing := os.Stat(to); !errors.Is(err, ErrBehind) || missing == nil {
+		t.Errorf("it gave %v, and its folder %v", err, missing)
+	}
+}
+
+// An old outpost of one replica goes on committing by itself.
+func TestADiskThatIsAheadOfItsOutpostHasAnotherLog(t *testing.T) {
+	for onDisk, want := range map[uint64]error{8: nil, 11: nil, 12: ErrBehind} {
+		ctx, cancel := context.WithCancel(t.Context())
+		disk := counting(onDisk, 1)
+		err := awaitSameLog(ctx, 10, counting(12, 1), func() (uint64, error) {
+			index, err := disk()
+			if index == 15 {
+				cancel()
+			}
+			return index, err
+		})
+		if cancel(); !errors.Is(err, want) {
+			t.Errorf("a disk that counts from %d gives %v", onDisk, err)
+		}
+	}
+}
