@@ -73,9 +73,8 @@ func (t *timekeeper) with(f func(c *clock.Clock, uptime time.Duration)) {
 func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		f(c, uptime)
-		now := c.Now(uptime)
-		t.lastNow.set(now, uptime)
-		t.lastMajority.set(c.NearestWall(now, uptime), uptime)
+		t.lastNow.set(c.Now(uptime), uptime)
+		t.lastMajority.set(c.Wall(uptime), uptime)
 		t.lastFastest.set(c.FastestWall(uptime), uptime)
 	})
 }
@@ -153,15 +152,14 @@ func (t *timekeeper) pull(reading entry.Time) {
 	t.update(func(c *clock.Clock, uptime time.Duration) { c.Reach(max(reading, c.Reading(uptime)), uptime) })
 }
 
-// wall is the median of this machine's wall time, the majority's and the
-// outpost's clock, since any one of them can be years off. So that slow machines revive no token,
-// it is at least what both the outpost's clock and any one machine have reached. Every token check
-// calls it, so it takes no lock.
+// wall is the latest time that has two witnesses, since any one clock can be years off: a majority of the machines,
+// or the outpost's clock and any one machine. With no majority to hear, it is the outpost's clock.
+// Every token check calls it, so it takes no lock.
 func (t *timekeeper) wall() entry.Time {
 	own, uptime := t.host.Wall(), t.host.Uptime()
 	now := cmp.Or(t.lastNow.at(uptime), own)
 	majority := cmp.Or(t.lastMajority.at(uptime), now)
-	return max(min(max(own, t.lastFastest.at(uptime)), now), min(max(own, now), majority))
+	return max(min(max(own, t.lastFastest.at(uptime)), now), majority)
 }
 
 // alarm says what is wrong between the outpost's clock and its machines', if anything is.

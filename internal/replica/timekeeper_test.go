@@ -51,3 +51,19 @@ func TestSlowMachinesReviveNoTokenWhileOneAgreesWithTheOutpost(t *testing.T) {
 		t.Errorf("with every machine behind it, tokens are judged %v from the outpost's clock", got)
 	}
 }
+
+func TestOneSlowMachineRevivesNoTokenWhileTheOutpostsClockIsBehind(t *testing.T) {
+	const off = 72 * time.Hour
+	host := &fixedHost{wall: noon.Add(-10 * time.Minute), uptime: time.Minute}
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+	keeper.reach(noon)
+	keeper.heard(0, host.wall)
+	keeper.heard(1, noon.Add(off))
+	if got := keeper.wall().Sub(noon); got != 0 {
+		t.Errorf("one machine of two has moved the tokens' time by %v", got)
+	}
+	keeper.heard(2, noon.Add(off))
+	if got := keeper.wall().Sub(noon); got != off {
+		t.Errorf("%v after a power cut, tokens are judged %v after it", off, got)
+	}
+}

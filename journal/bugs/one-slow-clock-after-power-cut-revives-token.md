@@ -1,0 +1,14 @@
+# After a power cut in a blackout, one slow clock let an expired token pay
+
+**Found by** a tester, a model. An outpost that heard no peer was off for three days. Two machines came back right, and one with a clock that had stood still. That one took a token that had expired
+three days before, and paid with it when it led.
+
+**Cause.** After such a cut the outpost's clock is behind. The slow machine and that clock were two of the three votes in a median, so the right majority counted for nothing.
+
+**Fix.** The median is gone. A time has come once it has two witnesses: a majority of the machines, or the outpost's clock and any one machine.
+
+**Test.** `replica.TestOneSlowMachineRevivesNoTokenWhileTheOutpostsClockIsBehind` failed before. The tester's script holds.
+
+**What no rule can tell.** With one of the right machines down as well, the outpost's clock and one machine say one time, and one machine says another. That looks just like one fast machine, which must end no tokens.
+
+**Cost.** If most machines are fast, tokens now end early at the right one too.
