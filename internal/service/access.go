@@ -118,6 +118,11 @@ func watches(pattern string) bool {
 	return !ofLedger
 }
 
+// stops reports whether calls to a pattern are how an operator stops an account or a token.
+func stops(pattern string) bool {
+	return pattern == apiconnect.LedgerFreezeProcedure || pattern == apiconnect.LedgerRevokeTokenProcedure
+}
+
 // authenticate checks a request's token, and says who bears it.
 func (s *service) authenticate(ctx context.Context, header http.Header, who *caller) (problem *rpc.Problem) {
 	who.early = !s.caughtUp.Load()

@@ -38,16 +38,17 @@ type admission struct {
 	timer    func() prometheus.Observer
 	next     http.Handler
 	watching bool
+	stops    bool
 	looks    bool
 }
 
 func (s *service) withAdmission(pattern string, a access, next http.Handler) *admission {
-	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), looks: onlyLooks(pattern, a)}
+	return &admission{access: a, s: s, pattern: pattern, timer: s.metrics.timer(pattern), next: next, watching: watches(pattern), stops: stops(pattern), looks: onlyLooks(pattern, a)}
 }
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, shares: &g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
@@ -55,6 +56,9 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	problem := g.s.authenticate(ctx, r.Header, who)
 	who.enter()
 	defer who.leave()
+	if who.last {
+		who.response.Set("Connection", "close")
+	}
 	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0}, &download{w, who}
 	if problem == nil {
 		problem = g.admit(ctx, r, who)
@@ -84,6 +88,19 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// withinMemory charges for the calls to a handler that needs no token.
+func (s *service) withinMemory(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var taken charge
+		defer taken.release()
+		if !s.shares.place(&taken, callBytes, poolUnserved, claimOn(poolUnserved, true, true)) {
+			http.Error(w, "This server is busy. Try again in a moment.", http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // liftWriteDeadline lets a response take as long as it keeps moving. If that fails, the connection has closed already.
 func liftWriteDeadline(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{})
@@ -111,7 +128,7 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}
-	if problem := who.take(bodyCopies*r.ContentLength, 0); problem != nil {
+	if problem := who.takeOrWait(ctx, r, g.pattern); problem != nil {
 		return problem
 	}
 	if problem := who.awaitAdmission(ctx); problem != nil {

@@ -76,7 +76,9 @@ func (*charged) Close() error { return nil }
 
 // admitRows charges for the rows of a request, which can take far more than their bytes suggest.
 func admitRows(ctx context.Context, rows int) error {
-	if problem := callerOf(ctx).take(0, int64(rows)*rowBytes); problem != nil {
+	who := callerOf(ctx)
+	defer who.unbook() // the whole request has come
+	if problem := who.take(0, int64(rows)*rowBytes); problem != nil {
 		return problem
 	}
 	return nil
@@ -85,28 +87,36 @@ func admitRows(ctx context.Context, rows int) error {
 // encodingHeaders say how a request is compressed: as a whole, or message by message in gRPC or a Connect stream.
 var encodingHeaders = [...]string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"}
 
+// compressedBy gives the header that says that a request is compressed, or "".
+func compressedBy(r *http.Request) string {
+	for _, name := range encodingHeaders {
+		if r.Header.Get(name) == "gzip" {
+			return name
+		}
+	}
+	return ""
+}
+
 // meterBody has r's body charged by its real size. So it is inflated here: Connect
 // would inflate it whole, where no call can be charged or stopped.
 func meterBody(r *http.Request, wire *upload, pattern string) {
 	body := &charged{Reader: wire, who: wire.who, pattern: pattern}
 	r.Body = body
-	for _, name := range encodingHeaders {
-		if r.Header.Get(name) != "gzip" {
-			continue
-		}
-		r.Header = r.Header.Clone()
-		for _, name := range encodingHeaders {
-			r.Header.Del(name)
-		}
-		r.ContentLength = -1
-		inflated := &charged{who: wire.who, pattern: pattern}
-		pace := func(bytes int) error { return wire.who.paceInflating(r.Context(), bytes) }
-		if name == "Content-Encoding" {
-			inflated.Reader, r.Body = &inflater{source: body, who: wire.who, pace: pace}, inflated
-		} else {
-			r.Body = &envelopeInflater{charged: inflated, wire: body, pace: pace}
-		}
+	header := compressedBy(r)
+	if header == "" {
 		return
+	}
+	r.Header = r.Header.Clone()
+	for _, name := range encodingHeaders {
+		r.Header.Del(name)
+	}
+	r.ContentLength = -1
+	inflated := &charged{who: wire.who, pattern: pattern}
+	pace := func(bytes int) error { return wire.who.paceInflating(r.Context(), bytes) }
+	if header == "Content-Encoding" {
+		inflated.Reader, r.Body = &inflater{source: body, who: wire.who, pace: pace}, inflated
+	} else {
+		r.Body = &envelopeInflater{charged: inflated, wire: body, pace: pace}
 	}
 }
 

@@ -30,12 +30,16 @@ type caller struct {
 	// The token is charged for what the request declares, and the replica only for what has arrived.
 	own, common         charge
 	ownPage, commonPage charge
+	// booked is room in the call's pool that is kept for the rest of its request. See line.go.
+	booked atomic.Int64
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64
 	waste waste
 	// unwelcome says that the call would keep a connection that must stay free for others.
 	unwelcome bool
+	// last says that the call's connection is to close after the answer.
+	last bool
 	// indebted says that the token was past its allowance when the call began.
 	indebted bool
 	// watching says that the call asks about the replica, and not about money. Heavy tokens
@@ -45,8 +49,8 @@ type caller struct {
 	yielding bool
 	// favoured says that the token was light, and a heavy one was yielding.
 	favoured bool
-	// waits says that the call has been allowed to wait for a change.
-	waits bool
+	// stops says that the call freezes an account or revokes a token.
+	stops bool
 	// reads counts the call's reads of the ledger, and readTime is their time.
 	reads    int
 	readTime time.Duration
@@ -91,10 +95,10 @@ func (c *caller) enter() {
 	}
 	c.yielding = ss.yields(c.share, now)
 	c.share.calls[c] = struct{}{}
+	c.last = ss.tooManyIdle()
 	c.unwelcome = !ss.beginCall(c)
 	ss.mu.Unlock()
 	c.own.used, c.ownPage.used = &c.share.memory[p], &c.share.memory[poolPages]
-	c.common.used, c.commonPage.used = &ss.memory[p], &ss.memory[poolPages]
 }
 
 func (c *caller) leave() {
@@ -113,6 +117,7 @@ func (c *caller) leave() {
 func (c *caller) releaseMemory() {
 	c.own.release()
 	c.common.release()
+	c.unbook()
 	c.releasePage()
 }
 
@@ -145,27 +150,38 @@ func (c *caller) overShare() *rpc.Problem {
 	return errStaffBusy
 }
 
-// take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.
-func (c *caller) take(declared, arrived int64) *rpc.Problem {
-	p := c.class.pool()
-	own, common := c.share.limits.memory[p], poolLimits[p]
+// light reports whether the token has little in progress, this call included.
+func (c *caller) light() bool { return c.own.used.Load() <= lightUse }
+
+// takeOwn charges the token for a request that needs so many bytes of memory.
+func (c *caller) takeOwn(bytes int64) *rpc.Problem {
+	limit := c.share.limits.memory[c.class.pool()]
 	if c.class == classUrgent {
-		own = withReserve(own)
+		limit += limit / 4 // the token's reads can't shut it out
 	}
-	if !c.own.raise(callBytes+max(declared, arrived), own) {
+	if !c.own.raise(callBytes+max(bytes, 0), limit) {
 		return c.overShare()
 	}
-	switch {
-	case c.privileged():
-		common = withReserve(common) + 2*urgentRoom
-	case c.class == classUrgent:
-		common = withReserve(common) + urgentRoom
-	case c.own.used.Load() <= lightUse:
-		common = c.shares.lightLimit(p, max(declared, arrived))
-	default:
-		common = min(common, c.shares.budgetOf(p))
+	return nil
+}
+
+// take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.
+func (c *caller) take(declared, arrived int64) *rpc.Problem {
+	if problem := c.takeOwn(max(declared, arrived)); problem != nil {
+		return problem
 	}
-	if !c.common.raise(callBytes+arrived, common) {
+	if c.takeBooked(callBytes + arrived) {
+		return nil
+	}
+	p, small := c.class.pool(), c.own.bytes <= callBytes+smallCall
+	fallback := claimOn(p, small, c.light())
+	if c.class == classUrgent {
+		fallback = c.urgentClaim()
+	}
+	if !c.shares.place(&c.common, callBytes+arrived, p, fallback) {
+		if !small {
+			c.shares.lines[p].foundFull()
+		}
 		return errOverloaded
 	}
 	return nil
@@ -177,11 +193,7 @@ func (c *caller) takePage(bytes int64) *rpc.Problem {
 	if !c.ownPage.raise(bytes, c.share.limits.memory[poolPages]) {
 		return c.overShare()
 	}
-	common := min(poolLimits[poolPages], c.shares.budgetOf(poolPages))
-	if c.ownPage.used.Load()-c.ownPage.bytes <= lightUse {
-		common = c.shares.lightLimit(poolPages, bytes)
-	}
-	if !c.commonPage.raise(bytes, common) {
+	if !c.shares.place(&c.commonPage, bytes, poolPages, claimOn(poolPages, bytes <= smallCall, c.ownPage.used.Load() <= lightUse)) {
 		return errOverloaded
 	}
 	return nil

@@ -7,11 +7,16 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // idleGrace spares a connection that is about to be used: closing it under a call would leave that call in doubt.
 const idleGrace = 2 * time.Second
+
+// While connections take memory that the heap lacks, a new one waits until an idle one can be closed. One that has been
+// idle for less than youngConnection may not have been read yet, or have an answer on its way. A burst waits in the kernel's queue.
+const youngConnection, acceptPoll = 500 * time.Millisecond, time.Millisecond
 
 // The most connections that calls may keep busy, in hundredths of all. Those that are left are idle, so a new
 // one can always take the place of one. An operator's urgent call needs no more than that.
@@ -29,6 +34,8 @@ type connection struct {
 	closed bool
 	// pool is that of the call that made it busy.
 	pool pool
+	// inLine counts its calls that wait for room. It needs no lock.
+	inLine atomic.Int64
 
 	owner     *share
 	place     *list.Element // in owner.idle, or nil
@@ -46,6 +53,9 @@ func (ss *shares) watchConnections(server *http.Server) {
 			c.socket = secure.NetConn() // closing TLS sends an alert, which could block
 		}
 		open.Store(conn, c)
+		for !ss.makeRoom() {
+			time.Sleep(acceptPoll)
+		}
 		if evicted := ss.connect(c); evicted != nil {
 			evicted.Close()
 		}
@@ -63,19 +73,45 @@ func (ss *shares) watchConnections(server *http.Server) {
 	}
 }
 
+// tooManyIdle reports whether idle connections take memory that the heap lacks. Each call then closes its
+// connection with its answer, so none stays young. The caller holds the lock.
+func (ss *shares) tooManyIdle() bool { return ss.idle >= sparedConnections && ss.overBudget() }
+
+// makeRoom closes the oldest idle connection if a new one needs its memory. It reports false if that is still young.
+func (ss *shares) makeRoom() bool {
+	ss.mu.Lock()
+	if !ss.tooManyIdle() {
+		ss.mu.Unlock()
+		return true
+	}
+	var oldest *connection
+	for sh := range ss.withIdle {
+		if c := sh.idle.Front().Value.(*connection); oldest == nil || c.idleSince < oldest.idleSince {
+			oldest = c
+		}
+	}
+	old := seconds(uptime()-oldest.idleSince) >= youngConnection
+	if old {
+		defer ss.drop(oldest).Close()
+	}
+	ss.mu.Unlock()
+	return old
+}
+
 // connect counts a new connection. If that is one too many, it returns a socket to close: the
-// oldest idle one of the token that has the most idle. A new connection therefore never waits.
+// oldest idle one of the token that has the most idle. A new connection is therefore never refused.
 func (ss *shares) connect(c *connection) (evicted net.Conn) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	anonymous := ss.of(nil)
-	c.becomeIdle(anonymous)
+	ss.becomeIdle(c, anonymous)
+	ss.memory[poolConnections].Add(connectionBytes)
 	if ss.connections++; ss.connections <= ss.room.connections {
 		return nil
 	}
 	// New connections have yet to show their tokens, so a few of them don't count as one caller's.
 	most, highest := anonymous, max(anonymous.idle.Len()-ss.room.connections*(100-busyWithLocate)/100, 1)
-	for _, sh := range ss.byToken {
+	for sh := range ss.withIdle {
 		if sh != anonymous && sh.idle.Len() >= highest {
 			most, highest = sh, sh.idle.Len()
 		}
@@ -99,8 +135,9 @@ func (ss *shares) surplus(sh *share, keep int, now float64) (sockets []net.Conn)
 func (ss *shares) drop(c *connection) net.Conn {
 	if !c.closed {
 		c.closed = true
-		c.leaveIdle()
+		ss.leaveIdle(c)
 		ss.connections--
+		ss.memory[poolConnections].Add(-connectionBytes)
 	}
 	return c.socket
 }
@@ -111,7 +148,7 @@ func (ss *shares) beginCall(who *caller) bool {
 	if c.calls++; c.calls > 1 {
 		return true
 	}
-	c.leaveIdle()
+	ss.leaveIdle(c)
 	c.pool = who.class.pool()
 	ss.busy[c.pool]++
 	within := func(busy, hundredths int) bool { return busy*100 <= ss.room.connections*hundredths }
@@ -129,17 +166,22 @@ func (ss *shares) endCall(who *caller) {
 		return
 	}
 	if ss.busy[c.pool]--; !c.closed {
-		c.becomeIdle(who.share)
+		ss.becomeIdle(c, who.share)
 	}
 }
 
-func (c *connection) becomeIdle(owner *share) {
+func (ss *shares) becomeIdle(c *connection, owner *share) {
 	c.owner, c.place, c.idleSince = owner, owner.idle.PushBack(c), uptime()
+	ss.idle, ss.withIdle[owner] = ss.idle+1, struct{}{}
 }
 
-func (c *connection) leaveIdle() {
-	if c.place != nil {
-		c.owner.idle.Remove(c.place)
-		c.owner, c.place = nil, nil
+func (ss *shares) leaveIdle(c *connection) {
+	if c.place == nil {
+		return
 	}
+	ss.idle--
+	if c.owner.idle.Remove(c.place); c.owner.idle.Len() == 0 {
+		delete(ss.withIdle, c.owner)
+	}
+	c.owner, c.place = nil, nil
 }

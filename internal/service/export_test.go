@@ -13,12 +13,16 @@ func FillPages(ctx context.Context) (empty func()) {
 }
 
 // Charged gives a function for the memory that all calls are charged at the server of a call.
-func Charged(ctx context.Context) func() int64 { return callerOf(ctx).shares.memory.total }
+func Charged(ctx context.Context) func() int64 {
+	ss := callerOf(ctx).shares
+	return func() int64 { return ss.charged() - ss.memory[poolConnections].Load() }
+}
 
-// Occupy makes the server of a call look as if other calls held so many bytes of each pool.
+// Occupy makes the server of a call look as if other calls held so many bytes of each pool, and half of each reserve.
 func Occupy(ctx context.Context, bytes int64) {
 	for p := range pools {
 		callerOf(ctx).shares.memory[p].Add(bytes)
+		callerOf(ctx).shares.reserves[p].Add(poolSizes[p].reserve / 2)
 	}
 }
 

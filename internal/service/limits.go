@@ -10,6 +10,7 @@ import (
 type limits struct {
 	memory          [pools]int64
 	scans           int
+	inLine          int64
 	idleConnections int
 	// A batch goes into the log in parts of so many rows, or bytes of memos and names.
 	partRows, partText int
@@ -24,13 +25,13 @@ var (
 	// A holder is a member of the public. It gets about 500 payments and 128 reads in progress.
 	holderLimits = &limits{
 		memory: [pools]int64{poolWrites: 12 << 20, poolReads: 3 << 20, poolPages: 8 << 20},
-		scans:  1, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
+		scans:  1, inLine: 2, idleConnections: 128, partRows: api.BatchPart, partText: 32 << 10, public: true,
 	}
 	// The other roles (staff) act for the whole outpost, and may use all of its speed. Their limits only leave
 	// room for other tokens, by keeping their writes just within the bounds of the replica's shared queue.
 	staffLimits = &limits{
 		memory: [pools]int64{poolWrites: 96 << 20, poolReads: 72 << 20, poolPages: 48 << 20},
-		scans:  maxScans - 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
+		scans:  maxScans - 2, inLine: maxInLine / 2, idleConnections: 2048, partRows: api.MaxBatch, partText: 512 << 10,
 	}
 	// Callers who have shown no good token have one share between them.
 	anonymousLimits = &limits{idleConnections: 1024, public: true}
@@ -60,6 +61,6 @@ const (
 	allowanceBurst = 2.0
 	// maxHold is the longest that a call waits for its turn, or for its rejection.
 	maxHold = time.Second
-	// maxHeldRejections is for each token. It bounds the memory of connections that wait to be turned away.
+	// maxHeldRejections is for each token. It leaves connections for the others.
 	maxHeldRejections = 4096
 )

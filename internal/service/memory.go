@@ -6,7 +6,8 @@ import (
 
 // What calls in progress are charged, in bytes of the replica's memory. journal/shares.md has the measurements.
 const (
-	callBytes = 24 << 10 // the connection's buffers and stacks
+	// A connection's buffers and stack, and what a call adds to them. Without TLS they measure 20 KiB, and 6 to 18.
+	connectionBytes, callBytes = 24 << 10, 24 << 10
 	// bodyCopies is the size of a request as read, decoded, proposed and logged, over that of its body.
 	bodyCopies = 6
 	// rowBytes is the least that a row of a request takes, with its answer.
@@ -17,28 +18,19 @@ const (
 	contactBytes = 640
 )
 
-// pool is a kind of memory that calls take. Each has its own limits, so that
-// none of the three kinds of work can crowd out another.
+// pool is a kind of memory that callers take. Each has its own limits, so that no kind of work can crowd out another.
 type pool uint8
 
 const (
 	poolWrites pool = iota
 	poolReads
-	poolPages // read from the ledger and not yet sent
+	poolPages       // read from the ledger and not yet sent
+	poolHeld        // reads that wait for a change
+	poolUnserved    // calls that are being turned away, and the console's files, which need no token
+	poolUrgent      // only a reserve, for the calls of classUrgent
+	poolConnections // which give way as they fall idle, and so have no limit here
 	pools
 )
-
-// poolLimits are for all tokens together. Each is above what any one token can take.
-var poolLimits = [pools]int64{poolWrites: 208 << 20, poolReads: 192 << 20, poolPages: 96 << 20}
-
-// lightUse is a use of a pool so small that the token is let into the pool's reserve.
-const lightUse = 16 * callBytes
-
-// withReserve adds the room that only light users and urgent calls may take.
-func withReserve(limit int64) int64 { return limit + limit/4 }
-
-// urgentRoom lies beyond the reserve, which light readers can fill. Locate gets this much, and operators' urgent calls twice that.
-const urgentRoom = 8 << 20
 
 // usage is the bytes in use in each pool.
 type usage [pools]atomic.Int64
@@ -67,6 +59,18 @@ func (c *charge) raise(bytes, limit int64) bool {
 			return next != 0
 		}
 	}
+}
+
+// raiseWithin is raise with no overdraft.
+func (c *charge) raiseWithin(bytes, limit int64) bool { return c.raise(bytes, limit-bytes+1) }
+
+// in moves the charge to used. If it was elsewhere, it starts again from nothing.
+func (c *charge) in(used *atomic.Int64) *charge {
+	if c.used != used {
+		c.release()
+		c.used = used
+	}
+	return c
 }
 
 func (c *charge) release() {

@@ -9,7 +9,7 @@ import (
 )
 
 func newShares() *shares {
-	return &shares{room: room{connections: maxConnections}, byToken: map[token.ID]*share{}}
+	return sharesOf(room{connections: maxConnections})
 }
 
 // enterAs starts a call on a connection that is not counted.

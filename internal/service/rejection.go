@@ -72,6 +72,7 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 		c.hangUp(unread)
 		return
 	}
+	hasRoom := c.shares.place(&c.common, callBytes, poolUnserved, claim{poolUnserved, 0})
 	if c.share.limits.public || !c.overloaded || c.indebted || c.yielding {
 		size := int64(0)
 		if unread {
@@ -80,7 +81,7 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 				size = api.MaxBatchBytes
 			}
 		}
-		wait, crowded := c.shares.holdRejection(c.share, size)
+		wait, crowded := c.shares.holdRejection(c.share, size, hasRoom)
 		if c.pause(r.Context(), c.mayHold(min(wait, maxHold))); wait > 0 && !crowded {
 			c.shares.releaseRejection(c.share)
 		}
@@ -89,10 +90,13 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 			return
 		}
 	}
-	if unread {
-		if _, err := io.Copy(io.Discard, wire); err != nil {
-			c.hangUp(true)
-		}
+	if !unread {
+		return
+	}
+	if !hasRoom {
+		c.hangUp(true)
+	} else if _, err := io.Copy(io.Discard, wire); err != nil {
+		c.hangUp(true)
 	}
 }
 

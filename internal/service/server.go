@@ -123,7 +123,7 @@ type service struct {
 	errors  *connecthttp.ErrorWriter
 
 	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
-	shares   shares
+	shares   *shares
 	forwards *forwards
 	uses     uses
 	scans    chan struct{} // a slot for each read that may go to disk at length
@@ -203,7 +203,7 @@ func newService(ctx context.Context, config Config) (*service, error) {
 	s := &service{
 		node: config.Node, net: r.Network, home: r.Home, slot: r.Slot, log: config.Log, tokens: tokens,
 		errors:   connecthttp.NewErrorWriter(),
-		shares:   shares{room: room, byToken: map[token.ID]*share{}},
+		shares:   sharesOf(room),
 		forwards: newForwards(room.forwards),
 		scans:    make(chan struct{}, maxScans),
 		stopping: ctx.Done(),
@@ -247,7 +247,7 @@ func (s *service) routes(console http.Handler) http.Handler {
 	if console != nil {
 		forOperators(ConsoleOperatorPath, console)
 		mux.Handle(ConsoleSignedInPath, s.withAdmission(ConsoleSignedInPath, accessOf(apiconnect.LedgerGetStatusProcedure), console))
-		mux.Handle("/", console)
+		mux.Handle("/", s.withinMemory(console))
 	}
 	return mux
 }

@@ -18,6 +18,7 @@ type share struct {
 	// speed divides the cost of work. A holder's rises with a share that an operator has raised.
 	speed  float64
 	memory usage
+	inLine atomic.Int64
 	// scans and submissions have a slot for each that may be in progress. lateScan has one, for a scan that waits its turn.
 	scans, submissions, lateScan chan struct{}
 	// turns spreads out the token's work while it yields. It is guarded by the one slot of firstInQueue.
@@ -43,23 +44,34 @@ type share struct {
 
 // shares is the use of this replica by every token that has called lately.
 type shares struct {
-	room   room
-	memory usage
-	// budget is for all of memory, as of a collection of the heap. See budget.go.
+	room             room
+	memory, reserves usage
+	lines            [pools]line
+	// budget is for all of memory and reserves, as of a collection of the heap. See budget.go.
 	budget     atomic.Int64
 	collection uint64
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share
-	// connections counts those that are open, of at most room.connections. busy counts those with a call in progress, by the pool of the first.
-	connections int
-	busy        [pools]int
+	// withIdle has the shares that have idle connections.
+	withIdle map[*share]struct{}
+	// connections counts those that are open, of at most room.connections. busy counts those with a call in progress, by the pool of the first, and idle the others.
+	connections, idle int
+	busy              [pools]int
 	// held counts the calls that are waiting for a change, and holding counts the tokens that have such calls.
 	held, holding int
 	// recent tracks the callers of all calls, and light only those that heavy tokens yield to.
 	recent, light recentCallers
 	// yieldingUntil is yieldSeconds after a heavy token last had to yield.
 	yieldingUntil float64
+}
+
+func sharesOf(room room) *shares {
+	ss := &shares{room: room, byToken: map[token.ID]*share{}, withIdle: map[*share]struct{}{}}
+	for p := range ss.lines {
+		ss.lines[p].first = make(chan struct{}, 1)
+	}
+	return ss
 }
 
 // of finds or creates a token's share. With nil claims it gives the one that anonymous callers share. The caller holds the lock.
@@ -95,8 +107,8 @@ func (sh *share) unused(now float64) bool {
 }
 
 // holdRejection says how long to hold back a rejection that discards so many bytes. If that is above
-// zero, the caller must call releaseRejection afterwards. With too many held already, it reports crowded.
-func (ss *shares) holdRejection(sh *share, discarded int64) (wait time.Duration, crowded bool) {
+// zero, the caller must call releaseRejection afterwards. With too many held already, or no room, it reports crowded.
+func (ss *shares) holdRejection(sh *share, discarded int64, hasRoom bool) (wait time.Duration, crowded bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	now := uptime()
@@ -104,7 +116,7 @@ func (ss *shares) holdRejection(sh *share, discarded int64) (wait time.Duration,
 		sh.rejections.charge(now, rejectionCost+float64(min(discarded, maxDiscardCharged))*discardedByteCost)
 	}
 	if wait > 0 {
-		if sh.heldRejections == maxHeldRejections {
+		if sh.heldRejections == maxHeldRejections || !hasRoom {
 			return 0, true
 		}
 		sh.heldRejections++

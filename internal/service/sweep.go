@@ -63,7 +63,7 @@ func (s *service) sweep(ctx context.Context, heap Heap) {
 }
 
 func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
-	ss, now := &s.shares, uptime()
+	ss, now := s.shares, uptime()
 	var interrupted []*caller
 	ss.mu.Lock()
 	for c := range sh.calls {
@@ -76,12 +76,14 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 				sh.trouble.stalled++
 			}
 			interrupted = append(interrupted, c)
+		case c.upload.waited(now) > maxHold:
+			c.unbook()
 		}
 	}
 	surplus := ss.surplus(sh, sh.limits.idleConnections, now)
 	sh.trouble.closed += len(surplus)
 	if ss.overBudget() {
-		surplus = append(surplus, ss.surplus(sh, max(sh.idle.Len()+sparedConnections-ss.connections, 0), now)...)
+		surplus = append(surplus, ss.surplus(sh, max(sh.idle.Len()+sparedConnections-ss.idle, 0), now)...)
 	}
 	report, due := sh.trouble.take(now)
 	if sh.unused(now) {

@@ -23,5 +23,4 @@ The budget for calls and the ceiling, without the links and the cache, still let
 **Cost.** None while the heap is within its budget. Beyond it a gateway has about three full batches in progress, new feeds past 1,000 get `overloaded`, a merge decodes blocks again,
 and a leader that is already 16 MiB behind its links drops pieces, which come again a round trip later.
 
-Calls that are turned away keep no place in a queue, so one batch can be unlucky for long. With `--planned` added, at a load average over 300, the benchmark gave up on a batch that
-kept getting `overloaded`, after 3.5 million payments. The largest replica had reached 456 MiB.
+Calls that were turned away kept no place in a queue, so [one batch could be unlucky for long](large-batch-turned-away-for-ever.md).
