@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -88,12 +89,15 @@ func (s *service) forward(ctx context.Context, leader int, procedure string, req
 	}
 	s.metrics.forwarded.Inc()
 	start := time.Now()
+	var ledFor atomic.Int64 // how long into the call the target was last known to lead
 	_, problem := s.peer(leader).Do(ctx, &rpc.Call{
 		Procedure: procedure, Token: who.secret, Forwarded: true, Request: request, Response: response,
 		Deadline: start.Add(forwardLimit), FirstLeaves: who.leavesAt(), Patience: forwardCheck,
-		// With no leader known, the old one may be handing over, and about to answer.
+		// With no leader known, the old one may be handing over, or this replica may have missed its heartbeats.
 		Abandon: func() error {
-			if now := s.node.Leader(); now != leader && (now >= 0 || time.Since(start) > rpc.ElectionWait) {
+			if now := s.node.Leader(); now == leader {
+				ledFor.Store(int64(time.Since(start)))
+			} else if now >= 0 || time.Since(start)-time.Duration(ledFor.Load()) > rpc.ElectionWait {
 				return rpc.ErrOtherLeader
 			}
 			return nil

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/service/rpc"
 )
 
 // once makes a client show exactly what one replica answers.
@@ -122,4 +124,26 @@ func TestForwardThatMayHaveArrivedIsUnknown(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A follower that is short of CPU misses heartbeats just when the leader's answers are slow.
+func TestASlowForwardOutlastsAMomentWithNoLeader(t *testing.T) {
+	t.Parallel()
+	var doubts atomic.Bool
+	script := &rig.Script{
+		Believes: func(slot int) int {
+			if slot == 1 && doubts.Swap(false) {
+				return -1
+			}
+			return 0
+		},
+		OnSubmit: func(int, *ledger.Batch) error {
+			time.Sleep(rpc.ElectionWait)
+			for doubts.Store(true); rpc.Pause(t.Context(), 50*time.Millisecond) && doubts.Load(); {
+				continue
+			}
+			return nil
+		},
+	}
+	rig.Must(rig.Start(t, rig.Options{Node: script.Node}).Client(0, 1, once).Pay(rig.Context(t), payment("k")))(t)
 }
