@@ -21,6 +21,7 @@ const (
 	MaxDigests       = 1 << 20                        // digests in one FindPayments
 	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes // the body of that call
 	MaxContactsBytes = 12 << 20                       // the body of a LoadContacts, which has room for the largest file in base64
+	FeedPage         = 1000                           // entries in a page of a feed or the history, unless the call gives a limit
 	MaxPage          = 10_000                         // entries in a page
 	MaxPackedPage    = 1 << 16                        // entries in a packed page of the history
 	MaxWait          = 30 * time.Second               // how long a call can be held, in wall time

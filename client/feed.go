@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -36,7 +37,12 @@ func (c *Client) history(ctx context.Context, request *api.HistoryRequest, follo
 		}
 		var end uint64 // the final position at the first page
 		var place rpc.HistoryPlace
-		readAhead(ctx, c, follow, yield, func(ctx context.Context) (page *api.HistoryPage, show, last bool, err error) {
+		size := cmp.Or(request.Limit, api.FeedPage)
+		if request.Packed {
+			size = cmp.Or(request.Limit, api.MaxPackedPage)
+		}
+		readAhead(ctx, c, follow, size, yield, func(ctx context.Context, limit uint32) (page *api.HistoryPage, show, last bool, err error) {
+			next.Limit = limit
 			if page, err = c.GetHistory(ctx, next); err != nil {
 				return nil, false, false, err
 			}
@@ -68,7 +74,8 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 			}
 			return yield(page, err)
 		}
-		readAhead(ctx, c, true, startFirst, func(ctx context.Context) (page *api.AccountFeedPage, show, last bool, err error) {
+		readAhead(ctx, c, true, cmp.Or(request.Limit, api.FeedPage), startFirst, func(ctx context.Context, limit uint32) (page *api.AccountFeedPage, show, last bool, err error) {
+			next.Limit = limit
 			if page, err = c.GetAccountFeed(ctx, next); err != nil {
 				return nil, false, false, err
 			}
@@ -80,9 +87,10 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 }
 
 // readAhead yields pages, and fetches each while the caller handles the one
-// before. If patient, it keeps trying while the outpost is unavailable.
-func readAhead[P any](ctx context.Context, c *Client, patient bool, yield func(P, error) bool,
-	fetch func(context.Context) (page P, show, last bool, err error),
+// before. If patient, it keeps trying while the outpost is unavailable. It then asks
+// for smaller pages until they come quickly again, since the line may be too slow for one of the full size.
+func readAhead[P any](ctx context.Context, c *Client, patient bool, size uint32, yield func(P, error) bool,
+	fetch func(ctx context.Context, limit uint32) (page P, show, last bool, err error),
 ) {
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan P)
@@ -94,10 +102,15 @@ func readAhead[P any](ctx context.Context, c *Client, patient bool, yield func(P
 	var failure error
 	go func() {
 		defer close(pages)
-		for {
-			page, show, last, err := fetch(ctx)
+		for limit := size; ; {
+			start := time.Now()
+			page, show, last, err := fetch(ctx, limit)
 			if patient && Unsettled(err) && c.ctx.Err() == nil && rpc.Pause(ctx, maxBackoff) {
+				limit = max(limit/4, 1)
 				continue
+			}
+			if time.Since(start) < c.config.Timeout/4 {
+				limit = min(2*limit, size)
 			}
 			if failure = err; show {
 				pages <- page

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,5 +50,30 @@ func TestAHistoryThatChangesUnderAReaderIsAnError(t *testing.T) {
 				t.Errorf("it gave %d entries and %v, want %d", entries, failure, want)
 			}
 		})
+	}
+}
+
+// The server stands for a line that takes 3 ms for each entry.
+func TestAFeedGetsThroughALineTooSlowForAWholePage(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request api.AccountFeedRequest
+		body, _ := io.ReadAll(r.Body)
+		if proto.Unmarshal(body, &request) != nil || !rpc.Pause(r.Context(), time.Duration(request.Limit)*3*time.Millisecond) {
+			return
+		}
+		page, _ := proto.Marshal(&api.AccountFeedPage{Cursor: "next", Entries: []*api.Entry{{Id: "mars-1"}}})
+		w.Header().Set("Content-Type", rpc.ContentType)
+		_, _ = w.Write(page)
+	}))
+	defer server.Close()
+	outpost := rig.Must(client.New(client.Config{Addresses: []string{server.URL}, Pinned: true, Timeout: 500 * time.Millisecond}))(t)
+	defer outpost.Close()
+	ctx, cancel := context.WithCancel(t.Context()) // a deadline would replace the client's own
+	defer time.AfterFunc(20*time.Second, cancel).Stop()
+	for page, err := range outpost.FollowAccount(ctx, &api.AccountFeedRequest{Limit: api.MaxPage}) {
+		if err != nil || len(page.Entries) == 0 {
+			t.Errorf("got %v and %v", page, err)
+		}
+		break
 	}
 }

@@ -16,11 +16,9 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-const feedPage = 1000
-
 func (s *service) GetAccountFeed(ctx context.Context, in *api.AccountFeedRequest) (*api.AccountFeedPage, error) {
 	account, accountErr := s.readable(ctx, in.Account)
-	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
+	limit, limitErr := pageSize(in.Limit, api.FeedPage, api.MaxPage)
 	at, cursorErr := resume(in.Cursor, s.feedLabel(account))
 	if err := cmp.Or(accountErr, limitErr, cursorErr); err != nil {
 		return nil, err
@@ -110,7 +108,7 @@ func (s *service) GetHistory(ctx context.Context, in *api.HistoryRequest) (*api.
 	if within.ByAcceptance() {
 		periodErr = malformed(`the history is in order of stamps, so its bounds are a "position" or a "time"`)
 	}
-	limit, limitErr := pageSize(in.Limit, feedPage, api.MaxPage)
+	limit, limitErr := pageSize(in.Limit, api.FeedPage, api.MaxPage)
 	if in.Packed {
 		limit, limitErr = pageSize(in.Limit, api.MaxPackedPage, api.MaxPackedPage)
 	}
