@@ -1,10 +1,15 @@
 package cli_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,5 +81,34 @@ func TestAFeedsCursorIsNeverAheadOfItsOutput(t *testing.T) {
 	<-done
 	if !strings.Contains(printed, `"id":"earth-2","state":"final"`) || out.unsynced {
 		t.Errorf("after a restart the feed gave %q, and left output unsynced: %t", printed, out.unsynced)
+	}
+}
+
+func TestAFeedThatResumesAfterATornRowBeginsANewLine(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a program read its own output")
+	}
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("pay earth:1 mars:1 1 --wait final --timeout 2m", 0, "")
+	for i, before := range []string{"", "{}\n", `{"id":"ear`} {
+		o.write("credits.jsonl", before)
+		file, err := os.OpenFile(o.path("credits.jsonl"), os.O_WRONLY|os.O_APPEND, 0)
+		o.check(err)
+		feed := o.command(fmt.Sprintf("statement earth:1 --follow --json --since 1 --cursor-file %d.cursor", i))
+		feed.Stdout = file
+		o.check(feed.Start())
+		var text []byte
+		labtest.Await(t, "the payment", func() bool {
+			text, _ = os.ReadFile(file.Name())
+			return bytes.Contains(text, []byte("earth-2"))
+		})
+		o.check(errors.Join(feed.Process.Kill(), file.Close()))
+		_ = feed.Wait()
+		for n, line := range slices.Collect(bytes.Lines(text)) {
+			if !json.Valid(line) && (n > 0 || string(line) != before+"\n" || before == "") {
+				t.Errorf("after %q, line %d is %q", before, n+1, line)
+			}
+		}
 	}
 }

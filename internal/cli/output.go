@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 )
 
 // output is standard output. It keeps the first error of any write, so that
@@ -21,6 +22,34 @@ func (o *output) Write(p []byte) (n int, _ error) {
 		}
 	}
 	return n, o.err
+}
+
+// endLine ends a row that a full disk or a power cut has left unfinished in the output's file, if it can read that.
+func (o *output) endLine() error {
+	file, ok := o.to.(*os.File)
+	if !ok {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err
+	}
+	if !endsInMidLine(file.Name(), info.Size()) {
+		return nil
+	}
+	_, err = io.WriteString(o, "\n")
+	return err
+}
+
+func endsInMidLine(path string, size int64) bool {
+	file, err := os.Open(path) // a shell opens standard output only for writing
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var last [1]byte
+	_, err = file.ReadAt(last[:], size-1)
+	return err == nil && last[0] != '\n'
 }
 
 // sync puts what has been written on disk, if it went to a file.

@@ -192,6 +192,9 @@ func (c *statementCommand) follow(ctx context.Context, env *Env, outpost *client
 			return err
 		}
 	}
+	if err := env.Stdout.endLine(); err != nil {
+		return err
+	}
 	for page, err := range outpost.FollowAccount(ctx, request) {
 		if err == nil {
 			err = out.write(page.Entries, page.TakenBack...)

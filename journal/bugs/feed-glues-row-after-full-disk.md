@@ -1,0 +1,13 @@
+# After a full disk, a feed joined a credit's row to a torn one
+
+**Found by** a tester, a model, on real processes.
+
+**Cause.** The run that met the full disk left half a row. The next repeated the page straight after it, so the first row of that page could not be read, and the cursor moved on.
+
+**Fix.** A feed first ends the line, if its output is a file that doesn't end in one. The guide tells a till to skip the half row.
+
+**Weighed.** Always writing a line end would give tills blank lines. Cutting the half row off would change a file that another program is reading.
+
+**Test.** `cli.TestAFeedThatResumesAfterATornRowBeginsANewLine` failed before. The script holds.
+
+**Cost.** None. macOS doesn't let a program read an output that was opened only for writing, so there the row is still joined.
