@@ -165,18 +165,17 @@ Who waits:
 
 // ownPlans lists the plans that this command could cancel.
 func ownPlans(ctx context.Context, env *Env, at string) ([]planReport, error) {
-	plans := []planReport{}
-	err := env.askEach(ctx, at, func(name string, outpost *client.Client) error {
+	plans, err := askEach(ctx, env, at, func(ctx context.Context, name string, outpost *client.Client) (plans []planReport, _ error) {
 		list, err := outpost.ListConjunctions(ctx, &api.ListConjunctionsRequest{})
 		if err != nil {
-			return fmt.Errorf("%s: %w; name an outpost to ask only that one", name, err)
+			return nil, fmt.Errorf("%w; name an outpost to ask only that one", err)
 		}
 		for _, p := range list.Plans {
 			plans = append(plans, newPlanReport(name, p))
 		}
-		return nil
-	})
-	return plans, err
+		return plans, nil
+	}, nil)
+	return slices.Concat(plans...), err
 }
 
 type cancelPlanCommand struct {

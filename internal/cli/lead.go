@@ -45,18 +45,20 @@ type leadsReport struct {
 // announcements that those outposts have received.
 func currentLeads(ctx context.Context, env *Env, n *network.Network) ([]time.Duration, error) {
 	leads, known := make([]time.Duration, len(n.Outposts)), make([]bool, len(n.Outposts))
-	err := env.askEach(ctx, "", func(name string, outpost *client.Client) error {
-		status, err := freshStatus(ctx, outpost)
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
+	answers, err := askEach(ctx, env, "", func(ctx context.Context, _ string, outpost *client.Client) (*api.Status, error) {
+		return freshStatus(ctx, outpost)
+	}, nil)
+	if len(answers) > 0 && client.Unsettled(err) {
+		env.notef("Going by the others' news where an outpost did not answer (%v).", err)
+		err = nil
+	}
+	for _, status := range answers {
 		for i, reported := range status.Outposts[:min(len(status.Outposts), len(leads))] {
-			if reported.Heard && !known[i] || reported.Name == name {
+			if reported.Heard && !known[i] || reported.Name == status.GetLocation().GetOutpost() {
 				leads[i], known[i] = reported.Lead.AsDuration(), true
 			}
 		}
-		return nil
-	})
+	}
 	for i, o := range n.Outposts {
 		if err == nil && !known[i] {
 			leads[i] = o.Lead

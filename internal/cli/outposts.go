@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
@@ -88,24 +89,41 @@ func (env *Env) home(ctx context.Context, account string) (*client.Client, error
 	return env.Client(ctx, home)
 }
 
-// askEach calls the outpost that was chosen, or else each that can be called, until one fails.
-func (env *Env) askEach(ctx context.Context, chosen string, call func(name string, outpost *client.Client) error) (err error) {
+// askEach calls the outpost that was chosen, or else each that can be called, all at once, since some may be out of reach. It gives
+// the answers that came, in the network's order, and the gravest error. If enough is set, it waits no longer once that is true of an answer.
+func askEach[T any](ctx context.Context, env *Env, chosen string, call func(ctx context.Context, name string, outpost *client.Client) (T, error), enough func(T) bool) (answers []T, err error) {
 	names := []string{chosen}
 	if chosen == "" {
 		if names, err = env.usable(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for _, name := range names {
-		outpost, err := env.Client(ctx, name)
-		if err != nil {
-			return err
-		}
-		if err := call(name, outpost); err != nil {
-			return err
+	outposts := make([]*client.Client, len(names))
+	for i, name := range names {
+		if outposts[i], err = env.Client(ctx, name); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	all, errs := make([]T, len(names)), make([]error, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		asking.Go(func() {
+			if all[i], errs[i] = call(ctx, name, outposts[i]); errs[i] == nil && enough != nil && enough(all[i]) {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	for i, failure := range errs {
+		if failure == nil {
+			answers = append(answers, all[i])
+		} else if err == nil || client.Unsettled(err) && !client.Unsettled(failure) {
+			err = fmt.Errorf("%s: %w", names[i], failure)
+		}
+	}
+	return answers, err
 }
 
 // freshStatus gives a status with all that the outpost has committed. A status

@@ -198,34 +198,39 @@ func (*listTokensCommand) Help() string {
 	meridian token list --at mars`
 }
 
-// listTokens gives what it found before an error too.
-func listTokens(ctx context.Context, env *Env, at string) ([]tokenReport, error) {
-	tokens := []tokenReport{}
-	err := env.askEach(ctx, at, func(name string, outpost *client.Client) error {
-		first := len(tokens)
-		var life entry.Incarnation
-		for request, more := (&api.ListTokensRequest{}), true; more; more = request.Page != "" {
-			page, err := outpost.ListTokens(ctx, request)
-			if err != nil {
-				return fmt.Errorf("%s: %w; to ask just one outpost, add --at", name, err)
-			}
-			for _, t := range page.Tokens {
-				tokens = append(tokens, newTokenReport(name, t))
-			}
-			request.Page, life = page.NextPage, entry.Incarnation(page.AdminLife)
-		}
-		own, err := env.adminTokens(ctx, name, life)
-		for _, t := range own {
-			if i := slices.IndexFunc(tokens[first:], func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
-				tokens = append(tokens, t)
-			} else if known := &tokens[first+i]; known.Role == "" || t.inFolder {
-				t.IssuedAt, t.Revoked = known.IssuedAt, t.Revoked || known.Revoked
-				*known = t
-			}
-		}
-		slices.SortStableFunc(tokens[first:], func(a, b tokenReport) int { return a.IssuedAt.Compare(b.IssuedAt) })
-		return err
+// listTokens gives the tokens of the outposts that answered, with an error too. It waits for no more once one has the token wanted, if any.
+func listTokens(ctx context.Context, env *Env, at, wanted string) ([]tokenReport, error) {
+	lists, err := askEach(ctx, env, at, env.tokensAt, func(tokens []tokenReport) bool {
+		return slices.ContainsFunc(tokens, func(t tokenReport) bool { return t.ID == wanted })
 	})
+	if at == "" && client.Unsettled(err) {
+		err = fmt.Errorf("%w; to ask just one outpost, add --at", err)
+	}
+	return append([]tokenReport{}, slices.Concat(lists...)...), err
+}
+
+func (env *Env) tokensAt(ctx context.Context, name string, outpost *client.Client) (tokens []tokenReport, _ error) {
+	var life entry.Incarnation
+	for request, more := (&api.ListTokensRequest{}), true; more; more = request.Page != "" {
+		page, err := outpost.ListTokens(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range page.Tokens {
+			tokens = append(tokens, newTokenReport(name, t))
+		}
+		request.Page, life = page.NextPage, entry.Incarnation(page.AdminLife)
+	}
+	own, err := env.adminTokens(ctx, name, life)
+	for _, t := range own {
+		if i := slices.IndexFunc(tokens, func(r tokenReport) bool { return r.ID == t.ID }); i < 0 {
+			tokens = append(tokens, t)
+		} else if known := &tokens[i]; known.Role == "" || t.inFolder {
+			t.IssuedAt, t.Revoked = known.IssuedAt, t.Revoked || known.Revoked
+			*known = t
+		}
+	}
+	slices.SortStableFunc(tokens, func(a, b tokenReport) int { return a.IssuedAt.Compare(b.IssuedAt) })
 	return tokens, err
 }
 
@@ -278,11 +283,18 @@ func adminIn(dir string, n *network.Network) *folder.Admin {
 }
 
 func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
-	tokens, err := listTokens(ctx, env, c.At)
-	if err != nil {
-		return err
+	tokens, incomplete := listTokens(ctx, env, c.At, "")
+	if incomplete != nil && len(tokens) == 0 {
+		return incomplete
 	}
-	return env.Print(map[string]any{"tokens": tokens}, func(w io.Writer) {
+	report := struct {
+		Tokens []tokenReport `json:"tokens"`
+		Error  string        `json:"error,omitempty"`
+	}{Tokens: tokens}
+	if incomplete != nil {
+		report.Error = incomplete.Error()
+	}
+	err := env.Print(report, func(w io.Writer) {
 		rows := newTable(w)
 		defer rows.Flush()
 		fmt.Fprintln(rows, "ID\tOUTPOST\tROLE\tACCOUNT\tSTATE\tLABEL")
@@ -302,4 +314,5 @@ func (c *listTokensCommand) Run(ctx context.Context, env *Env) error {
 			fmt.Fprintf(rows, "%s\t%s\t%s\t%s\t%s\t%s\n", t.ID, t.Outpost, role, cmp.Or(t.Account, nothing), state, words.Printable(t.Label))
 		}
 	})
+	return cmp.Or(err, incomplete)
 }
