@@ -113,10 +113,22 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 // lastDiskWithTail has an outpost acknowledge a batch whose commit one disk never learns of, and gives that disk's machine.
 func (w *world) lastDiskWithTail(b *ledger.Batch) (last *machine, first ledger.Answer) {
 	w.opened = nil
-	_, last, other := w.roles(homeOf(b))
+	home := homeOf(b)
+	leader, last, other := w.roles(home)
 	other.isolate(true)
-	first = w.payUnchecked(homeOf(b), b)
+	l, answered := w.ledgerOf(leader), false
+	before, step := l.Count(home), l.Summary().Index
+	w.sim.RunUntil(2*time.Second, func() bool { return l.Summary().Index > step }) // so that no step is close behind the batch
+	leader.replica.SubmitAsync(b, func(receipt ledger.Receipt, err error) {
+		w.must(err)
+		first, answered, w.count[home] = receipt.Answers[0], true, l.Count(home)
+	})
+	// The disk's next write would record the commit, and that can come before the answer.
+	w.require(w.sim.RunUntil(2*time.Second, func() bool { return l.Count(home) > before }), "the batch was not committed")
+	synced := last.disk.CrashClone(vfs.CrashCloneCfg{})
+	w.await(2*time.Second, "an answer", func() bool { return answered })
 	last.cutPower()
+	last.disk = synced
 	other.isolate(false)
 	return last, first
 }
