@@ -3,6 +3,7 @@ package service
 import (
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -20,12 +21,15 @@ func Replicas(r *http.Request) []network.Replica {
 	return s.sites.Load().outposts[s.home].Replicas
 }
 
-// Origins names replicas as a browser does: in lower case, and without a port that is the scheme's default.
+// Origins names replicas as a browser does: in lower case, with the shortest form of an IPv6 address, and without a port that is the scheme's default.
 func Origins(replicas []network.Replica) []string {
 	return each(replicas, func(peer *network.Replica) string { return browserOrigin(peer.API) })
 }
 
 func browserOrigin(address string) string {
+	if ip, err := netip.ParseAddrPort(address); err == nil {
+		address = ip.String()
+	}
 	defaultPort := ":443"
 	if network.IsLoopback(address) {
 		defaultPort = ":80"

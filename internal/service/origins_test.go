@@ -15,4 +15,6 @@ func TestOriginsAreSpelledAsBrowsersSendThem(t *testing.T) {
 	}
 	equal(t, "the origins", strings.Join(service.Origins(r), " "),
 		"https://m1.example.net https://m2.example.net:7443 https://m3.example.net:80 http://127.0.0.1 http://127.0.0.1:443")
+	r = []network.Replica{{API: "[FD00:0db8:0:0:0:0:0:1]:7400"}, {API: "[0::01]:80"}}
+	equal(t, "the origins of IPv6", strings.Join(service.Origins(r), " "), "https://[fd00:db8::1]:7400 http://[::1]")
 }
