@@ -237,10 +237,13 @@ func (v *verdicts) hasPrecedent(s shape, later int) bool {
 // vouched reports whether the other rows speak for a row as it stands: they show that the later column is
 // one of numbers, or one begins just like it and has no number there.
 func (v *verdicts) vouched(s shape, later int) bool {
-	numbers, hasDecimals := v.held[later].numbers, s.form(v.places[v.amount]-v.first)&decimalForm != 0
+	place := v.places[v.amount] - v.first
+	numbers, hasDecimals := v.held[later].numbers, s.form(place)&decimalForm != 0
 	switch {
 	case !v.even(later):
 		return false
+	case !hasDecimals && later == place+1 && v.Separator == ',': // a whole number with the next one is most like a list
+		return numbers > 1 && numbers == v.rows && !v.stray(s, later)
 	case numbers > 1 && !v.readsOtherwise(s, later, inText):
 		return true
 	case v.stray(s, later):
