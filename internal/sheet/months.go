@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"meridian.example/meridian/internal/base/words"
 )
@@ -85,9 +88,29 @@ func CouldHaveBecome(typed, shown string) bool {
 		return true
 	}
 	sameMonth := len(shownNames) == 0 || slices.ContainsFunc(names, func(name string) bool {
-		return slices.ContainsFunc(shownNames, func(other string) bool { return shortens(name, other) || shortens(other, name) })
+		return slices.ContainsFunc(shownNames, func(other string) bool { return maySpellOneMonth(name, other) })
 	})
 	return sameMonth && !slices.ContainsFunc(numbers, func(n int) bool { return !slices.Contains(shownNumbers, n) })
+}
+
+var numeral = regexp.MustCompile(`^` + romanMonth + `$`)
+
+// maySpellOneMonth reports whether two words differ only by being shortened or declined, as marzec and marca do, or if just one is a Roman numeral.
+func maySpellOneMonth(a, b string) bool {
+	if numeral.MatchString(a) || numeral.MatchString(b) {
+		return a == b || !numeral.MatchString(a) || !numeral.MatchString(b)
+	}
+	x, y := unaccented(a), unaccented(b)
+	// A word of three letters has a stem of two, as май and мая do. But mar and may are both known.
+	stem := 3
+	if len(x) == stem && len(y) == stem && (!shortMonths[a] || !shortMonths[b]) {
+		stem--
+	}
+	return shortens(string(x), string(y)) || shortens(string(y), string(x)) || min(len(x), len(y)) >= stem && slices.Equal(x[:stem], y[:stem])
+}
+
+func unaccented(word string) []rune {
+	return slices.DeleteFunc([]rune(norm.NFD.String(word)), func(r rune) bool { return unicode.Is(unicode.Mn, r) })
 }
 
 // dateParts gives a text's words, and the last two digits of each of its numbers.

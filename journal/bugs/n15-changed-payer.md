@@ -34,6 +34,15 @@ Nor can a missing record stop a run, since every first run lacks one. A flag tha
 A new run name with a reworded memo, or after 5 days, is a new payment by definition: next month's wages look just the same.
 [Guessing at those](../sheets.md#guessing-at-duplicates-and-why-it-went) stopped honest sheets.
 
+## Why no fix can be whole
+
+Take two commands with the same run name and reference, on machines that share no record, with payers at two outposts that are dark to each other. Each outpost's inputs are exactly those of a world in which only its own command was given.
+In that world it must pay, since an outpost with a majority takes payments in the dark. So it pays in this one, and so does the other. Only waiting for every outpost before each sheet avoids that, which is two weeks in a conjunction.
+At one outpost, the two tenants above are the same argument: one input, and two answers that are both required.
+
+For staff tokens at one outpost, a run's payers could be kept in the ledger, under atomic batches' keys, which all staff share. That was designed and not built.
+A gateway's two businesses that both have `payroll-2027-03` and `emp-001` would then stop each other, and the script's case would remain.
+
 ## Cost
 
 A command that can call several outposts searches each one's payments, not only the payers' home's.

@@ -6,6 +6,6 @@
 
 **Fix.** 32 are made at once. With a peer dark, 100,000 receipts took 11 s in place of 44 s, in one run of each on three cores of a busy host. Over a real network the gain is larger.
 
-**Test.** None holds the time. `audit.TestAudit` and `cli.TestScripts/verify` check the verdicts on pending receipts.
+**Test.** `audit.TestPendingReceiptsAreLookedUpSideBySide` holds each look-up until eight are on their way, and fails with one at a time. `audit.TestAudit` and `cli.TestScripts/verify` check the verdicts on pending receipts.
 
 **Cost.** None.
