@@ -13,18 +13,19 @@ import (
 
 // Limits on calls.
 const (
-	MaxBatch         = 10_000                         // payments in a batch
-	BatchPart        = 256                            // the fewest rows of a batch that are settled in one step, if their memos are short
-	MaxBatchBytes    = 16 << 20                       // the body of a batch
-	MaxRequestBytes  = 64 << 10                       // the body of any other call
-	MaxLookUps       = 500                            // keys in one LookUpKeys
-	MaxDigests       = 1 << 20                        // digests in one FindPayments
-	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes // the body of that call
-	MaxContactsBytes = 12 << 20                       // the body of a LoadContacts, which has room for the largest file in base64
-	FeedPage         = 1000                           // entries in a page of a feed or the history, unless the call gives a limit
-	MaxPage          = 10_000                         // entries in a page
-	MaxPackedPage    = 1 << 16                        // entries in a packed page of the history
-	MaxWait          = 30 * time.Second               // how long a call can be held, in wall time
+	MaxBatch         = 10_000                          // payments in a batch
+	BatchPart        = 256                             // the fewest rows of a batch that are settled in one step, if their memos are short
+	MaxBatchBytes    = 16 << 20                        // the body of a batch
+	MaxRequestBytes  = 64 << 10                        // the body of any other call
+	MaxLookUps       = 500                             // keys in one LookUpKeys
+	MaxDescribedKeys = MaxRequestBytes / (4*140 + 200) // keys that are sure to fit there if each comes with its payment
+	MaxDigests       = 1 << 20                         // digests in one FindPayments
+	MaxSearchBytes   = 4*MaxDigests + MaxRequestBytes  // the body of that call
+	MaxContactsBytes = 12 << 20                        // the body of a LoadContacts, which has room for the largest file in base64
+	FeedPage         = 1000                            // entries in a page of a feed or the history, unless the call gives a limit
+	MaxPage          = 10_000                          // entries in a page
+	MaxPackedPage    = 1 << 16                         // entries in a packed page of the history
+	MaxWait          = 30 * time.Second                // how long a call can be held, in wall time
 )
 
 // Decimals is how many decimals the currency has: an amount of 1250 minor units is 12.50.

@@ -163,7 +163,7 @@ func (c *comparison) retries(ctx context.Context, outpost *client.Client, n *net
 			payments = append(payments, i)
 		}
 	}
-	for part := range slices.Chunk(payments, api.MaxLookUps) {
+	for part := range slices.Chunk(payments, api.MaxDescribedKeys) {
 		var request api.LookUpKeysRequest
 		for _, i := range part {
 			request.Keys = append(request.Keys, &api.LookUpKeysRequest_Key{

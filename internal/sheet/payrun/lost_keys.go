@@ -7,9 +7,6 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 )
 
-// maxDescribedKeys is how many keys fit in one look-up when each comes with its payment, at the longest.
-const maxDescribedKeys = api.MaxRequestBytes / (entry.MaxMemoBytes + 200)
-
 // lostKeys reports whether a look-up has said that an outpost lost keys in a restore.
 func (r *Run) lostKeys(home entry.Outpost) bool {
 	r.mu.Lock()
@@ -20,7 +17,7 @@ func (r *Run) lostKeys(home entry.Outpost) bool {
 // matchLostKeys marks rows whose keys have no answer as New, unless their
 // outpost holds a payment just like them that came back without its key.
 func (r *Run) matchLostKeys(ctx context.Context, rows []*Row) error {
-	results, err := r.ask(ctx, rows, maxDescribedKeys, func(row *Row, key *api.LookUpKeysRequest_Key) {
+	results, err := r.ask(ctx, rows, api.MaxDescribedKeys, func(row *Row, key *api.LookUpKeysRequest_Key) {
 		key.Key, key.To, key.AmountMinor, key.Memo = row.Key(), r.Network.FormatAccount(row.To), int64(row.Amount), row.Memo
 	})
 	if err != nil {
