@@ -974,7 +974,10 @@ type Restoration struct {
 	LostAtLeast uint64 `protobuf:"varint,6,opt,name=lost_at_least,json=lostAtLeast,proto3" json:"lost_at_least,omitempty"`
 	// This many entries from lost_from on were the newest on the outpost's last disk. They were
 	// made again, with their keys and under new ids, so their payments are not lost.
-	Remade        uint64 `protobuf:"varint,7,opt,name=remade,proto3" json:"remade,omitempty"`
+	Remade uint64 `protobuf:"varint,7,opt,name=remade,proto3" json:"remade,omitempty"`
+	// What the backup held is no longer known, and is given as recovered. That is so if some outpost ran an
+	// earlier release at the time, and this one has since been restored from data that predates it.
+	KeysUnknown   bool `protobuf:"varint,8,opt,name=keys_unknown,json=keysUnknown,proto3" json:"keys_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1059,13 @@ func (x *Restoration) GetRemade() uint64 {
 		return x.Remade
 	}
 	return 0
+}
+
+func (x *Restoration) GetKeysUnknown() bool {
+	if x != nil {
+		return x.KeysUnknown
+	}
+	return false
 }
 
 type LinkStatus struct {
@@ -1600,7 +1610,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\athrough\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytesB\f\n" +
 	"\n" +
-	"_disk_days\"\xeb\x01\n" +
+	"_disk_days\"\x8e\x02\n" +
 	"\vRestoration\x125\n" +
 	"\bended_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x1c\n" +
@@ -1608,7 +1618,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\x04R\x06issued\x12\x1b\n" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
 	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\x12\x16\n" +
-	"\x06remade\x18\a \x01(\x04R\x06remade\"\x9a\x04\n" +
+	"\x06remade\x18\a \x01(\x04R\x06remade\x12!\n" +
+	"\fkeys_unknown\x18\b \x01(\bR\vkeysUnknown\"\x9a\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -1216,6 +1216,16 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysUnknown {
+		i--
+		if m.KeysUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Remade != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Remade))
 		i--
@@ -1913,6 +1923,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.Remade != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Remade))
+	}
+	if m.KeysUnknown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5567,6 +5580,26 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,6 +76,8 @@ type restorationReport struct {
 	EndedAt time.Time `json:"ended_at"`
 	// KeysLost came back from peers without their keys.
 	KeysLost *rangeReport `json:"keys_lost"`
+	// KeysUnknown means that nobody remembers which those were.
+	KeysUnknown bool `json:"keys_unknown,omitempty"`
 	// Remade were the newest on a last disk. They have their keys, and new ids.
 	Remade *rangeReport `json:"remade,omitempty"`
 	Lost   lostReport   `json:"lost"`
@@ -92,7 +94,7 @@ type lostReport struct {
 // newRestorationReport uses only the fields that a replica of any release fills.
 func newRestorationReport(r *api.Restoration) restorationReport {
 	last, kept := max(r.Issued, r.Recovered), r.Recovered+r.Remade
-	return restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), rangeAfter(r.Recovered, kept), lostReport{r.Recovered + 1, last, max(last, kept) - kept}}
+	return restorationReport{optionalTime(r.EndedAt), rangeAfter(r.Backup, r.Recovered), r.KeysUnknown, rangeAfter(r.Recovered, kept), lostReport{r.Recovered + 1, last, max(last, kept) - kept}}
 }
 
 type rangeReport struct {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/lab/audit"
 )
 
 func TestUnknownLossesNeverReadAsNone(t *testing.T) {
@@ -22,6 +23,19 @@ func TestUnknownLossesNeverReadAsNone(t *testing.T) {
 		encoded, err := json.Marshal(report)
 		if text := report.describe("mars"); err != nil || !strings.HasSuffix(text, c.text) || !strings.Contains(string(encoded), c.json) {
 			t.Errorf("got %q and %s, %v", text, encoded, err)
+		}
+	}
+}
+
+func TestUnknownKeysNeverReadAsKept(t *testing.T) {
+	report := newRestorationReport(&api.Restoration{Backup: 20, Recovered: 20, KeysUnknown: true})
+	encoded, err := json.Marshal(report)
+	var verified strings.Builder
+	writeRestore(&verified, &audit.Restore{KeysUnknown: true})
+	all := report.describe("mars") + string(encoded) + verified.String()
+	for _, want := range []string{"no longer known", `"keys_unknown":true`, "the keys of an unknown number more", "nothing can tell"} {
+		if err != nil || !strings.Contains(all, want) {
+			t.Errorf("%q is missing from %s: %v", want, all, err)
 		}
 	}
 }

@@ -171,6 +171,8 @@ func (r restorationReport) describe(outpost string) string {
 	text := fmt.Sprintf("%s recovered from a backup on %s.", outpost, r.EndedAt.Format(time.DateOnly))
 	if k := r.KeysLost; k != nil {
 		text += fmt.Sprintf(" Its entries %d to %d came back without their keys, so a retry gets possible_duplicate.", k.First, k.Last)
+	} else if r.KeysUnknown {
+		text += " Which keys it lost then is no longer known."
 	}
 	anything := "Anything"
 	if m := r.Remade; m != nil {

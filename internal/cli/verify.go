@@ -148,13 +148,20 @@ func (c *verifyCommand) write(w io.Writer, result *audit.Result) {
 
 func writeRestore(w io.Writer, r *audit.Restore) {
 	const shown = 10
-	fmt.Fprintf(w, "\n%s was restored on %s. It lost at least %d entries, and the keys of %d more.\n", r.Outpost, r.EndedAt.Format(time.DateOnly), r.LostAtLeast, r.Keyless)
+	keyless := fmt.Sprint(r.Keyless)
+	if r.KeysUnknown {
+		keyless = "an unknown number"
+	}
+	fmt.Fprintf(w, "\n%s was restored on %s. It lost at least %d entries, and the keys of %s more.\n", r.Outpost, r.EndedAt.Format(time.DateOnly), r.LostAtLeast, keyless)
 	if r.Remade > 0 {
 		fmt.Fprintf(w, "It kept %d entries of its last disk under new ids, with their keys.\n", r.Remade)
 	}
-	if r.PossibleDuplicates == 0 {
+	switch {
+	case r.KeysUnknown:
+		fmt.Fprintln(w, "So nothing can tell whether a later entry repeats one of those.")
+	case r.PossibleDuplicates == 0:
 		fmt.Fprintln(w, "No later entry in its final history repeats one of those.")
-	} else {
+	default:
 		fmt.Fprintf(w, "POSSIBLE DUPLICATES: %d later entries repeat one of those. Each was meant, or is a retry that was paid again:\n", r.PossibleDuplicates)
 	}
 	for _, repeat := range r.Listed[:min(len(r.Listed), shown)] {

@@ -36,10 +36,12 @@ type Restore struct {
 type Restoration struct {
 	// Ended is the outpost's clock when it learned of the cut.
 	Ended entry.Time
-	// Proposed dates it alike for every later life. It is 0 unless every outpost read format 4.
+	// Proposed dates it alike for every later life. It is 0 before Format4.
 	Proposed entry.Time `json:",omitempty"`
 	// Entries after Backup, up to Recovered, came back from peers without their keys.
 	Backup, Recovered entry.Number
+	// KeysUnknown means that only a life which has since been lost knew its Backup, which is then given as Recovered.
+	KeysUnknown bool `json:",omitempty"`
 	// Entries after Recovered, up to Issued, are known to have been acknowledged
 	// and are lost. So are any later ones, of which no peer had heard.
 	Issued entry.Number

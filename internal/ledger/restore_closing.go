@@ -168,13 +168,11 @@ func (rc *recoverer) closeOwn(c *closing.Closing, cut closing.Cut) error {
 		rc.order.Observe(each.Dated)
 	}
 	r := Restoration{Ended: rc.order.Reading, Backup: s.KeysUpTo, Recovered: cut.Count, Issued: cut.Issued}
-	if cut.Keyless != 0 {
+	if rc.format.get() >= Format4 {
 		r.Proposed = c.Proposed
 	}
-	if !s.Closing.Opens(c, rc.home) { // what that restore cost is not this one's
-		if r.Remade = cut.Remade; cut.Keyless != 0 {
-			r.Backup = cut.Keyless - 1
-		}
+	if rc.format.get() >= Format4 && !s.Closing.Opens(c, rc.home) { // what that restore cost is not this one's
+		r.Remade, r.Backup, r.KeysUnknown = cut.Remade, cmp.Or(cut.Keyless, cut.Count+1)-1, cut.Keyless == 0
 	}
 	s.Restorations = append(slices.Clone(s.Restorations), r)
 	rc.log.Warn("an incarnation of this outpost has been closed", "keys_kept_to", r.Backup, "entries_recovered_to", r.Recovered, "entries_issued_to", r.Issued)

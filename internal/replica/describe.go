@@ -116,6 +116,7 @@ func (r *Replica) describeOutpost(outpost entry.Outpost, o *OutpostStatus, now e
 		out.Restorations = append(out.Restorations, &api.Restoration{
 			EndedAt: entry.Timestamp(cmp.Or(r.Proposed, r.Ended)), Backup: uint64(r.Backup), Recovered: uint64(r.Recovered), Issued: uint64(r.Issued),
 			LostFrom: uint64(r.Recovered + 1), LostAtLeast: uint64(max(r.Issued, r.Recovered+r.Remade) - r.Recovered - r.Remade), Remade: uint64(r.Remade),
+			KeysUnknown: r.KeysUnknown,
 		})
 	}
 	for _, a := range o.Alarms {

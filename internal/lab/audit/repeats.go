@@ -30,6 +30,8 @@ type Restore struct {
 	EndedAt time.Time `json:"ended_at"`
 	// Keyless entries came back without their keys.
 	Keyless uint64 `json:"keyless"`
+	// KeysUnknown means that nobody remembers which those were, so none is counted and no repeat is found.
+	KeysUnknown bool `json:"keys_unknown,omitempty"`
 	// LostAtLeast entries are known to be lost. Later ones may be too.
 	LostAtLeast uint64 `json:"lost_at_least"`
 	// Remade entries were kept with their keys, under new ids.
@@ -72,7 +74,7 @@ func (a *Audit) restores(ctx context.Context, home entry.Outpost, lineage closin
 func newRestore(outpost string, r *api.Restoration) Restore {
 	return Restore{
 		Outpost: outpost, EndedAt: r.EndedAt.AsTime(), Listed: []Repeat{},
-		Keyless: max(r.Recovered, r.Backup) - r.Backup, LostAtLeast: r.LostAtLeast, Remade: r.Remade,
+		Keyless: max(r.Recovered, r.Backup) - r.Backup, KeysUnknown: r.KeysUnknown, LostAtLeast: r.LostAtLeast, Remade: r.Remade,
 	}
 }
 
