@@ -1,5 +1,7 @@
 # Three holes in the guard against machines of an earlier release
 
+**This fix has since been replaced** by [one rule](old-machine-beside-an-unaware-peer.md), and so have some of its tests. What follows is how it stood.
+
 **Found by** a tester, which was a model, in [that fix](upgrade-placement-not-kept.md), on real processes.
 
 | Script | How it showed | Cause | Fix |

@@ -1,11 +1,12 @@
-# One hello from the third release lets another old machine vote
+# One hello from the third release let another old machine vote
 
-Still open. A model found it in the last minutes of testing [the guard against earlier releases](old-machine-old-program-votes.md), too late for a fix to be tested. Its script is expected to fail.
+**Found by** a tester, which was a model, in [the guard against earlier releases](upgrade-placement-not-kept.md).
 
-A replica was moved twice under the third release, and the outpost then reached format 4. Its first machine started with that release, only waited, and was stopped. A peer took that hello for a step back,
-and lowered its guard. The second machine then voted, and elected a leader that lacked 20 acknowledged payments. With all three replicas back, the outpost took no payment.
+A replica was moved twice under the third release, and the outpost then reached format 4. Its first machine started with that release, only waited, and was stopped.
+The second machine then voted, and elected a leader that lacked 20 acknowledged payments. With all three replicas back, the outpost took no payment in 20 of 34 runs.
 
-No step back is possible once the outpost is in format 4, so a replica that knows that format to be committed should never lower the guard.
+**Cause.** A peer took the first machine's hello for a step back, and lowered its guard, although no step back is possible in format 4.
 
-Whether that leader wins again once the others are back is a matter of chance, so the script here ends at the vote.
-It did in 20 of 34 runs. No payment was shown to be lost, but three runs that served again answered fewer than 20 of the look-ups, which was not explained.
+**Fix.** In format 4 an earlier release is ignored, whatever it says. That is half of [the rule which replaced the guard](old-machine-beside-an-unaware-peer.md), where the cost is.
+
+**Test.** The cases `third after a rebooted one` of `TestOldMachineDoesNotVoteAtAnyStageOfAnUpgrade`. The tester's script holds at its full length, with `TRIGGER=stepback` too, and so does the copy that ended at the vote.

@@ -1,5 +1,7 @@
 # A machine that a replica had left before the upgrade could still vote
 
+**This fix has since been replaced** by [one rule](old-machine-beside-an-unaware-peer.md), and so have its tests. What follows is how it stood.
+
 **Found by** a tester, which was a model, with two scripts. In both, mars/2 was moved under the third release, and its old machine kept its copy and its witness. All three replicas were upgraded.
 Two acknowledged 20 payments and went down, and mars/3 came back beside the old machine. All 20 were lost, and their ids were given out again. The third release loses them too.
 

@@ -46,6 +46,8 @@ type cluster struct {
 	intercept func(from, to *node, arrive func()) (taken bool)
 	// probed has the replicas take the network for a real one.
 	probed bool
+	// format4At is the length of the history at which the format rises to 4.
+	format4At int
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -191,7 +193,7 @@ func (c *cluster) tryStart(n *node) error {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
 		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
-		Log: c.logger(n), Options: c.options,
+		Log: c.logger(n), Options: c.options, InFormat4: func() bool { return m.open && !n.third && len(m.values) >= c.format4At },
 		OnFatal: func(err error) {
 			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)
 			n.fatal = err

@@ -45,9 +45,8 @@ func (g *Group) receive(from int, e envelope) error {
 		return g.onHello(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
 		return nil
-	case e.kind == kindRaft && g.isUpgraded(from):
 	case e.kind == kindRaft:
-		return r.onMessage(from, e.body)
+		return r.onMessage(from, e.body, false)
 	case e.kind == kindPlacedRaft:
 		return r.onPlacedMessage(from, e.body)
 	case e.kind == kindSynced:

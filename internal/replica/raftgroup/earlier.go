@@ -2,89 +2,84 @@ package raftgroup
 
 import (
 	"errors"
-	"io/fs"
 
-	"meridian.example/meridian/internal/base/disk"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
-	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
 
-// An earlier release draws no placements, so a machine that a replica left under it still has a witness that looks good. The peers make up for that.
+// An earlier release keeps no placements, so beside one a witness can't show that its replica has run nowhere else. Hence one rule:
 //
-// A step back counts as a reboot, so the peers hear of it. Any other process of an earlier release, in a slot that has run this one,
-// trusts a witness from before the upgrade, and is ignored.
+// Until the outpost is in format 4, every start of a replica counts as a reboot. From then on, earlier releases are ignored.
 //
-// A witness that this release inherits counts only beside a peer that still runs an earlier one, or on the word of peers which heard
-// the slot's last process. journal/bugs/upgrade-placement-not-kept.md has the argument.
+// An earlier release doesn't know the rule, and trusts its witness. So each replica of this one holds it to what a rebooted
+// replica would ask of itself (trust.go). journal/bugs/old-machine-beside-an-unaware-peer.md has the argument.
 
-var errBeforeUpgrade = errors.New("it has been upgraded, and this is an earlier release on a disk that may be from before that; run the later release there, or reboot its machine")
+var (
+	errEarlierRelease = errors.New("it runs an earlier release, and the outpost is in format 4; upgrade it, or stop it if it is a machine that was left behind")
+	errUnchecked      = errors.New("it runs an earlier release, and only the other replicas can show that its disk is current; start those, or else upgrade it and vouch for it")
+)
 
-// ended is set in a slot's placement by the peers that hear it step back, which it may do on another machine. Drawn placements are even.
-// It voids a witness of this release, and not the one that the replica inherits at its next upgrade.
-const ended = 1
+// check is what the other replicas have shown since one process of an earlier release was first heard.
+type check struct {
+	run   uint64
+	shown showing
+	done  bool
+}
 
-func endPlacements(p witness.Placements, slots uint64) witness.Placements {
-	for slot := range p {
-		if slots&(1<<slot) != 0 && p[slot] != 0 {
-			p[slot] |= ended
+// noteFormat has the disk and the witness remember that the outpost has reached format 4.
+func (r *replica) noteFormat() {
+	if in := r.g.config.InFormat4; !r.format4 && in != nil && in() {
+		r.format4 = true
+		r.queued.then = append(r.queued.then, func() {}) // asks for a write
+	}
+}
+
+func (g *Group) inFormat4() bool { return g.replica != nil && g.replica.format4 }
+
+// checkEarlier takes each hello that has been accepted.
+func (g *Group) checkEarlier(from int, h *hello) {
+	switch own := &g.peers[from].check; {
+	case readsFormat4(h.run):
+		*own = check{}
+	case h.standing != standingCurrent: // it waits by itself
+		*own = check{run: h.run, done: true}
+	case own.run != h.run && h.echo == g.run:
+		// Hellos that are on their way may be from before this process. With a new run, the peers show their disks afresh.
+		*own, g.run = check{run: h.run}, newRun(g.config.Runtime.Uint64())
+		g.sendHellos()
+	}
+	for slot := range g.peers {
+		if c := &g.peers[slot].check; c.run != 0 && !c.done && h.echo == g.run {
+			c.shown.hear(from, h)
+			c.done = g.heardEnough(&c.shown)
 		}
 	}
-	return p
 }
 
-func (g *Group) isUpgraded(slot int) bool { return g.upgraded&(1<<slot) != 0 }
+func (p *peer) isChecked() bool { return p.check.done && p.check.run == p.hello.run }
 
-// forgetUpgradesAfterStepBack is for a folder on which an earlier release has run, and so has not noted which peers went back meanwhile.
-func (r *replica) forgetUpgradesAfterStepBack() error {
-	f := r.g.folder
-	if _, err := f.fs.Stat(f.path(logEndName)); r.placements.upgraded == 0 || !errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	r.placements.upgraded = 0
-	if err := f.writePlacements(r.identity.lineage, r.placements.storedPlacements); !disk.NoRoom(err) {
-		return err
-	}
-	return nil
+// isUnchecked reports whether a slot runs an earlier release, whose part in Raft must wait.
+func (g *Group) isUnchecked(slot int) bool {
+	p := &g.peers[slot]
+	return g.isUp(slot) && !readsFormat4(p.hello.run) && !p.isChecked()
 }
 
-// earlierRun is what has been heard of a slot's last process of an earlier release.
-type earlierRun struct {
-	run         uint64
-	first, last raftlog.Point
-}
-
-// reached is a point that no disk which the replica had left before that process has got to, or zero if there is none yet.
-func (e earlierRun) reached() raftlog.Point {
-	if e.first.Less(e.last) {
-		return e.last
+// heeds reports whether a message that names no placement may count. Its sender may have forgotten votes up to the term that the
+// others showed, and entries up to their logs. It doesn't name its process either, so that must have been heard just now.
+func (r *replica) heeds(from int, m *pb.Message) bool {
+	p := &r.g.peers[from]
+	if r.format4 || !p.isChecked() || !r.g.isUp(from) {
+		return false
 	}
-	return raftlog.Point{}
-}
-
-// hearRelease notes which release a hello is of, unless it is to be ignored.
-func (g *Group) hearRelease(slot int, h *hello) error {
-	if readsFormat4(h.run) {
-		if h.echo == g.run {
-			g.upgraded, g.steppedBack = g.upgraded|1<<slot, g.steppedBack&^(1<<slot)
-		}
-		return nil
+	term, floor := p.check.shown.floor()
+	switch t := m.GetType(); {
+	case m.GetReject():
+		return true
+	case t == pb.MsgVote || t == pb.MsgPreVote:
+		return m.GetTerm() > term && !(raftlog.Point{Term: m.GetLogTerm(), Index: m.GetIndex()}).Less(floor)
+	case t == pb.MsgVoteResp || t == pb.MsgPreVoteResp:
+		return m.GetTerm() > term && !r.log.Last().Less(floor)
 	}
-	if g.isUpgraded(slot) && h.standing == standingCurrent {
-		return errBeforeUpgrade
-	}
-	if h.standing != standingCurrent { // the write before the echo stores this
-		g.upgraded, g.steppedBack = g.upgraded&^(1<<slot), g.steppedBack|1<<slot
-		g.placement.known = endPlacements(g.placement.known, 1<<slot)
-	}
-	e := &g.peers[slot].earlier
-	if e.run != h.run || h.standing != standingCurrent {
-		*e = earlierRun{run: h.run, first: h.last}
-	}
-	e.last = h.last
-	return nil
-}
-
-// confirmsInherited reports whether a peer's hello lets a witness of an earlier release count.
-func (r *replica) confirmsInherited(h *hello) bool {
-	return h.reached != raftlog.Point{} && !r.log.Last().Less(h.reached)
+	return m.GetTerm() >= term || m.GetType() == pb.MsgReadIndex // which has no term
 }

@@ -1,7 +1,7 @@
 package raftgroup
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"slices"
 
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
@@ -17,15 +17,12 @@ func (g *Group) ActAsThirdRelease(witnessed bool) {
 // OfThirdRelease takes out of a message what that release doesn't send.
 func OfThirdRelease(msg []byte) []byte {
 	e, _ := openEnvelope(msg)
-	in := wire.Reader{Rest: e.body}
-	switch e.kind {
-	case kindPlacedRaft:
+	if h, size, ok := helloIn(e); ok {
+		return h.append(slices.Clone(msg[:len(msg)-size]))
+	}
+	if in := (wire.Reader{Rest: e.body}); e.kind == kindPlacedRaft {
 		in.Uint()
 		return append(newEnvelope(kindRaft, e.lineage, 0), in.Rest...)
-	case kindHeartbeat:
-		_, _, _ = in.Bytes(), health.ReadFigures(&in), health.ReadTiming(&in)
-		h, _ := decodeHello(in.Rest)
-		return h.append(append([]byte(nil), msg[:len(msg)-len(in.Rest)]...))
 	}
 	return msg
 }
@@ -42,11 +39,28 @@ func IsChunk(msg []byte) bool {
 	return e.kind == kindChunk
 }
 
-// RemoveLogEnd does to a folder what a start of the third release does.
-func RemoveLogEnd(fs vfs.FS, dir string) error { return fs.RemoveAll(folder{fs, dir}.path(logEndName)) }
-
-// DeliverToThirdRelease is Deliver for a group that acts as that release, which knows nothing of upgrades.
+// DeliverToThirdRelease is Deliver for a group that acts as that release, which takes every peer's word.
 func (g *Group) DeliverToThirdRelease(from int, msg []byte) {
-	g.post(func() { g.upgraded = 0 })
-	g.Deliver(from, OfThirdRelease(msg))
+	msg = OfThirdRelease(msg)
+	e, _ := openEnvelope(msg)
+	g.post(func() {
+		p := &g.peers[from]
+		run := p.hello.run
+		if h, _, ok := helloIn(e); ok {
+			run = h.run
+		}
+		p.check = check{run: run, done: true}
+		_ = g.receive(from, e)
+	})
+}
+
+func helloIn(e envelope) (h hello, size int, ok bool) {
+	in := wire.Reader{Rest: e.body}
+	if e.kind == kindHeartbeat {
+		_, _, _ = in.Bytes(), health.ReadFigures(&in), health.ReadTiming(&in)
+	} else if e.kind != kindHello {
+		return h, 0, false
+	}
+	h, _ = decodeHello(in.Rest)
+	return h, len(in.Rest), true
 }

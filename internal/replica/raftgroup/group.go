@@ -52,8 +52,6 @@ type Group struct {
 	remains      *remains // of the folder that is closed for it, once they have been read
 	trust        trust
 	placement    placement
-	upgraded     uint64 // has a bit for each slot that was last heard running this release
-	steppedBack  uint64 // and for each that this process has since heard going back
 	peers        []peer
 	run          uint64 // tells this process's hellos from those of earlier ones
 	hellos       uint64
@@ -142,8 +140,10 @@ func (g *Group) onTick() {
 	if g.ticks%heartbeatTicks == 1 {
 		g.beat()
 	}
-	if r := g.replica; r != nil && r.node != nil {
-		r.onTick()
+	if r := g.replica; r != nil {
+		if r.noteFormat(); r.node != nil {
+			r.onTick()
+		}
 	}
 	g.publish()
 }

@@ -51,8 +51,6 @@ type hello struct {
 	// placements are those that it keeps. informed says that it can't have lost one with an old disk.
 	placements witness.Placements
 	informed   bool
-	// reached is how far the receiver had got under an earlier release, if that is known. See earlierRun.
-	reached raftlog.Point
 
 	// hears has a bit for each slot that it hears.
 	hears uint64
@@ -85,8 +83,7 @@ func (h *hello) append(dst []byte) []byte {
 // appendFormat4 follows append, for a receiver that reads it.
 func (h *hello) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
-	dst = wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
-	return wire.Uint(wire.Uint(dst, h.reached.Term), h.reached.Index)
+	return wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -99,7 +96,7 @@ func decodeHello(body []byte) (hello, error) {
 	if len(in.Rest) > 0 {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
-		h.probeTook, h.reached = time.Duration(in.Int()), raftlog.Point{Term: in.Uint(), Index: in.Uint()}
+		h.probeTook = time.Duration(in.Int())
 	}
 	return h, in.Close()
 }
@@ -112,8 +109,8 @@ type peer struct {
 	// upUntil.
 	since, upUntil int
 	// echo is the run to repeat in hellos to the peer. See replica.echo.
-	echo    uint64
-	earlier earlierRun
+	echo  uint64
+	check check
 	// refusal is why the peer's last message was refused.
 	refusal string
 	// figures is nil if its current run has sent none.
@@ -157,7 +154,7 @@ func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 		}
 		lineage, h.id, h.members, h.leading = r.identity.lineage, r.identity.id, r.members(), r.leading()
 		h.term, h.last, h.commit, h.applied = r.state.Term, r.log.Last(), r.dispatched, g.applied.Load()
-		h.placements, h.informed, h.reached = r.placements.kept, r.witnessed || g.placement.settled, p.earlier.reached()
+		h.placements, h.informed = r.placements.kept, r.witnessed || g.placement.settled
 		h.writing, h.stalled = r.writing, r.watchdog.stalled
 	case g.rejoin != nil && !g.hidesFrom(&p.hello):
 		h.echo, h.ticket = p.hello.run, g.rejoin.ticket
@@ -183,6 +180,8 @@ func (g *Group) onHello(from int, e envelope) error {
 	case h.run != p.hello.run && h.echo != g.run && g.answers(from):
 		g.noteRival(from, h.run)
 		return nil
+	case g.inFormat4() && !readsFormat4(h.run):
+		return errEarlierRelease
 	case h.standing == standingEmpty:
 		h.members = nil
 	case len(h.members) != len(g.peers):
@@ -193,9 +192,6 @@ func (g *Group) onHello(from int, e envelope) error {
 	if h.run == p.hello.run && h.serial <= p.hello.serial {
 		return nil
 	}
-	if err := g.hearRelease(from, &h); err != nil {
-		return err
-	}
 	isNew := h.run != p.hello.run
 	if isNew {
 		p.figures = nil
@@ -204,6 +200,7 @@ func (g *Group) onHello(from int, e envelope) error {
 		p.since = g.ticks
 	}
 	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
+	g.checkEarlier(from, &h)
 	switch {
 	case g.rejoin != nil:
 		if isNew {
@@ -221,7 +218,7 @@ func (g *Group) onHello(from int, e envelope) error {
 			r.admit(from, &h)
 		}
 		if h.echo == g.run && !g.trust.current {
-			g.trust.hear(from, &h)
+			g.trust.shown.hear(from, &h)
 			g.updateTrust()
 		}
 	}

@@ -33,10 +33,6 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	saw, err := r.checkWitness()
 	if err == nil {
 		r.placements.storedPlacements, err = g.folder.readPlacements(id.lineage)
-		r.witnessed = r.witnessed && r.placements.witnessCovers(c.Slot, saw)
-	}
-	if err == nil {
-		err = r.forgetUpgradesAfterStepBack()
 	}
 	if err == nil {
 		err = g.folder.tidy(stored.generation)
@@ -44,8 +40,8 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	if err == nil {
 		err = log.Continue(stored.point)
 	}
-	if r.upgradedAtOpening = r.placements.upgraded; err == nil && r.witnessed {
-		r.upgradedAtOpening, saw.DiskState = saw.Upgraded, r.diskState() // the disk may be a write or two ahead
+	if err == nil && r.witnessed {
+		saw.DiskState = r.diskState() // the disk may be a write or two ahead
 		err = c.Witness.Record(saw)
 	}
 	if err == nil && c.Replicas > 1 {
@@ -55,7 +51,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	r.resume()
-	r.witnessPlacements = saw.Placements
+	r.saw, r.format4 = saw, saw.Format4 || r.placements.format4
 	g.held.Store(r)
 	return r, stored.forMachine(), nil
 }

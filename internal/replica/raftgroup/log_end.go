@@ -80,7 +80,7 @@ type remains struct {
 
 // recall reads the remains, and adds to the disk the placements that peers wait for it to keep. The replica must be closed.
 func (g *Group) recall() {
-	peers, known, steppedBack := slices.Clone(g.peers), g.placement.known, g.steppedBack
+	peers, known := slices.Clone(g.peers), g.placement.known
 	g.filesLoop.Post(func() {
 		end, err := g.folder.readLogEnd()
 		if err != nil {
@@ -92,16 +92,11 @@ func (g *Group) recall() {
 			}
 		}
 		if saw, ok := g.config.Witness.Last(); ok && saw.Lineage == end.Lineage {
-			known, saw.Upgraded = known.Merge(saw.Placements), saw.Upgraded&^steppedBack
-			if g.config.Witness.Record(saw) != nil {
-				return
-			}
+			known = known.Merge(saw.Placements)
 		}
 		stored, err := g.folder.readPlacements(end.Lineage)
-		known = endPlacements(known.Merge(stored.kept), steppedBack)
-		next := stored.with(g.config.Slot, known, end.DiskState)
-		if next.upgraded &^= steppedBack; err == nil && next != stored {
-			err = g.folder.writePlacements(end.Lineage, next)
+		if known = known.Merge(stored.kept); err == nil && known != stored.kept {
+			err = g.folder.writePlacements(end.Lineage, storedPlacements{known, stored.format4})
 		}
 		g.post(func() {
 			if err == nil && g.unreadable != nil {

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"cmp"
 	"errors"
 
 	"meridian.example/meridian/internal/base/disk"
@@ -27,7 +26,7 @@ const (
 // placement is a process's knowledge of placements.
 type placement struct {
 	known witness.Placements
-	// own is 0 until the replica has drawn one, or has found it in its witness. An earlier release's witness has none.
+	// own is 0 until the replica has drawn one, or has found it in its witness.
 	own uint64
 	// settled says that no later one can have taken part in Raft.
 	settled bool
@@ -35,48 +34,28 @@ type placement struct {
 
 func (g *Group) drawPlacement(leap uint64) {
 	p, slot := &g.placement, g.config.Slot
-	p.own = (p.known[slot] + leap + 2 + g.config.Runtime.Uint64()%placementSpread) &^ ended
+	p.own = p.known[slot] + leap + 1 + g.config.Runtime.Uint64()%placementSpread
 	p.known[slot] = p.own
 }
 
 // storedPlacements is what a disk keeps.
 type storedPlacements struct {
 	kept witness.Placements
-	// since is how far the disk had come when it took the number of its own slot.
-	since witness.DiskState
-	// upgraded is Group.upgraded.
-	upgraded uint64
-}
-
-// witnessCovers reports whether the placement that the disk names for its slot is no later than the witness.
-//
-// An earlier release's witness names none. If that release has written the log since the disk took its number, it has run
-// here after that placement, as it has after a step back. Otherwise the number may be a peer's news of a later one.
-func (s *storedPlacements) witnessCovers(slot int, saw witness.Record) bool {
-	own := saw.Placements[slot]
-	return own >= s.kept[slot] || own == 0 && s.since.Before(saw.DiskState)
-}
-
-// with gives what a disk in the state now stores to keep p.
-func (s storedPlacements) with(slot int, p witness.Placements, now witness.DiskState) storedPlacements {
-	if p[slot]|ended != s.kept[slot]|ended {
-		s.since = now
-	}
-	s.kept = p
-	return s
+	// format4 is replica.format4, for the time before the machine is open.
+	format4 bool
 }
 
 // resumePlacement begins a replica from what its disk and witness know, and what the process knew before it was opened.
 func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
 	r.placements.queued = r.placements.kept
-	g.upgraded |= r.upgradedAtOpening &^ g.steppedBack
-	p.known = endPlacements(p.known.Merge(r.placements.kept).Merge(r.witnessPlacements), g.steppedBack)
+	p.known = p.known.Merge(r.placements.kept).Merge(r.saw.Placements)
 	r.keepPlacements()
-	r.witnessed = r.witnessed && p.known[slot] == max(r.placements.kept[slot], r.witnessPlacements[slot])
+	reopened := p.settled && p.own == r.saw.Placements[slot]
+	r.witnessed = r.witnessed && (r.saw.Format4 || reopened) && p.known[slot] == r.saw.Placements[slot]
 	switch {
 	case r.witnessed:
-		p.own = r.witnessPlacements[slot]
+		p.own = r.saw.Placements[slot]
 	case g.trust.current:
 		g.doubt()
 	}
@@ -85,10 +64,9 @@ func (r *replica) resumePlacement() {
 // learnPlacements takes in what a peer knows. It reports false if the replica has stopped as a result.
 func (r *replica) learnPlacements(others witness.Placements) bool {
 	g, p := r.g, &r.g.placement
-	later := others[g.config.Slot] > cmp.Or(p.own, p.known[g.config.Slot]|ended)
 	p.known = p.known.Merge(others)
 	r.keepPlacements()
-	if !later || p.own == 0 && !r.witnessed {
+	if p.own == 0 || others[g.config.Slot] <= p.own {
 		return true
 	}
 	g.log.Warn("this replica has been started elsewhere since this machine's witness began, so its disk may be an old copy")
@@ -113,43 +91,29 @@ func (r *replica) settlePlacement() bool {
 	g, p := r.g, &r.g.placement
 	switch {
 	case p.settled:
-	case r.witnessed && r.witnessStands():
-		p.settled = true
-	case r.witnessed && p.own != 0:
-	case p.own != 0 || len(g.unheard()) == 0 || g.oldCampaignsLost():
-		if r.witnessed = false; p.own == 0 {
+	case r.witnessed:
+		p.settled = g.witnessStands()
+	case p.own != 0 || g.heardEnough(&g.trust.shown):
+		if p.own == 0 {
 			g.drawPlacement(0)
 		}
 		p.settled = g.placementIsKept()
-	}
-	if p.settled && p.own == 0 { // the witness is an earlier release's
-		g.drawPlacement(0)
 	}
 	r.keepPlacements()
 	return p.settled
 }
 
 // witnessStands reports whether enough peers have been heard that one would have known of a later placement. A peer
-// doesn't count if its own disk may be old. One of an earlier release knows no placements, and counts if it is current.
-func (r *replica) witnessStands() bool {
-	g, backers, earlier, confirmed := r.g, 0, 0, 0
+// doesn't count if its own disk may be old.
+func (g *Group) witnessStands() bool {
+	backers := 0
 	for slot := range g.peers {
-		switch h := &g.peers[slot].hello; {
-		case !g.trust.shown[slot].heard || h.echo != g.run:
-		case !readsFormat4(h.run) && h.standing == standingCurrent:
+		h := &g.peers[slot].hello
+		if g.trust.shown[slot].heard && h.echo == g.run && h.informed && h.placements[slot] == g.placement.known[slot] {
 			backers++
-			earlier++
-		case h.informed && h.placements[slot] == g.placement.known[slot]:
-			if backers++; r.confirmsInherited(h) {
-				confirmed++
-			}
 		}
 	}
-	enough := len(g.peers) / 2
-	if g.placement.own == 0 {
-		return earlier > 0 && backers >= enough || confirmed >= enough
-	}
-	return backers >= enough || len(g.unheard()) == 0
+	return backers >= len(g.peers)/2 || len(g.unheard(&g.trust.shown)) == 0
 }
 
 // placementIsKept reports whether the new placement is on the disk of every peer that can keep it, or of a majority
@@ -197,7 +161,7 @@ func (r *replica) onPlacedMessage(from int, body []byte) error {
 	if sender[from] > r.g.placement.known[from] {
 		r.learnPlacements(sender)
 	}
-	return r.onMessage(from, in.Rest)
+	return r.onMessage(from, in.Rest, true)
 }
 
 func appendPlacements(dst []byte, p witness.Placements) []byte {
@@ -221,10 +185,9 @@ func (f folder) readPlacements(lineage uint64) (storedPlacements, error) {
 	if errors.Is(err, disk.ErrCorrupt) || UnreadableFile(err) != "" || err == nil && in.Uint() != lineage {
 		return storedPlacements{}, nil
 	}
-	return storedPlacements{readPlacements(&in), witness.DiskState{Lineage: lineage, ID: in.Uint(), Seq: in.Uint()}, in.Uint()}, err
+	return storedPlacements{readPlacements(&in), in.Bool()}, err
 }
 
 func (f folder) writePlacements(lineage uint64, s storedPlacements) error {
-	data := wire.Uint(wire.Uint(appendPlacements(wire.Uint(nil, lineage), s.kept), s.since.ID), s.since.Seq)
-	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Uint(data, s.upgraded))
+	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Bool(appendPlacements(wire.Uint(nil, lineage), s.kept), s.format4))
 }

@@ -96,6 +96,7 @@ func (cs *counters) start(slot int, listener net.Listener) {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime, FS: vfs.Default, Dir: cs.dirs[slot], Slot: slot, Replicas: len(cs.dirs), Transport: transport,
 		Witness: w, Machine: c, ApplyLoop: runtime.NewLoop("apply"), OnFatal: func(err error) { cs.tb.Error(err) },
+		InFormat4: func() bool { return true },
 	})
 	cs.must(err)
 	c.group.Store(g)

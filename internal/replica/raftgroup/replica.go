@@ -59,10 +59,10 @@ type replica struct {
 		// unwritten says that the disk had no room for them.
 		unwritten bool
 	}
-	// witnessPlacements are those that the witness had when the folder was opened.
-	witnessPlacements witness.Placements
-	// upgradedAtOpening is Group.upgraded as the witness had it, or else the disk.
-	upgradedAtOpening uint64
+	// saw is what the witness had when the folder was opened.
+	saw witness.Record
+	// format4 says that the outpost is known to be in that format or a later one.
+	format4 bool
 
 	queued   write
 	writing  bool
@@ -252,12 +252,12 @@ func (r *replica) send(m *pb.Message) {
 // members.
 func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 
-func (r *replica) onMessage(from int, body []byte) error {
+func (r *replica) onMessage(from int, body []byte, placed bool) error {
 	m, err := decodeRaft(body)
 	if err != nil || slotOf(m.GetFrom()) != from {
 		return wire.ErrMalformed
 	}
-	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
+	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id || !placed && !r.heeds(from, m) {
 		return nil
 	}
 	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {

@@ -77,7 +77,7 @@ func (g *Group) hasMajority() bool {
 	}
 	up := 0
 	for slot, m := range r.members() {
-		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
+		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && !g.isUnchecked(slot) && g.peers[slot].hello.standing != standingEmpty) {
 			up++
 		}
 	}
@@ -105,8 +105,12 @@ func (g *Group) publish() {
 	for slot := range g.peers {
 		s.Up[slot], s.Apart[slot] = !g.isPeer(slot) || g.isUp(slot), g.apart(slot)
 		s.Reads[slot] = leastFormat(g.peers[slot].hello.run)
-		if p := &g.peers[slot]; g.isPeer(slot) && p.refusal != "" {
-			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, p.refusal), "; ")
+		refusal := g.peers[slot].refusal
+		if refusal == "" && g.isUnchecked(slot) && g.ticks-g.peers[slot].since > upTicks {
+			refusal = errUnchecked.Error()
+		}
+		if refusal != "" {
+			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, refusal), "; ")
 		}
 	}
 	g.status.Store(s)
@@ -141,14 +145,14 @@ func (g *Group) why(s *Status) string {
 		return fmt.Sprintf("a file can't be read (%v); it keeps trying, and rebuilds itself if the other replicas are well; if they wait for it and the errors don't pass, vouch for them", g.unreadable)
 	case r == nil:
 		return "installing a snapshot"
-	case r.node == nil && r.witnessed && g.placement.own != 0:
+	case r.node == nil && r.witnessed:
 		return noMajority
 	case r.node == nil:
 		var awaited []string
-		for _, slot := range g.unheard() {
+		for _, slot := range g.unheard(&g.trust.shown) {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
-		return fmt.Sprintf("the machine has booted, or the replica has moved or been upgraded, since this disk was last known to be current, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+		return fmt.Sprintf("this disk is not known to be current, as after a reboot, a move or any start in mid-upgrade, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
 	case s.LogPaused:
 		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
 	case r.fetching:

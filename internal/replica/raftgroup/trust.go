@@ -11,8 +11,8 @@ import (
 
 // trust is what a replica knows about whether its disk is current (R10).
 //
-// A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go).
-// Any other, as after a reboot, may be an old copy that
+// A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go), which
+// can be known only from format 4 on (earlier.go). Any other, as after a reboot, may be an old copy that
 // has forgotten votes and acknowledgements. The replica then stays out of Raft until it has heard
 // from every peer, or until oldCampaignsLost holds, and has a new placement. From then on it casts no vote in a term that
 // the peers had already reached, nor for a log that is behind theirs. Once its own log has caught
@@ -20,10 +20,11 @@ import (
 type trust struct {
 	current bool
 	// shown is each peer's disk, as seen since this process started.
-	shown [maxReplicas]shown
+	shown showing
 }
 
-type shown struct {
+// showing is what the peers have shown of their disks, by slot.
+type showing [maxReplicas]struct {
 	heard bool
 	term  uint64
 	last  raftlog.Point
@@ -32,8 +33,8 @@ type shown struct {
 // hear records the highest term and the shortest log that a peer has shown. The shortest is
 // enough, because every hello covers all that this replica may have forgotten. A longer one might
 // never be reached, because a peer can lose an uncommitted tail.
-func (t *trust) hear(slot int, h *hello) {
-	s := &t.shown[slot]
+func (shown *showing) hear(slot int, h *hello) {
+	s := &shown[slot]
 	if !s.heard || h.last.Less(s.last) {
 		s.last = h.last
 	}
@@ -41,8 +42,8 @@ func (t *trust) hear(slot int, h *hello) {
 }
 
 // floor is the highest term and the furthest log that the peers have shown.
-func (t *trust) floor() (term uint64, last raftlog.Point) {
-	for _, s := range t.shown {
+func (shown *showing) floor() (term uint64, last raftlog.Point) {
+	for _, s := range shown {
 		term = max(term, s.term)
 		if last.Less(s.last) {
 			last = s.last
@@ -53,7 +54,7 @@ func (t *trust) floor() (term uint64, last raftlog.Point) {
 
 // allows reports whether this replica may vote for a log that ends at last.
 func (t *trust) allows(last raftlog.Point) bool {
-	_, floor := t.floor()
+	_, floor := t.shown.floor()
 	return t.current || !last.Less(floor)
 }
 
@@ -81,13 +82,18 @@ func (g *Group) doubt() {
 }
 
 // unheard lists the peers that have shown nothing yet.
-func (g *Group) unheard() (slots []int) {
+func (g *Group) unheard(shown *showing) (slots []int) {
 	for slot := range g.peers {
-		if g.isPeer(slot) && !g.trust.shown[slot].heard {
+		if g.isPeer(slot) && !shown[slot].heard {
 			slots = append(slots, slot)
 		}
 	}
 	return slots
+}
+
+// heardEnough reports whether what the peers have shown covers all that an old copy of a disk may have forgotten.
+func (g *Group) heardEnough(shown *showing) bool {
+	return len(g.unheard(shown)) == 0 || g.oldCampaignsLost(shown)
 }
 
 // oldCampaignsLost reports whether no campaign from before this process can still be won,
@@ -96,11 +102,11 @@ func (g *Group) unheard() (slots []int) {
 // That holds once a majority of current voters, all in one term, have an entry that their leader
 // made after this process first saw the leader's log. Any earlier candidate lacks that entry.
 // Those voters have not voted in a later term, and will now refuse that candidate for its log.
-func (g *Group) oldCampaignsLost() bool {
-	term, _ := g.trust.floor()
+func (g *Group) oldCampaignsLost(shown *showing) bool {
+	term, _ := shown.floor()
 	backs := func(slot int) bool {
 		h := &g.peers[slot].hello
-		return h.echo == g.run && h.standing == standingCurrent && h.term == term && g.trust.shown[slot].heard && h.votes(slot)
+		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
 	}
 	for leader := range g.peers {
 		if !backs(leader) || !g.peers[leader].hello.leading {
@@ -108,7 +114,7 @@ func (g *Group) oldCampaignsLost() bool {
 		}
 		holders := 0
 		for slot := range g.peers {
-			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && g.trust.shown[leader].last.Less(last) {
+			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
 				holders++
 			}
 		}
@@ -131,7 +137,7 @@ func (r *replica) outdateOldCampaigns(slot int) {
 // updateTrust lets the replica do as much as what is known of its disk allows.
 func (g *Group) updateTrust() {
 	r, t := g.replica, &g.trust
-	term, floor := t.floor()
+	term, floor := t.shown.floor()
 	if r.node == nil {
 		if !r.settlePlacement() {
 			return

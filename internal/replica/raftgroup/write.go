@@ -58,20 +58,17 @@ func (r *replica) nextRecord(w *write) (*raftlog.Record, witness.DiskState) {
 }
 
 func (r *replica) startWrite() {
+	r.noteFormat()
 	w, slot := r.queued, r.g.config.Slot
 	r.queued = write{}
 	record, after := r.nextRecord(&w)
-	placements := r.placements.with(slot, r.placements.queued, after)
-	// A peer's upgrade comes with a placement, so only a step back is worth a write of its own.
-	if record != nil || placements.kept != r.placements.kept || placements.upgraded&^r.g.upgraded != 0 {
-		placements.upgraded = r.g.upgraded
-	}
-	newPlacements := placements != r.placements.storedPlacements || r.placements.unwritten && record != nil
+	placements, unwritten := storedPlacements{r.placements.queued, r.format4}, r.placements.unwritten
+	newPlacements := placements != r.placements.storedPlacements || unwritten && record != nil
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
 		return
 	}
-	seen := witness.Record{DiskState: after, Placements: placements.kept, Upgraded: r.g.upgraded}
+	seen := witness.Record{DiskState: after, Placements: placements.kept, Format4: r.format4}
 	seen.Placements[slot] = r.g.placement.own
 	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
 	r.writing = true
@@ -80,13 +77,13 @@ func (r *replica) startWrite() {
 			return
 		}
 		var err error
-		var unwritten bool
 		if record != nil {
 			err = r.writeRecord(record, after)
 		}
 		if err == nil && newPlacements {
-			if err = r.g.folder.writePlacements(r.identity.lineage, placements); disk.NoRoom(err) {
-				err, unwritten = nil, true // the witness keeps them, since a replica on a full disk still votes
+			err = r.g.folder.writePlacements(r.identity.lineage, placements)
+			if unwritten = disk.NoRoom(err); unwritten {
+				err = nil // the witness keeps them, since a replica on a full disk still votes
 			}
 		}
 		if err == nil && witnessed {

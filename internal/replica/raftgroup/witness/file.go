@@ -38,7 +38,6 @@ func pathOf(name string) string {
 // storage, which outlives the process but not the boot.
 type File struct {
 	file *os.File
-	slot int
 	tag  []byte // the version, and a hash of the boot, network and path
 	buf  []byte
 }
@@ -48,11 +47,7 @@ var ErrInUse = errors.New("another process on this machine is running this repli
 
 // Open opens a replica's witness. It fails while another process has it open, or if there is no room for it.
 func Open(name Name) (*File, error) {
-	f, err := open(name.path(), os.O_CREATE, version, name.Network)
-	if err == nil {
-		f.slot = name.Slot
-	}
-	return f, err
+	return open(name.path(), os.O_CREATE, version, name.Network)
 }
 
 func open(path string, flags int, version byte, network string) (*File, error) {

@@ -36,7 +36,7 @@ func expect(t *testing.T, name Name, dir string, want Record) {
 func TestFile(t *testing.T) {
 	dir := t.TempDir()
 	name := Name{dir, "mars", 1}
-	recorded := Record{DiskState{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}, Placements{7, 8, 9}, 10}
+	recorded := Record{DiskState{Lineage: 1, ID: 2, Seq: 3, Term: 4, Vote: 5, LastIndex: 6}, Placements{7, 8, 9}, true}
 
 	expect(t, name, dir, Record{})
 	f, err := Open(name)

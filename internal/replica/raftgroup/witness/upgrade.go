@@ -11,7 +11,7 @@ import (
 const versionByFolder = 1
 
 // Inherit takes over the witness that an earlier release kept for the folder dir, and deletes it, so that it can't
-// go stale. Replicas in containers may share that witness, so owns must say whether an id is this replica's.
+// go stale. It can still expose an old disk. Replicas in containers may share that witness, so owns must say whether an id is this replica's.
 func (f *File) Inherit(networkID, dir string, owns func(id uint64) bool) error {
 	path, err := pathByFolder(dir)
 	if err != nil {
@@ -30,7 +30,6 @@ func (f *File) Inherit(networkID, dir string, owns func(id uint64) bool) error {
 	}
 	// After a step back to that release there are two.
 	if own, ok := f.Last(); !ok || own.Before(saw) {
-		own.Placements[f.slot] = 0 // the step back has ended it
 		if err := f.Record(Record{DiskState: saw, Placements: own.Placements}); err != nil {
 			return err
 		}

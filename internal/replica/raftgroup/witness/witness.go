@@ -43,8 +43,8 @@ func (p Placements) Merge(other Placements) Placements {
 type Record struct {
 	DiskState
 	Placements Placements
-	// Upgraded has a bit for each slot that was last heard running a release which draws placements.
-	Upgraded uint64
+	// Format4 says that the outpost had left the earlier releases behind, which keep no placements.
+	Format4 bool
 }
 
 // Memory is the witness of a simulated machine, or of one process. Its zero value has seen
