@@ -29,6 +29,8 @@ So take three replicas, of which old X and C serve, and A holds a payment that C
 | The upgraded peer counts itself as rebooted whenever it hears a new process of the third release | It is shorter. But one old replica that keeps crashing would stop the outpost |
 | Keep the evidence, to spare the wait when it is there | That is the guard which had five holes |
 
+We first sent an ignored process nothing. The first release then waited for ever on upgraded data, where it should exit, and `cli.TestUpgradeFromTheFirstRelease` hung. So its wait is still answered.
+
 **What it rests on.** The third release's Raft messages don't name their process. They are put down to the slot's last hello, if that came in the last 0.6 s and no connection has closed since.
 An old machine would have to start and vote within that time of the new one's last word, with all its own hellos lost. With five replicas or more, a leader of the third release counts whom it likes.
 

@@ -37,6 +37,18 @@ func (r *replica) noteFormat() {
 
 func (g *Group) inFormat4() bool { return g.replica != nil && g.replica.format4 }
 
+// answerEarlier ends the wait of a process that is ignored. The first release reads its log only after that, and then exits with advice.
+func (r *replica) answerEarlier(slot int, h *hello) {
+	if h.standing != standingUnsure {
+		return
+	}
+	r.queued.then = append(r.queued.then, func() {
+		answer, lineage, _ := r.g.helloTo(slot)
+		answer.echo = h.run
+		r.g.config.Transport.Send(slot, LaneControl, answer.append(newEnvelope(kindHello, lineage, 0)))
+	})
+}
+
 // checkEarlier takes each hello that has been accepted.
 func (g *Group) checkEarlier(from int, h *hello) {
 	switch own := &g.peers[from].check; {

@@ -181,6 +181,7 @@ func (g *Group) onHello(from int, e envelope) error {
 		g.noteRival(from, h.run)
 		return nil
 	case g.inFormat4() && !readsFormat4(h.run):
+		r.answerEarlier(from, &h)
 		return errEarlierRelease
 	case h.standing == standingEmpty:
 		h.members = nil
