@@ -25,7 +25,7 @@ type restoreBackupCommand struct {
 }
 
 func (*restoreBackupCommand) Help() string {
-	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. The newest backup loses least. If it contradicts another outpost's copy, the restore stops, and its alarm says what to do. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
+	return `Stop every replica of the outpost, run this for one of them, and start that one and the others, whose data folders must be empty. Restore the backup or disk that goes furthest: the question says how far this one does. If it contradicts another outpost's copy, the restore stops, and its alarm says what to do. The outpost answers no payments or reads until every other outpost has agreed where its old stream ends. 'meridian status' then shows what was lost, and 'backup compare' lists what only an old copy has. docs/runbook.md has the whole procedure.
 
 Examples:
 
@@ -43,17 +43,35 @@ const restoreWarning = `This starts %s again from %s. Of what it did after that:
     --keep-tokens. The admin folder's always are, and this writes a new one.
 Conjunction plans that are not yet promised are dropped. No outpost makes anything
 new final until all of them have agreed where the old stream ends.
-Restore %[1]s?`
+%[3]sRestore %[1]s?`
 
 // source reads the backup, if there is one, and says in words what the restore starts from.
-func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, what string, err error) {
+func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, end folder.End, what string, err error) {
 	if c.FromPeers {
-		return folder.Backup{Outpost: r.Network.Name(r.Home)}, "the network's opening balances", nil
+		return folder.Backup{Outpost: r.Network.Name(r.Home)}, end, "the network's opening balances", nil
 	}
-	if b, err = r.ReadBackup(c.From); b.Made.IsZero() {
-		return b, "the data in " + c.From, err
+	b, err = r.ReadBackup(c.From)
+	if end, what = (folder.End{At: b.Made, Index: b.Index}), "its backup"; err == nil && b.Made.IsZero() {
+		if end, err = r.EndOf(b.Data); err != nil {
+			err = fmt.Errorf("restore from %s: %w", c.From, err)
+		}
+		what = "the data in " + c.From
 	}
-	return b, "its backup of " + words.Time(b.Made), err
+	return b, end, what + " " + describeEnd(end), err
+}
+
+func describeEnd(end folder.End) string {
+	return fmt.Sprintf("as of %s, up to log entry %d", words.Time(end.At), end.Index)
+}
+
+// chooseTheLatest is what the operator must know before the restored outpost starts.
+func chooseTheLatest(r *folder.Replica, source folder.End) string {
+	text := "Restore the backup or disk that goes furthest. Once the other outposts have agreed, no later copy brings a payment back.\n"
+	// Data from before an earlier restore can have a longer log, but is older.
+	if own, err := r.EndOf(r.DataDir); err == nil && own.Index > source.Index && own.At.After(source.At) {
+		text += fmt.Sprintf("WARNING: %s's own data goes further: %s.\n", r.Name(), describeEnd(own))
+	}
+	return text
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
@@ -82,7 +100,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err := r.FinishReplacing(); err != nil {
 		return err
 	}
-	b, source, err := c.source(r)
+	b, end, source, err := c.source(r)
 	if err != nil {
 		return err
 	}
@@ -94,7 +112,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if b.Unproven {
 		fmt.Fprintf(env.Stderr, "An earlier release wrote this data, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", b.Outpost)
 	}
-	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source)); err != nil {
+	advice := chooseTheLatest(r, end)
+	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source, advice)); err != nil {
 		return err
 	}
 	earlier := r.OldData()
@@ -112,9 +131,13 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 		backupReport
 		restoredTokens
 		Earlier []string `json:"earlier_old_data,omitempty"`
-	}{backupReport{c.From, b.Outpost, b.Made, b.Index, r.Name(), aside}, tokens, earlier}
+	}{backupReport{c.From, b.Outpost, end.At.UTC().Truncate(time.Second), end.Index, r.Name(), aside}, tokens, earlier}
 	return env.Print(report, func(w io.Writer) {
-		fmt.Fprintf(w, "Restored %s. Start it, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
+		fmt.Fprintf(w, "Restored %s from %s.\n", r.Name(), source)
+		if c.Yes { // or else the question has said it
+			fmt.Fprint(w, advice)
+		}
+		fmt.Fprintf(w, "Start %s, and the other replicas of %s with empty data folders.\n", r.Name(), b.Outpost)
 		tokens.write(w, b.Outpost)
 		fmt.Fprintln(w, "New accounts skip the numbers that lost ones may have had. Open one of those only for its old holder.")
 		if aside != "" {

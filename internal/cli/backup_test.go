@@ -194,3 +194,31 @@ func TestForeignDataIsRefused(t *testing.T) {
 	o.run("down", 0, "")
 	o.requireForeign(".meridian/earth-2/data", "holds the data of earth")
 }
+
+// Nothing at a disk tells of a backup that another replica made later, so the operator has to choose.
+func TestARestoreSaysHowFarADiskGoes(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.awaitBackup("early", "earth/1")
+	o.run("fault stop earth/1", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	o.awaitBackup("late", "earth/2")
+	o.run("fault kill earth", 0, "")
+	ends := regexp.MustCompile(`(?s)This starts earth again from .*?(\d{4}-\d\d-\d\dT\S+Z), up to log entry (\d+)`)
+	var last int
+	for _, from := range []string{"early", ".meridian/earth-1/data", "late"} {
+		out, _ := o.command("backup restore --replica earth/1 " + from).CombinedOutput()
+		said := ends.FindSubmatch(out)
+		if said == nil {
+			t.Fatalf("%s is not dated: %s", from, out)
+		}
+		index, _ := strconv.Atoi(string(said[2]))
+		if index < last || from == "late" && index == last {
+			t.Errorf("%s ends at %d, and the copy before it at %d", from, index, last)
+		}
+		if last = index; strings.Contains(string(out), "own data goes further") && from != "early" {
+			t.Errorf("%s is called older than the disk: %s", from, out)
+		}
+	}
+	o.run("backup restore early --replica earth/2 --yes", 0, "own data goes further")
+}

@@ -113,19 +113,37 @@ func awaitSameLog(ctx context.Context, committed uint64, outpost, onDisk CommitI
 // A copy that shows the start of a restore is kept only if it passes checkEnded.
 func (r *Replica) Salvage(to string, checkEnded func(Backup) error) (Backup, error) {
 	return r.backUp(to, func(b *Backup) (err error) {
-		b.Made = time.Now()
-		if b.Index, err = raftgroup.Salvage(vfs.Default, r.DataDir, b.Data); err != nil {
+		began := time.Now()
+		if _, err = raftgroup.Salvage(vfs.Default, r.DataDir, b.Data); err != nil {
 			return err
 		}
-		last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}
-		if err = survey(b.Data, &last); err == nil && last.Restored {
-			err = checkEnded(*b)
+		end, err := r.EndOf(b.Data)
+		if b.Made, b.Index = end.At, end.Index; began.Before(end.At) {
+			b.Made = began
 		}
-		if wall := r.Anchor.wallAt(last.Time, r.Network.Speed); wall.Before(b.Made) {
-			b.Made = wall
+		if err == nil && end.restored {
+			err = checkEnded(*b)
 		}
 		return err
 	})
+}
+
+// End is how far some data goes: the date of its last command, and its last log entry.
+type End struct {
+	At    time.Time
+	Index uint64
+	// restored says that the data shows the start of a restore.
+	restored bool
+}
+
+// EndOf finds the end of a data folder that nothing is writing.
+func (r *Replica) EndOf(data string) (End, error) {
+	last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}
+	index, err := raftgroup.LastHeld(vfs.Default, data)
+	if err == nil {
+		err = survey(data, &last)
+	}
+	return End{r.Anchor.wallAt(last.Time, r.Network.Speed), index, last.Restored}, err
 }
 
 // backUp has export fill the Data of a new backup, and set its Made and Index.

@@ -52,6 +52,15 @@ func LastCommitted(fs vfs.FS, dir string) (index uint64, err error) {
 	return index, err
 }
 
+// LastHeld is the index up to which Salvage would copy dir.
+func LastHeld(fs vfs.FS, dir string) (index uint64, err error) {
+	err = folder{fs, dir}.inspect(func(_ *stored, _ *raftlog.Log, _, end uint64) error {
+		index = end
+		return nil
+	})
+	return index, err
+}
+
 // StateOf gives the state of a stopped replica's disk, as its witness would have it. If the error
 // wraps disk.ErrCorrupt, a replica that starts from dir uses none of it, and rejoins.
 func StateOf(fs vfs.FS, dir string, slot, replicas int) (state witness.DiskState, err error) {
