@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 )
 
 // Endpoint is one address that a process of the network listens on.
@@ -39,7 +40,11 @@ func (n *Network) Endpoints() []Endpoint {
 // CheckAddresses reports an address that is missing, malformed or used twice.
 func (n *Network) CheckAddresses() error {
 	users := map[string]string{}
-	for _, e := range n.Endpoints() {
+	apis := 0
+	for range n.Slots() {
+		apis++
+	}
+	for i, e := range n.Endpoints() {
 		if *e.Address == "" {
 			return fmt.Errorf("%s is missing", e.What)
 		}
@@ -49,6 +54,9 @@ func (n *Network) CheckAddresses() error {
 		}
 		if net.ParseIP(host).IsUnspecified() {
 			return fmt.Errorf("%s is %q; others dial it too, so name the machine", e.What, *e.Address)
+		}
+		if i < apis && strings.Contains(host, "%") {
+			return fmt.Errorf("%s is %q; no certificate can name a zone, so use a host name or an address that needs none", e.What, *e.Address)
 		}
 		key := e.Protocol + *e.Address
 		if other, used := users[key]; used {

@@ -84,6 +84,14 @@ func TestCheckAddresses(t *testing.T) {
 	}
 }
 
+func TestAnAPIAddressHasNoZone(t *testing.T) {
+	n := Scaled(1, 1)
+	n.Outposts[0].Replicas[0] = Replica{API: "[fe80::5%eth0]:1", Raft: "a.example:2", Link: "a.example:2"}
+	if err := n.CheckAddresses(); err == nil || !strings.Contains(err.Error(), "zone") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestLightTimeTakesTheQuickestPath(t *testing.T) {
 	n := Reference()
 	for id, want := range map[LinkID]time.Duration{

@@ -164,3 +164,14 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+// macOS writes such a file beside each one that it copies to another kind of disk.
+func TestAHiddenFileIsNoPartOfTheLog(t *testing.T) {
+	c := config(vfs.NewMem(), rand.NewPCG(2, 2))
+	must(t, create(t, c).Close())
+	f, err := c.FS.Create(c.FS.PathJoin(dir, "._0000000000000000"+segmentSuffix), vfs.WriteCategoryUnspecified)
+	must(t, err)
+	must(t, writeSynced(f, make([]byte, 4096), 0))
+	_, err = Open(c)
+	must(t, err)
+}

@@ -109,6 +109,9 @@ func (l *Log) load(open func(path string) (vfs.File, error)) (lastRecord []byte,
 	slices.Sort(names)
 	var content []byte
 	for _, name := range names {
+		if strings.HasPrefix(name, ".") { // such as macOS adds to a copy
+			continue
+		}
 		path := f.fs.PathJoin(f.dir, name)
 		if strings.HasSuffix(name, spareSuffix) {
 			f.spares = append(f.spares, path)
