@@ -15,6 +15,9 @@ The run also looks that batch up first. Otherwise it would take this period's ke
 
 `payrun.TestOfEqualSheetsOnePaysThoughBatchesAreSettledInParts` and `TestARunThatFindsAnotherTakesNothingFromIt` fail without the fix.
 
+An earlier tester saw both stop in 4 of 135 races, on the third release. With [signed reservations](retry-pays-without-reservation.md), 270 races of equal sheets of 3 to 10,000 rows
+were run on separate processes, half of them with holders' tokens. In each, one run paid every row and the other stopped.
+
 ## What failed, and what is left
 
 Reserving the first key alone would let two short sheets that differ both stop. Batches of 256 throughout don't help long sheets that differ, whose batches don't line up.

@@ -220,7 +220,7 @@ func marks(fingerprint uint64, payer entry.Account, memo string) bool {
 func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ error) {
 	for size := len(rows); len(rows) > 0; {
 		some := rows[:min(size, len(rows))]
-		response, err := r.Outposts[rows[0].From.Home()].PayBatch(ctx, (&sender{Run: r}).request(some))
+		response, err := withTimeFor(len(some), r.Outposts[rows[0].From.Home()].PayBatch)(ctx, (&sender{Run: r}).request(some))
 		switch {
 		case client.RetryAfter(err) > longestShareWait && len(some) > api.BatchPart:
 			size = max(len(some)/2, api.BatchPart)

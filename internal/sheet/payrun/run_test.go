@@ -60,7 +60,7 @@ func (c connection) PayBatch(ctx context.Context, r *api.PayBatchRequest) (*api.
 	k := c.clerk
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	send := func() { rig.Must(c.Client.PayBatch(ctx, r))(k.t) }
+	send := func() { rig.Must(c.Client.PayBatch(k.t.Context(), r))(k.t) }
 	switch luck := k.random.IntN(6); {
 	case k.line == sound || k.line == flaky && luck > 1:
 		return c.Client.PayBatch(ctx, r)

@@ -46,7 +46,7 @@ type sender struct {
 func (s *sender) send(ctx context.Context, rows []*Row) error {
 	for unsettled := len(rows); len(rows) > 0; unsettled = len(rows) {
 		settleAll(rows, Unsettled, "", "")
-		response, err := s.Outposts[rows[0].From.Home()].PayBatch(ctx, s.request(rows))
+		response, err := withTimeFor(len(rows), s.Outposts[rows[0].From.Home()].PayBatch)(ctx, s.request(rows))
 		switch wait := client.RetryAfter(err); {
 		case wait > longestShareWait && len(rows) > 1 && !s.atomic:
 			// A batch is admitted whole, and smaller ones keep the money moving.
