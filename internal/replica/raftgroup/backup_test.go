@@ -214,3 +214,28 @@ func TestBackupOutlastsTheReplicaMovingOn(t *testing.T) {
 		}
 	}
 }
+
+// What is left is a sound log, so only the second record of its end shows that answered commands are missing.
+func TestALastDiskThatLacksTheEndOfItsLogIsRefused(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.snapshotEvery = 0
+	c.start(c.nodes...)
+	last := c.awaitLeader()
+	for len(c.segments(last)) < 4 {
+		c.commit(10)
+	}
+	c.cutPower(c.nodes...)
+	whole, err := raftgroup.Salvage(last.disk, dataDir, "/whole")
+	c.must(err)
+	for _, path := range c.segments(last)[1:] {
+		c.must(last.disk.Remove(path))
+	}
+	_, err = raftgroup.Salvage(last.disk, dataDir, backupDir)
+	c.require(errors.Is(err, disk.ErrCorrupt), "its backup gave %v", err)
+	err = raftgroup.Restore(last.disk, "/restored", raftgroup.Restoration{From: dataDir, Replicas: 3, Lineage: 7})
+	c.require(errors.Is(err, disk.ErrCorrupt), "its restore gave %v", err)
+
+	c.must(last.disk.Remove(dataDir + "/state-of-log"))
+	left, err := raftgroup.Salvage(last.disk, dataDir, backupDir)
+	c.require(err == nil && left < whole, "once the loss is accepted, its backup has %d of %d entries: %v", left, whole, err)
+}
