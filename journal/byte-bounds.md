@@ -129,21 +129,21 @@ share of 400 would be far too small whenever it is the only one that is busy. So
 
 | The heap at 600,000 accounts, in MiB | Most | While the budget is overdrawn | Seen at peaks |
 |---|---|---|---|
-| Accounts, credits and names | 70 | The same | 55 to 60 |
+| Accounts and credits, with names of 40 bytes. The longest add 300 | 85 | The same | 55 to 60 |
 | The rows and lists that sum a step | 65 | The same | 52 |
 | Keys: memtables and filters | 67 | The same | 14 |
 | Models | 56 | The same | About 30 |
 | A trainer | 45 | The same | 0 to 25 |
-| A snapshot's state, and old values kept for it | 27 and 57 | The same | 0 or 27 |
-| Calls | 496, and a quarter more for light tokens | 56, 24 more for light tokens, and their smallest calls | 10 to 25 |
+| A snapshot's state, and old values kept for it | 38 and 57 | The same | 0 or 27 |
+| Tokens, and their copy in a snapshot | 64 each | The same | Not measured |
+| Callers: calls, connections and streams | What is left of the budget | 131, and the last call let in to each pool, of up to 96 | 10 to 25 |
 | The cache of blocks | 48 | 12 | With the next row, 10 to 28 |
-| Home's unsealed blocks, and an Offer's | 16 and 48 | The same, but fed less | |
+| Home's unsealed blocks, and an Offer's | 16 and 48 | A quarter | |
 | The inbox | 32 | 16 | 10 to 24 |
-| Stripes and shards on their way | 36 a link, 72, 48 and 22 | The same | 10 to 45 |
+| Stripes and shards on their way | 36 a link, 72, 48 and 22 | A quarter of the first three | 10 to 45 |
 | Raft's entries and queues | 96 | The same, but fed less | 25 to 40 |
 
-The first table adds up, and the second's middle columns still don't. What rests, which is its first four rows, fits the budget with 60 to spare. The rest is all work that calls and links bring, and calls are cut off first.
-But nothing stops a snapshot, a trainer and every link's queue from being at their largest together, and the runtime's limit is a soft one. The next steps would be one bound for all links' stripes, and writing a snapshot as it is encoded.
+The first table adds up, and the second's middle columns [still don't](bugs/parts-add-up-to-more.md).
 
 | The script's flood, on 4 cores of a busy host | Largest heap | Largest process |
 |---|---|---|

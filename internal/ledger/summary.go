@@ -41,8 +41,8 @@ type Summary struct {
 	Plans        []Plan
 	// Contacts is the newest contact plan that the outpost has, or nil.
 	Contacts *contacts.Plan
-	// Accounts counts the accounts of all outposts.
-	Accounts int
+	// Accounts counts the accounts of all outposts, and NameBytes is the length of all their names.
+	Accounts, NameBytes int
 	Advising
 	Fork string
 	// ForkEnding means that the outposts to blame for the Fork are being restored, which will end it.
@@ -94,7 +94,7 @@ func (l *Ledger) publish(index uint64) *Summary {
 		Answer: l.recoverer.answer(), Recovering: l.recovery.recovering(), CatchingUp: st.catchingUp(), Rank: l.recovery.rank(), serves: !l.recovery.unfit(),
 	}
 	s.Contacts, s.Refuted, s.CommonFormat = l.contacts, l.streams.refuted, l.streams.commonFormat
-	s.Accounts, s.Advising = l.accounts.Len(), l.adviser.summary()
+	s.Accounts, s.NameBytes, s.Advising = l.accounts.Len(), l.accounts.NameBytes(), l.adviser.summary()
 	s.Owed, s.HeldAtPromise = l.accounts.Covered-l.accounts.Settled, st.HeldAtPromise
 	s.Revoked, s.revokedAt = st.Revoked, st.RevokedAt
 	s.running = l.order.Running

@@ -113,7 +113,9 @@ func (l *Ledger) keepUp(kind byte, size int) error {
 		l.upkeep.streams.wake()
 		l.upkeep.keys.wake()
 	}
-	if err := l.upkeep.streams.catchUp(func() bool { return l.streams.store.UnsealedBytes() > maxUnsealed }); err != nil {
+	if err := l.upkeep.streams.catchUp(func() bool {
+		return l.streams.store.UnsealedBytes() > l.config.Options.Store.MemoryShort.Cut(maxUnsealed)
+	}); err != nil {
 		return err
 	}
 	return l.upkeep.keys.catchUp(l.keys.Behind)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/spans"
 	"meridian.example/meridian/internal/storage/block"
@@ -29,7 +30,7 @@ const (
 type inbox struct {
 	mu         sync.Mutex
 	limit      int
-	short      func() bool // may be nil
+	short      memory.Short
 	bytes      int
 	pieces     []heardPiece // in the order heard
 	watermarks []offer[StreamWatermark]
@@ -76,7 +77,7 @@ func (b *inbox) addPiece(p heardPiece, by labels, leading bool) (dropped int) {
 	}
 	b.pieces = append(b.pieces, p)
 	limit := b.limit
-	if b.short != nil && b.short() {
+	if b.short.Now() {
 		limit /= 2 // which still holds what hasRoom lets in, the largest group and a Take
 	}
 	for b.bytes += p.weight(); b.bytes > limit && len(b.pieces) > 1; {

@@ -89,7 +89,7 @@ func (k *keeper) add(shard frame.Shard, now time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	a := &k.arrivals
-	if a.bytes > maxArrivalBytes {
+	if a.bytes > k.Options.MemoryShort.Cut(maxArrivalBytes) {
 		k.refused.overflow.Add(1)
 		k.warn("dropping shards, since the disk has fallen behind")
 		return

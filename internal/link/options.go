@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/pace"
 )
@@ -15,8 +16,8 @@ type Options struct {
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int
-	// MemoryShort, if set, reports whether the process is over its budget. The inbox then holds only half as much.
-	MemoryShort func() bool
+	// MemoryShort, if set, reports whether the process is over its budget. The inbox then holds half as much, and the queues before it a quarter.
+	MemoryShort memory.Short
 	// Intake is the bytes of a backlog that the far end is taken to add to its streams in a wall second.
 	// The default is for six cores (journal/catch-up.md).
 	Intake float64

@@ -42,6 +42,7 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 		link: link, clock: l.Clock, keeper: l.keeper, timing: l.timing, callers: len(l.Network.Outposts[link.From].Replicas), litSince: now, lastHeard: now,
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
+	r.assembler.Short = l.Options.MemoryShort
 	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
 	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
@@ -152,7 +153,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 // stripes are large, so they go to the repair loop, where they can't delay live ones.
 func (l *Links) unpack(r *receiver, a *stripes.Assembly) {
 	bytes, waiting := int64(a.Bytes()), &l.unpacking[a.Lane()]
-	if waiting.Add(bytes) > stripes.MaxBytes {
+	if all := waiting.Add(bytes); all > bytes && all > int64(l.Options.MemoryShort.Cut(stripes.MaxBytes)) {
 		waiting.Add(-bytes)
 		l.refused.overflow.Add(1)
 		l.warn("dropping a stripe, since repair has fallen behind", "from", l.Network.Name(r.link.From))

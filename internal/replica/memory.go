@@ -7,18 +7,22 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/meridian/internal/ledger"
 )
 
 // How the promised 512 MiB are divided. journal/byte-bounds.md has the sum and the measurements.
 const (
-	// heapBudget is the heap and stacks that may be in use before calls, the links' inbox and the cache of blocks are cut to
+	// heapBudget is the heap and stacks that may be in use before calls and every bound that follows a memory.Short are cut to
 	// their floors. What is above it is for a snapshot, a trainer, work that was let in already, and garbage.
 	heapBudget = 320 << 20
 	// The collector keeps all of the runtime's memory to memoryGoal, and under load to memoryCeiling. The program's
 	// file takes 30 MiB more, and the rest is slack.
 	memoryGoal, memoryCeiling = 416 << 20, 456 << 20
-	// Each account beyond promisedAccounts adds accountBytes to the budget and the ceiling: its rows, and its part of a snapshot.
-	promisedAccounts, accountBytes = 600_000, 400
+	// An account takes accountBytes for its rows and its part of a snapshot, and its name is held nameCopies times while a snapshot is saved.
+	accountBytes, nameCopies = 320, 2
+	// promisedAccounts is what the budget has for them: 600,000 with names of 40 bytes, or 166,000 with the longest. Any more is added to the budget and the ceiling.
+	promisedAccounts = 600_000 * (accountBytes + nameCopies*40)
 )
 
 // growthPercent is twice Go's default, since each collection shows in the slowest acknowledgements.
@@ -40,10 +44,14 @@ func (m *Memory) Follow(n *Node) { m.node.Store(n) }
 func (m *Memory) extra() int64 {
 	if n := m.node.Load(); n != nil {
 		if l := n.ledger.Load(); l != nil {
-			return accountBytes * int64(max(l.Summary().Accounts-promisedAccounts, 0))
+			return beyondPromise(l.Summary())
 		}
 	}
 	return 0
+}
+
+func beyondPromise(s *ledger.Summary) int64 {
+	return int64(max(s.Accounts*accountBytes+s.NameBytes*nameCopies-promisedAccounts, 0))
 }
 
 // Spare is how much of the budget the last collection found unused, whatever took the rest. It

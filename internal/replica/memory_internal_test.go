@@ -1,6 +1,11 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+)
 
 func TestNoFloodRaisesTheCollectorsLimitPastTheCeiling(t *testing.T) {
 	const programFile, slack = 30 << 20, 24 << 20
@@ -11,5 +16,18 @@ func TestNoFloodRaisesTheCollectorsLimitPastTheCeiling(t *testing.T) {
 	}
 	if live := int64(1 << 30); memoryLimit(live, memoryCeiling) < live+live/8 {
 		t.Error("a heap that can't fit has no room to grow")
+	}
+}
+
+func TestLongNamesAreNotTakenFromTheCallersBudget(t *testing.T) {
+	const longest = entry.MaxMemoBytes
+	extra := func(accounts, nameBytes int) int64 {
+		return beyondPromise(&ledger.Summary{Accounts: accounts, NameBytes: accounts * nameBytes})
+	}
+	if got := extra(600_000, 40) + extra(166_000, longest); got != 0 {
+		t.Errorf("accounts that the promise covers add %d bytes", got)
+	}
+	if got, names := extra(600_000, longest), int64(600_000*(longest-40)); got != 2*names {
+		t.Errorf("%d MiB more of names, and their snapshot, add %d to the budget", names>>20, got>>20)
 	}
 }

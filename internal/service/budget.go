@@ -34,18 +34,6 @@ const (
 	heldSlack = 24 << 20
 )
 
-// LeastForCallers is what callers may have when the budget leaves them nothing: the floors and reserves, the calls in line, and a
-// connection for each call that fits in those. The one call that is let in last to each pool can add its own size.
-func LeastForCallers() (bytes int64) {
-	for p, size := range poolSizes {
-		bytes += size.floor + size.reserve
-		if p != int(poolPages) && p != int(poolConnections) {
-			bytes += (size.floor + size.reserve) / callBytes * connectionBytes
-		}
-	}
-	return bytes + 2*maxInLine*(callBytes+connectionBytes)
-}
-
 const noBudget = math.MaxInt64 / 2
 
 func (u *usage) total() (bytes int64) {

@@ -13,6 +13,18 @@ import (
 	"meridian.example/meridian/internal/base/token"
 )
 
+// leastForCallers is what callers may have when the budget leaves them nothing: the floors and reserves, the calls in line, and a
+// connection for each call that fits in those. The one call that is let in last to each pool can add its own size.
+func leastForCallers() (bytes int64) {
+	for p, size := range poolSizes {
+		bytes += size.floor + size.reserve
+		if p != int(poolPages) && p != int(poolConnections) {
+			bytes += (size.floor + size.reserve) / callBytes * connectionBytes
+		}
+	}
+	return bytes + 2*maxInLine*(callBytes+connectionBytes)
+}
+
 // crowd makes calls that never end, each with a token and a connection of its own.
 type crowd struct {
 	*shares
@@ -78,7 +90,7 @@ func TestThousandsOfSmallCallsAreWithinTheBudget(t *testing.T) {
 			c.fillAllButPayments()
 			c.fill(token.Holder, classPayment, takes(paymentBytes))
 			c.fill(token.Holder, classPayment, takes(paymentBytes))
-			if taken := c.memory.total() + c.reserves.total(); taken > budget+LeastForCallers() {
+			if taken := c.memory.total() + c.reserves.total(); taken > budget+leastForCallers() {
 				t.Errorf("with %d MiB to spare, callers took %d, on %d connections", budget>>20, taken>>20, c.connections)
 			}
 		}

@@ -6,7 +6,7 @@
 the smallest calls, and reached 510 MiB. Connections, calls that were being turned away and the console's files were charged to nothing, and a feed kept its place however far the budget fell.
 
 **Fix.** Nothing is exempt. Connections, waiting reads and rejections are pools within the budget, like writes and pages. What must always have room gets it from a reserve of fixed size, which is counted apart,
-so that a fall in the budget can't fill it. `service.LeastForCallers` adds up the floors and reserves.
+so that a fall in the budget can't fill it. With their connections, the floors and reserves come to 131 MiB.
 
 **Tests.** `service.TestThousandsOfSmallCallsAreWithinTheBudget`, `TestPaymentsFreezesAndRevocationsHaveRoomWhateverTookTheBudget`, `TestFeedsGiveWayWhenTheBudgetFalls`,
 `TestNoConnectionIsClosedForMemoryBeforeItCanBeRead` and `TestACallWithNoRoomToBeTurnedAwayIsNotWaitedFor`. Each failed with its part of the fix taken out.

@@ -74,6 +74,9 @@ func New(home entry.Outpost) *Accounts { return &Accounts{home: home} }
 // Len is the number of accounts.
 func (as *Accounts) Len() int { return as.table.Len() }
 
+// NameBytes is the length of all names that are in memory.
+func (as *Accounts) NameBytes() int { return as.names.bytes }
+
 // Known gives an account whose opening is held, or nil.
 func (as *Accounts) Known(id entry.Account) *Account {
 	if a := as.table.Find(id); a != nil && a.Opened != 0 {

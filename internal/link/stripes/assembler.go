@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/link/erasure"
 	"meridian.example/meridian/internal/link/frame"
 )
@@ -19,7 +20,8 @@ const (
 // Assembler collects one link's shards into stripes. It is not safe for concurrent use.
 type Assembler struct {
 	Patience   time.Duration // for a stripe's next shard
-	assemblies []*Assembly   // roughly by last use
+	Short      memory.Short
+	assemblies []*Assembly // roughly by last use
 }
 
 // Assembly is the shards of one stripe. Once the stripe is complete the Assembler keeps it
@@ -87,12 +89,14 @@ func (r *Assembler) assemblyOf(shard frame.Shard, now time.Duration) *Assembly {
 // makeRoom drops the stripes that have gone longest without a shard.
 func (r *Assembler) makeRoom(bytes int, now time.Duration) {
 	slices.SortStableFunc(r.assemblies, func(a, b *Assembly) int { return cmp.Compare(a.touched, b.touched) })
+	largest := bytes
 	for _, a := range r.assemblies {
-		bytes += len(a.data)
+		bytes, largest = bytes+len(a.data), max(largest, len(a.data))
 	}
+	limit := min(max(r.Short.Cut(MaxBytes), 3*largest), MaxBytes)
 	drop := 0
 	for _, a := range r.assemblies {
-		if bytes <= MaxBytes && len(r.assemblies)-drop < maxAssemblies && now-a.touched <= r.Patience {
+		if bytes <= limit && len(r.assemblies)-drop < maxAssemblies && now-a.touched <= r.Patience {
 			break
 		}
 		bytes -= len(a.data)

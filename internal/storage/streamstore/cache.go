@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 )
 
 // cache keeps the most recently used blocks or models. A linear search is enough, since there
@@ -15,9 +16,9 @@ type cache[T any] struct {
 	// Once limit has been put since the last renew, the cache keeps only limit/shrinkBy.
 	shrinkBy, sinceRenew int
 	sizeOf               func(T) int
-	short                func() bool // may be nil; while it holds, the cache keeps only that much too
-	onEvict              func(T)     // may be nil
-	items                []cached[T] // least recently used first
+	short                memory.Short // while it holds, the cache keeps only that much too
+	onEvict              func(T)      // may be nil
+	items                []cached[T]  // least recently used first
 }
 
 type cacheKey struct {
@@ -71,7 +72,7 @@ func (c *cache[T]) put(key cacheKey, value T) {
 	}
 	c.items = append(c.items, cached[T]{key, value, size})
 	limit := c.limit / c.shrinkBy
-	if c.sinceRenew < c.limit && (c.short == nil || !c.short()) {
+	if c.sinceRenew < c.limit && !c.short.Now() {
 		limit, c.sinceRenew = c.limit, c.sinceRenew+size
 	}
 	for c.size += size; c.size > limit && len(c.items) > 1; {

@@ -1,6 +1,7 @@
 package streamstore
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,5 +45,30 @@ func TestTheCacheShrinksWhileNothingIsMerged(t *testing.T) {
 	}
 	if short = true; cachedAfter(1) != full/4 {
 		t.Errorf("%d blocks are cached while memory is short, want %d", len(store.decoded.items), full/4)
+	}
+}
+
+func TestAnOfferHoldsLessAtOnceWhileMemoryIsShort(t *testing.T) {
+	entries := make([]entry.Entry, 20*block.Size)
+	for i := range entries {
+		at := testStart + entry.Time(i)*1e6
+		entries[i] = entry.Entry{Stamp: entry.Stamp(at), AcceptedAt: at, Amount: 500, From: entry.NewAccount(1, 1), To: entry.NewAccount(0, 2), Memo: strings.Repeat("é", 140)}
+	}
+	stream := newTruth(1, entries)
+	mostUnsealed := func(short bool) (most int) {
+		var store *Store
+		store = open(t, vfs.NewMem(), Options{Streams: 2, MemoryShort: func() bool { return short }, Parallel: func(n int, f func(int)) {
+			most = max(most, store.streams[1].now.Load().unsealedBytes())
+			for i := range n {
+				f(i)
+			}
+		}}, nil)
+		if in := offer(t, store, stream.blocks...); in.Forks != nil || store.View().Count(1) != stream.count() {
+			t.Fatalf("it took %d entries, with the forks %v", store.View().Count(1), in.Forks)
+		}
+		return most
+	}
+	if usual, short := mostUnsealed(false), mostUnsealed(true); short > usual*2/3 {
+		t.Errorf("it held %d MiB, and %d while memory was short", usual>>20, short>>20)
 	}
 }

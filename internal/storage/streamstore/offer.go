@@ -113,7 +113,7 @@ func (s *Store) Offer(pieces []block.Piece, budget, least int) (OfferResult, err
 		}
 	}
 	for _, o := range work {
-		o.room = 1 + int(decodedAtOnce*float64(o.limit-o.start)/(available+1))
+		o.room = 1 + int(float64(s.short.Cut(decodedAtOnce))*float64(o.limit-o.start)/(available+1))
 	}
 	// A backlog arrives with all streams at about the same stamp. Sharing the budget in
 	// proportion keeps them that way, so the history's merge reads each block while it is

@@ -80,7 +80,7 @@ func (st *stream) seal() error {
 		}
 		next.models = append(next.models, batch.Add(data))
 	}
-	for some := range slices.Chunk(v.full[:n], sealWidth(m)) {
+	for some := range slices.Chunk(v.full[:n], max(st.store.short.Cut(sealWidth(m)), 1)) {
 		if err := next.addBlocks(batch, v, some, m); err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/memory"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore/index"
 	"meridian.example/meridian/internal/storage/streamstore/record"
@@ -61,14 +62,16 @@ type Options struct {
 	// step has merged them into the history. While no merge reads blocks, as in a blackout, only a
 	// quarter are kept (journal/byte-bounds.md).
 	CacheBlocks int
-	// MemoryShort, if set, reports whether the process is over its budget. Then too only a quarter are kept.
-	MemoryShort func() bool
+	// MemoryShort, if set, reports whether the process is over its budget. Then too only a quarter are kept,
+	// and a quarter as much is decoded and encoded at once.
+	MemoryShort memory.Short
 }
 
 // Store holds every stream.
 type Store struct {
 	home     entry.Outpost
 	parallel func(n int, f func(i int))
+	short    memory.Short
 	layout   layout
 	caps     caps
 	readable *Readable
@@ -149,6 +152,7 @@ func newStore(files *directory, o Options) *Store {
 	s := &Store{
 		home:     o.Home,
 		parallel: o.Parallel,
+		short:    o.MemoryShort,
 		layout: layout{
 			runBlocks:   uint64(cmp.Or(o.RunBlocks, index.MaxSources)),
 			segmentRuns: uint64(cmp.Or(o.SegmentRuns, index.MaxSources)),

@@ -1,0 +1,15 @@
+# The parts' bounds add up to more than 512 MiB
+
+Open. `service.TestKnownIssueThePartsBoundsAddUpToMoreThanThePromise` adds up the bounds that their packages export.
+
+**Found by** the model that fixed [the flood](known-n4-j11-flood-memory.md). [byte-bounds.md](../byte-bounds.md#one-budget) lists every part.
+
+**What was done.** [Callers](light-tokens-pass-memory.md), and [the links' queues and the blocks in flight](long-memo-flood-passes-memory.md), now share the budget too. That took the worst runs that we know from 646 and 576 MiB to under 500.
+
+**Why the sum still doesn't fit.** The heap may have 420 MiB. With short names, the parts that can't give memory back may take about 400 by themselves, before any call, link or entry of the log, or the table of tokens.
+They have never been seen at their largest together. To make them fit, the keys' filters, the models and the rows that sum a step would each have to be cut to a third, and a snapshot written as it is encoded.
+We did not try that: it would slow every replica, to cover a case that no run has shown.
+
+**Names.** 600,000 of the longest are 320 MiB, and as much again in a snapshot, so they can't stay in memory. We designed a fix and did not build it. Past some total, an account would keep only hashes of its name, as written and as folded,
+which is all that `Apply` and `JudgeNames` need. A read would fetch the name from the opening entry, by the account's stamp. That changes the snapshot's format, has genesis and older formats read names back from the streams,
+and puts a block's decoding into `GetBalance`. The list of openings is also read whole. The brief has 60,000 holders, and 166,000 fit with the longest names, so the risk seemed the greater harm.
