@@ -114,6 +114,9 @@ func (ad *adviser) install(s *summed, reached entry.Stamp) {
 	if !ad.coverage.Passes(reached) {
 		ad.coverage = nil
 	}
+	if reached < ad.recovery.CoveredBy {
+		return
+	}
 	if short, by := ad.accounts.Confirm(reached); by != nil {
 		ad.recovery.fork(fmt.Sprintf("%s advised more credits for account %s:%d than the final history has", ad.names[by.Author], ad.names[ad.home], short.Number()))
 	}
@@ -165,4 +168,5 @@ func (ad *adviser) followCovers(c *closing.Closing) {
 		h.Counts[cut.Stream] = cut.Count + cut.Covers
 	}
 	ad.accounts.RelyOn(&h)
+	ad.recovery.CoveredBy = c.Spendable[ad.home]
 }

@@ -261,6 +261,35 @@ func TestAnAdviceThatArrivesDuringAClosing(t *testing.T) {
 	want(t, "halted", x.m.Summary().Halted, true)
 }
 
+func TestACoverJustAfterItsAdviceIsWaitedFor(t *testing.T) {
+	x := newConjunction(t)
+	wage := x.wages(100)
+	x.m.step(wage)
+	x.m.tick(time.Minute)
+	x.m.pay(miner, account(mars, 2), opening+100)
+	x.promise()
+	h, _ := x.read(wage)
+	by := h.Through + 10
+	cuts := []closing.Cut{{Stream: earth, Count: accountsEach, Opens: 9, Covers: 1, OpensAfter: by - 1, Floor: by}}
+	decided := &closing.Closing{ID: 2, Cuts: cuts, Needs: make([]closing.Prefix, 3), Spendable: []entry.Stamp{by, by, by}}
+	must(t, x.m.control(ledger.Control{Move: &closing.Move{Learn: decided}}))
+	x.c.tick(time.Minute)
+	heard := x.c.watermark()
+	heard.Lineage = decided.ID
+	x.m.step(heard)
+	x.m.tick(time.Second)
+	x.m.untilSnapshot()
+	x.m.crash()
+	want(t, "the frontier", x.m.Summary().Frontier, by-1)
+	want(t, "the fork", x.m.Summary().Fork, "")
+	x.wantMoney(0, 0, 100)
+
+	// The next closing must count that cover, or it would make another.
+	call := &closing.Call{Ballot: closing.Ballot{Round: 1, Life: 11, Closer: ceres}, Lives: []entry.Incarnation{ceres: 11}}
+	must(t, x.m.control(ledger.Control{Move: &closing.Move{Lineage: decided.ID, Promise: call}}))
+	want(t, "the stamp that it can have spent from", x.m.Summary().Answer.Spendable, by)
+}
+
 func TestAnAdviceFromBeforeAClosingIsDropped(t *testing.T) {
 	x := newConjunction(t)
 	s := x.wages(100)

@@ -51,6 +51,8 @@ type lifeState struct {
 	HeldAtPromise []entry.Number `json:",omitempty"`
 	// Shown is how far the final history must reach before a reopened outpost serves again, or 0.
 	Shown entry.Stamp `json:",omitempty"`
+	// CoveredBy is the stamp by which a closing has made up for the lost credits of an advice that was relied on.
+	CoveredBy entry.Stamp `json:",omitempty"`
 	// Unchecked is by stream: the entries from the backup that the peers have not
 	// confirmed yet. Doubts counts the times that format 2 dropped some of them.
 	Unchecked []entry.Number `json:",omitempty"`

@@ -206,7 +206,7 @@ func (rc *recoverer) answer() closing.Answer {
 		return a
 	}
 	a.Final, a.FinalStamp = rc.adviser.reliedOn()
-	a.Settled, a.Frontier, a.Spendable = rc.streams.tip.Counts, max(s.Pinned, rc.streams.tip.Stamp), max(a.FinalStamp, s.Shown)
+	a.Settled, a.Frontier, a.Spendable = rc.streams.tip.Counts, max(s.Pinned, rc.streams.tip.Stamp), max(a.FinalStamp, s.Shown, s.CoveredBy)
 	for stream := range entry.Outpost(rc.outposts) {
 		heard := rc.heard(stream, entry.Watermark{Count: max(rc.streams.view.Count(stream), a.Final[stream])})
 		if stream == rc.home {

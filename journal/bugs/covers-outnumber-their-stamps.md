@@ -14,9 +14,25 @@ but the entries of one tick are a nanosecond apart, and a dead outpost's last st
 
 **Cost.** A second closing, in that case only.
 
+## When no stream had room
+
+**How it showed.** In the simulator two outposts had promised the same time, so all their stamps were a nanosecond apart. The advice ended at the last stamp of the one that died first. Each stream had room for one cover,
+and the closer covered both wages as if there were no tail.
+
+**Cause.** A cover had to lie at or below its advice's stamp, though the spending came a light time later.
+
+**Fix.** In that case only, the closing gives covers a millisecond more, which is room for a million. The spender remembers that stamp. It doesn't hold the advice against the final history before it, and reports it in any later closing, which would otherwise cover the same credit again.
+
+**An attempt that failed.** Ending every advice on a whole millisecond leaves room at the source, in one line. But an advice then stops short of a dead outpost's last entries for as long as that stays dead: wages that cleared before never did, in two tests.
+It would also end below the final history that its author starts from, so that none is written.
+
+**Test.** `sim.TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds` failed before, in all three cases. `ledger.TestACoverJustAfterItsAdviceIsWaitedFor` fails without either use of the remembered stamp.
+
+**Cost.** None.
+
 ## Still open
 
-If no one lost stream has room for them all, the closer still covers as if there were no tail. Every lost stream's last kept entry must then lie in the tick in which the advice ends.
+No grace helps if the spending itself is stamped within nanoseconds of every lost stream's last kept entry. That takes a spender whose clock is a light time behind, or one promise that every outpost has made.
 `closing.TestKnownIssueATailIsCoveredIfNoStreamHasRoomForEveryCover` shows it. By reading, the same can follow where a tail is in place only in part, up to a payee whose opening another tail has yet to make.
 
 | Way out | Why not |

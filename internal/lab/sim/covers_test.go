@@ -285,6 +285,67 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 	}
 }
 
+// Both payers have promised one time, so their stamps are a nanosecond apart, and the advice ends at near's last. Each
+// stream has room below that for one cover, and two wages seem lost. One is in near's tail.
+func TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds(t *testing.T) {
+	t.Parallel()
+	for name, again := range map[string][]entry.Outpost{"once": nil, "near is lost again": {near}, "third is lost again": {third}} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b := calmWorld(t).spendCrowdedWages()
+			s.lose(third)
+			s.bringBack(payers...)
+			l := s.inspect(s.leader(far))
+			for _, home := range again {
+				s.await(time.Minute, "far to follow", func() bool { return len(l.Summary().Lineage) > 0 })
+				s.destroy(home)
+				s.bringBack(home)
+			}
+			for _, home := range payers {
+				s.recovered(home)
+			}
+			s.pass(4 * lightTime)
+			s.requireCovered(wage)
+			for _, earner := range []entry.Account{a, b} {
+				left := s.balanceOf(earner)
+				s.require(left.Final == 0 && left.Available == 0, "an earner has %+v", left)
+			}
+			receipt, err := s.offer(near, s.batches[near])
+			s.require(err == nil && receipt.Answers[0].Replayed, "the tail's wage gets %+v, %v", receipt, err)
+		})
+	}
+}
+
+// spendCrowdedWages has two accounts of far spend a wage from each payer, once near is lost.
+func (w *world) spendCrowdedWages() (s *wages, a, b entry.Account) {
+	s = &wages{world: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	a, b, w.opened = entry.NewAccount(far, 1), entry.NewAccount(far, 2), nil
+	w.blackout(far, true)
+	w.stall(far)
+	for _, payer := range payers {
+		w.payUnchecked(payer, w.bulk(payer, 200))
+	}
+	plan := ledger.NewPlan(w.missionTime(), 5*time.Minute, 0, 5*time.Minute)
+	for _, payer := range payers {
+		w.must(w.command(payer, ledger.Control{Plan: &plan}))
+	}
+	w.sim.Run(100 * ms)
+	for _, payer := range payers {
+		w.payUnchecked(payer, w.bulk(payer, 1))
+	}
+	w.sim.Run(300 * ms)
+	s.disks[third] = w.backUp(third)
+	s.send(true, w.payment(w.richAccount(near), a, wage))
+	s.send(false, w.payment(w.richAccount(third), b, wage))
+	w.pass(4 * lightTime)
+	s.lose(near)
+	w.stall(far)
+	w.pass(10 * time.Minute)
+	w.blackout(far, false)
+	w.await(w.net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(a).Ahead.Unspent+w.balanceOf(b).Ahead.Unspent == 2*wage })
+	s.send(false, w.payment(a, w.richAccount(far), poor+wage), w.payment(b, w.richAccount(far), poor+wage))
+	return s, a, b
+}
+
 // A lead that is taken back leaves near's stamps a nanosecond apart. Its last entry is a wage in its
 // tail, and the advice ends there. So its stream has room for one cover, and third's wages need more.
 func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) {

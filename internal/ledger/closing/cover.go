@@ -110,6 +110,11 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 			cut.Covers, cut.OpensAfter, cut.Floor = entry.Number(len(list)), list[0].Stamp-1, max(cut.Floor, list[len(list)-1].Stamp)
 		} else if tails.count > 0 && (cut.Remade != 0 || i == tails.first) {
 			cut.InPlace, cut.OpensAfter = true, after[i]
+			for o, stamp := range spendable { // only the grace for covers can reach above the floor
+				if l.Peers[o].spentAhead() {
+					cut.Floor = max(cut.Floor, stamp)
+				}
+			}
 		}
 	}
 	if tails.count > 1 { // it has to see the others first, so it is left waiting for the next closing

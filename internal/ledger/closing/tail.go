@@ -3,6 +3,7 @@ package closing
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/history"
@@ -18,6 +19,10 @@ import (
 // has in its place. That holds finality before its tail, and it is opened by the next closing.
 //
 // If the first tail's stream has too few stamps for those covers, the lost stream with the most takes its part: it waits, tail or not.
+// If none has enough, covers may lie a little after the advices that they stand for.
+
+// graceForCovers is that little. It has a stamp for each of a million accounts, and no tick is shorter.
+const graceForCovers = entry.Stamp(time.Millisecond)
 
 // tails sums up the cuts that open with a tail.
 type tails struct {
@@ -43,27 +48,51 @@ func tailsOf(c *Closing, after []entry.Stamp, has func(Cut) bool) tails {
 
 // rehearseForTails gives the tails that are to be made in place, and the shortfalls without them. They are needed if one may have a credit
 // that was spent: by a kept entry, or by another tail on an advice. A credit that another tail spent as final is on that tail's disk, and so is kept.
+// It raises r.Spendable if it grants the grace.
 func (l *Leader) rehearseForTails(c *Closing, r history.Rehearsal, after []entry.Stamp) (tails, []history.Shortfall, error) {
 	none, roomiest := tails{after: history.Endless}, c.Cuts[slices.Index(after, slices.Min(after))].Stream
-	for _, has := range []func(Cut) bool{
-		func(cut Cut) bool { return cut.Remade != 0 },
-		func(cut Cut) bool { return cut.Remade != 0 || cut.Stream == roomiest },
+	remakes := func(cut Cut) bool { return cut.Remade != 0 }
+	for _, way := range []struct {
+		has       func(Cut) bool
+		spendable []entry.Stamp
+	}{
+		{remakes, r.Spendable},
+		{func(cut Cut) bool { return remakes(cut) || cut.Stream == roomiest }, r.Spendable},
+		{remakes, l.withGrace(r.Spendable)},
 	} {
-		t := tailsOf(c, after, has)
-		r.Split = t.after
-		short, err := l.Rehearse(r)
+		t := tailsOf(c, after, way.has)
+		short, err := l.Rehearse(history.Rehearsal{Counts: r.Counts, Spendable: way.spendable, Split: t.after})
 		_, late := splitAt(short, t.after)
 		advised := t.count > 1 && slices.ContainsFunc(c.Cuts, func(cut Cut) bool { return cut.Remade != 0 && l.Peers[cut.Stream].Tail.Advised > t.after })
-		if err != nil || late == nil && !advised {
-			return none, short, err
+		if err != nil {
+			return none, nil, err
+		} else if late == nil && !advised {
+			t = none
 		}
 		if _, fits := place(late, []Cut{{}}, []entry.Stamp{t.after}); fits { // even if the tails bring nothing
+			copy(r.Spendable, way.spendable)
 			return t, short, nil
 		}
 	}
 	r.Split = none.after
 	short, err := l.Rehearse(r)
 	return none, short, err
+}
+
+// spentAhead reports whether p is a survivor that has spent on an advice which its frontier has not passed.
+func (p *Peer) spentAhead() bool {
+	return !p.Recovering && p.Spendable != 0 && p.FinalStamp > p.Frontier
+}
+
+// withGrace moves on the stamps of the survivors that have spent ahead.
+func (l *Leader) withGrace(spendable []entry.Stamp) []entry.Stamp {
+	spendable = slices.Clone(spendable)
+	for o, p := range l.Peers {
+		if p.spentAhead() {
+			spendable[o] += graceForCovers
+		}
+	}
+	return spendable
 }
 
 // maxLayouts bounds the attempts to fit a tail and its covers together. Another is needed

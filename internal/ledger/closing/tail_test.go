@@ -63,7 +63,7 @@ func TestACutInheritsADateOnlyFromTheIncarnationThatItEnds(t *testing.T) {
 	}
 }
 
-// Mars and Ceres are lost, and each has one stamp left before two accounts need their money. One of those credits may be in Mars's tail.
+// Mars and Ceres are lost, and each has one stamp left before two accounts spend their money. One of those credits may be in Mars's tail.
 func TestKnownIssueATailIsCoveredIfNoStreamHasRoomForEveryCover(t *testing.T) {
 	l := promised(mars)
 	l.Rehearse = short(history.Shortfall{Account: entry.NewAccount(earth, 1), By: 51}, history.Shortfall{Account: entry.NewAccount(earth, 2), By: 51})
