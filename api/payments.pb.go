@@ -390,7 +390,9 @@ type PayBatchRequest struct {
 	// Its payments have no keys, or all have one: those paid earlier are then not paid again.
 	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, the call fails with "too_late" once the outpost's clock has passed this. It is for a caller whose checks go stale.
-	NotAfter      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	NotAfter *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// If set, the call fails with "too_late" unless this is still the incarnation that GetStatus gave. A restore forgets keys, so it makes checks stale too.
+	Incarnation   string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *PayBatchRequest) GetNotAfter() *timestamppb.Timestamp {
 		return x.NotAfter
 	}
 	return nil
+}
+
+func (x *PayBatchRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 type PayBatchResponse struct {
@@ -715,12 +724,13 @@ const file_meridian_v1_payments_proto_rawDesc = "" +
 	"\vFirstAnswer\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xa6\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc8\x01\n" +
 	"\x0fPayBatchRequest\x120\n" +
 	"\bpayments\x18\x01 \x03(\v2\x14.meridian.v1.PaymentR\bpayments\x12\x16\n" +
 	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x127\n" +
-	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\"\xb6\x01\n" +
+	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\tR\vincarnation\"\xb6\x01\n" +
 	"\x10PayBatchResponse\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.meridian.v1.AnswerR\aanswers\x12%\n" +
 	"\x0efinal_position\x18\x02 \x01(\x04R\rfinalPosition\x12\x18\n" +

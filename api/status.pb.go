@@ -230,8 +230,10 @@ type Status struct {
 	// Its last reading that this replica knows to be committed. It is absent until the clock has been set.
 	ClockCommitted *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=clock_committed,json=clockCommitted,proto3" json:"clock_committed,omitempty"`
 	// How much of that it has leapt, or been down for, in gaps of over an hour. clock_committed less this runs steadily.
-	ClockSkipped  *durationpb.Duration `protobuf:"bytes,21,opt,name=clock_skipped,json=clockSkipped,proto3" json:"clock_skipped,omitempty"`
-	FinalPosition uint64               `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
+	ClockSkipped *durationpb.Duration `protobuf:"bytes,21,opt,name=clock_skipped,json=clockSkipped,proto3" json:"clock_skipped,omitempty"`
+	// This outpost's, in hexadecimal. It is "0" until its first restore, and each restore gives it a new one. A replica that is starting may give an earlier one.
+	Incarnation   string `protobuf:"bytes,23,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	FinalPosition uint64 `protobuf:"varint,8,opt,name=final_position,json=finalPosition,proto3" json:"final_position,omitempty"`
 	// Empty while the replica is starting, and has yet to read its history. final_position then means nothing.
 	FinalHash string `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
 	// Every link of the network that the contact plan speaks for now.
@@ -331,6 +333,13 @@ func (x *Status) GetClockSkipped() *durationpb.Duration {
 		return x.ClockSkipped
 	}
 	return nil
+}
+
+func (x *Status) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 func (x *Status) GetFinalPosition() uint64 {
@@ -1511,7 +1520,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xf5\x04\n" +
+	"\x10GetStatusRequest\"\x97\x05\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1521,7 +1530,8 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x05links\x18\x06 \x03(\v2\x17.meridian.v1.LinkStatusR\x05links\x120\n" +
 	"\x05clock\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05clock\x12C\n" +
 	"\x0fclock_committed\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x0eclockCommitted\x12>\n" +
-	"\rclock_skipped\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\fclockSkipped\x12%\n" +
+	"\rclock_skipped\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\fclockSkipped\x12 \n" +
+	"\vincarnation\x18\x17 \x01(\tR\vincarnation\x12%\n" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12\x1d\n" +
 	"\n" +
 	"final_hash\x18\t \x01(\tR\tfinalHash\x12C\n" +

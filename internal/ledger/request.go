@@ -47,6 +47,8 @@ type Batch struct {
 	AnyPayer bool
 	// Prompt asks the leader not to hold the batch until others can share its command. It is not logged.
 	Prompt bool
+	// Incarnation, if set, asks the leader to turn the batch away unless that is the outpost's. It is not logged.
+	Incarnation *entry.Incarnation
 }
 
 // Outcome is what became of a request.

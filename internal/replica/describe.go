@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -23,11 +24,17 @@ func (r *Replica) Status() *api.Status {
 	g, outposts, links := r.group.status(), r.Outposts(), r.links.Status()
 	here, gaps := &outposts[r.home], r.Gaps(outposts)
 	s := &api.Status{HasMajority: g.HasMajority, Clock: entry.Timestamp(here.Clock)}
+	var life entry.Incarnation
 	if l := r.ledger.Load(); l != nil {
-		if sum := l.Summary(); sum.Reading > entry.TimeOf(r.net.Genesis) {
+		sum := l.Summary()
+		if life = sum.Lineage.Current(r.home); sum.Answer.Recovering {
+			life = sum.Answer.Life
+		}
+		if sum.Reading > entry.TimeOf(r.net.Genesis) {
 			s.ClockCommitted, s.ClockSkipped = entry.Timestamp(sum.Reading), durationpb.New(sum.Skipped())
 		}
 	}
+	s.Incarnation = fmt.Sprintf("%x", uint64(life))
 	members := r.gossip.all()
 	members[r.slot] = r.gossip.self()
 	verdicts, wrongClocks := r.verdicts(&g), r.gossip.wrongClocks(members)

@@ -16,5 +16,6 @@ var (
 	ErrUnknown     = raftgroup.ErrUnknown
 	ErrDiskFull    = errors.New("too few replicas of this outpost have room on their disks")
 	ErrHalted      = ledger.ErrHalted
+	ErrRestored    = errors.New("the outpost has another incarnation than the batch names, so this attempt had no effect")
 	ErrUnavailable = errors.New("this replica can't read its data just now")
 )

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
@@ -11,7 +13,7 @@ func (r *Replica) Overloaded() bool { return r.proposer.full() }
 
 // SubmitAsync settles a batch, or says why it couldn't. It keeps no reference to b.
 func (r *Replica) SubmitAsync(b *ledger.Batch, done func(ledger.Receipt, error)) {
-	err := r.admit(isUrgent(b))
+	err := cmp.Or(r.admit(isUrgent(b)), r.checkIncarnation(b.Incarnation))
 	var proposal *ledger.Proposal
 	if err == nil {
 		proposal, err = ledger.Prepare(b, r.home, len(r.net.Outposts))
@@ -54,6 +56,25 @@ func (r *Replica) admit(urgent bool) error {
 		return ErrDiskFull
 	case l != nil && !l.Summary().Serves():
 		return ErrHalted
+	}
+	return nil
+}
+
+// checkIncarnation need not wait for the log. An outpost serves nothing from a restore until its new incarnation begins,
+// and only a restore, for which every replica is stopped, can end one.
+func (r *Replica) checkIncarnation(wanted *entry.Incarnation) error {
+	if wanted == nil {
+		return nil
+	}
+	l := r.ledger.Load()
+	if l == nil {
+		return ErrNoMajority
+	}
+	switch s := l.Summary(); {
+	case !s.Serves():
+		return ErrHalted
+	case s.Lineage.Current(r.home) != *wanted:
+		return ErrRestored
 	}
 	return nil
 }

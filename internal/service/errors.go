@@ -26,6 +26,7 @@ var reasons = []struct {
 	{replica.ErrDiskFull, api.ReasonDiskFull},
 	{replica.ErrHalted, api.ReasonHalted},
 	{ledger.ErrGuarding, api.ReasonHalted},
+	{replica.ErrRestored, api.ReasonTooLate},
 	{replica.ErrUnavailable, api.ReasonNoMajority},
 	{context.Canceled, api.ReasonUnknown},
 	{ledger.ErrRevoked, api.ReasonTokenRevoked},

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,6 +36,13 @@ func (s *service) PayBatch(ctx context.Context, in *api.PayBatchRequest) (*api.P
 	who := callerOf(ctx)
 	who.chargeRows(len(in.Payments))
 	batch := &ledger.Batch{Token: who.tokenID(), AnyPayer: who.Role != token.Holder, Atomic: in.Atomic, Key: in.Key, Requests: make([]ledger.Request, len(in.Payments))}
+	if in.Incarnation != "" {
+		life, err := strconv.ParseUint(in.Incarnation, 16, 64)
+		if err != nil {
+			return nil, malformed(`"incarnation" must be as GetStatus gives it`)
+		}
+		batch.Incarnation = new(entry.Incarnation(life))
+	}
 	flaws, forbidden := map[int]*rpc.Problem{}, 0
 	for i, payment := range in.Payments {
 		// A flawed row goes to the ledger without its accounts. The ledger answers it

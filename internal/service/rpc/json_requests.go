@@ -84,6 +84,8 @@ func (r jsonReader) batch(b *api.PayBatchRequest, objects int) error {
 			return 3, r.text(&b.Key)
 		case "not_after", "notAfter":
 			return 4, r.time(&b.NotAfter)
+		case "incarnation":
+			return 5, r.text(&b.Incarnation)
 		}
 		return 0, nil
 	})

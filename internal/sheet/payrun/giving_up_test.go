@@ -2,6 +2,8 @@ package payrun
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -114,4 +116,28 @@ func TestAReservationIsKeptForATwinThatHasLeftTheSheet(t *testing.T) {
 	d.expect("possible_duplicate", "bob", row)
 	d.retry = true
 	d.expect("new", "ann", row)
+}
+
+// restored is an outpost that has been restored since it gave its status.
+type restored struct{ Outpost }
+
+func (o restored) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
+	status, err := o.Outpost.GetStatus(ctx, r)
+	if err == nil {
+		status.Incarnation += "1"
+	}
+	return status, err
+}
+
+func TestACommandThatARestoreOvertookWritesNothing(t *testing.T) {
+	d := newDesk(t)
+	for i, allow := range [][]string{nil, {"r"}} {
+		row := fmt.Sprintf("r,a:1,a:9,%d.00,Salary", i+1)
+		stale := d.through(meddler{})
+		stale.outposts[0], stale.allow = restored{d.outposts[0]}, allow
+		if stale.expect("unsettled", fmt.Sprint("ann ", i), row); !errors.Is(stale.stuck, errStale) {
+			t.Errorf("the error is %v", stale.stuck)
+		}
+		d.expect("new", fmt.Sprint("bob ", i), row)
+	}
 }

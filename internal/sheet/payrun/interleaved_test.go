@@ -151,6 +151,19 @@ func (g *tangle) advance(c *command, turns int, last fate) {
 	}
 }
 
+// restoringSeeds is the first seed in which the outpost is restored from backups. Only a model can be.
+const restoringSeeds = 3000
+
+func (g *tangle) restore() {
+	for _, id := range g.outpost.(*model).restore(g.random) {
+		for memo, payments := range g.paid {
+			if delete(payments, id); len(payments) == 0 {
+				delete(g.paid, memo)
+			}
+		}
+	}
+}
+
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
 func (g *tangle) play(seed uint64) {
@@ -172,6 +185,8 @@ func (g *tangle) play(seed uint64) {
 			_, _ = g.deliver(pick(g.random, g.late...))
 		case g.random.IntN(3) == 0:
 			g.pass()
+		case seed >= restoringSeeds:
+			g.restore()
 		}
 	}
 	// Whatever is still held up goes on only after a third run has had its chance.
@@ -225,7 +240,7 @@ func TestInterleavedCommandsPayNoRowTwice(t *testing.T) {
 		}
 	})
 	t.Run("at a model of one", func(t *testing.T) {
-		for seed := range uint64(3000) {
+		for seed := range uint64(restoringSeeds + 1500) {
 			m := newModel(n.Network)
 			// Two periods can end, and every payment stays recent.
 			steps := []time.Duration{time.Second, reservationPeriod}

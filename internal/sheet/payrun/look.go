@@ -151,6 +151,12 @@ func (r *Run) lookUp(ctx context.Context, rows []*Row, ahead uint32) ([]*api.Loo
 
 // ask calls LookUpKeys for so many rows at a time. Fill adds the key to each row's payer.
 func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row, *api.LookUpKeysRequest_Key)) ([]*api.LookUpKeysResponse_Result, error) {
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	if err := r.beginTerm(ctx, rows[0].From.Home()); err != nil {
+		return nil, err
+	}
 	results := make([]*api.LookUpKeysResponse_Result, len(rows))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookers)

@@ -3,6 +3,8 @@ package payrun
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,11 +20,13 @@ import (
 // model is an outpost with one payer, in memory, which is quick enough for thousands of seeds.
 type model struct {
 	Outpost
-	net     *network.Network
-	now     time.Time
-	frozen  bool
-	keys    map[string]*api.LookUpKeysResponse_Result
-	entries []*api.Entry
+	net                 *network.Network
+	now                 time.Time
+	frozen              bool
+	keys                map[string]*api.LookUpKeysResponse_Result
+	entries             []*api.Entry
+	backups             []model // one from before each batch
+	incarnation, lastID int
 }
 
 // newModel gives one whose period is about to end.
@@ -30,8 +34,21 @@ func newModel(n *network.Network) *model {
 	return &model{net: n, now: time.Unix(0, 0).Add(10_000*reservationPeriod - time.Second), keys: map[string]*api.LookUpKeysResponse_Result{}}
 }
 
+// restore goes back to one of the backups, and gives the ids of the payments that are lost.
+func (m *model) restore(random *rand.Rand) (lost []string) {
+	if m.incarnation++; len(m.backups) == 0 {
+		return nil
+	}
+	i := random.IntN(len(m.backups))
+	for _, e := range m.entries[len(m.backups[i].entries):] {
+		lost = append(lost, e.Id)
+	}
+	m.keys, m.entries, m.backups = m.backups[i].keys, m.backups[i].entries, m.backups[:i]
+	return lost
+}
+
 func (m *model) GetStatus(context.Context, *api.GetStatusRequest) (*api.Status, error) {
-	return &api.Status{Clock: timestamppb.New(m.now)}, nil
+	return &api.Status{Clock: timestamppb.New(m.now), Incarnation: fmt.Sprint(m.incarnation)}, nil
 }
 
 func (m *model) FindPayments(context.Context, *api.FindPaymentsRequest) (*api.FoundPayments, error) {
@@ -74,9 +91,10 @@ func (m *model) judge(p *api.Payment) *api.Answer {
 }
 
 func (m *model) PayBatch(_ context.Context, r *api.PayBatchRequest) (*api.PayBatchResponse, error) {
-	if r.NotAfter != nil && m.now.After(r.NotAfter.AsTime()) {
+	if r.NotAfter != nil && m.now.After(r.NotAfter.AsTime()) || r.Incarnation != "" && r.Incarnation != fmt.Sprint(m.incarnation) {
 		return nil, &client.Error{Outcome: api.OutcomeInvalid, Reason: api.ReasonTooLate}
 	}
+	m.backups = append(m.backups, model{keys: maps.Clone(m.keys), entries: slices.Clone(m.entries)})
 	response := &api.PayBatchResponse{}
 	for _, p := range r.Payments {
 		response.Answers = append(response.Answers, m.judge(p))
@@ -88,7 +106,8 @@ func (m *model) PayBatch(_ context.Context, r *api.PayBatchRequest) (*api.PayBat
 		if a := response.Answers[i]; m.keys[p.Key] == nil {
 			m.keys[p.Key] = &api.LookUpKeysResponse_Result{Outcome: a.Outcome, Reason: a.Reason, Fingerprint: m.fingerprint(p)}
 			if a.Outcome == api.OutcomeAccepted {
-				a.Id = fmt.Sprint(len(m.entries) + 1)
+				m.lastID++
+				a.Id = fmt.Sprint(m.lastID)
 				m.keys[p.Key].Entry = &api.Entry{Id: a.Id, From: p.From, To: p.To, AmountMinor: p.AmountMinor, Memo: p.Memo, AcceptedAt: timestamppb.New(m.now)}
 				m.entries = append(m.entries, m.keys[p.Key].Entry)
 			}

@@ -29,9 +29,11 @@ const reservationPeriod = RecentDays / 2 * 24 * time.Hour
 const termSlack = time.Hour
 
 // term is a run's period at one outpost, and the time on that outpost's clock until which it may pay.
+// A restore forgets keys, so all that the run has read or written there holds for only one incarnation.
 type term struct {
-	period int64
-	ends   *timestamppb.Timestamp
+	period      int64
+	ends        *timestamppb.Timestamp
+	incarnation string
 }
 
 // An outpost that is back from an outage commits its clock's leap at once. A run waits a little for that, or its term would be over already.
@@ -41,9 +43,13 @@ func leapUncommitted(s *api.Status) bool {
 	return s.GetClockCommitted() != nil && s.GetClock().AsTime().Sub(s.GetClockCommitted().AsTime()) > reservationPeriod/2
 }
 
-// beginTerm goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
+// beginTerm comes before the run's first look-up at an outpost, and does nothing after that.
+// It goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
 // Only a committed reading goes with the sum of the leaps. If it is an old one, the term just ends sooner.
 func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
+	if r.terms[home].ends != nil {
+		return nil
+	}
 	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
 	for tries := 0; err == nil && tries < leapTries && leapUncommitted(status); tries++ {
 		rpc.Pause(ctx, leapPause)
@@ -55,7 +61,7 @@ func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
 	const seconds = int64(reservationPeriod / time.Second)
 	skipped := status.GetClockSkipped().GetSeconds()
 	period := (cmp.Or(status.GetClockCommitted(), status.GetClock()).GetSeconds() - skipped) / seconds
-	r.terms[home] = term{period, timestamppb.New(time.Unix((period+2)*seconds+skipped, 0).Add(-termSlack))}
+	r.terms[home] = term{period, timestamppb.New(time.Unix((period+2)*seconds+skipped, 0).Add(-termSlack)), status.GetIncarnation()}
 	return nil
 }
 
@@ -227,6 +233,8 @@ func (r *Run) useUp(ctx context.Context, rows []*Row) (answers []*api.Answer, _ 
 			continue
 		case waitForShare(ctx, err):
 			continue
+		case client.Reason(err) == api.ReasonTooLate:
+			return nil, errStale
 		case err != nil:
 			return nil, err
 		case len(response.Answers) != len(some):

@@ -79,9 +79,6 @@ func (s *outpostSearch) run(ctx context.Context, r *Run, home entry.Outpost) err
 	if len(s.digests) == 0 {
 		return nil
 	}
-	if err := r.beginTerm(ctx, home); err != nil {
-		return err
-	}
 	// A row may have been paid from any outpost whose keys this run can look up.
 	for stream := range r.Outposts {
 		if err := s.inStream(ctx, r, home, stream); err != nil {

@@ -20,7 +20,7 @@ var (
 	// These leave their rows unsettled, as an outage does: the same command pays them.
 	errStale = &client.Error{
 		Outcome: api.OutcomeUnavailable, Reason: api.ReasonTooLate,
-		Message: "by the outpost's clock, days have passed since the rows were checked, so they must be checked again",
+		Message: "since the rows were checked, the outpost has been restored or days have passed by its clock, so they must be checked again",
 	}
 	errOvertaken = &client.Error{
 		Outcome: api.OutcomeUnavailable, Reason: api.ReasonKeyReused,
@@ -83,6 +83,7 @@ func (s *sender) send(ctx context.Context, rows []*Row) error {
 
 func (s *sender) request(rows []*Row) *api.PayBatchRequest {
 	request := &api.PayBatchRequest{Payments: make([]*api.Payment, len(rows)), Atomic: s.atomic, NotAfter: s.until}
+	request.Incarnation = s.terms[rows[0].From.Home()].incarnation
 	slab := make([]api.Payment, len(rows))
 	for i, row := range rows {
 		p := &slab[i]
