@@ -62,12 +62,8 @@ func (t *textTable) shiftedAmount(row int, cells []string, line string) error {
 	if other := slices.IndexFunc(earlier, resemblesAmount); other >= 0 {
 		return fmt.Errorf("the amount is ambiguous: it may be %s, or %s if a cell before it was left out; give the row as many cells as the header", cells[place], earlier[other])
 	}
-	// Some rows give themselves away: by their length, or by being spaced as text is where cells are not.
-	if other := slices.IndexFunc(cells[place+1:], resemblesAmount); other >= 0 && t.unquoted(line, cells[place-1], "") {
-		spaced := t.typed(line, cells[place]+string(t.Separator)) && !t.typed(line, cells[place-1])
-		if len(cells) != len(t.names) || spaced && (words.Digits(cells[place]) || endsInCents.MatchString(cells[place-1])) {
-			return t.ambiguous(cells[place], cells[place+1+other])
-		}
+	if other := slices.IndexFunc(cells[place+1:], resemblesAmount); other >= 0 && len(cells) != len(t.names) && t.unquoted(line, cells[place-1], "") {
+		return t.ambiguous(cells[place], cells[place+1+other])
 	}
 	if accountShape.MatchString(cells[t.places[t.account]]) {
 		t.note(row, cells, afterAccounts, line)

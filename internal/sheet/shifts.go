@@ -51,24 +51,27 @@ func formOf(cell string) form {
 type joint uint8
 
 const (
-	apart    joint = iota
-	barely         // Flat,12
-	inText         // Smith,John or 12,1310 or 1.50,2.50, or anything with a space after it
-	inNumber       // 1,250.00
+	apart    joint = iota // a quote parts them
+	oddly                 // Fee,12.50, or beside an empty cell
+	barely                // Flat,12
+	inText                // Smith,John or 12,1310 or 1.50,2.50, or a space after it where cells have none
+	inNumber              // 1,250.00
 )
 
 func (t *textTable) jointOf(line, a, b string, formA, formB form) joint {
 	switch {
-	case t.Separator == '\t' || formA == 0 || formB == 0 || !t.unquoted(line, a, b):
+	case t.Separator == '\t' || !t.unquoted(line, a, b):
 		return apart
-	case t.Separator == ',' && (goesOnInThousands.MatchString(b) && endsInThousands.MatchString(a) || goesOnInCents.MatchString(b) && endsWhole.MatchString(a)):
+	case formA == 0 || formB == 0:
+		return oddly
+	case t.Separator == ',' && strings.Contains(line, a+","+b) && (goesOnInThousands.MatchString(b) && endsInThousands.MatchString(a) || goesOnInCents.MatchString(b) && endsWhole.MatchString(a)):
 		return inNumber
 	case formB == textForm, t.typed(line, b) && !t.typed(line, a), endsInCents.MatchString(a), formB == wholeForm && digitsEnd(a):
 		return inText
 	case formB == wholeForm:
 		return barely
 	}
-	return apart
+	return oddly
 }
 
 func digitsEnd(cell string) bool { return strings.TrimRight(cell, "0123456789") != cell }
@@ -104,6 +107,7 @@ type columnHabit struct {
 type doubt struct {
 	row, column   int
 	amount, other string
+	typed         bool // it has a space after a separator, so no spreadsheet saved it
 }
 
 func (t *textTable) note(row int, cells []string, first int, line string) {
@@ -114,6 +118,7 @@ func (t *textTable) note(row int, cells []string, first int, line string) {
 	t.ragged = t.ragged || len(cells) != len(t.names)
 	cells = cells[first:min(len(cells), len(t.names))]
 	place := t.places[t.amount] - first
+	typed := slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && t.typed(line, cell) })
 	var s []byte
 	var doubts []doubt
 	for i, cell := range cells {
@@ -124,7 +129,7 @@ func (t *textTable) note(row int, cells []string, first int, line string) {
 		s = append(s, byte(j), byte(f))
 		if t.held[i].forms |= f; f&numberForm != 0 {
 			if t.held[i].numbers++; i > place {
-				doubts = append(doubts, doubt{row, i, cells[place], cell})
+				doubts = append(doubts, doubt{row, i, cells[place], cell, typed})
 			}
 		}
 	}
@@ -149,6 +154,9 @@ func (t *textTable) stray(s shape, later int) bool {
 func (t *textTable) readsOtherwise(s shape, later int, least joint) bool {
 	place := t.places[t.amount] - t.first
 	stray := later == place+1 && t.stray(s, later)
+	if stray && s.form(later) != wholeForm {
+		least = oddly
+	}
 	reached := make([]bool, later+1) // so many cells can fill the columns so far
 	reached[0] = true
 	for column := range place {
@@ -276,7 +284,7 @@ func (t *textTable) yieldDoubts(yield func(record) bool) {
 			}
 			vouched, suspect := v.vouched(s, later), s.form(place) == wholeForm && t.held[later].forms&paddedForm != 0
 			for _, d := range doubts {
-				if d.column == later && (!vouched || suspect && d.outdone()) {
+				if d.column == later && (!vouched || d.typed || suspect && d.outdone()) {
 					refused = append(refused, d)
 				}
 			}

@@ -13,10 +13,12 @@ import (
 // columnsAfterAccounts reads a sheet whose heading and rows end as given, with " / " between them.
 func columnsAfterAccounts(text string) ([]Payment, error) {
 	separator := ","
-	if strings.Contains(text, ";") {
-		separator = ";"
-	}
 	lines := strings.Split(text, " / ")
+	for _, other := range []string{";", ", "} {
+		if strings.Contains(lines[0], other) {
+			separator = other
+		}
+	}
 	file := strings.Join([]string{"reference", "from", "to", lines[0] + "\n"}, separator)
 	for i, end := range lines[1:] {
 		file += strings.Join([]string{fmt.Sprint("r", i), "mars:1", "mars:2", end + "\n"}, separator)
@@ -44,6 +46,12 @@ func TestARowWithASecondReadingIsRefused(t *testing.T) {
 		"memo,amount,advance / Invoices 12,13,1310 / Invoices 14,15,1200 / Week 12,20,",
 		"memo,amount,advance / Flat,12,1310 / Rent,95,2000 / Gas,20,",
 		"memo,amount,advance / Invoices 12,13,1310",
+		"gross, amount, tax / 1,100.25, 880.15 / 900.35, 720.25, 180.10",
+		"memo, amount, vat / Deposit on 2,500.00, 250.00 / Rent, 720.00, 18.00",
+		"memo, amount, note / Invoices 12, 13, 1310 / Invoices 14, 15, 1200",
+		"memo,amount,vat / Fee, 12.50,250.00 / Rent,720.00,18.00",
+		"gross,tax,amount,memo / 1500.00,,300.00,1200.00 / 912.35,182.47,729.88,March",
+		"memo,amount,note / Fee,12.50,1310.00 / Rent,720.00,urgent",
 		"invoice;amount;memo / 4711;4712;131,99 / 4710;250,45;Paper",
 		"invoice;amount;memo / 4711;4712;131 / 4710;250;Paper",
 	} {
@@ -61,6 +69,10 @@ func TestARowWithASecondReadingIsRefused(t *testing.T) {
 		"payee_name,amount,cost_centre / Holder 2,880,4100 / Holder 3,1950,4100 / Holder 4,1310,4200",
 		"payee_name,amount,memo / Holder 2,880,10234 / Holder 3,950.25,10235",
 		"gross,tax,amount,year_to_date / 1100,220,880,3600 / 900.5,180.1,720.4,2161.2",
+		"hours, amount, rate / 38, 880.00, 23.16 / 40, 720.00, 18.00",
+		"memo, amount, hours / Week 12, 880.00, 38 / Week 12, 720.00, 40",
+		`memo, amount, note / "Invoices 12", 880, 1310 / "Invoices 14", 15, 1200`,
+		`gross,tax,amount,memo / "1100.00","220.00",880.00,12.50 / 900.00,180.00,720.00,March`,
 		"hours,amount,rate / 38,880.00,23.16 / 37.5,720.00,19.20",
 		"department,amount,memo / Sales,880.00,4711 / Stores,720.00,Rent",
 		"department;amount;memo / Sales;880;4711 / Stores;720;Rent / Sales;20;4712",

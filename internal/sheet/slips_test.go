@@ -138,6 +138,7 @@ func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
 		" Invoices 12, 13, and 14, 1310.00", "Invoices 12,13,and 14,1310.00", "Invoices 2012,2013,and 2014,1310",
 		"Invoices 12,13,and 14,1310 / Rent,95 / Gas,20,Sales,38",
 		"Invoices 12,13,and 14,1310 / Rent,95,,",
+		" Invoices 12, 13, and 14, 1310 /  Invoices 15, 16, and 17, 950",
 		"Invoices 12,13,and 14,1310.25 / Rent,95.50,Sales,38",
 		"Invoices 2012,2013,and 2014,1310.00 / Rent,95,Sales,38",
 		"Invoices 12,13,and 14,1310.00 / Invoices 15,16,and 17,95.00",
@@ -148,7 +149,7 @@ func TestCommasThatFillTheRowDoNotShiftTheAmount(t *testing.T) {
 		}
 	}
 	for _, ends := range []string{
-		"Week 12,1310,Sales,38.50 / Week 12,950,Sales,40.00", " Week 12, 1310, Sales, 38 /  Week 12, 950, Stores, 20",
+		"Week 12,1310,Sales,38.50 / Week 12,950,Sales,40.00", ` "Week 12", 1310, Sales, 38 /  "Week 12", 950, Stores, 20`,
 		"Week 12,1310,Sales,38.25 / Week 12,1250.5,,40 / Bonus,99.99,Sales,", "Week 12,1310,Sales,4711 / Week 12,950,Sales,4712",
 		"Week 12,1310.00,Sales,38 / Rent,95.00", "38 h at 12.50,1310.00,Sales,38 / Rent,95.00,Sales,2",
 		`"Invoices 12, 13",1310,Sales,38`, "Week 12,1310,Sales,",

@@ -8,4 +8,6 @@
 
 **Test.** `payrun.TestARerunThatIsStoppedGivesItsRowsUp` fails without the fix. It also checks that the interrupted command's batch, arriving late, pays nothing.
 
+**Left as it is.** A tester, a model, saw that a plain rerun doesn't give up what an interrupted `--retry-refused` holds. It tries none of those rows, and would cancel a colleague's retry that is still going. The guide now says to repeat a run with the same flags.
+
 **Cost.** Three more look-ups for each row that a stopped run holds back.
