@@ -16,6 +16,9 @@ import (
 // feedWait is how long each request of a feed asks to be held.
 const feedWait = 20 * time.Second
 
+// leastPage is the fewest entries that a feed falls back to.
+const leastPage = 32
+
 // History yields the final history in pages, from request.Since up to
 // request.Until or to what is final now, whichever comes first. It ends
 // with api.ReasonHistoryChanged if a restore changes entries that it has yielded.
@@ -88,7 +91,7 @@ func (c *Client) FollowAccount(ctx context.Context, request *api.AccountFeedRequ
 
 // readAhead yields pages, and fetches each while the caller handles the one
 // before. If patient, it keeps trying while the outpost is unavailable. It then asks
-// for smaller pages until they come quickly again, since the line may be too slow for one of the full size.
+// for a smaller page, since the line may be too slow for a whole one, and doubles that with each page that comes.
 func readAhead[P any](ctx context.Context, c *Client, patient bool, size uint32, yield func(P, error) bool,
 	fetch func(ctx context.Context, limit uint32) (page P, show, last bool, err error),
 ) {
@@ -103,15 +106,12 @@ func readAhead[P any](ctx context.Context, c *Client, patient bool, size uint32,
 	go func() {
 		defer close(pages)
 		for limit := size; ; {
-			start := time.Now()
 			page, show, last, err := fetch(ctx, limit)
 			if patient && Unsettled(err) && c.ctx.Err() == nil && rpc.Pause(ctx, maxBackoff) {
-				limit = max(limit/4, 1)
+				limit = max(limit/4, min(leastPage, size))
 				continue
 			}
-			if time.Since(start) < c.config.Timeout/4 {
-				limit = min(2*limit, size)
-			}
+			limit = min(2*limit, size)
 			if failure = err; show {
 				pages <- page
 			}

@@ -77,3 +77,31 @@ func TestAFeedGetsThroughALineTooSlowForAWholePage(t *testing.T) {
 		break
 	}
 }
+
+func TestAFeedsPagesGrowAgainOnALineWithALongRoundTrip(t *testing.T) {
+	const timeout = 400 * time.Millisecond
+	var limit atomic.Uint32
+	back := time.Now().Add(4 * timeout)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request api.AccountFeedRequest
+		body, _ := io.ReadAll(r.Body)
+		if proto.Unmarshal(body, &request) != nil || time.Now().Before(back) || !rpc.Pause(r.Context(), timeout/3) {
+			panic(http.ErrAbortHandler)
+		}
+		limit.Store(request.Limit)
+		page, _ := proto.Marshal(&api.AccountFeedPage{Cursor: "next", Entries: []*api.Entry{{Id: "mars-1"}}})
+		w.Header().Set("Content-Type", rpc.ContentType)
+		_, _ = w.Write(page)
+	}))
+	defer server.Close()
+	outpost := rig.Must(client.New(client.Config{Addresses: []string{server.URL}, Pinned: true, Timeout: timeout}))(t)
+	defer outpost.Close()
+	pages := 0
+	for _, err := range outpost.FollowAccount(t.Context(), &api.AccountFeedRequest{}) {
+		if pages++; err != nil || pages > 30 {
+			t.Fatalf("after %d pages it asks for %d entries: %v", pages, limit.Load(), err)
+		} else if limit.Load() == api.FeedPage {
+			break
+		}
+	}
+}
