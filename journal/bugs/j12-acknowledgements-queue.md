@@ -15,5 +15,10 @@
 
 So the catch-up did not slow payments. With 512 in flight for each outpost, one spent a mean of at most 0.26 s at its replica, and the longest time with no acknowledgement was 1.0 s.
 
-**Not settled.** That gap misses its target of 100 ms, as [the last measurement's](../../docs/performance.md#growth) did, and a restart took 100 s on those cores. A second run, at 1,200 payments a second, was to show that the queue then goes. At a load average near 300
-it gave up waiting for a restart, before its catch-up began.
+**The run that settles it.** The same command with `--rate 20` offers 1,200 payments a second, which is three times the real peak. On 5 cores of a busy host it ran to its end, and was verified.
+During the catch-up `ack_p99_ms` was 276 and `ack_max_ms` 693. So the queue goes when the machine can take the load.
+
+**Nothing in a replica queues without bound.** We read each place where a payment can wait. Its token's turns and the line for memory hold it for a few seconds at most. The pools of memory, the proposer's 8,192 batches
+and Raft's 32 MiB of proposals each answer `overloaded` when they are full. Only the benchmark keeps what is overdue, as it should.
+
+**What remains** is speed. The longest gap was 545 ms, where the target is 100, as [the manual](../../docs/performance.md#growth) says of an earlier run.
