@@ -136,7 +136,7 @@ share of 400 would be far too small whenever it is the only one that is busy. So
 | A trainer | 45 | The same | 0 to 25 |
 | A snapshot's state, and old values kept for it | 38 and 57 | The same | 0 or 27 |
 | Tokens, and their copy in a snapshot | 64 each | The same | Not measured |
-| Callers: calls, connections and streams | What is left of the budget | 131, and the last call let in to each pool, of up to 96 | 10 to 25 |
+| Callers: calls, connections and streams | What is left of the budget | 131, and one write, one read and one page, of up to 96 | 10 to 25 |
 | The cache of blocks | 48 | 12 | With the next row, 10 to 28 |
 | Home's unsealed blocks, and an Offer's | 16 and 48 | A quarter | |
 | The inbox | 32 | 16 | 10 to 24 |

@@ -48,7 +48,7 @@ func (s *service) withAdmission(pattern string, a access, next http.Handler) *ad
 
 func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, ctx := time.Now(), r.Context()
-	who := &caller{began: start, request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
+	who := &caller{began: start, left: ctx.Done(), request: r.Header, response: w.Header(), writer: w, class: g.class, watching: g.watching, stops: g.stops, shares: g.s.shares, connection: ctx.Value(connectionKey{}).(*connection)}
 	if g.class.reads() {
 		ctx, who.cancel = context.WithCancel(ctx)
 		defer who.cancel()
@@ -128,7 +128,11 @@ func (g *admission) admit(ctx context.Context, r *http.Request, who *caller) *rp
 	case who.unwelcome, g.class == classPayment && g.s.node.Overloaded():
 		return errOverloaded
 	}
-	if problem := who.takeOrWait(ctx, r, g.pattern); problem != nil {
+	var buffered int64
+	if r.ProtoMajor > 1 {
+		buffered = min(max(r.ContentLength, 0), http2Window)
+	}
+	if problem := who.take(bodyCopies*r.ContentLength, buffered); problem != nil {
 		return problem
 	}
 	if problem := who.awaitAdmission(ctx); problem != nil {

@@ -76,9 +76,7 @@ func (*charged) Close() error { return nil }
 
 // admitRows charges for the rows of a request, which can take far more than their bytes suggest.
 func admitRows(ctx context.Context, rows int) error {
-	who := callerOf(ctx)
-	defer who.unbook() // the whole request has come
-	if problem := who.take(0, int64(rows)*rowBytes); problem != nil {
+	if problem := callerOf(ctx).take(0, int64(rows)*rowBytes); problem != nil {
 		return problem
 	}
 	return nil

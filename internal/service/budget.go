@@ -14,7 +14,7 @@ type Heap interface {
 // poolSizes are for all tokens together. A pool holds what the budget leaves it, between floor and most, which is above what any one token can take.
 // A call that finds it full may get a place in its reserve. No drop in the budget can fill that, and no large call.
 var poolSizes = [pools]struct{ floor, most, reserve int64 }{
-	poolWrites:      {12 << 20, 208 << 20, 16 << 20}, // 2 full batches, and 600 single payments
+	poolWrites:      {12 << 20, 208 << 20, 16 << 20}, // a full batch beside the one with the right of way, and 600 single payments
 	poolReads:       {2 << 20, 96 << 20, 4 << 20},
 	poolPages:       {6 << 20, 96 << 20, 2 << 20},
 	poolHeld:        {12 << 20, 192 << 20, 0}, // 500 feeds
@@ -98,18 +98,17 @@ func (c *caller) urgentClaim() claim {
 	}
 }
 
-// place raises a charge to bytes in a pool, or else in a reserve. A pool takes no new charge while calls are in line for it.
-// A charge that has a place in the reserve keeps it, as long as it fits there.
+// place raises a charge to bytes in a pool, or else in a reserve. A charge that is in the reserve stays there as long as it fits.
 func (ss *shares) place(c *charge, bytes int64, p pool, fallback claim) bool {
-	main, reserve := &ss.memory[p], &ss.reserves[fallback.pool]
-	placed := c.bytes > 0
-	if bytes <= c.bytes || placed && c.used == reserve && c.raiseWithin(bytes, fallback.bytes) {
+	reserve := &ss.reserves[fallback.pool]
+	if bytes <= c.bytes || c.bytes > 0 && c.used == reserve && c.raiseWithin(bytes, fallback.bytes) {
 		return true
 	}
-	if (placed && c.used == main || ss.lines[p].waiting.Load() == 0) && c.in(main).raise(bytes, ss.limitOf(p)) {
-		return true
+	limit := ss.limitOf(p)
+	if p == poolPages {
+		limit += bytes // it has been read by now, so one may overdraw the pool
 	}
-	return c.in(reserve).raiseWithin(bytes, fallback.bytes)
+	return c.in(&ss.memory[p]).raiseWithin(bytes, limit) || c.in(reserve).raiseWithin(bytes, fallback.bytes)
 }
 
 // mayWait reports whether a read may be held, or go on being held. It then leaves its place to the reads that end soon.
@@ -120,6 +119,6 @@ func (c *caller) mayWait() bool {
 		return held.Load() <= max(ss.leftFor(poolHeld)+heldSlack, poolSizes[poolHeld].floor+c.common.bytes)
 	}
 	bytes := c.common.bytes
-	c.unbook()
+	c.giveWay()
 	return c.common.in(held).raise(bytes, ss.limitOf(poolHeld))
 }

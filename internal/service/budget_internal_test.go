@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -10,11 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
 )
 
 // leastForCallers is what callers may have when the budget leaves them nothing: the floors and reserves, the calls in line, and a
-// connection for each call that fits in those. The one call that is let in last to each pool can add its own size.
+// connection for each call that fits in those. One write, one read and one page can each add their own size.
 func leastForCallers() (bytes int64) {
 	for p, size := range poolSizes {
 		bytes += size.floor + size.reserve
@@ -31,6 +33,13 @@ type crowd struct {
 	last token.ID
 }
 
+// gone spares the crowd its waits in line.
+var gone = func() <-chan struct{} {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx.Done()
+}()
+
 type noSocket struct{ net.Conn }
 
 func (noSocket) Close() error { return nil }
@@ -45,7 +54,7 @@ func inFakeTime(t *testing.T, f func(*testing.T)) {
 
 func (c *crowd) enter(role token.Role, kind class) *caller {
 	c.last++
-	who := &caller{Claims: &token.Claims{ID: c.last, Role: role}, shares: c.shares, class: kind, connection: &connection{socket: noSocket{}}, response: http.Header{}}
+	who := &caller{Claims: &token.Claims{ID: c.last, Role: role}, shares: c.shares, class: kind, connection: &connection{socket: noSocket{}}, response: http.Header{}, left: gone}
 	for !c.makeRoom() {
 		time.Sleep(acceptPoll)
 	}
@@ -121,7 +130,8 @@ func TestFeedsGiveWayWhenTheBudgetFalls(t *testing.T) {
 		c := &crowd{shares: newShares()}
 		c.budget.Store(100 << 20)
 		feeds := c.fill(token.Holder, classStream, waits)
-		if !takes(4 << 20)(c.enter(token.Gateway, classRead)) {
+		search := c.enter(token.Gateway, classRead)
+		if search.left = nil; !takes(4 << 20)(search) {
 			t.Error("feeds have left no room for a search")
 		}
 		poll := func() (left int) {
@@ -184,4 +194,18 @@ type countedReader struct {
 func (r *countedReader) Read(p []byte) (int, error) {
 	r.reads++
 	return r.Reader.Read(p)
+}
+
+func TestCallsThatNeedNoTokenAreCharged(t *testing.T) {
+	s := &service{shares: newShares(), node: alone{}, net: network.Scaled(1, 1)}
+	s.metrics = newMetrics(s, "")
+	s.shares.memory[poolUnserved].Add(poolSizes[poolUnserved].floor)
+	s.shares.reserves[poolUnserved].Add(poolSizes[poolUnserved].reserve)
+	routes := s.routes(http.NotFoundHandler())
+	for _, path := range []string{"/grpc.health.v1.Health/Check", "/metrics", "/index.html"} {
+		answer := httptest.NewRecorder()
+		if routes.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s answers %d with no room", path, answer.Code)
+		}
+	}
 }

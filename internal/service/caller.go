@@ -30,8 +30,11 @@ type caller struct {
 	// The token is charged for what the request declares, and the replica only for what has arrived.
 	own, common         charge
 	ownPage, commonPage charge
-	// booked is room in the call's pool that is kept for the rest of its request. See line.go.
-	booked atomic.Int64
+	// passed says that the call has been given the right of way, and inLineFor is how long it has waited for room. See line.go.
+	passed    bool
+	inLineFor time.Duration
+	// left is closed if the caller goes away.
+	left <-chan struct{}
 	// cost is work that has yet to be charged to a holder. Staff (gateways, auditors and
 	// operators) are charged only for waste.
 	cost  float64
@@ -117,7 +120,7 @@ func (c *caller) leave() {
 func (c *caller) releaseMemory() {
 	c.own.release()
 	c.common.release()
-	c.unbook()
+	c.giveWay()
 	c.releasePage()
 }
 
@@ -150,38 +153,25 @@ func (c *caller) overShare() *rpc.Problem {
 	return errStaffBusy
 }
 
-// light reports whether the token has little in progress, this call included.
-func (c *caller) light() bool { return c.own.used.Load() <= lightUse }
-
-// takeOwn charges the token for a request that needs so many bytes of memory.
-func (c *caller) takeOwn(bytes int64) *rpc.Problem {
-	limit := c.share.limits.memory[c.class.pool()]
-	if c.class == classUrgent {
-		limit += limit / 4 // the token's reads can't shut it out
-	}
-	if !c.own.raise(callBytes+max(bytes, 0), limit) {
-		return c.overShare()
-	}
-	return nil
-}
-
 // take charges for a request that will need declared bytes of memory, and needs arrived bytes so far.
 func (c *caller) take(declared, arrived int64) *rpc.Problem {
-	if problem := c.takeOwn(max(declared, arrived)); problem != nil {
-		return problem
+	p, had, bytes := c.class.pool(), c.common.bytes, callBytes+arrived
+	own := c.share.limits.memory[p]
+	if c.class == classUrgent {
+		own += own / 4 // the token's reads can't shut it out
 	}
-	if c.takeBooked(callBytes + arrived) {
-		return nil
+	if !c.own.raise(callBytes+max(declared, arrived), own) {
+		return c.overShare()
 	}
-	p, small := c.class.pool(), c.own.bytes <= callBytes+smallCall
-	fallback := claimOn(p, small, c.light())
+	small := c.own.bytes <= callBytes+smallCall
+	fallback := claimOn(p, small, c.own.used.Load() <= lightUse)
 	if c.class == classUrgent {
 		fallback = c.urgentClaim()
 	}
-	if !c.shares.place(&c.common, callBytes+arrived, p, fallback) {
-		if !small {
-			c.shares.lines[p].foundFull()
-		}
+	switch {
+	case c.passed && c.line().passing.Load() == c:
+		c.common.raise(bytes, noBudget)
+	case !c.shares.place(&c.common, bytes, p, fallback) && (small || !c.awaitRoom(had, bytes)):
 		return errOverloaded
 	}
 	return nil

@@ -18,11 +18,12 @@ func Charged(ctx context.Context) func() int64 {
 	return func() int64 { return ss.charged() - ss.memory[poolConnections].Load() }
 }
 
-// Occupy makes the server of a call look as if other calls held so many bytes of each pool, and half of each reserve.
+// Occupy makes the server of a call look as if other calls held so many bytes of each pool, half of each reserve, and the right of way.
 func Occupy(ctx context.Context, bytes int64) {
 	for p := range pools {
 		callerOf(ctx).shares.memory[p].Add(bytes)
 		callerOf(ctx).shares.reserves[p].Add(poolSizes[p].reserve / 2)
+		callerOf(ctx).shares.lines[p].passing.Store(new(caller))
 	}
 }
 

@@ -1,31 +1,23 @@
 package service
 
 import (
-	"context"
-	"math"
-	"net/http"
 	"sync/atomic"
 	"time"
-
-	"meridian.example/meridian/api"
-	"meridian.example/meridian/internal/service/rpc"
 )
 
 // If a full pool only turned calls away, its room would go to whoever asked next, and a large request, which is charged as
-// it arrives, could lose its place to smaller ones every time. So while a pool is contended, calls that are not small
-// wait in line before their requests are read, and each books all that its request can need.
+// it arrives, could lose its place to smaller ones every time. So a call that is not small waits in line, and
+// one at a time has the right of way: it may go beyond the pool's limit. That is also how the largest legal call always fits.
 
 const (
-	// maxInLine calls wait for one pool, each for up to maxLineWait. The Go client leaves a silent attempt after 5 s.
+	// maxInLine calls wait for one pool, and holders have half of those places. The Go client leaves an attempt that is silent for 5 s.
 	maxInLine   = 64
 	maxLineWait = 3 * time.Second
 	// maxInLineOnConnection keeps the unread requests of those in line from taking an HTTP/2 connection's whole window.
 	maxInLineOnConnection = 4
 	linePoll              = time.Millisecond
-	// contendedSeconds is how long a pool counts as contended after it was found full. It covers a client's wait to retry.
-	contendedSeconds = 10.0
-	// leastRowText is the bytes of the shortest row that can be paid.
-	leastRowText = 16
+	// slowSender is how long a call whose request is still on its way can keep the right of way from others.
+	slowSender = 10 * time.Second
 )
 
 // line is the calls that wait for room in a pool.
@@ -33,92 +25,68 @@ type line struct {
 	waiting atomic.Int64
 	// first has a slot for the call at the head. A channel's senders get their turns in order.
 	first chan struct{}
-	// fullAt has the bits of the uptime at which a call that is not small last found no room, or 0.
-	fullAt atomic.Uint64
+	// passing has the right of way, until it ends. The call in first owns passingSince.
+	passing      atomic.Pointer[caller]
+	passingSince float64
 }
 
-func (l *line) foundFull() { l.fullAt.Store(math.Float64bits(uptime())) }
+func (c *caller) line() *line { return &c.shares.lines[c.class.pool()] }
 
-func (l *line) contended() bool {
-	at := l.fullAt.Load()
-	return at != 0 && uptime()-math.Float64frombits(at) < contendedSeconds
+// pass gives the right of way to the call at the head, if it is to be had.
+func (l *line) pass(c *caller) bool {
+	now, other := uptime(), l.passing.Load()
+	if other != nil && (seconds(now-l.passingSince) < slowSender || other.upload.waited(now) == 0) {
+		return false
+	}
+	l.passing.Store(c)
+	l.passingSince, c.passed = now, true
+	return true
 }
 
-// mostNeeded is the memory that a request can take once it is decoded, if its rows are real ones.
-func mostNeeded(r *http.Request, pattern string) int64 {
-	length := r.ContentLength
-	if length < 0 || compressedBy(r) != "" {
-		length = int64(rpc.MaxRequestBytes(pattern))
+// giveWay gives up the right of way, if the call has it.
+func (c *caller) giveWay() {
+	if c.passed {
+		c.line().passing.CompareAndSwap(c, nil)
 	}
-	return max(bodyCopies*length, min(length/leastRowText, api.MaxBatch)*rowBytes)
 }
 
-// takeOrWait charges for a call whose request has yet to be read.
-func (c *caller) takeOrWait(ctx context.Context, r *http.Request, pattern string) *rpc.Problem {
-	declared, buffered := bodyCopies*r.ContentLength, int64(0)
-	if r.ProtoMajor > 1 {
-		buffered = min(max(r.ContentLength, 0), http2Window)
+// awaitRoom waits in line to raise the call's charge to bytes, and keeps the had bytes meanwhile. It fails if the line or the wait is too long.
+func (c *caller) awaitRoom(had, bytes int64) bool {
+	ss, p, l := c.shares, c.class.pool(), c.line()
+	if c.passed { // and was too slow
+		return false
 	}
-	if problem := c.takeOwn(declared); problem != nil {
-		return problem
+	places := int64(maxInLine)
+	if c.share.limits.public {
+		places /= 2
 	}
-	most, line := mostNeeded(r, pattern), &c.shares.lines[c.class.pool()]
-	mayBeLarge := declared > smallCall || most > api.MaxRequestBytes/leastRowText*rowBytes
-	if !mayBeLarge || most <= lightUse && c.light() || !line.contended() {
-		if problem := c.take(declared, buffered); problem == nil || !mayBeLarge {
-			return problem
-		}
-	}
-	c.awaitRoom(ctx, line, callBytes+most)
-	return c.take(declared, buffered) // with nothing booked, a light call may yet fit the reserve
-}
-
-// awaitRoom waits in line to book so many bytes of the call's pool. It gives up if the line or the wait is too long.
-func (c *caller) awaitRoom(ctx context.Context, l *line, bytes int64) {
-	p, ss := c.class.pool(), c.shares
-	room := charge{used: &ss.memory[p]}
-	defer func() { c.booked.Store(room.bytes) }()
-	if l.waiting.Load() == 0 && room.raise(bytes, ss.limitOf(p)) {
-		return
-	}
-	l.foundFull()
 	defer l.waiting.Add(-1)
 	defer c.share.inLine.Add(-1)
 	defer c.connection.inLine.Add(-1)
 	all, ofToken, onConnection := l.waiting.Add(1), c.share.inLine.Add(1), c.connection.inLine.Add(1)
-	if all > maxInLine || ofToken > c.share.limits.inLine || onConnection > maxInLineOnConnection {
-		return
+	if all > places || ofToken > c.share.limits.inLine || onConnection > maxInLineOnConnection {
+		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.mayHold(maxLineWait))
-	defer cancel()
-	if !acquire(ctx, l.first) {
-		return
+	c.common.in(&ss.memory[p]).raise(had, noBudget)
+	start := time.Now()
+	defer func() { c.inLineFor += time.Since(start) }()
+	over := time.After(c.mayHold(maxLineWait - c.inLineFor))
+	select {
+	case l.first <- struct{}{}:
+		defer func() { <-l.first }()
+	case <-over:
+		return false
+	case <-c.left:
+		return false
 	}
-	for !room.raise(bytes, ss.limitOf(p)) && c.ended.Load() == nil && rpc.Pause(ctx, linePoll) {
-		continue
-	}
-	<-l.first
-}
-
-// takeBooked raises the call's charge to bytes out of what it has booked, if that is enough.
-func (c *caller) takeBooked(bytes int64) bool {
-	for more := bytes - c.common.bytes; more > 0; {
-		booked := c.booked.Load()
-		if booked < more {
-			c.unbook()
+	for !l.pass(c) && ss.memory[p].Load()+bytes-had > ss.limitOf(p) {
+		select {
+		case <-time.After(linePoll):
+		case <-over:
+			return false
+		case <-c.left:
 			return false
 		}
-		if c.booked.CompareAndSwap(booked, booked-more) {
-			c.common.in(&c.shares.memory[c.class.pool()]).bytes = bytes
-			break
-		}
 	}
-	return true
-}
-
-// unbook gives back what the call has booked and not taken. The sweep does so for a caller that is slow to send.
-func (c *caller) unbook() {
-	if c.booked.Load() != 0 {
-		c.shares.memory[c.class.pool()].Add(-c.booked.Swap(0))
-	}
+	return c.common.raise(bytes, noBudget)
 }

@@ -2,13 +2,11 @@ package service
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/api"
-	"meridian.example/meridian/api/apiconnect"
 	"meridian.example/meridian/internal/base/token"
 )
 
@@ -16,7 +14,7 @@ import (
 func sendBatch(ctx context.Context, ss *shares, id token.ID, declared, bytes int64, rows int) bool {
 	who := enterAs(ss, id, token.Gateway)
 	defer who.leave()
-	if who.takeOrWait(ctx, &http.Request{ProtoMajor: 1, ContentLength: declared}, apiconnect.LedgerPayBatchProcedure) != nil {
+	if who.take(bodyCopies*declared, 0) != nil {
 		return false
 	}
 	for arrived := int64(0); arrived < bytes; time.Sleep(time.Millisecond) {
@@ -64,18 +62,22 @@ func TestALargeBatchGetsItsTurnWhileTheHeapIsFull(t *testing.T) {
 	}
 }
 
-func TestACallerThatSendsNothingLosesWhatItBooked(t *testing.T) {
+func TestSlowSendersKeepNoBatchOutOfAPoolThatHasRoom(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
-		s := &service{shares: newShares()}
-		s.shares.lines[poolWrites].foundFull()
-		silent := enterAs(s.shares, 1, token.Gateway)
-		if problem := silent.takeOrWait(t.Context(), &http.Request{ContentLength: api.MaxBatchBytes}, apiconnect.LedgerPayBatchProcedure); problem != nil {
-			t.Fatal(problem)
+		ss := newShares()
+		ss.memory[poolWrites].Add(poolSizes[poolWrites].floor)
+		slow := enterAs(ss, 1, token.Holder)
+		if problem := slow.take(bodyCopies*api.MaxBatchBytes, 0); problem != nil || !slow.passed {
+			t.Fatal("the first in line has no right of way: ", problem)
 		}
-		silent.upload.begin()
-		time.AfterFunc(maxHold+sweepEvery, func() { s.sweepShare(silent.share, nil) })
-		if !sendBatch(t.Context(), s.shares, 2, 1<<20, 1<<20, api.MaxBatch) {
-			t.Error("the next in line was turned away")
+		slow.upload.begin()
+		ss.memory[poolWrites].Add(-poolSizes[poolWrites].floor)
+		if start := time.Now(); !sendBatch(t.Context(), ss, 2, 1<<20, 1<<20, api.MaxBatch) || time.Since(start) > time.Second/10 {
+			t.Error("a batch that fits was held up")
+		}
+		time.Sleep(slowSender)
+		if !sendBatch(t.Context(), ss, 2, 12<<20, 12<<20, api.MaxBatch) {
+			t.Error("a batch that needs the right of way never gets it")
 		}
 	})
 }

@@ -26,7 +26,7 @@ const (
 	poolReads
 	poolPages       // read from the ledger and not yet sent
 	poolHeld        // reads that wait for a change
-	poolUnserved    // calls that are being turned away, and the console's files, which need no token
+	poolUnserved    // calls that are being turned away, and those that need no token
 	poolUrgent      // only a reserve, for the calls of classUrgent
 	poolConnections // which give way as they fall idle, and so have no limit here
 	pools

@@ -237,8 +237,9 @@ func (s *service) routes(console http.Handler) http.Handler {
 
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.ready)
-	mux.Handle(s.healthHandler())
-	mux.Handle("GET /metrics", s.metrics.handler())
+	healthPath, health := s.healthHandler()
+	mux.Handle(healthPath, s.withinMemory(health))
+	mux.Handle("GET /metrics", s.withinMemory(s.metrics.handler()))
 
 	forOperators := func(pattern string, h http.Handler) { mux.Handle(pattern, s.withAdmission(pattern, operatorRead, h)) }
 	forOperators("/debug/pprof/", s.confirmingToken(pprof.Index))

@@ -76,8 +76,6 @@ func (s *service) sweepShare(sh *share, ended *rpc.Problem) {
 				sh.trouble.stalled++
 			}
 			interrupted = append(interrupted, c)
-		case c.upload.waited(now) > maxHold:
-			c.unbook()
 		}
 	}
 	surplus := ss.surplus(sh, sh.limits.idleConnections, now)

@@ -5,11 +5,13 @@
 **Causes.** A full pool kept no queue, so its room went to whoever asked next, which favoured callers that had just been answered over one that was backing off. And a request is charged as it arrives,
 so a large one that had been let in lost its place to smaller ones before its end.
 
-**Fix.** For 10 s after a pool was found full, calls that are not small wait in line before their requests are read, and each books the most that its request can need. The pool takes no other new call while one waits.
-A caller that sends nothing for a second loses what it booked. Feeds have a pool of their own now, since they could keep a sheet's searches out in the same way.
+**Fix.** A call that is not small, and finds no room, waits in line and keeps what it has. The first in line gets the right of way if that is free, and may then go beyond the pool's limit until it ends. No other
+call may, so a pool holds its limit and one call. One that is still sending after 10 s loses the right to the next. Feeds have a pool of their own now, since they could keep a sheet's searches out in the same way.
 
-**Tests.** `service.TestALargeBatchGetsItsTurnWhileTheHeapIsFull` and `TestACallerThatSendsNothingLosesWhatItBooked`, which failed with the line and the lapse taken out.
+**Tests.** `service.TestALargeBatchGetsItsTurnWhileTheHeapIsFull` fails with no line, and `TestSlowSendersKeepNoBatchOutOfAPoolThatHasRoom` if the right of way never lapses.
 
-**Why not always book.** A few stalled uploads that each declare 16 MiB would then shut batches out of a replica that has room.
+**What failed.** The first fix had each call book the most that its request could need, for 10 s after a pool was found full. A tester, a model, broke that in two ways within half an hour. A request of
+unknown length booked 96 MiB, so [three slow uploads](slow-uploads-book-whole-pool.md) shut everyone out. And the bookings themselves kept the pool full, so [a gRPC gateway](grpc-gateway-stays-turned-away.md) never left that state.
+Now nothing is charged before it has arrived, and the line has no memory.
 
-**Cost.** A large call can wait 3 s for its `overloaded`. One with no stated length books 96 MiB until it is decoded, so such calls are read one at a time while the pool is contended.
+**Cost.** A large call can wait 3 s for its `overloaded`. While the heap is full, batches that are larger than the pool's floor go one at a time.
