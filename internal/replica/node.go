@@ -229,12 +229,21 @@ func (n *Node) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, err
 
 // Read is ReadAsync, blocking.
 func (n *Node) Read(ctx context.Context) (*ledger.Ledger, error) {
-	return await(ctx, n, ErrUnavailable, n.ReadAsync)
+	return n.readBy(ctx, n.ReadAsync)
 }
 
 // Inspect is InspectAsync, blocking.
 func (n *Node) Inspect(ctx context.Context) (*ledger.Ledger, error) {
-	return await(ctx, n, ErrUnavailable, n.InspectAsync)
+	return n.readBy(ctx, n.InspectAsync)
+}
+
+// readBy also waits until TokenTime can be trusted, since the caller will judge a token by both.
+func (n *Node) readBy(ctx context.Context, barrier func(done func(*ledger.Ledger, error))) (*ledger.Ledger, error) {
+	l, err := await(ctx, n, ErrUnavailable, barrier)
+	if err == nil {
+		err = n.time.awaitMajority(ctx)
+	}
+	return l, err
 }
 
 // Confirm is ConfirmAsync, blocking.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -31,6 +32,8 @@ const (
 // wallLasts is the wall time for which a silent replica's last wall clock still counts.
 const wallLasts = 2 * time.Second
 
+const wallPoll = 10 * time.Millisecond
+
 // timekeeper makes the outpost's clock safe to share, and keeps it across restarts.
 type timekeeper struct {
 	place
@@ -42,7 +45,7 @@ type timekeeper struct {
 	mu    sync.Mutex
 	clock *clock.Clock
 	// These are the clock, the majority's wall time and the fastest machine's as of the
-	// last update. Heartbeats bring an update several times a second.
+	// last update. The majority's runs on while none is heard. Heartbeats bring an update several times a second.
 	lastNow, lastMajority, lastFastest runningTime
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
@@ -74,7 +77,9 @@ func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		f(c, uptime)
 		t.lastNow.set(c.Now(uptime), uptime)
-		t.lastMajority.set(c.Wall(uptime), uptime)
+		if wall := c.Wall(uptime); wall != 0 {
+			t.lastMajority.set(wall, uptime)
+		}
 		t.lastFastest.set(c.FastestWall(uptime), uptime)
 	})
 }
@@ -153,13 +158,24 @@ func (t *timekeeper) pull(reading entry.Time) {
 }
 
 // wall is the latest time that has two witnesses, since any one clock can be years off: a majority of the machines,
-// or the outpost's clock and any one machine. With no majority to hear, it is the outpost's clock.
+// or the outpost's clock and any one machine. Until it has heard a majority, it is the outpost's clock.
 // Every token check calls it, so it takes no lock.
 func (t *timekeeper) wall() entry.Time {
 	own, uptime := t.host.Wall(), t.host.Uptime()
 	now := cmp.Or(t.lastNow.at(uptime), own)
 	majority := cmp.Or(t.lastMajority.at(uptime), now)
 	return max(min(max(own, t.lastFastest.at(uptime)), now), majority)
+}
+
+// awaitMajority waits briefly until a majority's wall clocks have been heard at all. Until then, wall may be as far behind as the outpost's clock.
+func (t *timekeeper) awaitMajority(ctx context.Context) error {
+	for waited := time.Duration(0); t.lastMajority.at(0) == 0; waited += wallPoll {
+		if waited > wallLasts || ctx.Err() != nil {
+			return ErrNoMajority
+		}
+		time.Sleep(wallPoll)
+	}
+	return nil
 }
 
 // alarm says what is wrong between the outpost's clock and its machines', if anything is.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
@@ -65,5 +66,24 @@ func TestOneSlowMachineRevivesNoTokenWhileTheOutpostsClockIsBehind(t *testing.T)
 	keeper.heard(2, noon.Add(off))
 	if got := keeper.wall().Sub(noon); got != off {
 		t.Errorf("%v after a power cut, tokens are judged %v after it", off, got)
+	}
+}
+
+func TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind(t *testing.T) {
+	const off = 72 * time.Hour
+	host := &fixedHost{wall: noon.Add(off), uptime: time.Minute}
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+	keeper.reach(noon)
+	keeper.heard(0, host.wall)
+	synctest.Test(t, func(t *testing.T) {
+		if keeper.awaitMajority(t.Context()) == nil {
+			t.Error("it would judge tokens before it has heard a majority's clocks")
+		}
+	})
+	keeper.heard(1, host.wall)
+	host.uptime, host.wall = host.uptime+time.Hour, host.wall.Add(time.Hour)
+	keeper.heard(0, host.wall)
+	if got, err := keeper.wall().Sub(host.wall), keeper.awaitMajority(t.Context()); got != 0 || err != nil {
+		t.Errorf("after a silence, tokens are judged %v from the time: %v", got, err)
 	}
 }
