@@ -8,6 +8,8 @@
 
 **Test.** `payrun.TestALongSheetIsPaidOverASlowLine` fails without the fix. Through the same proxy, the sheet is now paid by one command.
 
+At first every search got a minute, as a tester, a model, noticed. It now goes by the sheet's rows too, and `TestAShortSheetWaitsNoLongerThanOtherCalls` fails without that.
+
 **Weighed.** Halving a batch that ran out of time would suit any line. But an outage looks the same, and an atomic batch can't be halved.
 
 **Cost.** A long sheet gives up on an outpost that is down after 30 to 60 seconds, not 10. It still says after a few seconds that the outpost doesn't answer. Below 256 kbit/s, or with very long memos, it needs `--timeout`.

@@ -8,7 +8,7 @@
 The leader turns any other away as `too_late`, and the command exits with 3. The next one checks everything afresh.
 The leader needs no logged field for this. It has applied the whole log before it leads, and serves nothing between a restore and the new incarnation. A stale status only makes a command stop.
 
-**Tests.** `payrun.TestACommandThatARestoreOvertookWritesNothing` fails without the fix. `TestInterleavedCommandsPayNoRowTwice` now restores its model in 1,500 more seeds, and paid twice in the fourteenth of those.
+**Tests.** `payrun.TestACommandThatARestoreOvertookWritesNothing` fails without the fix. `TestInterleavedCommandsPayNoRowTwice` now restores its model in 1,500 more seeds, and paid twice in the fourteenth of those, under one run name. It passed 60,000 such seeds once.
 `cli.TestScripts/backup` pays a sheet at a restored outpost. The tester's script holds, with and without its signal.
 
 **Weighed.** Refusing a `not_after` from before the restore needs no new field, but that time doesn't say when it was worked out.

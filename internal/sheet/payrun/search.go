@@ -46,6 +46,7 @@ type spelling struct {
 type search [entry.MaxOutposts]outpostSearch
 
 type outpostSearch struct {
+	rows    int
 	digests []uint32
 	found   map[likeness][]spelling
 	err     error
@@ -55,6 +56,7 @@ func newSearch(rows []*Row) *search {
 	var s search
 	for _, row := range rows {
 		if at := &s[row.From.Home()]; !row.allowed {
+			at.rows++
 			at.digests = ledger.AppendDigests(at.digests, row.To, row.Amount, row.Memo)
 		}
 	}
@@ -92,7 +94,7 @@ func (s *outpostSearch) inStream(ctx context.Context, r *Run, home, stream entry
 	request := &api.FindPaymentsRequest{Outpost: r.Network.Name(stream), Within: durationpb.New(RecentDays * 24 * time.Hour)}
 	for request.Digests = range slices.Chunk(s.digests, api.MaxDigests) {
 		for more := true; more; more = request.Page != "" {
-			page, err := retryRateLimited(ctx, withTimeFor(api.MaxPage, r.Outposts[home].FindPayments), request)
+			page, err := retryRateLimited(ctx, withTimeFor(min(s.rows, api.MaxPage), r.Outposts[home].FindPayments), request)
 			if err != nil {
 				return err
 			}

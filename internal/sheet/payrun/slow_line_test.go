@@ -64,3 +64,27 @@ func TestALongSheetIsPaidOverASlowLine(t *testing.T) {
 		payers.Close()
 	}
 }
+
+func TestAShortSheetWaitsNoLongerThanOtherCalls(t *testing.T) {
+	n := network.Reference()
+	payers := rig.Must(OpenPayers(t.TempDir(), n.ID, "one"))(t)
+	defer payers.Close()
+	run := &Run{Name: "one", Network: n, Payers: payers, Outposts: map[entry.Outpost]Outpost{0: impatient{newModel(n), t}}, MayPay: func(entry.Account) error { return nil }}
+	rows := rig.Must(run.Prepare([]sheet.Payment{{Identity: "r", From: entry.NewAccount(0, 1), To: entry.NewAccount(0, 9), Amount: 1}}))(t)
+	if err := run.Pay(t.Context(), rows); err != nil || rows[0].Status != New {
+		t.Errorf("the row is %v: %v", rows[0].Status, err)
+	}
+}
+
+// impatient objects to a search that has much more than the usual time.
+type impatient struct {
+	Outpost
+	t *testing.T
+}
+
+func (o impatient) FindPayments(ctx context.Context, r *api.FindPaymentsRequest) (*api.FoundPayments, error) {
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) > client.DefaultTimeout+time.Second {
+		o.t.Errorf("the search has %v", time.Until(deadline))
+	}
+	return o.Outpost.FindPayments(ctx, r)
+}
