@@ -1,12 +1,15 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/entry"
@@ -15,7 +18,11 @@ import (
 	"meridian.example/meridian/internal/service/rpc"
 )
 
-const maxFaultBytes = 1 << 10
+const (
+	maxFaultBytes = 1 << 10
+	// noticeHangUp is ample for net/http to see that a connection has closed, which it looks for only once the body has been read.
+	noticeHangUp = 100 * time.Millisecond
+)
 
 // Switchboard switches faults on in an emulated network.
 type Switchboard interface {
@@ -67,8 +74,13 @@ func (s *switches) throw(w http.ResponseWriter, r *http.Request) {
 		// Down lists the replicas that the operator knew not to be voting when asking to kill another.
 		Down []string
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultBytes)).Decode(&request); err != nil {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFaultBytes))
+	if err := cmp.Or(err, json.Unmarshal(body, &request)); err != nil {
 		fail(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	// A request that waited in a paused replica was given up long ago, and would undo what the operator has done since.
+	if !rpc.Pause(r.Context(), noticeHangUp) {
 		return
 	}
 	home, err := s.self.Network.Outpost(request.Outpost)

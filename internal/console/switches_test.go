@@ -70,3 +70,35 @@ func TestOnlyATokenThatIsKnownToBeGoodCausesAFault(t *testing.T) {
 	press("kill", http.StatusUnauthorized)
 	press("blackout", http.StatusUnauthorized)
 }
+
+type countingBoard struct {
+	console.Switchboard
+	faults atomic.Int32
+}
+
+func (b *countingBoard) Fault(context.Context, string, string) ([]string, error) {
+	b.faults.Add(1)
+	return nil, nil
+}
+
+func TestAFaultWhoseCallerHasLeftIsNotThrown(t *testing.T) {
+	board := new(countingBoard)
+	n := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real, Configure: func(c *service.Config) {
+		buttons := console.New(c.Replica, board, slog.New(slog.DiscardHandler))
+		c.Console = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ctx, hangUp := context.WithCancel(r.Context())
+			defer hangUp()
+			if r.URL.RawQuery == "left" {
+				hangUp()
+			}
+			buttons.ServeHTTP(w, r.WithContext(ctx))
+		})
+	}})
+	operator := rig.Must(n.Client(0, 0, client.Config{}).IssueToken(rig.Context(t), &api.IssueTokenRequest{Role: api.RoleOperator}))(t)
+	for want, caller := range []string{"left", "waits"} {
+		request(t, http.MethodPost, "http://"+n.Address(0, 0)+"/operator/faults?"+caller, `{"action": "restore", "outpost": "earth-1"}`, "Authorization", "Bearer "+operator.Secret)
+		if got := int(board.faults.Load()); got != want {
+			t.Errorf("after a caller that %s, %d faults have been thrown", caller, got)
+		}
+	}
+}
