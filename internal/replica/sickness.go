@@ -66,11 +66,17 @@ func (p place) restartRisks(m *MemberStatus, v *health.Verdict, apart uint64) (r
 }
 
 // describeSickness says what is wrong with a replica, or nothing if it is well.
-func (p place) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64) string {
+func (r *Replica) describeSickness(m *MemberStatus, v *health.Verdict, apart uint64) string {
+	p := r.place
 	if v.Stuck() { // its other figures may only follow from that
 		return fmt.Sprintf("its %s loop has been stuck for %v", v.Figures.Stuck, v.Figures.Stalled.Round(health.Round))
 	}
 	reasons := p.restartRisks(m, v, apart)
+	for slot := range p.replicas() {
+		if m.Unreached&(1<<slot) != 0 && r.isReached(slot) {
+			reasons = append(reasons, "unlike other replicas, it can't connect to the API of "+p.net.ReplicaName(p.home, slot))
+		}
+	}
 	if v.Has(health.Undelivered) {
 		reasons = append(reasons, "when it led, its heartbeats reached the other replicas and its entries did not")
 	}
@@ -115,17 +121,18 @@ func (r *Replica) SetUnreached(slot int, unreached bool) {
 }
 
 // reachFault is health.Unreached if all the replicas that are heard say so of this one. If only some do, the fault may be theirs.
-func (r *Replica) reachFault() (fault health.Faults) {
-	for slot, m := range r.gossip.all() {
-		if slot == r.slot || m.Role == roleUnreachable {
-			continue
-		}
-		if m.Unreached&(1<<r.slot) == 0 {
-			return 0
-		}
-		fault = health.Unreached
+func (r *Replica) reachFault() health.Faults {
+	if !r.isReached(r.slot) && slices.ContainsFunc(r.gossip.all(), func(m MemberStatus) bool { return m.Unreached&(1<<r.slot) != 0 }) {
+		return health.Unreached
 	}
-	return fault
+	return 0
+}
+
+// isReached reports whether another replica is heard that has no trouble connecting to a slot's API.
+func (r *Replica) isReached(slot int) bool {
+	return slices.ContainsFunc(r.gossip.all(), func(m MemberStatus) bool {
+		return m.Slot != slot && m.Role != roleUnreachable && m.Unreached&(1<<slot) == 0
+	})
 }
 
 // Blocked names a stuck loop that keeps this replica from answering, if there is one.

@@ -31,6 +31,9 @@ func (s *service) notReady() string {
 	if role := string(status.Role); !status.HasMajority || role != "leader" && role != "follower" {
 		return "this replica is not part of a majority; its role is " + role
 	}
+	if status.Leader >= 0 && s.unreached[status.Leader].Load() {
+		return "this replica can't connect to the leader's API, and so can't pass payments on"
+	}
 	return ""
 }
 

@@ -30,6 +30,7 @@ func (s *service) watchReach(ctx context.Context, slot int) {
 		}
 		if is := failed >= reachTries; is != was {
 			s.node.SetUnreached(slot, is)
+			s.unreached[slot].Store(is)
 		}
 	}
 }

@@ -123,11 +123,13 @@ type service struct {
 	errors  *connecthttp.ErrorWriter
 
 	caughtUp atomic.Bool // the replica has, since it started, applied all that was committed
-	shares   *shares
-	forwards *forwards
-	uses     uses
-	scans    chan struct{} // a slot for each read that may go to disk at length
-	stopping <-chan struct{}
+	// unreached says, by slot, whose API this replica can't connect to.
+	unreached [len(raftgroup.Status{}.Up)]atomic.Bool
+	shares    *shares
+	forwards  *forwards
+	uses      uses
+	scans     chan struct{} // a slot for each read that may go to disk at length
+	stopping  <-chan struct{}
 }
 
 // Serve serves until ctx ends, and then gives calls in progress a moment to finish.
