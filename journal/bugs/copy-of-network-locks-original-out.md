@@ -19,7 +19,7 @@ A tester, a model, saw that the check could hang on the dead disk that a replica
 
 **What stays.** An original that was renamed for its copy to run, and is then put back, is an old copy, and its status says what to do. So is one that was copied before it had ever run this release.
 
-**Tests.** `folder.TestACopyRunsOnlyOnceItsOriginalIsGone`, and `TestOriginalsThatACopyHasOutrunAreKept` for what stays. The fix refuses the script's set-up, so [a copy](copy-of-network-locks-original-out.patch) lets the copy either run or
+**Tests.** `folder.TestACopyRunsOnlyOnceItsOriginalIsGone` fails with the check taken out, and `replica.TestACopyOfAFolderDoesNotStartBesideItsOriginal` if a start skips it. There is `TestOriginalsThatACopyHasOutrunAreKept` for what stays. The fix refuses the script's set-up, so [a copy](copy-of-network-locks-original-out.patch) lets the copy either run or
 refuse with its reason, and requires the same of the original. It fails before the fix and holds after it.
 
 **Cost.** A network can't be rehearsed on the machine that has its original, as it could in the last release. Moving only `data/`, by a link or a mount, is as before.
