@@ -13,8 +13,6 @@ The kernel's delivery rate would need no message, but a sender that is idle neve
 
 **What it doesn't find.** A card of over about 10 Mbit/s adds less than the 10 ms that any slow replica must. It is [found if it fills](saturated-leader-stays.md) at a leader. The third release neither sends nor answers probes.
 
-**Nor on a busy host.** A checker, a model, saw the script still fail in 4 of 7 runs on a crowded host, and at a load average of over 300 on 32 cores `leads/saturated-leader-stays` failed in all three runs of ours that could set up.
-A replica that is short of CPU is excused for all its waits unless its peers have more, since starvation lengthens round trips and probes too. `health.TestKnownIssueANarrowCardIsExcusedOnABusyMachine` shows that this is enough to hide a card.
-We did not show that it is the only cause in those runs.
+**On a busy host** a checker, a model, saw the script still fail in 4 of 7 runs. [That has its own fix](narrow-card-excused-on-busy-machine.md).
 
 **Cost.** 66 kbit/s to each peer. An acknowledgement can wait behind a probe, about once a second: for 1.3 ms on a card of 100 Mbit/s, and 0.13 at a gigabit.

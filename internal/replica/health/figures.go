@@ -95,8 +95,11 @@ type Figures struct {
 	Links   Links
 	Waits   Waits
 	CPU     CPU
-	// Faults are left out of the encoding, which earlier releases read.
-	Faults Faults
+	// The rest is left out of the encoding, which earlier releases read.
+
+	// Carrying is the part of the round trip that the network takes over long messages. A lack of CPU doesn't lengthen it.
+	Carrying time.Duration
+	Faults   Faults
 }
 
 // Append encodes f.

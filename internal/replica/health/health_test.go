@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -176,7 +175,7 @@ func TestOnlyALastingBacklogInTheNetworkIsAWait(t *testing.T) {
 }
 
 func FuzzFigures(f *testing.F) {
-	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}, 0}).Append(nil))
+	f.Add((&Figures{"apply", time.Second, Links{9, []uint64{3, 400}, []entry.Outpost{1}}, Waits{ms, 2 * ms}, CPU{50, 90, ms}, 0, 0}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := wire.Reader{Rest: data}
 		figures := ReadFigures(&in)
@@ -199,17 +198,18 @@ func TestAProbeThatNeedsASecondFlightCountsNoRoundTripTwice(t *testing.T) {
 	}
 }
 
-// All three machines are short of CPU alike, and only the first has a narrow card.
-func TestKnownIssueANarrowCardIsExcusedOnABusyMachine(t *testing.T) {
-	named := func(cpu CPU) bool {
+// All three machines are short of CPU alike, and the first has slow round trips. Only a narrow card is its own fault.
+func TestANarrowCardIsNamedOnABusyMachine(t *testing.T) {
+	const trip = 500 * time.Millisecond
+	named := func(cpu CPU, carrying time.Duration) bool {
 		judge, slow := NewJudge(3), false
 		for range usualRounds {
-			slow = judge.Look([]*Figures{{CPU: cpu, Waits: Waits{RoundTrip: 500 * time.Millisecond}}, {CPU: cpu}, {CPU: cpu}})[0].Slow
+			slow = judge.Look([]*Figures{{CPU: cpu, Waits: Waits{RoundTrip: trip}, Carrying: carrying}, {CPU: cpu}, {CPU: cpu}})[0].Slow
 		}
 		return slow
 	}
-	if !named(CPU{}) {
-		t.Fatal("it is not named even on an idle machine")
+	busy := CPU{Queued: time.Millisecond}
+	if idle, narrow, wide := named(CPU{}, 0), named(busy, trip), named(busy, time.Millisecond); !idle || !narrow || wide {
+		t.Errorf("named on an idle machine: %v; on a busy one with a narrow card: %v, and with a wide one: %v", idle, narrow, wide)
 	}
-	knowntest.ExpectFailure(t, named(CPU{Queued: time.Millisecond}), "a replica that makes others wait half a second is not named")
 }

@@ -41,6 +41,8 @@ type Verdict struct {
 	Waited Waits
 	// usual is the greater of its wait now and the wait that it exceeded in sickRounds of usualRounds.
 	usual time.Duration
+	// everywhere has the faults that all the replicas which are heard have.
+	everywhere Faults
 }
 
 // Stuck reports whether one of its loops is.
@@ -50,7 +52,10 @@ func (v *Verdict) Stuck() bool { return v.Figures != nil && v.Figures.Stuck != "
 func (v *Verdict) Has(faults Faults) bool { return v.Figures != nil && v.Figures.Faults&faults != 0 }
 
 // Blocked reports whether payments would wait in vain if it led.
-func (v *Verdict) Blocked() bool { return v.Has(Blocking | Uncertified | Unreached) }
+func (v *Verdict) Blocked() bool { return v.Has(Blocking) || v.shutOut() }
+
+// shutOut reports whether callers can't connect to it, and could to another. If that holds of none, the choice of a leader goes by other things.
+func (v *Verdict) shutOut() bool { return v.Has((Uncertified | Unreached) &^ v.everywhere) }
 
 // StopsWorkUnlike reports whether payments or finality stand still while it leads, and would not under a peer.
 func (v *Verdict) StopsWorkUnlike(peer *Verdict) bool {
@@ -113,7 +118,7 @@ func (v *Verdict) YieldsTo(peer *Verdict) bool {
 	switch {
 	case !v.Sick() || Compare(peer, v) >= 0:
 		return false
-	case v.Stuck() && !v.Has(Uncertified|Unreached) && !peer.Stuck() && peer.Figures != nil:
+	case v.Stuck() && !v.shutOut() && !peer.Stuck() && peer.Figures != nil:
 		// When all are nearly stuck, they take turns to pass the limit.
 		return 2*max(peer.Figures.Stalled, peer.usual) < v.Figures.Stalled
 	}
@@ -151,8 +156,14 @@ func NewJudge(replicas int) *Judge { return &Judge{replicas: make([]record, repl
 // Look takes the latest figures by slot, nil where there are none, and gives the verdicts. Call it once a Round.
 func (j *Judge) Look(figures []*Figures) []Verdict {
 	j.round++
+	everywhere := ^Faults(0)
 	for slot, f := range figures {
-		j.replicas[slot].take(f)
+		if j.replicas[slot].take(f); f != nil {
+			everywhere &= f.Faults
+		}
+	}
+	for slot := range j.replicas {
+		j.replicas[slot].everywhere = everywhere
 	}
 	verdicts := make([]Verdict, len(figures))
 	for slot := range j.replicas {
@@ -238,5 +249,8 @@ func (r *record) slowerThan(other *record) bool {
 	for c, wait := range own.Waits {
 		excess += max(wait-slowFactor*other.Figures.Waits[c], 0)
 	}
-	return !overloaded && excess > slowMargin && own.Waits.Total() > other.usual
+	if overloaded { // its network card is no wider for that
+		excess = own.Carrying - slowFactor*other.Figures.Carrying
+	}
+	return excess > slowMargin && own.Waits.Total() > other.usual
 }

@@ -131,17 +131,23 @@ func (p *Path) waits(now time.Duration) (w Waits) {
 	return w
 }
 
+// carrying is what the kernel and the probes show of the path's width.
+func (p *Path) carrying(now time.Duration) time.Duration {
+	queued, _ := p.queued.mean(now)
+	return min(p.Carried, span) + time.Duration(queued)
+}
+
 // AddPaths adds the waits on the way to the nearest majority, given the paths to all peers. One path looks the
 // same from both its ends, but only a sick machine is far from every peer.
 func (f *Figures) AddPaths(now time.Duration, paths []*Path) {
 	if len(paths) == 0 {
 		return
 	}
-	all := make([]Waits, len(paths))
+	all, carrying, nearest := make([]Waits, len(paths)), make([]time.Duration, len(paths)), (len(paths)+1)/2-1
 	for i, p := range paths {
-		all[i] = p.waits(now)
+		all[i], carrying[i] = p.waits(now), p.carrying(now)
 	}
+	slices.Sort(carrying)
 	slices.SortFunc(all, func(a, b Waits) int { return cmp.Compare(a.Total(), b.Total()) })
-	last := all[(len(paths)+1)/2-1]
-	f.Waits[RoundTrip], f.Waits[Loss] = last[RoundTrip], last[Loss]
+	f.Waits[RoundTrip], f.Waits[Loss], f.Carrying = all[nearest][RoundTrip], all[nearest][Loss], carrying[nearest]
 }

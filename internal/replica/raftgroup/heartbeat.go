@@ -125,7 +125,7 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 	if err := g.onHello(from, e); err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
 		return err
 	}
-	if figures.Faults = p.hello.faults; !readsFormat4(p.hello.run) && figures.Stuck != "" {
+	if figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying; !readsFormat4(p.hello.run) && figures.Stuck != "" {
 		figures.Faults = health.Blocking // it doesn't say who waits for that loop
 	}
 	if p.figures = figures; p.hello.echo == g.run {

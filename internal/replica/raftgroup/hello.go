@@ -59,8 +59,9 @@ type hello struct {
 	writing  bool
 	// stalled says that it leads, and commits nothing.
 	stalled bool
-	// faults belong with its health figures, which have no room for them.
-	faults health.Faults
+	// faults and carrying belong with its health figures, which have no room for them.
+	faults   health.Faults
+	carrying time.Duration
 	// probeTook is how long the receiver's probes take to come in.
 	probeTook time.Duration
 }
@@ -83,7 +84,7 @@ func (h *hello) append(dst []byte) []byte {
 // appendFormat4 follows append, for a receiver that reads it.
 func (h *hello) appendFormat4(dst []byte) []byte {
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
-	return wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook)
+	return wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
 }
 
 func decodeHello(body []byte) (hello, error) {
@@ -96,7 +97,7 @@ func decodeHello(body []byte) (hello, error) {
 	if len(in.Rest) > 0 {
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
-		h.probeTook = time.Duration(in.Int())
+		h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
 	}
 	return h, in.Close()
 }
@@ -145,7 +146,7 @@ func (g *Group) noteRival(slot int, run uint64) {
 func (g *Group) helloTo(slot int) (h hello, lineage uint64, ok bool) {
 	p := &g.peers[slot]
 	g.hellos++
-	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, probeTook: p.path.ProbeTook()}
+	h = hello{run: g.run, serial: g.hellos, echo: p.echo, hears: g.hears(), arriving: g.arriving(slot, LaneLog), faults: g.figures.Faults, carrying: g.figures.Carrying, probeTook: p.path.ProbeTook()}
 	switch r := g.replica; {
 	case r != nil:
 		h.standing = standingUnsure

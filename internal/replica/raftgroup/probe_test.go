@@ -13,11 +13,19 @@ func (countingPort) Packets(int) health.Packets { return health.Packets{} }
 func (countingPort) Backlog(int) health.Backlog { return health.Backlog{} }
 
 func TestFollowerWithANarrowCardIsNamed(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { narrowCardIsNamed(t, health.CPU{}) })
+	t.Run("all short of CPU", func(t *testing.T) { narrowCardIsNamed(t, health.CPU{Wanted: 100, Queued: ms}) })
+}
+
+func narrowCardIsNamed(t *testing.T, cpu health.CPU) {
 	const megabit = 125_000
 	c := newCluster(t, 1, 3)
 	c.probed = true
 	c.start(c.nodes...)
 	c.converge()
+	for _, n := range c.nodes {
+		n.monitor.Observe(health.Links{}, cpu, 0)
+	}
 	c.every(20 * ms)
 	leader, f := c.leader(), c.followers()
 	named := func() (slots int) {

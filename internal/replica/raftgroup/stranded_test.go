@@ -126,6 +126,28 @@ func TestLeaderWhoseCertificateHasExpiredHandsOver(t *testing.T) {
 	c.require(last.group.Status().Term == term, "the lead moves among replicas that are all alike")
 }
 
+// A firewall may keep the replicas from each other's APIs, and still let callers in.
+func TestAFaultThatAllReplicasHaveStopsNoHandOver(t *testing.T) {
+	for _, fault := range []health.Faults{health.Unreached, health.Uncertified} {
+		c := newCluster(t, 1, 3)
+		c.start(c.nodes...)
+		for _, n := range c.nodes {
+			n.monitor.Observe(health.Links{}, health.CPU{}, fault)
+		}
+		c.converge()
+		c.sim.Run(time.Second)
+		stopping := c.leader()
+		stopping.group.HandOver(func() {})
+		c.sim.Run(50 * ms)
+		c.require(c.leader() != nil && c.leader() != stopping, "a leader that is to stop keeps the lead")
+
+		slow := c.leader()
+		slow.diskDelay = 100 * ms
+		c.every(20 * ms)
+		c.await(15*time.Second, "a leader with a slow disk to hand over", func() bool { return c.leader() != nil && c.leader() != slow })
+	}
+}
+
 func TestHandOverPassesOverAFollowerThatIsReplaying(t *testing.T) {
 	for behind := range 2 {
 		c := startedCluster(t, 1, 3)
