@@ -53,7 +53,10 @@ func TestAFollowerThatCannotReachTheLeadersAPISaysSo(t *testing.T) {
 
 	c := n.Client(0, cut, client.Config{Pinned: true})
 	awaitStatus(t, c, func(s *api.Status) bool {
-		response := rig.Must(http.DefaultClient.Do(rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodGet, "http://"+n.Address(0, cut)+"/readyz", nil))(t)))(t)
+		response, err := http.DefaultClient.Do(rig.Must(http.NewRequestWithContext(rig.Context(t), http.MethodGet, "http://"+n.Address(0, cut)+"/readyz", nil))(t))
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		why := string(rig.Must(io.ReadAll(response.Body))(t))
 		return strings.Count(s.Replicas[cut].Sick, "can't connect to the API of") == 2 && (strings.Contains(why, "leader's API") || s.Replicas[cut].Role == "leader")

@@ -59,14 +59,34 @@ func (g *Group) checkEarlier(from int, h *hello) {
 	case own.run != h.run && h.echo == g.run:
 		// Hellos that are on their way may be from before this process. With a new run, the peers show their disks afresh.
 		*own, g.run = check{run: h.run}, newRun(g.config.Runtime.Uint64())
+		g.showOwnDisk(&own.shown)
 		g.sendHellos()
 	}
 	for slot := range g.peers {
-		if c := &g.peers[slot].check; c.run != 0 && !c.done && h.echo == g.run {
+		switch c := &g.peers[slot].check; {
+		case c.run == 0 || h.echo != g.run:
+		case !c.done:
 			c.shown.hear(from, h)
 			c.done = g.heardEnough(&c.shown)
+		case h.last.Less(c.shown[from].last): // nobody may ever reach what it has lost
+			c.shown[from].last = h.last
 		}
 	}
+}
+
+// showOwnDisk lets this replica be one of those that a check goes by. What a leader has yet to sync counts as made already.
+func (g *Group) showOwnDisk(shown *showing) {
+	own := g.ownHello()
+	if own.leading {
+		own.last = raftlog.Point{Term: own.term, Index: g.replica.lastIndex}
+	}
+	shown.hear(g.config.Slot, &own)
+}
+
+func (g *Group) ownHello() hello {
+	h, _, _ := g.helloTo(g.config.Slot)
+	h.echo = g.run
+	return h
 }
 
 func (p *peer) isChecked() bool { return p.check.done && p.check.run == p.hello.run }

@@ -271,6 +271,51 @@ func TestFiveReplicasAreUpgradedWithOneDown(t *testing.T) {
 	}
 }
 
+// Three of the five are left to show that it is current, and those that have been upgraded must count themselves.
+func TestARestartOfTheThirdReleaseIsClearedWithOneOfFiveDown(t *testing.T) {
+	for leader := range 3 {
+		c := thirdCluster(t, 1, 5)
+		c.upgradeInTurn(c.nodes[:2]...)
+		for c.awaitLeader() != c.nodes[leader] {
+			was := c.leader()
+			was.isolate(true)
+			c.commit(1)
+			was.isolate(false)
+			c.converge()
+		}
+		c.kill(c.nodes[4])
+		c.startThird(c.nodes[3])
+		for range 10 {
+			c.commit(1)
+			c.sim.Run(100 * ms)
+		}
+		for _, n := range c.nodes[:2] {
+			c.require(n.group.Status().Why == "", "slot %d says: %s", n.slot, n.group.Status().Why)
+		}
+		c.kill(c.nodes[(leader+1)%3])
+		c.converge()
+	}
+}
+
+// A leader shows a tail that nobody else gets, and then loses its disk.
+func TestACheckDoesNotWaitForATailThatIsLost(t *testing.T) {
+	c := thirdCluster(t, 1, 3)
+	c.upgradeInTurn(c.nodes[1])
+	lost, restarted := c.nodes[0], c.nodes[2]
+	c.require(c.leader() == lost, "another leads")
+	c.drop = func(_, _ *node, msg []byte) bool { return raftgroup.IsRaftMessage(msg) }
+	c.propose(lost)
+	c.sim.Run(10 * ms)
+	c.startThird(restarted)
+	c.sim.Run(300 * ms)
+	c.kill(lost)
+	lost.wipe()
+	lost.third = false
+	c.start(lost)
+	c.drop = nil
+	c.converge()
+}
+
 func noRoomForNewFiles(op errorfs.Op) error {
 	if op.Kind == errorfs.OpCreate {
 		return errors.Join(syscall.ENOSPC, errorfs.ErrInjected)

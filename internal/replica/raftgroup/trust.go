@@ -104,17 +104,24 @@ func (g *Group) heardEnough(shown *showing) bool {
 // Those voters have not voted in a later term, and will now refuse that candidate for its log.
 func (g *Group) oldCampaignsLost(shown *showing) bool {
 	term, _ := shown.floor()
+	own := g.ownHello() // it counts only in the check of another process
+	helloOf := func(slot int) *hello {
+		if g.isPeer(slot) {
+			return &g.peers[slot].hello
+		}
+		return &own
+	}
 	backs := func(slot int) bool {
-		h := &g.peers[slot].hello
+		h := helloOf(slot)
 		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
 	}
 	for leader := range g.peers {
-		if !backs(leader) || !g.peers[leader].hello.leading {
+		if !backs(leader) || !helloOf(leader).leading {
 			continue
 		}
 		holders := 0
 		for slot := range g.peers {
-			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
+			if last := helloOf(slot).last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
 				holders++
 			}
 		}
