@@ -1,6 +1,11 @@
 # A forked outpost's backup stops a restore until its payments are given up
 
-Still open. The journal admits this, and a model that tested restores showed it on real processes. No attempt was built, for these reasons.
+Still open. The journal admits this, and a model that tested restores showed it on real processes. The following shows that no fix keeps the promises.
+
+## The loss
+
+Let an account have 500. Mars pays 450 of it, and Earth makes that final. Mars's disks are put back, and it acknowledges another 450 from the same account. Three promises now meet: Earth's final history only grows, no balance goes negative, and an acknowledged payment is kept.
+The first keeps one payment, and the second then forbids the other. So no restore keeps all three, whatever it does. It could only bring in 400 that nobody ever deposited or lost.
 
 ## The stop
 
