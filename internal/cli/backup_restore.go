@@ -61,6 +61,9 @@ func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, end f
 }
 
 func describeEnd(end folder.End) string {
+	if end.Waiting {
+		return "in the middle of a restore, which goes no further than the copy that it began from"
+	}
 	return fmt.Sprintf("as of %s, up to log entry %d", words.Time(end.At), end.Index)
 }
 
@@ -68,7 +71,7 @@ func describeEnd(end folder.End) string {
 func chooseTheLatest(r *folder.Replica, source folder.End) string {
 	text := "Restore the backup or disk that goes furthest. Once the other outposts have agreed, no later copy brings a payment back.\n"
 	// Data from before an earlier restore can have a longer log, but is older.
-	if own, err := r.EndOf(r.DataDir); err == nil && own.Index > source.Index && own.At.After(source.At) {
+	if own, err := r.EndOf(r.DataDir); err == nil && !own.Waiting && !source.Waiting && own.Index > source.Index && own.At.After(source.At) {
 		text += fmt.Sprintf("WARNING: %s's own data goes further: %s.\n", r.Name(), describeEnd(own))
 	}
 	return text

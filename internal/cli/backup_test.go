@@ -14,8 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian.example/meridian/internal/lab"
 	"meridian.example/meridian/internal/lab/labtest"
+	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
 func (o *operator) path(name string) string { return filepath.Join(o.dir, name) }
@@ -221,4 +224,32 @@ func TestARestoreSaysHowFarADiskGoes(t *testing.T) {
 		}
 	}
 	o.run("backup restore early --replica earth/2 --yes", 0, "own data goes further")
+}
+
+// A restore that waits adds a step to its log each second, and no payment.
+func TestAWaitingRestoreGoesNoFurtherThanItsCopy(t *testing.T) {
+	o := newOperator(t)
+	o.run(upSmall+" --detach", 0, "")
+	o.run("fault blackout mars", 0, "")
+	o.awaitBackup("newer", "mars/1")
+	var newer struct{ Index uint64 }
+	o.check(json.Unmarshal(o.run("backup verify newer --json", 0, ""), &newer))
+	o.run("fault kill mars", 0, "")
+	o.run("backup restore --from-peers --replica mars/1 --yes", 0, "")
+	o.run("fault restart mars", 0, "")
+	labtest.Await(t, "a longer log", func() bool {
+		index, _ := raftgroup.LastHeld(vfs.Default, o.path(".meridian/mars-1/data"))
+		return index > newer.Index+10
+	})
+	o.run("fault stop mars", 0, "")
+	if out, _ := o.command("backup restore newer --replica mars/1").CombinedOutput(); strings.Contains(string(out), "goes further") {
+		t.Errorf("it asks: %s", out)
+	}
+	o.run("backup restore .meridian/mars-1/data --replica mars/1", 1, "no further than the copy")
+
+	o.run("fault restart mars", 0, "")
+	o.run("fault restore mars", 0, "")
+	o.awaitBackup("ended", "mars/1")
+	o.run("fault stop mars", 0, "")
+	o.run("backup restore newer --replica mars/1", 1, "own data goes further")
 }

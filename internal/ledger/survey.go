@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/storage/block"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -158,7 +160,12 @@ type LastReading struct {
 	entry.Time
 	// Restored says that the data shows the start of a restore. Only applying the log shows whether that has ended.
 	Restored bool
+	// awaited is the life of a restore that the data doesn't show as agreed, or 0.
+	awaited entry.Incarnation
 }
+
+// Waiting reports whether the data ends before its restore was agreed. Its last commands then hold no payment.
+func (r *LastReading) Waiting() bool { return r.awaited != 0 }
 
 // Snapshot takes in the snapshot's reading.
 func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
@@ -169,6 +176,9 @@ func (r *LastReading) Snapshot(_ string, snapshot *Snapshot) error {
 	if err == nil {
 		r.Time = max(r.Time, saved.State.Reading)
 		r.Restored = saved.State.Closing.Recovering || saved.State.catchingUp()
+		if saved.State.Closing.Recovering {
+			r.awaited = saved.State.Closing.Life
+		}
 	}
 	return err
 }
@@ -179,7 +189,15 @@ func (r *LastReading) Command(data []byte) error {
 	r.Time = max(r.Time, c.reading)
 	if err == nil && c.kind == controlCommand {
 		control, err := readControl(c.body, c.format)
-		r.Restored = r.Restored || err == nil && control.Restore != nil
+		switch {
+		case err != nil:
+		case control.Restore != nil:
+			r.Restored, r.awaited = true, control.Restore.Life
+		case control.Move != nil && control.Move.Learn != nil:
+			if slices.ContainsFunc(control.Move.Learn.Cuts, func(cut closing.Cut) bool { return cut.Opens == r.awaited }) {
+				r.awaited = 0
+			}
+		}
 		return err
 	}
 	return err

@@ -132,6 +132,8 @@ func (r *Replica) Salvage(to string, checkEnded func(Backup) error) (Backup, err
 type End struct {
 	At    time.Time
 	Index uint64
+	// Waiting means that it ends in a restore that has not been agreed, which adds to its log, and not to its payments.
+	Waiting bool
 	// restored says that the data shows the start of a restore.
 	restored bool
 }
@@ -143,7 +145,7 @@ func (r *Replica) EndOf(data string) (End, error) {
 	if err == nil {
 		err = survey(data, &last)
 	}
-	return End{r.Anchor.wallAt(last.Time, r.Network.Speed), index, last.Restored}, err
+	return End{r.Anchor.wallAt(last.Time, r.Network.Speed), index, last.Waiting(), last.Restored}, err
 }
 
 // backUp has export fill the Data of a new backup, and set its Made and Index.

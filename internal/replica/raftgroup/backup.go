@@ -154,9 +154,8 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		return 0, err
 	}
 	defer in.Close()
-	if recorded.Seq > in.Seq()+1 { // after a crash it may be one write ahead
-		return 0, disk.Corruptf("%s ends at entry %d, and had reached %d, so its newest files are missing or cut short; put them back, "+
-			"or else remove %s to go on without the payments in them", from.path(logName), in.Last().Index, recorded.LastIndex, from.path(logEndName))
+	if err := from.checkLogEnd(recorded, in); err != nil {
+		return 0, err
 	}
 	commit, end, err := logEnds(in, snapshot)
 	if err != nil {

@@ -230,6 +230,9 @@ func TestALastDiskThatLacksTheEndOfItsLogIsRefused(t *testing.T) {
 	for _, path := range c.segments(last)[1:] {
 		c.must(last.disk.Remove(path))
 	}
+	c.start(last) // as at boot
+	c.sim.Run(time.Second)
+	c.kill(last)
 	_, err = raftgroup.Salvage(last.disk, dataDir, backupDir)
 	c.require(errors.Is(err, disk.ErrCorrupt), "its backup gave %v", err)
 	err = raftgroup.Restore(last.disk, "/restored", raftgroup.Restoration{From: dataDir, Replicas: 3, Lineage: 7})

@@ -31,6 +31,9 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 	}
 	r := newReplica(g, id, log, stored)
 	saw, err := r.checkWitness()
+	if recorded, _ := g.folder.readLogEnd(); err == nil && recorded.Lineage == id.lineage && recorded.ID == id.id {
+		err = g.folder.checkLogEnd(recorded, log)
+	}
 	if err == nil {
 		r.placements.storedPlacements, err = g.folder.readPlacements(id.lineage)
 	}

@@ -48,6 +48,15 @@ func (f folder) readLogEnd() (e logEnd, err error) {
 	return e, err
 }
 
+// checkLogEnd fails if a log lacks writes that its recorded end had seen. After a crash that may be one write ahead.
+func (f folder) checkLogEnd(recorded logEnd, log *raftlog.Log) error {
+	if recorded.Seq <= log.Seq()+1 {
+		return nil
+	}
+	return disk.Corruptf("%s ends at entry %d, and had reached %d, so its newest files are missing or cut short; put them back, "+
+		"or else remove %s to go on without the payments in them", f.path(logName), log.Last().Index, recorded.LastIndex, f.path(logEndName))
+}
+
 // writeRecord makes a record durable, and the log's new end too. After a crash either may be a write ahead of the other,
 // but nobody has heard of that write.
 func (r *replica) writeRecord(record *raftlog.Record, after witness.DiskState) error {
