@@ -125,7 +125,7 @@ func (rc *recoverer) countKept() {
 // The times of issue only suggest which those are, and the tally must bear that out. It needs the lock.
 func (rc *recoverer) followTokens(cut closing.Cut) {
 	s := rc.state
-	if s.Restored == nil {
+	if s.Restored == nil || cut.Vacant() {
 		return
 	}
 	ids := rc.backupTokens()

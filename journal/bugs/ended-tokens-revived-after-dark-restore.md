@@ -12,4 +12,3 @@ A later restore learns every closing that its backup lacks, and keeps tokens onl
 **Test.** `sim.TestTokensThatARestoreEndedInTheDarkAreNotKeptByTheNext`, of which three cases failed before.
 
 **Cost.** A byte in each answer and each cut. After a restore with `--revoke`, an older backup keeps no tokens, even if the same ones are named again.
-Nor does a restore with `--revoke` that has to wait for a second closing, since it can't tell the first from another life's.

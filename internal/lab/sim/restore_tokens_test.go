@@ -193,3 +193,26 @@ func TestANewerBackupRevivesNoTokenThatAnOlderOnesRestoreEnded(t *testing.T) {
 		})
 	}
 }
+
+// With two tails, one payer waits for a second closing. The first has restored nobody there, and ended no token.
+func TestARestoreThatTakesTwoClosingsKeepsItsTokens(t *testing.T) {
+	const holder, leaked = 11, 13
+	w := calmWorld(t)
+	for _, home := range payers {
+		for _, id := range []ledger.TokenID{holder, leaked} {
+			w.must(w.command(home, ledger.Control{IssueToken: &ledger.Token{ID: id}}))
+		}
+	}
+	s := w.payWages(payers...)
+	s.spend(false)
+	s.lose(payers...)
+	for _, home := range payers {
+		s.restore(home, s.disks[home], ledger.Restore{KeepTokens: true, Revoke: []ledger.TokenID{leaked}})
+	}
+	s.requirePaidOnce()
+	for _, home := range payers {
+		r := s.leader(home).replica
+		s.require(len(s.inspect(s.leader(home)).Summary().Lineage) == 2, "one closing was enough")
+		s.require(!r.Revoked(holder) && !r.EndedByRestore(holder, 0) && r.Revoked(leaked), "outpost %d has ended other tokens than the one that was named", home)
+	}
+}

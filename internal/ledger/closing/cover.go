@@ -118,7 +118,7 @@ func (l *Leader) cover(c *Closing) (*Move, Wait, error) {
 		}
 	}
 	if tails.count > 1 { // it has to see the others first, so it is left waiting for the next closing
-		c.Cuts[tails.first].Opens = NewLife(l.Random())
+		c.Cuts[tails.first].Opens = NewLife(l.Random()) | vacant
 	}
 	return nil, Wait{}, nil
 }

@@ -37,6 +37,12 @@ type Proposal struct {
 // NewLife makes a life from 64 random bits. It keeps 48, since people have to read it in ids.
 func NewLife(random uint64) entry.Incarnation { return entry.Incarnation(random>>16 | 1<<47) }
 
+// vacant marks a life that no outpost has, which a cut opens only to hold its stream for the next closing.
+const vacant entry.Incarnation = 1 << 48
+
+// Vacant reports whether the cut opens such a life.
+func (cut Cut) Vacant() bool { return cut.Opens&vacant != 0 }
+
 // State is one outpost's part in deciding the next closing.
 type State struct {
 	// Life is drawn at each restore, and names the incarnation that this outpost waits to open, or has opened.
