@@ -18,7 +18,21 @@ and all else is turned away as `overloaded`. A stalled leader applied about 1.3 
 | Followers wait 3 s for a silent leader, in place of 0.4 | No election, and the same stall. Undone |
 | A call that was twice in doubt stays with a replica for twice as long as its last attempt took | It ends a call's bouncing between two slow stand-ins, but all four real runs stalled. Undone |
 
-**What is left to try.** Let a retry join its original while that is queued, or admit by the time that the queue will take and not by its 200,000 rows, which are a tenth of a second on a sound machine and most of a minute here.
-Both change the path of every payment, and there was no time to test and time that.
+**A way to show it that doesn't come by chance.** Run `meridian bench capacity --outposts 1 --accounts 6000 --clients 40`. After 3 s, put its three replicas on one core, and stop them with SIGSTOP for 50 ms in every 53.
+The unchanged code then answered nothing for 50 s. The same replicas answered about 8,000 payments a second to `--clients 2`, so it is a collapse and not a lack of capacity. Without the stops, the first command above no longer stalled on two cores, even beside 12 busy loops.
 
-**Test.** `sim.TestKnownIssueRetriesOfOneBatchFillAStarvedLeadersQueue` shows the part that doesn't depend on the host. No test shows the whole, which needs a busy host and comes by chance.
+**A third attempt,** in three steps, each on top of the last and each run once or twice under those stops. All were undone.
+
+| Change | Payments answered in 50 s |
+|---|---|
+| A retry of a large batch waits for its original, and gets that answer as a replay. This turns the marked test | 0 to 12,000 |
+| A call that was twice in doubt stays with a replica for twice as long | 16,000 |
+| New calls are turned away once a large batch has waited a second, and the client pauses for as long as its attempt took | 4,000 |
+
+So the copies in the queue are only a part of the cause. A trace of the client's attempts showed the rest. It gives most of them up after a second or two, because a probe is late, and sends 4,000 rows again, often to a follower that decodes and forwards them.
+In the last step 1,500 attempts were turned away and 700 given up, and one was answered. We take it that reading them used all the time that the replicas had, but did not profile them.
+
+**What is left to try.** One limit on the rows that a client has under way, shared by all its calls, which shrinks when attempts fail. That changes every failover too, and would not bind other clients.
+A retry that shares its original's answer also has a flaw: its `final_position` can be below one that a follower has shown meanwhile.
+
+**Test.** `sim.TestKnownIssueRetriesOfOneBatchFillAStarvedLeadersQueue` shows the part that doesn't depend on the host. No test in the repository shows the whole.

@@ -44,3 +44,18 @@ We later built the most cautious rule that there is: a witness stands only once 
 - The loss stays. With old A paused and not stopped, and C cut off and not down, neither ever starts, so no rule for starting is asked. They elected a leader that had 31 of 51 acknowledged values.
 
 It was undone. What did change is that [a copy no longer starts beside its original](copy-of-network-locks-original-out.md) on one machine.
+
+## Every kind of fix
+
+We looked once more, after [upgrades were guarded](old-machine-beside-an-unaware-peer.md) by a wait, for a wait that would serve here. That one is bearable because it ends with the upgrade. This one would never end.
+
+Two majorities, {old A, C} and {new A, B}, share no process. One of them must refuse, and it can go only by what it can see. That leaves four kinds of fix.
+
+| Who refuses, and on what | Why it can't |
+|---|---|
+| Old A and C, on their own disks, witnesses, clocks and messages | These are the same as when B has died and nothing was moved, even if neither ever stops. To refuse is to need all three replicas for every payment |
+| Old A and C, on the word of someone outside: another outpost, or a client | An outpost must take payments with all its links dark, and from a client that has never called it |
+| New A and B, on what they can see | That is the same as when C and A's old machine are both destroyed. To refuse is to stay down for good with two sound disks of three. A restore serves again, and so has the same loss |
+| New A and B, once they have stopped old A or C | Neither can be reached, or there would be no vouch. Only the operator can get at those machines |
+
+So whatever lets an outpost outlive one dead machine and one move has this loss, if the machine was not dead. The runbook has the operator make it so: delete what the moved replica left behind, and empty the absent peer's data before it starts. Either is enough.
