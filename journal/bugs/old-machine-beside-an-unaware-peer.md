@@ -40,4 +40,4 @@ In these a replica only acts as the third release. `upgrade/old-majority-on-the-
 
 **Cost.** Until format 4, an outpost of three with one machine down stops when another restarts, until the first returns or an operator vouches. That brings back [a wait that we had removed](upgrade-after-step-back-waits.md).
 Two earlier scripts upgraded a replica while a peer was down, and now need a vouch there: see `upgrade-placement-not-kept.patch` and `move-with-step-back-unguarded.patch`.
-A replica of an earlier release that is started in format 4 on older data now waits, and its peers say why, where it used to exit.
+A replica of an earlier release that is started in format 4 on older data now waits, and its peers say why, where it used to exit. So it no longer joins a restored outpost only to exit at its first command.
