@@ -89,6 +89,7 @@ func (c *caller) privileged() bool { return c.class == classUrgent && c.Claims !
 func (c *caller) enter() {
 	ss, p := c.shares, c.class.pool()
 	now := uptime()
+	ss.calls.Add(1)
 	ss.mu.Lock()
 	c.share = ss.of(c.Claims)
 	c.indebted = c.share.work.owed(now) > allowanceBurst
@@ -109,6 +110,7 @@ func (c *caller) leave() {
 	c.writer = nil
 	c.mu.Unlock()
 	c.releaseMemory()
+	c.shares.calls.Add(-1)
 	now := uptime()
 	c.shares.mu.Lock()
 	defer c.shares.mu.Unlock()

@@ -67,6 +67,7 @@ func (c *caller) beforeRejection(r *http.Request, wire *upload) {
 	unread := r.ProtoMajor == 1 && !wire.finished && (wire.bytes > 0 || r.Header.Get("Expect") == "")
 	if r.ProtoMajor > 1 {
 		r.Body.Close() // frees what has been buffered
+		c.connection.turnedAway()
 	}
 	if c.unwelcome { // holding it would keep the connection all the same
 		c.hangUp(unread)

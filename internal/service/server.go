@@ -146,6 +146,9 @@ func Serve(ctx context.Context, config Config) error {
 			return fmt.Errorf("serving the API of %s: %w", r.Name(), err)
 		}
 	}
+	if config.Heap != nil { // the process, and so its goroutines, are this replica's alone
+		listener = pacedListener{listener, s.shares}
+	}
 	server := &http.Server{
 		Handler:           allowReplicaOrigins(s.routes(config.Console)),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(context.Background(), serviceKey{}, s) },

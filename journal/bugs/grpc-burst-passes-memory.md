@@ -1,0 +1,13 @@
+# 40,000 single gRPC payments at once took a replica with 600,000 accounts to 675 MiB
+
+**Found by** a tester, a model, in the fix for [small callers](light-tokens-pass-memory.md). 40 gateways each kept 1,000 calls in progress on one channel, with the replicas and the load on 4 busy cores.
+
+**Cause.** net/http reads HTTP/2 calls faster than it writes their answers, and each keeps its goroutine until then. In a profile, 13,400 of 15,800 goroutines had left their handlers and waited to write. No charge reaches those.
+
+**Fix.** While over 1,500 goroutines belong to no connection and no call in progress, a connection whose calls are being turned away is not read, for up to 250 ms at a time. Other connections are never slowed.
+
+**Test.** `service.TestAConnectionThatIsTurnedAwayIsNotReadWhileItsAnswersPileUp` fails without the pause. The script peaked at 455 and 470 MiB in two runs, and answered several times as many payments.
+
+**What it doesn't bound.** This is back pressure and no charge. A caller that never reads its answers keeps up to 8,192 goroutines on each connection for 30 s or more, and is slowed only once the heap is full.
+
+**Cost.** In such a flood, the calls that were let in on a paused connection wait for their requests too.
