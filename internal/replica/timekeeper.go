@@ -45,7 +45,7 @@ type timekeeper struct {
 	mu    sync.Mutex
 	clock *clock.Clock
 	// These are the clock, the majority's wall time and the fastest machine's as of the
-	// last update. The majority's runs on while none is heard. Heartbeats bring an update several times a second.
+	// last update. The majority's runs on until those that are heard show it to be wrong. Heartbeats bring an update several times a second.
 	lastNow, lastMajority, lastFastest runningTime
 
 	// file guards the clock file, whose folder the Raft group removes in a rebuild.
@@ -77,7 +77,7 @@ func (t *timekeeper) update(f func(c *clock.Clock, uptime time.Duration)) {
 	t.with(func(c *clock.Clock, uptime time.Duration) {
 		f(c, uptime)
 		t.lastNow.set(c.Now(uptime), uptime)
-		if wall := c.Wall(uptime); wall != 0 {
+		if wall := c.NearestWall(t.lastMajority.at(uptime), uptime); wall != 0 {
 			t.lastMajority.set(wall, uptime)
 		}
 		t.lastFastest.set(c.FastestWall(uptime), uptime)

@@ -87,3 +87,24 @@ func TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind(t *testin
 		t.Errorf("after a silence, tokens are judged %v from the time: %v", got, err)
 	}
 }
+
+func TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard(t *testing.T) {
+	const off = 72 * time.Hour
+	host := &fixedHost{wall: noon.Add(-time.Hour), uptime: time.Minute}
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+	keeper.reach(noon)
+	hear := func(want time.Duration, walls ...time.Duration) {
+		t.Helper()
+		host.uptime += keeper.net.Mission(wallLasts) + time.Second
+		for slot, wall := range walls {
+			keeper.heard(slot, noon.Add(wall))
+		}
+		if got := keeper.wall().Sub(noon); (got - want).Abs() > 15*time.Minute {
+			t.Errorf("hearing %v, tokens are judged at %v", walls, got)
+		}
+	}
+	hear(off, -time.Hour, off, off)
+	hear(off, -time.Hour)
+	hear(off, -time.Hour, off)
+	hear(0, 0, 0) // they were wrong, and have been set
+}

@@ -8,4 +8,7 @@
 
 **Test.** `replica.TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind` failed before, on the first part. That reads wait for the second is shown only by the script, which holds for cuts, pauses and restarts.
 
+With one slow machine as well, the time still went back whenever only that one and one other were heard. It now moves only as far as those that are heard prove.
+`replica.TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard` failed before.
+
 **Cost.** One atomic load for each read, and up to 0.2 s for the first after a start. One of five replicas that has heard only the leader since it started serves nobody.
