@@ -88,12 +88,19 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// One connection may have maxOpenCalls in progress that need no token, which is more than a browser makes for the console. Only its first few may use the reserve.
+const maxOpenCalls, fewOpenCalls = 128, 4
+
 // withinMemory charges for the calls to a handler that needs no token.
 func (s *service) withinMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var taken charge
 		defer taken.release()
-		if !s.shares.place(&taken, callBytes, poolUnserved, claimOn(poolUnserved, true, true)) {
+		open := &r.Context().Value(connectionKey{}).(*connection).openCalls
+		defer open.Add(-1)
+		calls := open.Add(1)
+		few := calls <= fewOpenCalls
+		if calls > maxOpenCalls || !s.shares.place(&taken, callBytes, poolUnserved, claimOn(poolUnserved, few, few)) {
 			http.Error(w, "This server is busy. Try again in a moment.", http.StatusServiceUnavailable)
 			return
 		}

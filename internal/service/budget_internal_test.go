@@ -204,8 +204,34 @@ func TestCallsThatNeedNoTokenAreCharged(t *testing.T) {
 	routes := s.routes(http.NotFoundHandler())
 	for _, path := range []string{"/grpc.health.v1.Health/Check", "/metrics", "/index.html"} {
 		answer := httptest.NewRecorder()
-		if routes.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil)); answer.Code != http.StatusServiceUnavailable {
+		if routes.ServeHTTP(answer, requestOn(new(connection), path)); answer.Code != http.StatusServiceUnavailable {
 			t.Errorf("%s answers %d with no room", path, answer.Code)
 		}
+	}
+}
+
+func requestOn(c *connection, path string) *http.Request {
+	return httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, c), http.MethodGet, path, nil)
+}
+
+func TestOneConnectionLeavesRoomForOthersThatNeedNoToken(t *testing.T) {
+	for _, budget := range []int64{0, noBudget} {
+		s, careless, depth := &service{shares: newShares()}, new(connection), 0
+		s.shares.budget.Store(budget)
+		var h http.Handler
+		h = s.withinMemory(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/careless" {
+				return
+			}
+			depth++
+			next, other := httptest.NewRecorder(), httptest.NewRecorder()
+			if h.ServeHTTP(next, r); next.Code == http.StatusOK { // each call stays in progress during the next
+				return
+			}
+			if h.ServeHTTP(other, requestOn(new(connection), "/other")); other.Code != http.StatusOK {
+				t.Errorf("with %d calls on one connection, another gets %d", depth, other.Code)
+			}
+		}))
+		h.ServeHTTP(httptest.NewRecorder(), requestOn(careless, "/careless"))
 	}
 }

@@ -34,8 +34,8 @@ type connection struct {
 	closed bool
 	// pool is that of the call that made it busy.
 	pool pool
-	// inLine counts its calls that wait for room. It needs no lock.
-	inLine atomic.Int64
+	// inLine counts its calls that wait for room, and openCalls those that need no token. They need no lock.
+	inLine, openCalls atomic.Int64
 
 	owner     *share
 	place     *list.Element // in owner.idle, or nil

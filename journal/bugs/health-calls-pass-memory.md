@@ -6,6 +6,8 @@
 
 **Fix.** They are charged like the console's files, and share their reserve. `/healthz` and `/readyz` read no request, and stay free.
 
-**Test.** `service.TestCallsThatNeedNoTokenAreCharged` failed before. The script now peaks at 413 MiB.
+**Test.** `service.TestCallsThatNeedNoTokenAreCharged` failed before. The script holds.
 
-**Cost.** During such a flood, gRPC's health check and `/metrics` can answer 503.
+[One connection could then fill that pool](late-health-calls-shut-out-metrics.md).
+
+**Cost.** During such a flood on many connections, gRPC's health check and `/metrics` can answer 503.
