@@ -96,12 +96,13 @@ func (s *service) withinMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var taken charge
 		defer taken.release()
-		open := &r.Context().Value(connectionKey{}).(*connection).openCalls
-		defer open.Add(-1)
-		calls := open.Add(1)
+		c := r.Context().Value(connectionKey{}).(*connection)
+		defer c.openCalls.Add(-1)
+		calls := c.openCalls.Add(1)
 		few := calls <= fewOpenCalls
 		if calls > maxOpenCalls || !s.shares.place(&taken, callBytes, poolUnserved, claimOn(poolUnserved, few, few)) {
-			http.Error(w, "This server is busy. Try again in a moment.", http.StatusServiceUnavailable)
+			c.turnedAway()
+			w.WriteHeader(http.StatusServiceUnavailable) // a body would keep the goroutine until the caller had room for it
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -204,8 +204,8 @@ func TestCallsThatNeedNoTokenAreCharged(t *testing.T) {
 	routes := s.routes(http.NotFoundHandler())
 	for _, path := range []string{"/grpc.health.v1.Health/Check", "/metrics", "/index.html"} {
 		answer := httptest.NewRecorder()
-		if routes.ServeHTTP(answer, requestOn(new(connection), path)); answer.Code != http.StatusServiceUnavailable {
-			t.Errorf("%s answers %d with no room", path, answer.Code)
+		if routes.ServeHTTP(answer, requestOn(new(connection), path)); answer.Code != http.StatusServiceUnavailable || answer.Body.Len() > 0 {
+			t.Errorf("%s answers %d %q with no room", path, answer.Code, answer.Body)
 		}
 	}
 }

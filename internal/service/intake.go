@@ -66,7 +66,7 @@ func (s *pacedSocket) CloseWrite() error {
 	return nil
 }
 
-// turnedAway notes that one of the connection's HTTP/2 calls was.
+// turnedAway notes that one of the connection's calls was.
 func (c *connection) turnedAway() {
 	if s, ok := c.socket.(*pacedSocket); ok {
 		s.turnedAwayAt.Store(new(time.Now()))

@@ -4,7 +4,7 @@
 
 **Cause.** Calls that need no token had one pool, and no share of it.
 
-**Fix.** A connection may have 128 of them, and only its first four may use the reserve.
+**Fix.** A connection may have 128 of them, and only its first four may use the reserve. The others get a 503 with no body: with one, each waited for the caller's window, and 64,000 took 684 MiB.
 
 **Test.** `service.TestOneConnectionLeavesRoomForOthersThatNeedNoToken` fails without those limits.
 
