@@ -51,7 +51,7 @@ func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, end f
 		return folder.Backup{Outpost: r.Network.Name(r.Home)}, end, "the network's opening balances", nil
 	}
 	b, err = r.ReadBackup(c.From)
-	if end, what = (folder.End{At: b.Made, Index: b.Index}), "its backup"; err == nil && b.Made.IsZero() {
+	if end, what = b.End(), "its backup"; err == nil && b.Made.IsZero() {
 		if end, err = r.EndOf(b.Data); err != nil {
 			err = fmt.Errorf("restore from %s: %w", c.From, err)
 		}
@@ -64,14 +64,14 @@ func describeEnd(end folder.End) string {
 	if end.Waiting {
 		return "in the middle of a restore, which goes no further than the copy that it began from"
 	}
-	return fmt.Sprintf("as of %s, up to log entry %d", words.Time(end.At), end.Index)
+	return fmt.Sprintf("as of %s, up to log entry %d of term %d", words.Time(end.At), end.Index, end.Term)
 }
 
 // chooseTheLatest is what the operator must know before the restored outpost starts.
 func chooseTheLatest(r *folder.Replica, source folder.End) string {
 	text := "Restore the backup or disk that goes furthest. Once the other outposts have agreed, no later copy brings a payment back.\n"
 	// Data from before an earlier restore can have a longer log, but is older.
-	if own, err := r.EndOf(r.DataDir); err == nil && !own.Waiting && !source.Waiting && own.Index > source.Index && own.At.After(source.At) {
+	if own, err := r.EndOf(r.DataDir); err == nil && !own.Waiting && !source.Waiting && source.Less(own.Point) && own.At.After(source.At) {
 		text += fmt.Sprintf("WARNING: %s's own data goes further: %s.\n", r.Name(), describeEnd(own))
 	}
 	return text

@@ -207,7 +207,7 @@ func TestARestoreSaysHowFarADiskGoes(t *testing.T) {
 	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
 	o.awaitBackup("late", "earth/2")
 	o.run("fault kill earth", 0, "")
-	ends := regexp.MustCompile(`(?s)This starts earth again from .*?(\d{4}-\d\d-\d\dT\S+Z), up to log entry (\d+)`)
+	ends := regexp.MustCompile(`(?s)This starts earth again from .*?(\d{4}-\d\d-\d\dT\S+Z), up to log entry (\d+) of term [1-9]`)
 	var last int
 	for _, from := range []string{"early", ".meridian/earth-1/data", "late"} {
 		out, _ := o.command("backup restore --replica earth/1 " + from).CombinedOutput()
@@ -238,8 +238,8 @@ func TestAWaitingRestoreGoesNoFurtherThanItsCopy(t *testing.T) {
 	o.run("backup restore --from-peers --replica mars/1 --yes", 0, "")
 	o.run("fault restart mars", 0, "")
 	labtest.Await(t, "a longer log", func() bool {
-		index, _ := raftgroup.LastHeld(vfs.Default, o.path(".meridian/mars-1/data"))
-		return index > newer.Index+10
+		last, _ := raftgroup.LastHeld(vfs.Default, o.path(".meridian/mars-1/data"))
+		return last.Index > newer.Index+10
 	})
 	o.run("fault stop mars", 0, "")
 	if out, _ := o.command("backup restore newer --replica mars/1").CombinedOutput(); strings.Contains(string(out), "goes further") {

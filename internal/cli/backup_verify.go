@@ -31,6 +31,7 @@ type verifiedBackup struct {
 	Outpost string    `json:"outpost"`
 	MadeAt  time.Time `json:"made_at"`
 	Index   uint64    `json:"index"`
+	Term    uint64    `json:"term"`
 	// Replica is the one that it was found to fit, if any was given.
 	Replica string `json:"replica,omitempty"`
 }
@@ -67,7 +68,7 @@ func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	result := verifiedBackup{Backup: c.Backup, Network: b.NetworkID(), Outpost: b.Outpost, MadeAt: b.Made, Index: b.Index}
+	result := verifiedBackup{Backup: c.Backup, Network: b.NetworkID(), Outpost: b.Outpost, MadeAt: b.Made, Index: b.Index, Term: b.Term}
 	if r != nil {
 		result.Replica, err = r.Name(), r.CheckOwner(c.Backup, &b)
 	} else {
@@ -77,8 +78,7 @@ func (c *verifyBackupCommand) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return env.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "%s is whole. It holds %s of the network %s as of %s, up to log entry %d.\n",
-			c.Backup, words.Printable(b.Outpost), words.Printable(result.Network), words.Time(b.Made), b.Index)
+		fmt.Fprintf(w, "%s is whole. It holds %s of the network %s %s.\n", c.Backup, words.Printable(b.Outpost), words.Printable(result.Network), describeEnd(b.End()))
 		if r != nil {
 			fmt.Fprintf(w, "%s can be restored from it.\n", r.Name())
 		}

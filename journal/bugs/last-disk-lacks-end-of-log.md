@@ -7,7 +7,7 @@
 **Cause.** What is left of a log is a sound log. The second record of its end, `state-of-log`, was read only after a read error.
 
 **Fix.** Every copy of a data folder compares the two, and stops if the log is more than one write behind. One write may be a power cut's, and nobody was told of that one.
-The error says how to go on with what is left, since that may still be the best copy.
+The error says how to go on with what is left, since that may still be the best copy. `backup compare` only reads, and takes the log as it is.
 
 **Test.** `raftgroup.TestALastDiskThatLacksTheEndOfItsLogIsRefused` failed before.
 

@@ -25,6 +25,7 @@ With no record, a reference still pays again in these cases.
 | The token may not see the old payer | A holder must not learn what other accounts have paid, and a gateway's token is good at one outpost |
 | The old payment has not arrived, or is not yet made | Only a round trip to every outpost before each sheet could tell |
 | The payee, amount or memo changed too, or 5 days have passed | Nothing then names the old payer, and trying every account takes 60,000 look-ups a row |
+| The old payer's outpost dated it over 5 days early, after a power cut, and is not the new payer's | A search leaves out only its own outpost's leaps. A test with two ledgers showed this. To another outpost that leap looks like a blackout, and if those didn't count either, each sheet would search a whole conjunction's payments for 5 days after it |
 | Rows times look-alike payers exceed a million | The run warns that it did not check them |
 
 Refusing in place of guessing was weighed again for the first case, which is the script's. The second run's requests are byte for byte those of another holder who

@@ -18,6 +18,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
 const backupFile = "backup.toml"
@@ -34,6 +35,8 @@ type Backup struct {
 	// data they found, so their backups may not be of the outpost that they name. Nor has a
 	// backup one if nothing proved whose data its source was.
 	Checksum *uint32 `toml:"checksum"`
+	// Term is that command's. Only VerifyBackup sets it.
+	Term uint64 `toml:"-"`
 	// Data is the folder of the copy itself.
 	Data string `toml:"-"`
 	// Unproven says that the copy fits the outpost, but only the folder that it came from says that it is the outpost's.
@@ -42,6 +45,11 @@ type Backup struct {
 
 func (r *Replica) backupAt(data string) Backup {
 	return Backup{Network: identity(r.Network), Outpost: r.Network.Name(r.Home), Data: data}
+}
+
+// End is how far a backup goes that VerifyBackup has described.
+func (b *Backup) End() End {
+	return End{At: b.Made, Point: raftlog.Point{Term: b.Term, Index: b.Index}}
 }
 
 // NetworkID is the network's id, without the rest of its identity.
@@ -130,8 +138,8 @@ func (r *Replica) Salvage(to string, checkEnded func(Backup) error) (Backup, err
 
 // End is how far some data goes: the date of its last command, and its last log entry.
 type End struct {
-	At    time.Time
-	Index uint64
+	At time.Time
+	raftlog.Point
 	// Waiting means that it ends in a restore that has not been agreed, which adds to its log, and not to its payments.
 	Waiting bool
 	// restored says that the data shows the start of a restore.
@@ -141,11 +149,11 @@ type End struct {
 // EndOf finds the end of a data folder that nothing is writing.
 func (r *Replica) EndOf(data string) (End, error) {
 	last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}
-	index, err := raftgroup.LastHeld(vfs.Default, data)
+	point, err := raftgroup.LastHeld(vfs.Default, data)
 	if err == nil {
 		err = survey(data, &last)
 	}
-	return End{r.Anchor.wallAt(last.Time, r.Network.Speed), index, last.Waiting(), last.Restored}, err
+	return End{r.Anchor.wallAt(last.Time, r.Network.Speed), point, last.Waiting(), last.Restored}, err
 }
 
 // backUp has export fill the Data of a new backup, and set its Made and Index.
@@ -199,7 +207,11 @@ func VerifyBackup(dir string) (b Backup, err error) {
 	case b.Made.IsZero():
 		err = disk.Corruptf("%s is cut short", backupFile)
 	default:
-		err = raftgroup.Verify(vfs.Default, b.Data, b.Index)
+		if err = raftgroup.Verify(vfs.Default, b.Data, b.Index); err == nil {
+			var last raftlog.Point
+			last, err = raftgroup.LastHeld(vfs.Default, b.Data)
+			b.Term = last.Term
+		}
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
 		err = fmt.Errorf("%s is not a whole backup: %w; copy it again from where it came, or use another", dir, err)

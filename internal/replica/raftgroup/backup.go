@@ -94,7 +94,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 // Replay gives a machine all that Salvage would save of dir, and leaves it
 // open. The machine works in a copy, in the new folder scratch.
 func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) error, apply func(index uint64, data []byte) error) error {
-	if _, err := Salvage(fs, dir, scratch); err != nil {
+	if _, err := export(fs, dir, scratch, copying{wholeLog: true, asItIs: true}); err != nil {
 		return err
 	}
 	return Scan(fs, scratch, open, apply)
@@ -103,6 +103,8 @@ func Replay(fs vfs.FS, dir, scratch string, open func(dir string, s *Snapshot) e
 // copying says how a copy differs from its source.
 type copying struct {
 	wholeLog bool
+	// asItIs takes a log that lacks its end, for a copy that is only read.
+	asItIs bool
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
 	doubt       uint64
@@ -154,7 +156,7 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		return 0, err
 	}
 	defer in.Close()
-	if err := from.checkLogEnd(recorded, in); err != nil {
+	if err := from.checkLogEnd(recorded, in); err != nil && !c.asItIs {
 		return 0, err
 	}
 	commit, end, err := logEnds(in, snapshot)

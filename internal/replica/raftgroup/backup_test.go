@@ -238,7 +238,25 @@ func TestALastDiskThatLacksTheEndOfItsLogIsRefused(t *testing.T) {
 	err = raftgroup.Restore(last.disk, "/restored", raftgroup.Restoration{From: dataDir, Replicas: 3, Lineage: 7})
 	c.require(errors.Is(err, disk.ErrCorrupt), "its restore gave %v", err)
 
+	_, read := c.replayed(last, dataDir)
+	c.require(len(read) > 0, "what is left can't be compared")
+
 	c.must(last.disk.Remove(dataDir + "/state-of-log"))
 	left, err := raftgroup.Salvage(last.disk, dataDir, backupDir)
 	c.require(err == nil && left < whole, "once the loss is accepted, its backup has %d of %d entries: %v", left, whole, err)
+}
+
+func TestADeposedLeadersLongerLogEndsEarlier(t *testing.T) {
+	c := startedCluster(t, 1, 3)
+	deposed := c.awaitLeader()
+	deposed.isolate(true)
+	for range 20 {
+		c.propose(deposed)
+	}
+	c.await(10*time.Second, "another leader", func() bool { return c.leader() != nil && c.leader() != deposed })
+	c.commit(1)
+	stale, err := raftgroup.LastHeld(deposed.disk, dataDir)
+	c.must(err)
+	newer, err := raftgroup.LastHeld(c.leader().disk, dataDir)
+	c.require(err == nil && stale.Index > newer.Index && stale.Less(newer), "the logs end at %+v and %+v: %v", stale, newer, err)
 }

@@ -54,7 +54,7 @@ func (f folder) checkLogEnd(recorded logEnd, log *raftlog.Log) error {
 		return nil
 	}
 	return disk.Corruptf("%s ends at entry %d, and had reached %d, so its newest files are missing or cut short; put them back, "+
-		"or else remove %s to go on without the payments in them", f.path(logName), log.Last().Index, recorded.LastIndex, f.path(logEndName))
+		"or else remove %s, from a copy of the replica's folder if need be, to go on without the payments in them", f.path(logName), log.Last().Index, recorded.LastIndex, f.path(logEndName))
 }
 
 // writeRecord makes a record durable, and the log's new end too. After a crash either may be a write ahead of the other,

@@ -52,13 +52,15 @@ func LastCommitted(fs vfs.FS, dir string) (index uint64, err error) {
 	return index, err
 }
 
-// LastHeld is the index up to which Salvage would copy dir.
-func LastHeld(fs vfs.FS, dir string) (index uint64, err error) {
-	err = folder{fs, dir}.inspect(func(_ *stored, _ *raftlog.Log, _, end uint64) error {
-		index = end
+// LastHeld is the last entry that Salvage would copy of dir. Of two logs of one group, the one that ends later has all that the other has committed.
+func LastHeld(fs vfs.FS, dir string) (last raftlog.Point, err error) {
+	err = folder{fs, dir}.inspect(func(s *stored, log *raftlog.Log, _, end uint64) error {
+		if last = s.point; end > last.Index {
+			last = log.Last()
+		}
 		return nil
 	})
-	return index, err
+	return last, err
 }
 
 // StateOf gives the state of a stopped replica's disk, as its witness would have it. If the error
