@@ -35,9 +35,25 @@ func (t *textTable) splitAmount(cells []string, line string) error {
 	return fmt.Errorf("%s,%s is ambiguous: it may be one amount or two cells; write amounts with a point and two decimals, such as 1250.00", whole, rest)
 }
 
-// typed reports whether a line has a space between the separator and a cell, which no spreadsheet writes.
-func (t *textTable) typed(line, cell string) bool {
-	return strings.Contains(line, string(t.Separator)+" "+cell)
+var quotedText = regexp.MustCompile(`"[^"]*"`)
+
+// spacing gives a line without the text in its quotes, and with one space for each run of blanks.
+func spacing(line string) string {
+	if strings.Contains(line, `"`) {
+		line = quotedText.ReplaceAllString(line, `""`)
+	}
+	return strings.Join(strings.FieldsFunc(line, delimited.Blank), " ")
+}
+
+// typed reports whether a line has blanks beside a separator, which no spreadsheet adds.
+func (t *textTable) typed(line string) bool {
+	line = spacing(line)
+	return strings.Contains(line, string(t.Separator)+" ") || strings.Contains(line, " "+string(t.Separator))
+}
+
+// indented reports whether a line has blanks between the separator and a cell.
+func (t *textTable) indented(line, cell string) bool {
+	return strings.Contains(spacing(line), string(t.Separator)+" "+spacing(cell))
 }
 
 // resemblesAmount reports whether a person could take a cell for a sum of money, even one that would be refused.

@@ -58,7 +58,7 @@ const (
 	inNumber              // 1,250.00
 )
 
-func (t *textTable) jointOf(line, a, b string, formA, formB form) joint {
+func (t *textTable) jointOf(line, a, b string, formA, formB form, typed bool) joint {
 	switch {
 	case t.Separator == '\t' || !t.unquoted(line, a, b):
 		return apart
@@ -66,7 +66,7 @@ func (t *textTable) jointOf(line, a, b string, formA, formB form) joint {
 		return oddly
 	case t.Separator == ',' && strings.Contains(line, a+","+b) && (goesOnInThousands.MatchString(b) && endsInThousands.MatchString(a) || goesOnInCents.MatchString(b) && endsWhole.MatchString(a)):
 		return inNumber
-	case formB == textForm, t.typed(line, b) && !t.typed(line, a), endsInCents.MatchString(a), formB == wholeForm && digitsEnd(a):
+	case formB == textForm, typed && t.indented(line, b) && !t.indented(line, a), endsInCents.MatchString(a), formB == wholeForm && digitsEnd(a):
 		return inText
 	case formB == wholeForm:
 		return barely
@@ -91,11 +91,12 @@ func (s shape) form(i int) form {
 
 // habits is how a file's rows are written. Its columns count from the first after the accounts.
 type habits struct {
-	first  int  // that column's place
-	ragged bool // some row has more or fewer cells than the header
-	rows   int
-	held   []columnHabit
-	shapes map[shape][]doubt // with the rows that have a number after their amount
+	first     int  // that column's place
+	ragged    bool // some row has more or fewer cells than the header
+	typedRows int
+	rows      int
+	held      []columnHabit
+	shapes    map[shape][]doubt // with the rows that have a number after their amount
 }
 
 type columnHabit struct {
@@ -107,7 +108,7 @@ type columnHabit struct {
 type doubt struct {
 	row, column   int
 	amount, other string
-	typed         bool // it has a space after a separator, so no spreadsheet saved it
+	typed         bool // its own row has blanks beside a separator
 }
 
 func (t *textTable) note(row int, cells []string, first int, line string) {
@@ -118,13 +119,16 @@ func (t *textTable) note(row int, cells []string, first int, line string) {
 	t.ragged = t.ragged || len(cells) != len(t.names)
 	cells = cells[first:min(len(cells), len(t.names))]
 	place := t.places[t.amount] - first
-	typed := slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && t.typed(line, cell) })
+	typed := t.typed(line)
+	if typed {
+		t.typedRows++
+	}
 	var s []byte
 	var doubts []doubt
 	for i, cell := range cells {
 		j, f := apart, formOf(cell)
 		if i > 0 {
-			j = t.jointOf(line, cells[i-1], cell, form(s[len(s)-1]), f)
+			j = t.jointOf(line, cells[i-1], cell, form(s[len(s)-1]), f, typed)
 		}
 		s = append(s, byte(j), byte(f))
 		if t.held[i].forms |= f; f&numberForm != 0 {
@@ -154,7 +158,7 @@ func (t *textTable) stray(s shape, later int) bool {
 func (t *textTable) readsOtherwise(s shape, later int, least joint) bool {
 	place := t.places[t.amount] - t.first
 	stray := later == place+1 && t.stray(s, later)
-	if stray && s.form(later) != wholeForm {
+	if stray && s.form(later) != wholeForm && t.held[later].forms&textForm != 0 {
 		least = oddly
 	}
 	reached := make([]bool, later+1) // so many cells can fill the columns so far
@@ -195,7 +199,7 @@ func (t *textTable) even(later int) bool {
 			return false
 		}
 	}
-	return !t.ragged
+	return !t.ragged && 2*t.typedRows < t.rows // a few saved cells may end in a space
 }
 
 // verdicts has what the whole file says about its shapes.

@@ -11,7 +11,7 @@ var (
 	// currencySign matches the signs and short names of whole units. It leaves out those of fractions, such as ¢, and the likes of k€ and T€.
 	currencySign = regexp.MustCompile(`^([^\P{Sc}¢￠₥₰]|(US|CA?|AU?|NZ|HK|S|R|NT|MX|Mex|RD|J|TT|BZ|N|EC|FJ)\$|\$U|(CN|JP)¥|` +
 		`([Kk]r|S?Fr|Rs|Rp|RM|R|TL|Ft|zł|Kč|lei|руб|р|грн|лв|[Ee]uros?|[Dd]ollars?|円|元|원|` +
-		`[SB]/|[KTU][Ss]h|Ph[pP]|kn|KM|Bs|Gs|Tk|Br|Kz|F ?CFA|CFA|[Dd]in|дин|ден|Lekë?|сом|сум|đ|บาท|रु|ریال|د\.[إكمجتباع]|ر\.[سقع]|ج\.م|ل\.ل)\.?)?$`)
+		`S/|B/\.|[KTU][Ss]h|Ph[pP]|kn|KM|Bs|Gs|Tk|Br|Kz|F ?CFA|CFA|[Dd]in|дин|ден|Lekë?|сом|сум|đ|บาท|रु|ریال|د\.[إكمجتباع]|ر\.[سقع]|ج\.م|ل\.ل)\.?)?$`)
 	noCents = regexp.MustCompile(`^[.,][-–—]*`) // as in 310.–
 )
 
