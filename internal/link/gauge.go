@@ -20,6 +20,7 @@ type delayGauge struct {
 	ahead    []time.Duration
 	beaconAt time.Duration // when the last came
 	lastSent entry.Time    // its clock
+	inStep   int           // how many in a row have taken as long as the one before
 	skew     time.Duration // how far the sender's clock is ahead of ours
 	skewSeen bool
 	// ownAhead is how far our outpost's clock was ahead of this process's time, and jumpedTo is its
@@ -40,11 +41,19 @@ func (g *delayGauge) seen(now time.Duration) entry.Time {
 }
 
 // onTime reports whether a beacon took as long to come as the one before. Those that waited for a paused
-// process are read all at once, and say nothing of the link.
-func (r *receiver) onTime(b beacon, now time.Duration) bool {
+// process are read all at once, and say nothing of the link. But a stall between two of them can look like
+// their spacing. Waiting only makes a beacon late, so one that says the link is now longer needs a run of others.
+func (r *receiver) onTime(b beacon, clock entry.Time, now time.Duration) bool {
+	const run = 4 // a longer one would outlast the sender's wait for it (awaitsBeacon)
 	sentApart, cameApart := b.clock.Sub(r.lastSent), now-r.beaconAt
 	r.lastSent, r.beaconAt = b.clock, now
-	return (cameApart - sentApart).Abs() <= min(sentApart, r.timing.round)/2
+	if (cameApart - sentApart).Abs() > min(sentApart, r.timing.round)/2 {
+		r.inStep = 0
+		return false
+	}
+	r.inStep++
+	late := clock.Sub(b.clock) + r.skew - time.Duration(r.lightTime.Load())
+	return r.inStep >= run || late <= r.link.Jitter+r.timing.round
 }
 
 // measureDelay takes a beacon that came when our outpost's clock read clock.
@@ -83,8 +92,8 @@ func (r *receiver) hearBeacon(shard frame.Shard, now time.Duration) error {
 	}
 	r.reverse, r.reverseAt = b.reverse, now
 	r.followPace(b.pace)
-	if r.onTime(b, now) {
-		r.measureDelay(b, r.clock(), now)
+	if clock := r.clock(); r.onTime(b, clock, now) {
+		r.measureDelay(b, clock, now)
 	}
 	return nil
 }

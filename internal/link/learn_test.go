@@ -170,3 +170,28 @@ func TestBeaconsThatWaitedOutAPauseChangeNoDelay(t *testing.T) {
 		}
 	}
 }
+
+// A paused process reads the beacons that waited. If it stalls again between two, the second seems to be on time.
+func TestBeaconsThatWaitedChangeNoDelayAfterMoreStalls(t *testing.T) {
+	t.Parallel()
+	const delay, pause = 5 * time.Minute, 20 * time.Minute
+	w := newWorld(t, pair(delay, 2e6), 1, 1, Options{})
+	w.run(3 * delay)
+	far := w.outposts[earth2].leader
+	r, paused := far.in[earth1], far.Clock().Add(-delay)
+	w.setChannelDark(bothWays, true)
+	w.run(pause)
+	r.ahead = nil // as after any silence
+	for i := range time.Duration(12) {
+		waited := beacon{clock: paused.Add(i * far.timing.round), pace: 2e6}
+		if err := r.hearBeacon(waited.shard(), w.now()); err != nil {
+			t.Fatal(err)
+		}
+		if r.delay > delay+5*time.Second {
+			t.Fatalf("after %d beacons the delay is measured as %v, where it is %v", i+1, r.delay, delay)
+		}
+		if i%4 != 3 {
+			w.run(far.timing.round)
+		}
+	}
+}

@@ -11,6 +11,16 @@ which the kernel's time of arrival would not. Holding the lead to the plan's del
 
 **Cost.** A delay that changed in a blackout is learned from the second beacon, 10 s later.
 
-**Still open.** On a host with a load of 300, the script once showed stamps 32 minutes ahead again, and the lead came back after 8 minutes. The run was not traced. The likely cause is a second stall, of about
-one beacon's spacing, between two beacons that had waited. The later one then seems on time, and after a silence no earlier beacon outvotes it. `TestKnownIssueABeaconThatWaitedCountsAfterASecondStall` does that, with a pause of 20 minutes.
-Asking for several on time in a row should cure it. That changes when every link learns its delay, and there was no time left to test it.
+## A second stall
+
+On a host with a load of 300, the script once showed stamps 32 minutes ahead again. That run was not traced. But a second stall, of about one beacon's spacing, between two beacons that had waited makes the later one
+seem on time, and after a silence no earlier beacon outvotes it. A test that does so measured 25 minutes for 5.
+
+**Fix.** Waiting can only make a beacon late. So one that says that the link is longer than is known counts only as the fourth in a row to be on time. Any other counts as before. It now takes four stalls in a row, each of
+5 to 15 s, which is a process that really reads its link that late for 40 s.
+
+The kernel's time of arrival, or asking whether the socket had just been empty, would cover only a replica's own socket. Neither shows a wait in the receiver, which passes datagrams on unchanged.
+
+**Test.** `TestBeaconsThatWaitedChangeNoDelayAfterMoreStalls` is the test that was marked, with up to three stalls in a row in place of one. It failed without the fix.
+
+**Cost.** A delay that grew in a blackout is learned from the fifth beacon, 30 s later than before.
