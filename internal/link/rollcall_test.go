@@ -60,6 +60,25 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{time.Second, 3 * time.Minute} {
+		w := production(t, 2, delay, true, nil)
+		w.run(3*delay + 2*time.Minute)
+		down := w.outposts[earth1].replicas[2].process
+		down.Pause()
+		w.run(2 * time.Minute)
+		outageAt(0, 15*time.Minute, forwardOnly)(w)
+		w.run(10 * time.Second)
+		down.Resume()
+		for range 25 * 60 {
+			if w.run(time.Second); len(w.unanswered(15*time.Second)) > 0 {
+				t.Fatalf("%v away, at %v, slots %v are unanswered", delay, w.now(), w.unanswered(0))
+			}
+		}
+	}
+}
+
 func TestLossAloneHardlyEverMakesASlotMissed(t *testing.T) {
 	for _, loss := range []float64{0.001, 0.02, 0.15, 0.4} {
 		var r roll
