@@ -20,9 +20,12 @@ import (
 
 const (
 	groupsFormat, partialGroupsFormat = 3, 4
-	// The smallest group has 1/groupSizes of the blocks of the largest, and up to 1/urgentSizes it is
+	// The smallest group has 1/groupSizes of Options.GroupBlocks. One of up to 1/urgentSizes of a link's largest is
 	// urgent.
 	groupSizes, urgentSizes = 64, 8
+	// Groups are made up to mostShrink times smaller, until one of each stream takes at most longestTurn. A weave of Mars's
+	// links then has two of each. Smaller groups need more margin, and longer reports (journal/bugs/two-narrow-links.md).
+	longestTurn, mostShrink = 4 * time.Minute, 4
 	// A link weaves as many groups as take 1/weavesPerDelay of its light time, up to maxWeave. An outage
 	// then takes a little from each, which a few extra shards make up for. The price is that the
 	// receiver gets them all at once (journal/groups.md).
@@ -46,7 +49,7 @@ type groupLane struct {
 	repeating   bool // it has started the backlog over in this silence
 	landedBy    *report
 	swamped     bool        // a group of this backlog was sent all that it lacked, and got under half
-	rested      []spans.Set // by stream: what was held when the last planned gap ended
+	rested      []spans.Set // by stream: what waited through the last planned gap or blackout
 }
 
 type sentGroup struct {
@@ -60,8 +63,11 @@ type sentGroup struct {
 
 // begun reports whether the far end has any of the group, or is expected to.
 func (g *sentGroup) begun(doubts []policy.Span) bool {
-	return g.layout != nil && (g.Lacks < g.layout.Shards || g.Counted(doubts) > 0)
+	return g.partlyKept() || g.layout != nil && g.Counted(doubts) > 0
 }
+
+// partlyKept reports whether a report has shown any of the group.
+func (g *sentGroup) partlyKept() bool { return g.layout != nil && g.Lacks < g.layout.Shards }
 
 func (s *sender) groupShardSize() int { return (s.link.DatagramBytes() - frame.GroupOverhead) &^ 1 }
 
@@ -69,9 +75,27 @@ func (s *sender) estimatedShards(entries entry.Number) int {
 	return min(s.ShardsFor(int(s.use.bytesPerEntry()*float64(entries))+1), group.MaxShards)
 }
 
+// groupBlocksTo is the most blocks in a group for an outpost. Finality there waits for a group of every stream, so
+// groups are smaller if its links are narrow. This uses only the network file, so every sender gets the same answer.
+func (l *Links) groupBlocksTo(far entry.Outpost) int {
+	const bytesPerBlock = 4.2 * block.Size // journal/catch-up.md
+	var fastest int64
+	for _, link := range l.Network.Links {
+		if link.To == far {
+			fastest = max(fastest, link.Rate)
+		}
+	}
+	blockOfEach := pace.Transmission(len(l.in)-1, float64(fastest)/8/bytesPerBlock)
+	blocks := l.Options.GroupBlocks
+	for blocks > max(l.Options.GroupBlocks/mostShrink, 1) && time.Duration(blocks)*blockOfEach > longestTurn {
+		blocks /= 2
+	}
+	return blocks
+}
+
 // largestGroup estimates the shards of a group of the most blocks.
 func (s *sender) largestGroup() int {
-	return s.estimatedShards(entry.Number(s.Options.GroupBlocks * block.Size))
+	return s.estimatedShards(entry.Number(s.groupBlocks * block.Size))
 }
 
 func (s *sender) runShards() int {
@@ -116,9 +140,6 @@ func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []span
 	// Joining groups gives up what has arrived of them. So it waits until all is about to be sent again anyway, on
 	// a link that seems dark. One that is only unheard is probably lit, and joins them only to keep their number down.
 	afresh := s.cutAt != s.policy.Repeats && (s.belief.outage() || len(s.groups) > kept.MaxGroups/2)
-	if afresh {
-		doubts = []policy.Span{{Start: -pending, End: pending}}
-	}
 	s.cutAt, s.repeating = s.policy.Repeats, s.repeating || s.cutAt != s.policy.Repeats
 	s.groups = slices.DeleteFunc(s.groups, func(g *sentGroup) bool {
 		if !s.sendable(g) {
@@ -126,7 +147,9 @@ func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []span
 		}
 		// The oldest entries keep their cell too, if it would otherwise change with every entry that their stream gains.
 		oldest := g.cell.Partial() && g.layout != nil && g.cell.Entries().First <= s.farHolds(g.cell.Stream).Prefix()+1
-		if !g.begun(doubts) && !oldest {
+		// The newest don't join. The link may be back, and live entries that it has lost must not wait for a large group.
+		joins := afresh && !g.partlyKept() && s.ages.held[0][g.cell.Stream].Covers(g.cell.Entries())
+		if (joins || !g.begun(doubts)) && !oldest {
 			idle[g.cell] = g
 			return true
 		}
@@ -136,7 +159,7 @@ func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []span
 	if !bytes.Equal(s.labels, s.groupLabels) || len(s.groups)+len(idle) == 0 && len(unsent) == 0 {
 		s.groupLabels, s.oversize = s.labels, nil
 	}
-	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.Options.GroupBlocks, Oversize: s.oversize}
+	grid := group.Grid{Least: max(s.Options.GroupBlocks/groupSizes, 1), Most: s.groupBlocks, Oversize: s.oversize}
 	portions := slices.Repeat([]portion{{to: 1}}, len(s.in))
 	add := func(stream entry.Outpost, cells []group.Cell) {
 		for _, cell := range cells {
@@ -161,18 +184,22 @@ func (s *sender) regroup(unsent []selection, unsure []spans.Set) (grouped []span
 		}
 	}
 	for _, g := range s.groups {
-		g.Urgent = g.Urgent && !afresh || s.urgent(g.cell)
+		g.Urgent = g.Urgent && !afresh && !s.waited(g.cell) || s.urgent(g.cell)
 	}
 	s.sortGroups(portions)
 	return grouped
 }
 
 // urgent reports whether a cell may hold entries that the live lane has lost. Those make small cells, or lie
-// within a largest cell's length of their stream's end. What waited through a planned gap was never live.
+// within Options.GroupBlocks of their stream's end.
 func (s *sender) urgent(c group.Cell) bool {
-	most := s.Options.GroupBlocks
-	newest := s.held[c.Stream].Prefix() < c.Entries().First+entry.Number(most*block.Size)
-	return c.Blocks() <= most/urgentSizes || newest && (s.rested == nil || !s.rested[c.Stream].Covers(c.Entries()))
+	newest := s.held[c.Stream].Prefix() < c.Entries().First+entry.Number(s.Options.GroupBlocks*block.Size)
+	return c.Blocks() <= s.groupBlocks/urgentSizes || newest && !s.waited(c)
+}
+
+// waited reports whether all of a cell waited through a planned gap or a blackout, and so was never live.
+func (s *sender) waited(c group.Cell) bool {
+	return s.rested != nil && s.rested[c.Stream].Covers(c.Entries())
 }
 
 func (s *sender) newGroup(cell group.Cell) *sentGroup {

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/link/frame"
 	"meridian.example/meridian/internal/link/policy"
+	"meridian.example/meridian/internal/storage/block"
 )
 
 var linkSeeds = flag.Uint64("link-seeds", 2, "how many seeds TestAnyLinkDeliversNearItsFloor runs")
@@ -317,5 +320,43 @@ func TestAPlannedRateIsOverruledOnlyIfItIsTooLow(t *testing.T) {
 	right, offered := wait(rate, planned, plan, 5*time.Minute)
 	if atMost(t, "delivery with the right rate", right, scale(filed, 1.1)); offered > trialPace*planned {
 		t.Errorf("a link whose plan is right was sent %.0f bit/s", offered)
+	}
+}
+
+func TestWhatWaitedThroughABlackoutIsSentOldestFirst(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Minute
+	w := newWorld(t, pair(delay, 250_000), 1, 1, Options{GroupBlocks: 64})
+	w.rate = 0
+	w.run(2 * delay)
+	w.setChannelDark(bothWays, true)
+	w.run(2 * delay)
+	w.grow(earth1, 4096*block.Size)
+	w.run(3 * delay)
+	w.setChannelDark(bothWays, false)
+	w.run(delay + 30*time.Second)
+	s := w.outposts[earth1].leader.out[0]
+	w.until(delay, func() bool { return s.state != silent })
+	if newest := slices.MaxFunc(s.groups, func(a, b *sentGroup) int { return cmp.Compare(a.cell.Middle, b.cell.Middle) }); newest.Urgent {
+		t.Errorf("the newest of %d groups goes ahead of the oldest, though it has no live entries", len(s.groups))
+	}
+}
+
+// The sender can't know whether its link is back. If so, and it is slow, a large group would hold up these entries for long.
+func TestTheNewestEntriesStayInSmallGroupsWhileALinkSeemsDark(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Minute
+	w := newWorld(t, pair(delay, 500_000), 1, 1, Options{})
+	w.rate, w.outposts[earth1].share, w.outposts[earth2].share = 1000, 1, 0
+	w.run(2 * delay)
+	w.setChannelDark(bothWays, true)
+	s := w.outposts[earth1].leader.out[0]
+	for end := w.now() + 10*delay; w.now() < end; w.run(5 * time.Second) {
+		older := w.outposts[earth1].streams().Count(earth1) - entry.Number(w.rate*delay.Seconds())
+		for _, g := range s.groups {
+			if g.cell.Entries().Last > older && g.cell.Blocks() > 8 {
+				t.Fatalf("at %v, entries of the last light time are in a group of %d blocks", w.now(), g.cell.Blocks())
+			}
+		}
 	}
 }

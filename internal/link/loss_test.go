@@ -41,3 +41,25 @@ func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
 		t.Errorf("it expects to lose %.2f after 20 minutes of darkness, and %.2f hours later", soon, s.loss().Rate)
 	}
 }
+
+// If the sender took the link for healthy, even for a moment, it would write off what it has sent (policy.Link.discount).
+func TestTheFirstReportsOfASlowLinkDoNotMakeItLookHealthy(t *testing.T) {
+	t.Parallel()
+	const delay, stated = 4 * time.Minute, 250_000
+	w := newWorld(t, pair(delay, stated), 1, 1, Options{})
+	w.rate = 0
+	w.run(2 * delay)
+	w.setChannelDark(bothWays, true)
+	w.setRate(stated/20, earth2)
+	w.grow(earth1, 1e7)
+	w.grow(earth2, 1e7)
+	w.run(2 * delay)
+	w.setChannelDark(bothWays, false)
+	w.run(2*delay - 30*time.Second)
+	s := w.outposts[earth1].leader.out[0]
+	for end := w.now() + 2*delay; w.now() < end; w.run(time.Second) {
+		if loss := s.loss().Rate; loss < 0.9 {
+			t.Fatalf("at %v the link is taken to lose %.2f, where it loses 0.95", w.now(), loss)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -32,4 +33,35 @@ func TestFinalityKeepsUpOnANarrowLinkWithBurstsOfLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// standstillLimit is a little more than a weave takes.
+const standstillLimit = 10 * time.Minute
+
+// longestStandstillOnTwoNarrowLinks is the longest that Mars gains none of earth-1's entries in order, from some time
+// after the links' return until the catch-up ends.
+func longestStandstillOnTwoNarrowLinks(t *testing.T, from time.Duration) (longest time.Duration) {
+	c := conjunction{shrink: 1, loss: 0.02, rate: 250_000, payments: 60e6, lightTimes: 1.3, farOnly: true, returning: []entry.Outpost{earth1, ceres}}
+	c.inBlackout = func(w *world) { w.advise(earth1, mars, 1<<40, marsAccounts) }
+	c.during = func(w *world) {
+		w.rate = peakRate / 20
+		inOrder, start := w.outposts[mars].streams().Count(earth1), w.now()+from
+		since := start
+		var each func()
+		each = func() {
+			if n := w.outposts[mars].streams().Count(earth1); n > inOrder {
+				longest, inOrder, since = max(longest, w.now()-since), n, max(w.now(), start)
+			}
+			w.after(time.Second, each)
+		}
+		each()
+	}
+	c.run(t)
+	return longest
+}
+
+// The senders hear of the return after one light time, and what they then send arrives after another.
+func TestFinalityKeepsMovingOnTwoNarrowLinks(t *testing.T) {
+	t.Parallel()
+	atMost(t, "the longest standstill", longestStandstillOnTwoNarrowLinks(t, 2*marsLight), standstillLimit)
 }

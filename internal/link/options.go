@@ -12,7 +12,7 @@ import (
 // Options are limits of size and rate. Zero means the production default.
 type Options struct {
 	// GroupBlocks is the most blocks in a group, a power of two. Larger groups need a thinner margin
-	// against loss, but finish later. Senders share a backlog only if they agree on it.
+	// against loss, but finish later, so narrow links use fewer. Senders share a backlog only if they agree on it.
 	GroupBlocks int
 	// InboxBytes bounds what has been heard and is not yet committed.
 	InboxBytes int

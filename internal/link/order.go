@@ -47,7 +47,7 @@ type portion struct {
 
 // place spreads the largest cells evenly: those of one half alternate with those of the other.
 func (s *sender) place(c group.Cell) float64 {
-	return float64(bits.Reverse32(uint32(block.Of(c.Entries().First))/uint32(s.Options.GroupBlocks))) / (1 << 32)
+	return float64(bits.Reverse32(uint32(block.Of(c.Entries().First))/uint32(s.groupBlocks))) / (1 << 32)
 }
 
 // portionOf counts the links that are known to be lit, and any better one that may be. So the best link
@@ -111,6 +111,8 @@ func (s *sender) sortGroups(portions []portion) {
 // narrowWeave is the most groups to weave as a backlog ends. Woven groups reach the far end together, and
 // it takes in one weave while the next, a little smaller, arrives. At real speed it takes in any weave at once.
 func (s *sender) narrowWeave() int {
+	// The last weave ends almost at once, so the catch-up is longer by as long as that takes to take in.
+	const lastIntake = 15 * time.Second
 	const least = 4 // each narrower weave delays the extra shards of the others (journal/catch-up.md)
 	if s.state == silent || s.lastOutage() > 0 {
 		return maxWeave
@@ -121,5 +123,5 @@ func (s *sender) narrowWeave() int {
 			unsent++
 		}
 	}
-	return max(unsent/3, least, s.takenIn(30*time.Second)/s.largestGroup())
+	return max(unsent/3, least, s.takenIn(lastIntake)/s.largestGroup())
 }

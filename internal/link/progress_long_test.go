@@ -141,15 +141,11 @@ func TestACatchUpGetsGoingOnAVerySlowLink(t *testing.T) {
 	atMost(t, "the backlog's first entry in order", w.until(24*time.Hour, func() bool { return far.streams().Count(earth1) > before }), limit)
 }
 
-func liveWaitOnAVerySlowLink(t *testing.T) (p99 time.Duration) {
+// The sender needs one round trip to learn that its live stripes are all lost. The limit is TestFullTrouble's.
+func TestLiveEntriesWaitOneRoundTripOnAVerySlowLink(t *testing.T) {
 	w := returnsVerySlow(t)
 	w.watch()
 	w.run(3 * time.Hour)
 	far := w.outposts[earth2]
-	return far.lateness(far.seen, 0.99)
-}
-
-// The sender needs one round trip to learn that its live stripes are all lost, and then some minutes to make up for them.
-func TestLiveEntriesWaitNoSecondRoundTripOnAVerySlowLink(t *testing.T) {
-	atMost(t, "the live p99 beyond light time", liveWaitOnAVerySlowLink(t), 2*marsLight+10*time.Minute)
+	atMost(t, "the live p99 beyond light time", far.lateness(far.seen, 0.99), 2*marsLight+2*time.Minute)
 }

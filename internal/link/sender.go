@@ -24,6 +24,7 @@ type sender struct {
 	index        int // in Network.Links
 	paced        *pace.Link
 	part         int // its rank among the links to the far end
+	groupBlocks  int // the most in a group
 	use          usage
 	current      conditions   // as of the last tick
 	pace         int64        // bits a second: the stated rate, within what an emulator can carry
@@ -85,6 +86,7 @@ func (l *Links) newSender(link network.Link, key frame.Key) *sender {
 			s.part++
 		}
 	}
+	s.groupBlocks = l.groupBlocksTo(link.To)
 	s.belief.lit, s.paced = true, l.pacer.NewLink(key)
 	s.startAiming()
 	s.followConditions(l.now())

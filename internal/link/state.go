@@ -54,6 +54,9 @@ func (s *sender) observe(now time.Duration) (changed bool) {
 	case s.belief.outage():
 		s.unseen = now - s.belief.asOf
 		s.doubt(policy.Span{Start: s.belief.since, End: s.belief.asOf})
+		if s.belief.asOf-s.belief.since > s.roundTrip() { // a blackout, in which all but the newest entries are backlog
+			s.rested = s.ages.held[0]
+		}
 	case was.outage() && s.belief.lit && s.belief.since > was.since:
 		s.doubt(policy.Span{Start: was.since, End: s.belief.since})
 	case ok:

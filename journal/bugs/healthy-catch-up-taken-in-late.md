@@ -1,8 +1,13 @@
-# A healthy catch-up's last entries are taken in just over 1% late
+# The end of a healthy catch-up was taken in late
 
-Still open. `TestFullHealthy/shrink=4/links=1/484-million/dark=4.3` found it, and is marked as expected to fail. Its limit, workload and seed are unchanged.
+**Found by** the full CI run, in `TestFullHealthy/shrink=4/links=1/484-million/dark=4.3`. After [the fix for live entries](live-entries-wait-two-round-trips.md), the last entries were taken in just over 1% after the link
+was done, where the limit is 1%.
 
-The link is done after 39.9 minutes, with 56% of the entries in order, and the far end has taken them all in after 40.3. The limit is 1% more than the link's time. The run is the same every time.
+**Cause.** That fix only moved the phase of the last weave. The groups of a backlog's last weave end almost together, and the weave was allowed to be as wide as the far end takes in in 30 s. The limit at that scale is 24 s.
+So all six cases were within seconds of it, at 0.2 to 0.4 minutes.
 
-The case passed before [the fix for live entries](live-entries-wait-two-round-trips.md), and fails from that commit on. That fix made entries overdue sooner, and changed which groups go ahead of older ones.
-Which of the two does this was not traced. The fix is kept, since the old bug was worse: new payments waited 93 minutes on a very slow link.
+**Fix.** The last weave is what the far end takes in in 15 s. The six cases are now 0.1 to 0.2 minutes late. At full size the weave was already at its least of four groups, and at real speed it never narrows.
+
+**Test.** That case, which is no longer marked.
+
+**Cost.** None was measured. It is on a catch-up's path.

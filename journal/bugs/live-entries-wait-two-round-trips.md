@@ -24,10 +24,26 @@ stated 250 kbit/s, the live p99 was 93 minutes beyond light time. One round trip
 **Wrong guesses.** An earlier attempt tried the second change alone, saw no gain and took it out: the first cause hid it. Groups for a starved link's batches were left out at first, since they gained nothing here, and
 without them the test's own seed met its limit by two seconds. But at a twentieth of 2 Mbit/s (`TestFullTrouble`) they take the live p99 from 72 minutes to 45.
 
-**Tests.** `TestLiveEntriesWaitNoSecondRoundTripOnAVerySlowLink` allows 54 minutes. `policy.TestNext` has a case for the half. Only `TestFullTrouble` shows the third cause, in its case of a twentieth and 60 million payments.
+That left 43 to 52 minutes, against a target of 46. A test that allowed 54 was later run without those three changes, and failed with 93.
 
-**What is left.** Three of the eight seeds miss the target of 46 minutes, by 1 to 6. Once the loss is known, 46 minutes of live entries must cross a link that delivers 67 shards a minute, and
-they go smallest first. `TestKnownIssueLiveEntriesWaitOnAVerySlowLink` stays marked, with its seed and its limit, at 47 minutes.
+## The last minutes
 
-**Cost.** It is on a catch-up's path. That backlog took 148 to 151 minutes over the eight seeds, and 148 in the first seed before.
-[Some small catch-ups](full-size-link-tests.md) take 2 to 3% longer.
+Traces of that link, and of a twentieth of 2 Mbit/s, showed three more causes.
+
+- **Urgent groups went smallest first.** The entries that had waited longest filled whole blocks, and went after every scrap of a few shards, up to 7 minutes late. Groups that lack up to 32 shards now go oldest first.
+- **A silent sender joined the newest entries into large groups,** at the start of each lap. If the link was in fact back, and slow, 22 minutes of lost live entries could lie in a group of 64 blocks, which went after all smaller ones.
+  Whether they did hung on the lap's phase, so the first change alone took `TestFullTrouble/twentieth/60-million` from 45 minutes to 74. Entries that are younger than most of a round trip now keep their groups.
+- **The first reports made a slow link look healthy.** The sender had rightly assumed the opposite link's loss of 95%. The far end's own measure starts from the file's 2%, and takes up to 3 minutes to get there. For that moment the sender
+  believed it, wrote off 22 minutes of shards as sent for a worse link, and then sent them all again. It now keeps the opposite link's figure for the first 5 minutes, if that is clearly worse.
+
+| Link simulation | Live p99 before, minutes | After |
+|---|---|---|
+| A twentieth of 250 kbit/s, eight seeds | 43 to 52, three over 46 | 41 to 45.7 |
+| A twentieth of 2 Mbit/s, 60 million payments | 45 | 33 |
+
+On the narrow link little is left to gain. The loss is known after a round trip and two minutes of measuring, which is 46 minutes for the first entries that were lost.
+
+**Tests.** `TestLiveEntriesWaitOneRoundTripOnAVerySlowLink` is the test that was marked, with its seed and its limit of 46 minutes. It replaces the one that allowed 54. `policy.TestNext` has cases for the half and for the order.
+`TestTheNewestEntriesStayInSmallGroupsWhileALinkSeemsDark` and `TestTheFirstReportsOfASlowLinkDoNotMakeItLookHealthy` have the other two. Each failed without its fix. Only `TestFullTrouble` shows the starved link's batches.
+
+**Cost.** It is on a catch-up's path. [The full-size tests](full-size-link-tests.md) have the figures.

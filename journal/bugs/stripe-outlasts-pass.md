@@ -46,7 +46,7 @@ on a very slow link. Over eight seeds it gained nothing, and was taken out.
 | Lit for 4 minutes and dark for 2, one way, the same | 1.25 | 1.14 |
 | The 24 narrow cases of `TestFullFlap` | 1.07 to 1.34, with two over their limit | 1.07 to 1.34, with the same two |
 
-[The live p99](live-entries-wait-two-round-trips.md) was mended later. [Two narrow links](two-narrow-links.md) are still open.
+[The live p99](live-entries-wait-two-round-trips.md) was mended later, and so in part were [two narrow links](two-narrow-links.md).
 
 **Why stripes stay.** The aim was one carrier. Groups now carry everything that must not start again from nothing, but stripes have four uses that groups can't take:
 

@@ -5,7 +5,6 @@
 package kept
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -145,8 +144,8 @@ func (s *Store) Flush(limit int64, now time.Duration) (err error) {
 	return err
 }
 
-// keepWithin drops some groups until the rest take at most limit. The abandoned go first, and then those that
-// are furthest from whole, so that the others still finish.
+// keepWithin drops some groups until the rest take at most limit. The abandoned go first. Within each kind go those that are furthest
+// from whole, and then the last to have come. So the same ones stay, and finish even if a sender's lap has too many.
 func (s *Store) keepWithin(groups []*Group, limit int64, now time.Duration, size func(*Group) int64) {
 	for _, g := range groups {
 		limit -= size(g)
@@ -154,9 +153,15 @@ func (s *Store) keepWithin(groups []*Group, limit int64, now time.Duration, size
 	if limit >= 0 && len(groups) <= MaxGroups {
 		return
 	}
-	groups = slices.SortedStableFunc(slices.Values(groups), func(a, b *Group) int {
-		return cmp.Or(cmp.Compare(min(a.Touched, now-abandoned), min(b.Touched, now-abandoned)), b.Lacks-a.Lacks)
-	})
+	groups = slices.Clone(groups)
+	slices.Reverse(groups)
+	rank := func(g *Group) int {
+		if g.Touched < now-abandoned {
+			return group.MaxShards + g.Lacks
+		}
+		return g.Lacks
+	}
+	slices.SortStableFunc(groups, func(a, b *Group) int { return rank(b) - rank(a) })
 	dropped := map[*Group]bool{}
 	for ; len(groups) > MaxGroups || len(groups) > 0 && limit < 0; groups = groups[1:] {
 		limit, dropped[groups[0]] = limit+size(groups[0]), true

@@ -143,3 +143,20 @@ func TestAbandonedGroupsGoAtTheBoundAndThenThoseThatLackMost(t *testing.T) {
 		t.Errorf("kept %d groups, %v", len(s.Groups), err)
 	}
 }
+
+// A sender that gets no reports goes round a backlog of more groups than are kept, and each lap brings half of each.
+func TestSomeGroupsFinishInLapsOfTooManyGroups(t *testing.T) {
+	s, now := Open(vfs.NewMem(), "shards", 0), time.Duration(0)
+	for lap := range 2 {
+		for n := range uint32(MaxGroups * 3 / 2) {
+			now += time.Minute
+			s.Add(group.Name{Cell: group.Cell{Middle: n + 1}, Shards: 2}, lap, []byte{1, 2}, now)
+			if err := s.Flush(roomy, now); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if !slices.ContainsFunc(s.Groups, func(g *Group) bool { return g.Lacks == 0 }) {
+		t.Error("each group was dropped before its turn came again")
+	}
+}

@@ -16,10 +16,13 @@ const (
 // for every weave in flight (journal/groups.md).
 var guardedOutages = [...]time.Duration{32 * time.Second, 130 * time.Second, 310 * time.Second}
 
-// extra first makes every group proof against one short outage, and then against longer ones. The
-// last sent go first, since a report would take longest to ask for them. After that it
+// extra first makes up for any reported loss that the forecast leaves out. Next it makes every group proof against one short
+// outage, and then against longer ones. The last sent go first, since a report would take longest to ask for them. After that it
 // adds to the group that would have the least to spare after an outage like the last.
 func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
+	if best = l.shortestAsReported(groups, now); best.Reason == Extra {
+		return best
+	}
 	for _, outage := range guardedOutages {
 		for i, g := range groups {
 			if now < g.nextAt || best.Reason == Extra && g.neededAt < groups[best.Group].neededAt {
@@ -43,6 +46,27 @@ func (l Link) extra(groups []*Group, now time.Duration) (best Choice) {
 	return best
 }
 
+// shortestAsReported picks the group that is furthest short if the loss stays as reported. It may not, so
+// the groups gain by turns, and none is sent all that it would then need.
+func (l Link) shortestAsReported(groups []*Group, now time.Duration) (best Choice) {
+	if l.Reported.Rate <= l.Loss.Rate {
+		return best
+	}
+	l.Loss = l.Reported
+	least := math.Inf(1)
+	for i, g := range groups {
+		if short := l.shortfall(g); short > 0 && now >= g.nextAt {
+			if has := g.Counted(l.Silences) / l.need(g, enough); has < least {
+				best, least = Choice{Reason: Extra, Group: i, Shards: min(short, l.step(g))}, has
+			}
+		}
+	}
+	return best
+}
+
+// step is how many extra shards a group gets at a time.
+func (l Link) step(g *Group) int { return min(max(g.Lacks/extraSteps, few), l.Run) }
+
 func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Choice) {
 	least, unending := math.Inf(1), l.Silences
 	if n := len(unending); l.Silent && n > 0 {
@@ -56,7 +80,7 @@ func (l Link) leastToSpare(groups []*Group, outage, now time.Duration) (best Cho
 		left := g.Counted(l.Silences) - exposed
 		sure := min(left, g.Counted(unending))
 		if spare := (sure + (left-sure)/dubious) / l.need(g, enough); spare < least && !ongoing {
-			best, least = Choice{Reason: Extra, Group: i, Shards: min(max(g.Lacks/extraSteps, few), l.Run)}, spare
+			best, least = Choice{Reason: Extra, Group: i, Shards: l.step(g)}, spare
 		}
 	}
 	return best

@@ -24,6 +24,8 @@ const (
 	// A margin costs at most 1/dearest of its group, or a few shards. Where the loss is so heavy that
 	// this binds, a round trip is short beside the whole catch-up.
 	dearest, few = 50, 16
+	// Groups that lack up to tiny shards all take about as long, with their margins. So the oldest of them goes first.
+	tiny = 2 * few
 	// A top-up of under 1/slight of what the group lacks only follows the measured loss, and is no attempt.
 	slight = 20
 	// In one light time, a group is sent at most extrasPerDelay times over as extras, and a silent link
@@ -255,7 +257,7 @@ func weave(groups []*Group, l Link, why Reason, urgentFirst bool, wants func(*Gr
 		} else if g.queued() == 0 {
 			rank = 1
 		}
-		if rank > best || rank == 2 && g.Lacks < groups[c.Group].Lacks {
+		if rank > best || rank == 2 && max(g.Lacks, tiny) < max(groups[c.Group].Lacks, tiny) {
 			if shards := wants(g); shards > 0 {
 				best, c = rank, Choice{why, i, min(shards, l.Run), rank == 2}
 			}

@@ -30,6 +30,7 @@ func TestNext(t *testing.T) {
 		"the same again, if it is alone":             {[]*Group{flown(1000, 800, queued)}, nil, Choice{Short, 0, 240, false}},
 		"an urgent one first":                        {[]*Group{{Lacks: 1000}, {Lacks: 1000, Urgent: true}}, nil, Choice{Short, 1, 512, true}},
 		"it too, while urgent ones go for their age": {[]*Group{oldUrgent(), oldUrgent(), {Lacks: 1000}, {Lacks: 10, Urgent: true}}, nil, Choice{Short, 3, 16, true}},
+		"the oldest of the tiny urgent ones":         {[]*Group{{Lacks: 100, Urgent: true}, {Lacks: 10, Urgent: true}, {Lacks: 1, Urgent: true}}, nil, Choice{Short, 1, 16, true}},
 		"what a silence may have taken":              {[]*Group{flown(400, 430, early), flown(400, 430, late)}, []Span{{50, 200}}, Choice{Short, 1, 422, false}},
 		"extras for the least to spare":              {[]*Group{flown(1000, 1300, slowly), flown(1000, 1200, slowly)}, nil, Choice{Extra, 1, 100, false}},
 		"extras for what one outage could take":      {[]*Group{flown(400, 430, Span{0, 330 * time.Second})}, nil, Choice{Extra, 0, 34, false}},
@@ -39,6 +40,15 @@ func TestNext(t *testing.T) {
 		if got := new(Policy).Next(test.groups, link, time.Hour); got != test.want {
 			t.Errorf("%s: chose %+v, want %+v", name, got, test.want)
 		}
+	}
+}
+
+func TestExtrasFirstMakeUpForReportedLoss(t *testing.T) {
+	groups := []*Group{flown(1000, 1200, Span{0, time.Minute}), flown(1000, 1800, Span{time.Minute, 2 * time.Minute})}
+	groups[1].neededAt = 2 * time.Minute // so a guard against outages would go to it
+	link := Link{Loss: stated, Reported: erasure.Loss{Rate: 0.5}, Delay: time.Minute, Extras: true, Weave: 4, Run: 512}
+	if got, want := new(Policy).Next(groups, link, time.Hour), (Choice{Extra, 0, 100, false}); got != want {
+		t.Errorf("chose %+v, want %+v", got, want)
 	}
 }
 
