@@ -22,7 +22,7 @@ const (
 	// only below barely. The gap keeps a wavering estimate from asking for a shard at a time.
 	enough, barely = 3.5, 2.5
 	// A margin costs at most 1/dearest of its group, or a few shards. Where the loss is so heavy that
-	// this binds, a round trip is short beside the whole catch-up.
+	// this binds, a round trip is short beside the whole catch-up. Urgent groups may have more.
 	dearest, few = 50, 16
 	// Groups that lack up to tiny shards all take about as long, with their margins. So the oldest of them goes first.
 	tiny = 2 * few
@@ -156,8 +156,11 @@ func (l Link) need(g *Group, deviations float64) float64 {
 	if g.Lacks == 0 {
 		return 0
 	}
-	loss := l.lossFor(g)
-	margin := min(loss.Deviation(g.Lacks)+1, float64(g.Lacks/dearest+few)/enough) * deviations
+	loss, most := l.lossFor(g), float64(g.Lacks/dearest+few)/enough
+	if g.Urgent { // a round trip is long for live entries, so they get the deviation of any loss that comes singly
+		most = max(most, math.Sqrt(float64(g.Lacks)))
+	}
+	margin := min(loss.Deviation(g.Lacks)+1, most) * deviations
 	return (float64(g.Lacks) + margin) / (1 - loss.Rate)
 }
 

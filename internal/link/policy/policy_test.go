@@ -52,6 +52,28 @@ func TestExtrasFirstMakeUpForReportedLoss(t *testing.T) {
 	}
 }
 
+func TestUrgentGroupsSeldomFallShortAtHeavyLoss(t *testing.T) {
+	const arrives, trials = 0.05, 2000
+	link, random := Link{Loss: stated, Reported: erasure.Loss{Rate: 1 - arrives}}, rand.New(rand.NewPCG(1, 2))
+	for _, lacks := range []int{13, 51, 203} {
+		short := 0
+		for range trials {
+			got := 0
+			for range link.whole(&Group{Lacks: lacks, Urgent: true}) {
+				if random.Float64() < arrives {
+					got++
+				}
+			}
+			if got < lacks {
+				short++
+			}
+		}
+		if short > trials/200 {
+			t.Errorf("%d of %d groups of %d shards fell short", short, trials, lacks)
+		}
+	}
+}
+
 func TestForecastFollowsASteepRiseOnlyOnceItHasLasted(t *testing.T) {
 	var f Forecast
 	for _, step := range []struct {
