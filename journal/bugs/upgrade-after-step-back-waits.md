@@ -1,6 +1,7 @@
 # After a step back and a reboot, the next upgrade waited for every peer
 
-**This fix has since been undone,** with its tests. Every upgrade now waits for all the peers, since [not waiting could lose payments](old-machine-beside-an-unaware-peer.md).
+**Open again, and wider.** The fix below was undone, since [not waiting could lose payments](old-machine-beside-an-unaware-peer.md). Until format 4, every start now waits for all the peers or a vouch.
+An old machine looks just like the right one to a peer that missed the move, so no rule can spare the wait in every case. The first test below is now `TestKnownIssueAnUpgradeWaitsForAPeerThatIsDown`, which is expected to fail. The second still passes.
 
 **Found by** a tester, which was a model, on real processes. A replica was upgraded, went back to the third release, and its machine rebooted. Upgraded again while a peer was down, it waited for that peer or a vouch,
 and the outpost took no payments. Nothing was lost.

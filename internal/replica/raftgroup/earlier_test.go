@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/replica/raftgroup"
 	"meridian.example/meridian/internal/replica/raftgroup/witness"
 )
@@ -379,4 +380,73 @@ func TestAMajorityRestartsAloneOnceTheFormatHasRisen(t *testing.T) {
 	c.kill(c.nodes...)
 	c.start(c.nodes[1:]...)
 	c.converge()
+}
+
+// Both went back, so the one that is upgraded again never heard the other do so.
+func TestPeerThatSteppedBackUnheardIsNotIgnored(t *testing.T) {
+	c := thirdCluster(t, 1, 3)
+	c.upgradeInTurn(c.nodes...)
+	c.sim.Run(time.Second)
+	c.kill(c.nodes...)
+	c.upgrade(c.nodes[0])
+	c.sim.Run(time.Second)
+	c.kill(c.nodes[0])
+	c.start(c.nodes[0])
+	c.startThird(c.nodes[1:]...)
+	c.converge()
+}
+
+// An old copy with an earlier release's witness is told of the later placement, and stores it. That doesn't make it its own.
+func TestInheritedWitnessDoesNotTakeALaterPlacement(t *testing.T) {
+	c := thirdCluster(t, 1, 3)
+	c.upgradeInTurn(c.nodes...)
+	moved, holder, behind := c.nodes[0], c.nodes[1], c.nodes[2]
+	first := c.move(moved)
+	c.start(moved)
+	c.converge()
+	c.stepBack(behind)
+	c.converge()
+	c.kill(behind)
+	c.commit(20)
+	c.moveBack(moved, first)
+	c.upgrade(moved)
+	c.sim.Run(time.Second)
+	c.kill(moved, holder)
+	c.start(moved)
+	c.startThird(behind)
+	c.requireNoService(moved, behind)
+	c.start(holder)
+	c.converge()
+}
+
+// It is the price of counting every start before format 4 as a reboot. The replica's peer has either release.
+func TestKnownIssueAnUpgradeWaitsForAPeerThatIsDown(t *testing.T) {
+	for _, peerToo := range []bool{false, true} {
+		c := thirdCluster(t, 1, 3)
+		c.upgradeInTurn(c.nodes...)
+		upgraded, peer, absent := c.nodes[0], c.nodes[1], c.nodes[2]
+		first := c.move(upgraded)
+		c.stepBack(upgraded)
+		if peerToo {
+			c.stepBack(peer)
+		}
+		c.converge()
+		c.sim.Run(time.Second)
+		c.kill(absent)
+		c.sim.Run(time.Second)
+		c.commit(5)
+		c.sim.Run(time.Second)
+		c.upgrade(upgraded)
+		knowntest.ExpectFailure(t, c.sim.RunUntil(30*time.Second, upgraded.is(raftgroup.RoleFollower)) || c.leader() != nil, "two sound replicas of three don't serve")
+
+		c.start(absent)
+		c.converge()
+		c.sim.Run(time.Second)
+		c.kill(absent)
+		c.commit(20)
+		c.kill(peer)
+		c.moveBack(upgraded, first)
+		c.start(upgraded, absent)
+		c.requireNoService(upgraded, absent)
+	}
 }
