@@ -220,7 +220,7 @@ func TestACheckThatDidNotFinishPaysNothing(t *testing.T) {
 	for i := range firstRows + 1 {
 		rows = append(rows, fmt.Sprintf("r%d,b:1,b:9,0.01,Part %[1]d", i))
 	}
-	left.Store(firstRows)
+	left.Store(firstRows + 1) // one begins the term
 	sent := false
 	cutOff := d.through(meddler{beforePay: func(*api.PayBatchRequest) error { sent = true; return errLost }})
 	if got := cutOff.pay("long", rows...); sent || strings.Count(got, "unsettled") != len(rows) {

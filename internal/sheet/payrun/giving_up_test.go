@@ -141,3 +141,27 @@ func TestACommandThatARestoreOvertookWritesNothing(t *testing.T) {
 		d.expect("new", fmt.Sprint("bob ", i), row)
 	}
 }
+
+// starting is an outpost whose status is an old one until it has answered a read, which waits for it to catch up.
+type starting struct {
+	Outpost
+	caughtUp bool
+}
+
+func (o *starting) LookUpKeys(ctx context.Context, r *api.LookUpKeysRequest) (*api.LookUpKeysResponse, error) {
+	o.caughtUp = true
+	return o.Outpost.LookUpKeys(ctx, r)
+}
+
+func (o *starting) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
+	if !o.caughtUp {
+		return restored{o.Outpost}.GetStatus(ctx, r)
+	}
+	return o.Outpost.GetStatus(ctx, r)
+}
+
+func TestARestartIsNotTakenForARestore(t *testing.T) {
+	d := newDesk(t)
+	d.outposts[0] = &starting{Outpost: d.outposts[0]}
+	d.expect("new", "ann", "r,a:1,a:9,1.00,Salary")
+}

@@ -154,7 +154,7 @@ func (r *Run) ask(ctx context.Context, rows []*Row, perCall int, fill func(*Row,
 	if len(rows) == 0 {
 		return nil, nil
 	}
-	if err := r.beginTerm(ctx, rows[0].From.Home()); err != nil {
+	if err := r.beginTerm(ctx, rows[0]); err != nil {
 		return nil, err
 	}
 	results := make([]*api.LookUpKeysResponse_Result, len(rows))

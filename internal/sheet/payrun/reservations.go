@@ -43,12 +43,18 @@ func leapUncommitted(s *api.Status) bool {
 	return s.GetClockCommitted() != nil && s.GetClock().AsTime().Sub(s.GetClockCommitted().AsTime()) > reservationPeriod/2
 }
 
-// beginTerm comes before the run's first look-up at an outpost, and does nothing after that.
+// beginTerm comes before the run relies on any answer from a row's home, and does nothing after that.
 // It goes by the time that the outpost has run, so that a leap of its clock ends no reservation.
 // Only a committed reading goes with the sum of the leaps. If it is an old one, the term just ends sooner.
-func (r *Run) beginTerm(ctx context.Context, home entry.Outpost) error {
+func (r *Run) beginTerm(ctx context.Context, row *Row) error {
+	home := row.From.Home()
 	if r.terms[home].ends != nil {
 		return nil
+	}
+	// A replica that is starting gives an old status, but answers a look-up only once it has caught up.
+	first := &api.LookUpKeysRequest{Keys: []*api.LookUpKeysRequest_Key{{Payer: r.Network.FormatAccount(row.From), Key: row.Key()}}}
+	if _, err := retryRateLimited(ctx, r.Outposts[home].LookUpKeys, first); err != nil {
+		return err
 	}
 	status, err := retryRateLimited(ctx, r.Outposts[home].GetStatus, &api.GetStatusRequest{})
 	for tries := 0; err == nil && tries < leapTries && leapUncommitted(status); tries++ {
