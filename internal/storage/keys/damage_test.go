@@ -3,6 +3,7 @@ package keys
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,107 +87,128 @@ func (r *reader) check(c *section) error {
 	return err
 }
 
+// unreadBytes tells the offsets that no look-up reads: those of the filters in a table of version 1. Damage there changes no answer.
+func unreadBytes(t *testing.T, fs vfs.FS, manifest []byte, name string) func(offset int64) bool {
+	s := openOld(t, fs, Options{}, manifest)
+	old := slices.DeleteFunc(slices.Clone(s.tables), func(tab *table) bool { return tab.placed || tab.name() != name })
+	must(t, s.Close())
+	return func(offset int64) bool {
+		return len(old) > 0 && slices.ContainsFunc(old[0].sections, func(c *section) bool {
+			return c.filterOffset() <= offset && offset < c.filterOffset()+int64(c.lines*lineSize)
+		})
+	}
+}
+
 func TestEveryFlippedBitIsCaught(t *testing.T) {
-	fs, from, manifest, files := smallStore(t)
-	for _, f := range files {
-		data := readFile(t, fs, f.Name)
-		written := []disk.Written{{Path: fs.PathJoin(testDir, f.Name), Size: f.Size, Sum: disk.Sum(data[:f.Size])}}
-		for bit := range 8 * len(data) {
-			data[bit/8] ^= 1 << (bit % 8)
+	inBothVersions(t, func(t *testing.T, open opener) {
+		fs, from, manifest, files := smallStore(t, open)
+		for _, f := range files {
+			data := readFile(t, fs, f.Name)
+			written := []disk.Written{{Path: fs.PathJoin(testDir, f.Name), Size: f.Size, Sum: disk.Sum(data[:f.Size])}}
+			unread := unreadBytes(t, fs, manifest, f.Name)
+			for bit := range 8 * len(data) {
+				data[bit/8] ^= 1 << (bit % 8)
+				writeFile(t, fs, f.Name, data)
+				data[bit/8] ^= 1 << (bit % 8)
+				if !inspect(t, fs, manifest, from.items) && !unread(int64(bit/8)) {
+					t.Fatalf("look-ups missed bit %d of %s", bit, f.Name)
+				}
+				if err := scrubAll(fs, manifest); !errors.Is(err, disk.ErrCorrupt) {
+					t.Fatalf("bit %d of %s: reading it all gave %v", bit, f.Name, err)
+				}
+				scrubber := disk.Scrubber{FS: fs, Pace: f.Size, List: func() []disk.Written { return written }}
+				if err := scrubber.Step(); !errors.Is(err, disk.ErrCorrupt) {
+					t.Fatalf("bit %d of %s: the scrub gave %v", bit, f.Name, err)
+				}
+			}
 			writeFile(t, fs, f.Name, data)
-			data[bit/8] ^= 1 << (bit % 8)
-			if !inspect(t, fs, manifest, from.items) {
-				t.Fatalf("look-ups missed bit %d of %s", bit, f.Name)
-			}
-			if err := scrubAll(fs, manifest); !errors.Is(err, disk.ErrCorrupt) {
-				t.Fatalf("bit %d of %s: reading it all gave %v", bit, f.Name, err)
-			}
-			scrubber := disk.Scrubber{FS: fs, Pace: f.Size, List: func() []disk.Written { return written }}
-			if err := scrubber.Step(); !errors.Is(err, disk.ErrCorrupt) {
-				t.Fatalf("bit %d of %s: the scrub gave %v", bit, f.Name, err)
+		}
+		for bit := range 8 * len(manifest) {
+			damaged := bytes.Clone(manifest)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if !inspect(t, fs, damaged, from.items) {
+				t.Fatalf("bit %d of the manifest was missed", bit)
 			}
 		}
-		writeFile(t, fs, f.Name, data)
-	}
-	for bit := range 8 * len(manifest) {
-		damaged := bytes.Clone(manifest)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if !inspect(t, fs, damaged, from.items) {
-			t.Fatalf("bit %d of the manifest was missed", bit)
+		if inspect(t, fs, manifest, from.items) {
+			t.Fatal("the repaired store is reported as damaged")
 		}
-	}
-	if inspect(t, fs, manifest, from.items) {
-		t.Fatal("the repaired store is reported as damaged")
-	}
+	})
 }
 
 func TestZeroedFilterLineIsDamage(t *testing.T) {
-	fs, from, manifest, _ := smallStore(t)
-	s := open(t, fs, Options{}, manifest)
-	c := s.tables[0].sections[0]
-	must(t, s.Close())
-	data := readFile(t, fs, c.table.name())
-	clear(data[c.filterOffset():][:lineSize])
-	writeFile(t, fs, c.table.name(), data)
-	if !inspect(t, fs, manifest, from.items) {
-		t.Fatal("the damage was missed")
-	}
+	inBothVersions(t, func(t *testing.T, open opener) {
+		fs, from, manifest, _ := smallStore(t, open)
+		s := open(t, fs, Options{}, manifest)
+		c := s.tables[0].sections[0]
+		must(t, s.Close())
+		data := readFile(t, fs, c.table.name())
+		clear(data[c.filterOffset():][:lineSize])
+		writeFile(t, fs, c.table.name(), data)
+		if !inspect(t, fs, manifest, from.items) && c.table.placed || !errors.Is(scrubAll(fs, manifest), disk.ErrCorrupt) {
+			t.Fatal("the damage was missed")
+		}
+	})
 }
 
 func TestCutMissingAndSwappedTablesAreCaughtAtOpen(t *testing.T) {
-	fs, _, manifest, files := smallStore(t)
-	name := files[0].Name
-	data := readFile(t, fs, name)
-	expectDamage := func(what string) {
-		if _, err := Open(fs, testDir, Options{}, manifest); !errors.Is(err, disk.ErrCorrupt) {
-			t.Fatalf("%s: got %v", what, err)
+	inBothVersions(t, func(t *testing.T, open opener) {
+		fs, _, manifest, files := smallStore(t, open)
+		name := files[0].Name
+		data := readFile(t, fs, name)
+		expectDamage := func(what string) {
+			if _, err := Open(fs, testDir, Options{}, manifest); !errors.Is(err, disk.ErrCorrupt) {
+				t.Fatalf("%s: got %v", what, err)
+			}
 		}
-	}
-	for size := range data {
-		writeFile(t, fs, name, data[:size])
-		expectDamage("cut")
-	}
-	must(t, fs.Remove(fs.PathJoin(testDir, name)))
-	expectDamage("missing")
+		for size := range data {
+			writeFile(t, fs, name, data[:size])
+			expectDamage("cut")
+		}
+		must(t, fs.Remove(fs.PathJoin(testDir, name)))
+		expectDamage("missing")
 
-	// Another replica's table of the same name and size, with other keys.
-	table := func(text string) (fs vfs.FS, manifest []byte) {
-		fs = vfs.NewMem()
-		s := open(t, fs, Options{}, nil)
-		s.Put(new(Make(1, text)), Record{})
-		manifest, _ = save(t, s)
-		return fs, manifest
-	}
-	_, manifest = table("a")
-	other, _ := table("b")
-	writeFile(t, fs, name, readFile(t, other, name))
-	expectDamage("swapped")
+		// Another replica's table of the same name and size, with other keys.
+		table := func(text string) (fs vfs.FS, manifest []byte) {
+			fs = vfs.NewMem()
+			s := open(t, fs, Options{}, nil)
+			s.Put(new(Make(1, text)), Record{})
+			manifest, _ = save(t, s)
+			return fs, manifest
+		}
+		_, manifest = table("a")
+		other, _ := table("b")
+		writeFile(t, fs, name, readFile(t, other, name))
+		expectDamage("swapped")
+	})
 }
 
 func TestMergeDoesNotCopyDamage(t *testing.T) {
-	fs, from := vfs.NewMem(), newSource(1)
-	s := open(t, fs, Options{MemtableKeys: 16}, nil)
-	fill(t, s, from, random, 16)
-	data, err := fs.UnsafeGetFileDataBuffer(s.tables[0].path)
-	must(t, err)
-	data[20] ^= 1
-	for range 100 * maxFlushedDepth {
-		k := from.fresh(random)
-		s.Put(&k, from.add(k))
-		if _, err = s.Maintain(); err != nil {
-			break
+	inBothVersions(t, func(t *testing.T, open opener) {
+		fs, from := vfs.NewMem(), newSource(1)
+		s := open(t, fs, Options{MemtableKeys: 16}, nil)
+		fill(t, s, from, random, 16)
+		data, err := fs.UnsafeGetFileDataBuffer(s.tables[0].path)
+		must(t, err)
+		data[20] ^= 1
+		for range 100 * maxFlushedDepth {
+			k := from.fresh(random)
+			s.Put(&k, from.add(k))
+			if _, err = s.Maintain(); err != nil {
+				break
+			}
 		}
-	}
-	if !errors.Is(err, disk.ErrCorrupt) {
-		t.Fatalf("Maintain gave %v", err)
-	}
-	if _, _, err := s.Checkpoint().Save(); !errors.Is(err, disk.ErrCorrupt) {
-		t.Fatalf("Save gave %v", err)
-	}
+		if !errors.Is(err, disk.ErrCorrupt) {
+			t.Fatalf("Maintain gave %v", err)
+		}
+		if _, _, err := s.Checkpoint().Save(); !errors.Is(err, disk.ErrCorrupt) {
+			t.Fatalf("Save gave %v", err)
+		}
+	})
 }
 
 func TestUnknownVersionIsRefusedAndNothingDeleted(t *testing.T) {
-	fs, _, manifest, files := smallStore(t)
+	fs, _, manifest, files := smallStore(t, open)
 	later := bytes.Clone(unsealed(manifest))
 	later[0]++
 	if _, err := Open(fs, testDir, Options{}, disk.Seal(later, 0)); !errors.Is(err, disk.ErrVersion) || errors.Is(err, disk.ErrCorrupt) {
@@ -240,21 +262,23 @@ func (f faultyFile) Sync() error {
 }
 
 func TestFailedWriteStopsCheckpointsButNotLookups(t *testing.T) {
-	for failing := range strings.FieldsSeq("create write sync") {
-		t.Run(failing, func(t *testing.T) {
-			fs, from := &faultyFS{FS: vfs.NewMem()}, newSource(1)
-			s := open(t, fs, Options{}, nil)
-			fill(t, s, from, timed, 10)
-			manifest, _ := save(t, s)
-			fill(t, s, from, allPatterns, 30)
-			for _, fs.failing = range []string{failing, ""} {
-				if _, _, err := s.Checkpoint().Save(); !errors.Is(err, errFault) {
-					t.Fatalf("Save gave %v", err)
+	inBothVersions(t, func(t *testing.T, open opener) {
+		for failing := range strings.FieldsSeq("create write sync") {
+			t.Run(failing, func(t *testing.T) {
+				fs, from := &faultyFS{FS: vfs.NewMem()}, newSource(1)
+				s := open(t, fs, Options{}, nil)
+				fill(t, s, from, timed, 10)
+				manifest, _ := save(t, s)
+				fill(t, s, from, allPatterns, 30)
+				for _, fs.failing = range []string{failing, ""} {
+					if _, _, err := s.Checkpoint().Save(); !errors.Is(err, errFault) {
+						t.Fatalf("Save gave %v", err)
+					}
 				}
-			}
-			expectPresent(t, s.Get, from.items...)
-			must(t, s.Close())
-			expectPresent(t, open(t, fs, Options{}, manifest).Get, from.items[:10]...)
-		})
-	}
+				expectPresent(t, s.Get, from.items...)
+				must(t, s.Close())
+				expectPresent(t, open(t, fs, Options{}, manifest).Get, from.items[:10]...)
+			})
+		}
+	})
 }

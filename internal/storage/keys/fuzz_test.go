@@ -81,7 +81,7 @@ func FuzzPage(f *testing.F) {
 }
 
 // smallStore returns a saved store of one flush, so every byte is in use.
-func smallStore(t failer) (fs *vfs.MemFS, from *source, manifest []byte, files []disk.File) {
+func smallStore(t failer, open opener) (fs *vfs.MemFS, from *source, manifest []byte, files []disk.File) {
 	fs, from = vfs.NewMem(), newSource(1)
 	s := open(t, fs, Options{MemtableKeys: 32}, nil)
 	fill(t, s, from, allPatterns, 20)
@@ -91,7 +91,7 @@ func smallStore(t failer) (fs *vfs.MemFS, from *source, manifest []byte, files [
 }
 
 func FuzzManifest(f *testing.F) {
-	fs, _, manifest, files := smallStore(f)
+	fs, _, manifest, files := smallStore(f, open)
 	f.Add(unsealed(manifest))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := Open(copyFiles(t, fs, files), testDir, Options{}, disk.Seal(bytes.Clone(data), 0))
@@ -100,7 +100,7 @@ func FuzzManifest(f *testing.F) {
 }
 
 func FuzzContents(f *testing.F) {
-	fs, _, manifest, _ := smallStore(f)
+	fs, _, manifest, _ := smallStore(f, open)
 	var st state
 	must(f, st.unmarshal(manifest))
 	e := st.extents[0]

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
@@ -123,6 +124,15 @@ func open(t failer, fs vfs.FS, o Options, manifest []byte) *Store {
 	s := openOld(t, fs, o, manifest)
 	s.PlaceSeals()
 	return s
+}
+
+// An opener is open or openOld.
+type opener func(t failer, fs vfs.FS, o Options, manifest []byte) *Store
+
+// inBothVersions runs a test on stores that write tables of each version.
+func inBothVersions(t *testing.T, test func(*testing.T, opener)) {
+	t.Run("version 1", func(t *testing.T) { test(t, openOld) })
+	t.Run("version 2", func(t *testing.T) { test(t, open) })
 }
 
 // openOld opens a store that writes tables of version 1.

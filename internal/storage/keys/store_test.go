@@ -109,20 +109,22 @@ func TestManySmallCheckpointsLeaveFewFiles(t *testing.T) {
 }
 
 func TestCheckpointOvertakesMerge(t *testing.T) {
-	fs, from := vfs.NewCrashableMem(), newSource(1)
-	s := open(t, fs, Options{MemtableKeys: 16}, nil)
-	startMerging(t, s, from)
-	_, err := s.Maintain()
-	must(t, err)
-	fill(t, s, from, random, 5)
-	manifest, files := save(t, s)
-	if len(s.merges) == 0 {
-		t.Fatal("the checkpoint waited for the merge")
-	}
-	settle(t, s)
-	crashed := fs.CrashClone(vfs.CrashCloneCfg{})
-	expectPresent(t, open(t, crashed, Options{}, manifest).Get, from.items...)
-	expectFiles(t, crashed, files)
+	inBothVersions(t, func(t *testing.T, open opener) {
+		fs, from := vfs.NewCrashableMem(), newSource(1)
+		s := open(t, fs, Options{MemtableKeys: 16}, nil)
+		startMerging(t, s, from)
+		_, err := s.Maintain()
+		must(t, err)
+		fill(t, s, from, random, 5)
+		manifest, files := save(t, s)
+		if len(s.merges) == 0 {
+			t.Fatal("the checkpoint waited for the merge")
+		}
+		settle(t, s)
+		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+		expectPresent(t, open(t, crashed, Options{}, manifest).Get, from.items...)
+		expectFiles(t, crashed, files)
+	})
 }
 
 func TestMergesKeepPaceWithPutsNotWithCalls(t *testing.T) {
