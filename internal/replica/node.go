@@ -260,7 +260,17 @@ func (n *Node) Control(ctx context.Context, c ledger.Control) error {
 }
 
 // Vouch is how an operator declares that this replica's disk is current (R10).
-func (n *Node) Vouch(ctx context.Context) error { return awaitError(ctx, n, n.Group().Vouch) }
+// Unlike other calls it outwaits a stuck loop, since no other replica could take it.
+func (n *Node) Vouch(ctx context.Context) error {
+	result := make(chan error, 1)
+	n.Group().Vouch(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return errors.Join(ErrUnknown, ctx.Err())
+	}
+}
 
 // AcceptClock is AcceptClockAsync, blocking.
 func (n *Node) AcceptClock(ctx context.Context, by ledger.Control) (entry.Time, error) {

@@ -151,7 +151,7 @@ func (s *service) Vouch(ctx context.Context, in *api.VouchRequest) (*api.Done, e
 	}
 	err := s.node.Vouch(ctx)
 	s.audit(callerOf(ctx), apiconnect.LedgerVouchProcedure, in, "error", err)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && !errors.Is(err, replica.ErrUnknown) { // with a slow disk it may yet take effect
 		return nil, rpc.Problemf(api.ReasonRejected, "%v", err)
 	}
 	return &api.Done{}, err
