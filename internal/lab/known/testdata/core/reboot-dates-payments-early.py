@@ -4,6 +4,7 @@
 While Mars is dark, its machines are off for three mission hours (the control: ten minutes). With SURVIVOR=1 one of them stays up.
 `fault reboot` keeps the boot id, so the script removes the clock file, which a real reboot makes void."""
 import glob
+import itertools
 from net import *
 
 SPEED = 240
@@ -15,15 +16,21 @@ def case():
     with Net(file, {"earth:1": 10000, "mars:1": 10000}) as net:
         net.up()
 
+        def paid(at, key):
+            return net.call(at, "GetPayment", id=net.pay(key, at + ":1", at + ":1", 1)["id"])["entry"]
+
         def dated(at, key):
-            id = net.pay(key, at + ":1", at + ":1", 1)["id"]
-            return ns(net.call(at, "GetPayment", id=id)["entry"]["accepted_at"])
+            return ns(paid(at, key)["accepted_at"])
 
         def early(key):
             """Minutes by which a payment at Mars is dated before one that Earth accepted just before it."""
             net.call("mars", "GetHash")
             return (dated("earth", key) - dated("mars", key)) / SECOND / 60
 
+        # On a busy machine an outpost may start late, and then dates payments at the genesis until it hears the other.
+        keys = (f"set-{i}" for i in itertools.count())
+        for at in ("earth", "mars"):
+            net.wait(at + "'s clock to run", lambda: not paid(at, next(keys)).get("date_in_doubt"))
         net.fault("blackout", "mars")
         before = early("a")
         off = [1, 2] if SURVIVOR else [1, 2, 3]
