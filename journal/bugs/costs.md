@@ -1,16 +1,16 @@
 # What the round of bug fixes costs
 
-**Under steady load an acknowledgement takes about 60% longer:** 6.0 ms against 3.7 at p50, and 11.9 against 8.2 at p99.
-**A 100,000-row sheet takes nearly twice as long:** 1.48 s against 0.80. Capacity, finality, the catch-up and memory show
-no cost that stands clear of the noise. Every run was verified. A model ran this and wrote it up.
+**Under steady load an acknowledgement takes about 55% longer:** 5.6 ms against 3.6 at p50, and 10.3 against 7.2 at p99.
+**A 100,000-row sheet takes nearly twice as long:** 1.46 s against 0.79. Capacity is 5% lower, which may be noise.
+Finality, the catch-up and memory show no cost that stands clear of it. Every run was verified. A model ran this and wrote it up.
 
 The fixes were timed together, so no cost can be laid on one of them for certain. The likely cause of the slower acknowledgements
 is the [second `fdatasync`](power-cut-bad-sector-deadlock.md) with every write of the log. All 15 replicas shared one virtual disk here.
 
 ## Method
 
-The old commit is 3c9c54b. The new one is a3e104c for the sheet, steady and capacity, and 6bfd38a, five commits later, for the conjunction.
-Later fixes, some of them in the sheet's code, were not timed. Old and new ran alternately, old first, three times each, with fresh seeds
+The old commit is 3c9c54b. The new one is 6571159 for the sheet, steady and capacity, and the earlier 6bfd38a for the conjunction.
+Later commits were not timed. Old and new ran alternately, old first, three times each, with fresh seeds
 and no warm-up. The machine was a virtual one with 32 AMD EPYC cores and 125 GiB, which ran nothing else, on a shared host.
 The conjunction had a second such machine.
 
@@ -49,15 +49,15 @@ while len(s)<100000:
 
 | Figure | Old runs | New runs | Old median | New median |
 |---|---|---|---|---|
-| Sheet, wall ms | 1,152, 800, 759 | 1,595, 1,481, 1,478 | 800 | **1,481** |
-| Steady, `ack_p50_ms` | 4.08, 3.42, 3.70 | 6.52, 5.98, 5.41 | 3.70 | **5.98** |
-| Steady, `ack_p99_ms` | 14.30, 6.24, 8.22 | 11.92, 12.03, 9.82 | 8.22 | **11.92** |
-| Steady, `finality_excess_p99_s` | 8.11, 7.86, 7.89 | 8.23, 8.17, 8.06 | 7.89 | 8.17 |
-| Steady, peak MiB | 320.1, 309.4, 311.3 | 313.3, 313.9, 326.8 | 311.3 | 313.9 |
-| Capacity, millions a second | 1.421, 1.618, 1.514 | 1.404, 1.556, 1.515 | 1.514 | 1.515 |
-| Capacity, `ack_p50_ms` | 18.64, 16.48, 17.73 | 19.26, 17.36, 17.74 | 17.73 | 17.74 |
-| Capacity, `ack_p99_ms` | 38.6, 34.1, 35.8 | 39.5, 34.4, 34.4 | 35.8 | 34.4 |
-| Capacity, peak MiB | 424.3, 426.9, 425.0 | 429.2, 427.5, 423.5 | 425.0 | 427.5 |
+| Sheet, wall ms | 1,219, 709, 788 | 1,461, 1,430, 1,654 | 788 | **1,461** |
+| Steady, `ack_p50_ms` | 3.34, 3.61, 4.01 | 5.62, 5.66, 4.94 | 3.61 | **5.62** |
+| Steady, `ack_p99_ms` | 7.15, 6.78, 9.71 | 10.98, 10.29, 8.50 | 7.15 | **10.29** |
+| Steady, `finality_excess_p99_s` | 7.92, 7.91, 13.67 | 8.08, 8.05, 7.97 | 7.92 | 8.05 |
+| Steady, peak MiB | 314.6, 316.4, 306.2 | 311.1, 312.2, 313.8 | 314.6 | 312.2 |
+| Capacity, millions a second | 1.596, 1.651, 1.558 | 1.584, 1.456, 1.511 | 1.596 | 1.511 |
+| Capacity, `ack_p50_ms` | 16.72, 16.25, 17.12 | 16.85, 18.53, 17.87 | 16.72 | 17.87 |
+| Capacity, `ack_p99_ms` | 34.7, 36.3, 35.3 | 35.1, 38.3, 35.2 | 35.3 | 35.2 |
+| Capacity, peak MiB | 427.6, 427.5, 428.9 | 424.9, 428.6, 427.8 | 427.6 | 427.8 |
 | Conjunction, `catchup_s` | 3,022, 3,005, 2,986 | 2,991, 2,992, 2,983 | 3,005 | 2,991 |
 | Conjunction, `live_excess_p99_s` | 45.2, 38.2, 35.8 | 35.6, 36.5, 35.7 | 38.2 | 35.7 |
 | Conjunction, `credits_excess_p99_s` | 37.1, 36.6, 36.2 | 35.9, 36.5, 35.6 | 36.6 | 35.9 |
@@ -68,29 +68,30 @@ while len(s)<100000:
 
 | | Old runs | New runs |
 |---|---|---|
-| Sheet's seed | 200712722, 1363049291, 211149372 | 854377929, 1581142510, 2366191827 |
-| Steady's seed | 1770636986, 3827959672, 3307449181 | 1483780442, 4213435736, 2715683199 |
-| Capacity's seed | 3066244136, 1614757434, 3076433352 | 2762148409, 1482601566, 3343794572 |
+| Sheet's seed | 1866612363, 1298620754, 2492847970 | 3645552088, 1635276004, 2786088095 |
+| Steady's seed | 721640795, 2550126123, 3924029717 | 2905110213, 2080806006, 514090859 |
+| Capacity's seed | 2010479394, 1676801415, 3746254686 | 1229549719, 516953765, 2782557758 |
 | Conjunction's seed | 2175262081, 16900430, 957400272 | 1694088942, 2822000800, 1962837667 |
-| Seconds that the CPUs waited for the host: sheet, steady and capacity | 37, 7, 14 | 24, 19, 7 |
+| Seconds that the CPUs waited for the host: sheet, steady and capacity | 9, 12, 23 | 18, 15, 4 |
 | The same in the conjunction | 196, 178, 12 | 28, 15, 7 |
 
 ## What was checked
 
 - All 18 runs of `bench` said `verified`, with no findings.
-- Each of the six sheets reported 100,000 new rows, none refused or unsettled, and its results file had 100,000 different accepted ids.
+- Each of the six sheets reported 100,000 new rows, none refused or unsettled, and its results file had 100,000 different ids.
   `verify` then said `verified` and `complete`, with exactly 100,000 final payments and the same hash at all five outposts.
   Rows were not compared with the history one by one, because the old commit's `verify --receipts` is too slow.
 
 ## What stands clear of the noise
 
-- Steady's `ack_p50_ms` is up 62%, or 2.3 ms, and every new run is worse than every old one.
-- Steady's `ack_p99_ms` is up 45%. That is within the old range only because of the first old run, in which the CPUs waited longest for the host.
-  Every new run is worse than the other two old ones, so take the cost as real.
-- The sheet is up 85%, or 0.68 s, and every new run is worse than every old one. One size was timed, on a fresh network,
+- Steady's `ack_p50_ms` is up 56%, or 2.0 ms, and every new run is worse than every old one.
+- Steady's `ack_p99_ms` is up 44%. The ranges overlap only because of the third old run, in which the CPUs waited longest for the host.
+  Every new run is worse than the other two old ones, and a3e104c showed 45%, so take the cost as real.
+- The sheet is up 85%, or 0.67 s, and every new run is worse than every old one. One size was timed, on a fresh network,
   so this doesn't show whether the cost is fixed or grows with the rows.
-- Steady's `finality_excess_p99_s` is up 0.28 mission seconds, which is 5 wall ms. Capacity's and the conjunction's memory are up by under 1%.
-  These three medians are just above the old ranges, and the ranges overlap.
+- Capacity is down 5%, and its `ack_p50_ms` is up 7%. Both medians are outside the old ranges, and each new run is worse than the old one before it,
+  by 1, 12 and 3% in rate. But the ranges overlap, and the old commit's own median was 1.514 when a3e104c was timed. Three runs can't settle it.
+- Steady's `finality_excess_p99_s` is up 0.12 mission seconds, which is 2 wall ms. The worst run, 13.67, was the third old one.
 - **The conjunction's medians flatter the new commit.** The host was busy during the first two old runs, so the lower figures are no gain.
   In the third pair, where it was quiet for both, `ack_p50_ms` went from 3.35 to 4.84 and `ack_p99_ms` from 13.3 to 15.9,
   while the catch-up and both excesses were no worse.
@@ -98,20 +99,25 @@ while len(s)<100000:
 
 ## Earlier timings
 
-These are medians of three runs each, old then new, from before the second `fdatasync`. The old commit is 3c9c54b in both. The sheets were not verified.
+These are medians of three runs each, old then new. The old commit is always 3c9c54b. The first two columns are from before the second `fdatasync`, and their sheets were not verified.
 Steady ran for 25 s at 9e81e60. At 080fca3 the model's time limit cut all six conjunctions short, so their figures are unverified.
 The 4% more `credits_excess_p99_s` that they showed did not come back.
 
-| Figure | 9e81e60 | 080fca3 |
-|---|---|---|
-| Sheet, wall ms | 738, 1,474 | 727, 1,427 |
-| Steady, `ack_p50_ms` | 3.23, 3.42 | 2.90, 3.39 |
-| Steady, `ack_p99_ms` | 6.56, 6.58 | 5.68, 6.16 |
-| Steady, `finality_excess_p99_s` | 7.90, 7.86 | 8.00, 7.87 |
-| Capacity, millions a second | 1.694, 1.654 | 1.647, 1.587 |
-| Conjunction, `catchup_s` | 2,995, 2,980 | |
-| Conjunction, `live_excess_p99_s` | 36.2, 36.6 | 36.1, 35.7 |
-| Conjunction, `credits_excess_p99_s` | | 36.2, 37.7 |
-| Conjunction, `ack_p99_ms` | 13.6, 15.9 | |
-| Conjunction, `wire_bytes_per_payment` | 74.61, 74.27 | |
-| Conjunction, peak MiB | 440.8, 441.8 | |
+| Figure | 9e81e60 | 080fca3 | a3e104c, and 6bfd38a for the conjunction |
+|---|---|---|---|
+| Sheet, wall ms | 738, 1,474 | 727, 1,427 | 800, 1,481 |
+| Steady, `ack_p50_ms` | 3.23, 3.42 | 2.90, 3.39 | 3.70, 5.98 |
+| Steady, `ack_p99_ms` | 6.56, 6.58 | 5.68, 6.16 | 8.22, 11.92 |
+| Steady, `finality_excess_p99_s` | 7.90, 7.86 | 8.00, 7.87 | 7.89, 8.17 |
+| Steady, peak MiB | | | 311.3, 313.9 |
+| Capacity, millions a second | 1.694, 1.654 | 1.647, 1.587 | 1.514, 1.515 |
+| Capacity, `ack_p50_ms` | | | 17.73, 17.74 |
+| Capacity, `ack_p99_ms` | | | 35.8, 34.4 |
+| Capacity, peak MiB | | | 425.0, 427.5 |
+| Conjunction, `catchup_s` | 2,995, 2,980 | | 3,005, 2,991 |
+| Conjunction, `live_excess_p99_s` | 36.2, 36.6 | 36.1, 35.7 | 38.2, 35.7 |
+| Conjunction, `credits_excess_p99_s` | | 36.2, 37.7 | 36.6, 35.9 |
+| Conjunction, `ack_p50_ms` | | | 4.45, 5.35 |
+| Conjunction, `ack_p99_ms` | 13.6, 15.9 | | 19.0, 17.4 |
+| Conjunction, `wire_bytes_per_payment` | 74.61, 74.27 | | 72.81, 74.45 |
+| Conjunction, peak MiB | 440.8, 441.8 | | 440.6, 441.1 |
