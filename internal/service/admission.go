@@ -59,7 +59,7 @@ func (g *admission) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if who.last {
 		who.response.Set("Connection", "close")
 	}
-	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0}, &download{w, who}
+	wire, response := &upload{body: r.Body, who: who, finished: r.ContentLength == 0, chunked: len(r.TransferEncoding) > 0}, &download{w, who}
 	if problem == nil {
 		problem = g.admit(ctx, r, who)
 	}

@@ -32,11 +32,19 @@ type upload struct {
 	who      *caller
 	bytes    int64
 	finished bool
+	// chunked says that a read returns only once its buffer is full, or its chunk has ended.
+	chunked bool
 }
+
+// chunkedRead takes a line of 4 kbit/s less than uploadStall.
+const chunkedRead = 4 << 10
 
 func (u *upload) Read(p []byte) (int, error) {
 	if why := u.who.ended.Load(); why != nil {
 		return 0, why
+	}
+	if u.chunked {
+		p = p[:min(len(p), chunkedRead)]
 	}
 	u.who.upload.begin()
 	n, err := u.body.Read(p)
