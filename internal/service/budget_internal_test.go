@@ -235,3 +235,13 @@ func TestOneConnectionLeavesRoomForOthersThatNeedNoToken(t *testing.T) {
 		h.ServeHTTP(httptest.NewRecorder(), requestOn(careless, "/careless"))
 	}
 }
+
+func TestAPoolIsHeldToTheBudgetToTheByte(t *testing.T) {
+	const budget = 100 << 20
+	ss := newShares()
+	ss.budget.Store(budget)
+	ss.memory[poolReads].Add(budget / 2)
+	if ss.place(new(charge), budget/2+1, poolWrites, claim{}) || !ss.place(new(charge), budget/2, poolWrites, claim{}) {
+		t.Error("writes don't get just what reads leave")
+	}
+}

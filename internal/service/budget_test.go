@@ -2,8 +2,7 @@ package service_test
 
 import (
 	"context"
-	"errors"
-	"os"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,6 +65,21 @@ func wantOverloaded(t *testing.T, what string, call func() error) {
 	})
 }
 
+// overdrawn is more than any call of these tests can give back by ending.
+const overdrawn = -1 << 20
+
+// wantRoom asks again if a busy host made the replica fail, but never if it had no room.
+func wantRoom(t *testing.T, what string, call func() error) {
+	t.Helper()
+	eventually(t, what+" to be answered", func() bool {
+		err := call()
+		if reason := client.Reason(err); reason == api.ReasonOverloaded || reason == api.ReasonRateLimited {
+			t.Fatal(what, "was turned away: ", err)
+		}
+		return err == nil
+	})
+}
+
 func TestAFullHeapTurnsLargeWritesAwayAndNoSmallOne(t *testing.T) {
 	t.Parallel()
 	n, heap := startCrowded(t)
@@ -74,34 +88,40 @@ func TestAFullHeapTurnsLargeWritesAwayAndNoSmallOne(t *testing.T) {
 		_, err := c.PayBatch(rig.Context(t), batchFrom("earth-1:1", client.NewKey(), rows, 1))
 		return err
 	}
-	heap.set(t, -32<<20)
+	heap.set(t, overdrawn)
 	wantOverloaded(t, "a gateway's batch", func() error { return batch(triesOnce(n, gateway), 1000) })
 	wantOverloaded(t, "a light token's batch", func() error { return batch(triesOnce(n, holder), 100) })
-	rig.Must(n.Client(0, 0, client.Config{Token: holder}).Pay(rig.Context(t), payment("small")))(t)
-	rig.Must(n.Client(0, 0, client.Config{}).Freeze(rig.Context(t), &api.FreezeRequest{Key: "f", Account: "earth-1:3"}))(t)
+	wantRoom(t, "a single payment", func() error {
+		_, err := triesOnce(n, holderToken(n, 1)).Pay(rig.Context(t), payment("small"))
+		return err
+	})
+	wantRoom(t, "a freeze", func() error {
+		_, err := triesOnce(n, n.Mint(token.Claims{Role: token.Operator})).Freeze(rig.Context(t), &api.FreezeRequest{Key: "f", Account: "earth-1:3"})
+		return err
+	})
 
 	heap.set(t, 64<<20)
-	equal(t, "a batch once the heap has room", batch(n.Client(0, 0, client.Config{Token: gateway}), 1000), nil)
+	wantRoom(t, "a batch once the heap has room", func() error { return batch(triesOnce(n, gateway), 1000) })
 }
 
 func TestAFullHeapTakesNoMoreFeedsAndClosesIdleConnections(t *testing.T) {
-	const idle = 1020 // which is within a gateway's share
+	const idle, spared = 1020, 512 // the first is within a gateway's share
 	n, heap := startCrowded(t)
 	heap.set(t, 64<<20)
 	gateway := n.Mint(token.Claims{Role: token.Gateway})
-	var oldest rawCall
-	for i := range idle {
+	var closed atomic.Int64
+	for range idle {
 		call := startCall(t, n, gateway, apiconnect.LedgerLocateProcedure, "application/json", 2, []byte("{}"))
-		if call.answer(); i == 0 {
-			oldest = call
-		}
+		call.answer()
+		_ = call.SetReadDeadline(time.Time{})
+		go func() {
+			_, _ = io.Copy(io.Discard, call)
+			closed.Add(1)
+		}()
 	}
 
-	heap.set(t, -32<<20)
-	_ = oldest.SetReadDeadline(time.Now().Add(time.Minute))
-	if _, err := oldest.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error("an idle connection was kept")
-	}
+	heap.set(t, overdrawn)
+	eventually(t, "every idle connection beyond the spared ones to be closed", func() bool { return closed.Load() >= idle-spared })
 	holder := holderToken(n, 5)
 	page := rig.Must(n.Client(0, 0, client.Config{Token: holder}).GetAccountFeed(rig.Context(t), &api.AccountFeedRequest{Account: "earth-1:5"}))(t)
 	eventually(t, "a read that would wait to be turned away", func() bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
@@ -43,5 +44,35 @@ func TestAnExpiredDeadlineIsNotBlamedOnTheLeader(t *testing.T) {
 				t.Errorf("%s at slot %d: %s", method, slot, text)
 			}
 		}
+	}
+}
+
+// impatientNode checks that each payment's caller has said how long it waits.
+type impatientNode struct {
+	service.Node
+	t testing.TB
+}
+
+// shortWait is less than a follower waits for the leader by itself.
+const shortWait = 9 * time.Second
+
+func (n impatientNode) Submit(ctx context.Context, b *ledger.Batch) (ledger.Receipt, error) {
+	if got, given := service.Patience(ctx); !given || got > shortWait {
+		n.t.Errorf("the leader takes its caller to wait %v", got)
+	}
+	return n.Node.Submit(ctx, b)
+}
+
+func TestTheLeaderLearnsHowLongTheGoClientWaits(t *testing.T) {
+	t.Parallel()
+	script := new(rig.Script)
+	n := rig.Start(t, rig.Options{Node: func(t testing.TB, r *folder.Replica) service.Node { return impatientNode{script.Node(t, r), t} }})
+	for slot, where := range []string{"the leader", "a follower"} {
+		eventually(t, "a payment at "+where, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), shortWait)
+			defer cancel()
+			_, err := n.Client(0, slot, once).Pay(ctx, payment("k"))
+			return err == nil
+		})
 	}
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 // FillPages makes the token of a call in progress look as if it had its share of pages unsent, until empty is called.
@@ -35,4 +36,9 @@ func LimitOpenFiles(t *testing.T, files uint64) {
 	was := openFileLimit
 	openFileLimit = func() (uint64, error) { return files, nil }
 	t.Cleanup(func() { openFileLimit = was })
+}
+
+// Patience is how long the caller of a call has said that it will wait.
+func Patience(ctx context.Context) (_ time.Duration, given bool) {
+	return patienceOf(callerOf(ctx).request)
 }

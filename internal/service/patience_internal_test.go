@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -28,4 +29,18 @@ func TestAHoldEndsByTheMiddleOfTheCallersWait(t *testing.T) {
 			t.Errorf("with %s: %s, a hold of %v, want %v", c.header, c.value, got, c.want)
 		}
 	}
+}
+
+func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		for patience, want := range map[string]time.Duration{"": maxHold, "900": 450 * time.Millisecond} {
+			who := enterAs(newShares(), 1, token.Holder)
+			who.began, who.request = time.Now(), http.Header{rpc.HeaderPatience: {patience}}
+			who.share.rejections.charge(uptime(), 100)
+			who.beforeRejection(&http.Request{ProtoMajor: 1}, &upload{finished: true})
+			if held := time.Since(who.began); held != want {
+				t.Errorf("a caller that waits %q ms was held for %v", patience, held)
+			}
+		}
+	})
 }

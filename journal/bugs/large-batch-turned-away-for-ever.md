@@ -15,3 +15,4 @@ unknown length booked 96 MiB, so [three slow uploads](slow-uploads-book-whole-po
 Now nothing is charged before it has arrived, and the line has no memory.
 
 **Cost.** A large call can wait 3 s for its `overloaded`. While the heap is full, batches that are larger than the pool's floor go one at a time.
+Two of those that each take over 10 s to send can displace each other, and one whose answer is read slowly keeps the right of way until it has been read. A tester saw both in the code, and we left them.
