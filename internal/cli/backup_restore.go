@@ -70,8 +70,7 @@ func describeEnd(end folder.End) string {
 // chooseTheLatest is what the operator must know before the restored outpost starts.
 func chooseTheLatest(r *folder.Replica, source folder.End) string {
 	text := "Restore the backup or disk that goes furthest. Once the other outposts have agreed, no later copy brings a payment back.\n"
-	// Data from before an earlier restore can have a longer log, but is older.
-	if own, err := r.EndOf(r.DataDir); err == nil && !own.Waiting && !source.Waiting && source.Less(own.Point) && own.At.After(source.At) {
+	if own, err := r.EndOf(r.DataDir); err == nil && own.Beyond(source) {
 		text += fmt.Sprintf("WARNING: %s's own data goes further: %s.\n", r.Name(), describeEnd(own))
 	}
 	return text

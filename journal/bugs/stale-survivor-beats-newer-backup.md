@@ -8,7 +8,7 @@
 
 **Fix.** The runbook has the operator find the copy that goes furthest. The command gives any copy's date and last log entry, in its question and in its report, and says so if the replica's own data goes further.
 The log decides, since a disk is dated by the outpost's clock, which can be behind. Its term comes first, as in an election: a tester noted that a deposed leader's log can be the longest, and lack what its successor committed.
-`raftgroup.TestADeposedLeadersLongerLogEndsEarlier` has that case.
+`raftgroup.TestADeposedLeadersLongerLogEndsEarlier` has that case, and `folder.TestWhichCopyGoesFurther` fails if only entries are compared.
 
 **What the program can't do.** It can't refuse the survivor. A disk that stopped before the backup was made has the same bits whether there is a backup or not, and in a blackout so have the peers.
 Nor can a later restore bring the payments back: they have been called `lost`, and [that was a double payment](tail-brings-back-lost-ids.md).

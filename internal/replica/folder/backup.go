@@ -146,6 +146,11 @@ type End struct {
 	restored bool
 }
 
+// Beyond reports whether e is known to go further than other. Data from before an earlier restore can have a longer log, but is older.
+func (e End) Beyond(other End) bool {
+	return !e.Waiting && !other.Waiting && other.Less(e.Point) && e.At.After(other.At)
+}
+
 // EndOf finds the end of a data folder that nothing is writing.
 func (r *Replica) EndOf(data string) (End, error) {
 	last := ledger.LastReading{Time: entry.TimeOf(r.Network.Genesis)}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
 )
 
 // counting gives first, and then so much more at each call.
@@ -43,6 +44,26 @@ func TestADiskThatIsAheadOfItsOutpostHasAnotherLog(t *testing.T) {
 		})
 		if cancel(); !errors.Is(err, want) {
 			t.Errorf("a disk that counts from %d gives %v", onDisk, err)
+		}
+	}
+}
+
+func TestWhichCopyGoesFurther(t *testing.T) {
+	end := func(minute int64, term, index uint64) End {
+		return End{At: time.Unix(60*minute, 0), Point: raftlog.Point{Term: term, Index: index}}
+	}
+	backup := end(5, 3, 100)
+	for name, c := range map[string]struct {
+		disk End
+		want bool
+	}{
+		"a later disk":              {end(6, 3, 101), true},
+		"a deposed leader's":        {end(6, 2, 150), false},
+		"its successor's":           {end(6, 4, 90), true},
+		"one from before a restore": {end(4, 9, 900), false},
+	} {
+		if got := c.disk.Beyond(backup); got != c.want {
+			t.Errorf("%s goes further: %t", name, got)
 		}
 	}
 }
