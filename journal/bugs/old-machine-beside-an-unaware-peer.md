@@ -32,7 +32,7 @@ So take three replicas, of which old X and C serve, and A holds a payment that C
 We first sent an ignored process nothing. The first release then waited for ever on upgraded data, where it should exit, and `cli.TestUpgradeFromTheFirstRelease` hung. So its wait is still answered.
 
 **What it rests on.** The third release's Raft messages don't name their process. They are put down to the slot's last hello, if that came in the last 0.6 s and no connection has closed since.
-An old machine would have to start and vote within that time of the new one's last word, with all its own hellos lost. With five replicas or more, a leader of the third release counts whom it likes.
+An old machine would have to start and vote within that time of the new one's last word, with all its own hellos lost. With five replicas or more, a leader of the third release counts whom it likes, and [that loss is still open](old-machine-in-five.md).
 
 **Tests.** `TestOldMachineDoesNotVoteAtAnyStageOfAnUpgrade` has 54 cases, by stage, by how the peer returns and by what the old machine runs. `TestOldMachineElectsNoLogThatIsBehindWhatWasShown` and
 `TestALateHelloDoesNotClearAnOldMachine` hold the check's parts, and each of the three fails with its rule taken out. `TestMixedReleasesServeWithAnyOneDown` and `TestFiveReplicasAreUpgradedWithOneDown` hold the other side.

@@ -9,6 +9,6 @@ The third replica is down. The two serve, and those payments are lost.
 It can't make the peer wait, since that must go on serving with one of the others for a rolling upgrade to work, and the third release has no message that tells two machines of one slot apart.
 It could refuse to acknowledge what that peer lacks. Then one machine that is down would stop the outpost, and the same loss would remain for every payment before the first replica was upgraded.
 
-The loss ends as soon as either of the two has this release. A reboot of the old machine ends it too, and so does deleting the data that it kept.
+In an outpost of three, the loss ends as soon as either of the two has this release. [With five it lasts longer](old-machine-in-five.md). A reboot of the old machine ends it too, and so does deleting the data that it kept.
 
 **Test.** `upgrade/old-majority-on-the-third-release` is expected to fail.

@@ -450,3 +450,30 @@ func TestKnownIssueAnUpgradeWaitsForAPeerThatIsDown(t *testing.T) {
 		c.requireNoService(upgraded, absent)
 	}
 }
+
+// The candidate runs the third release, and counts the old machine's vote beside an upgraded replica's. That one may not even hear the old machine.
+func TestKnownIssueOfFiveALeaderOfTheThirdReleaseCountsAnOldMachine(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		c := thirdCluster(t, 1, 5)
+		moved, third, upgraded := c.nodes[0], c.nodes[3], c.nodes[4]
+		left := c.move(moved)
+		c.startThird(moved)
+		c.converge()
+		c.upgradeInTurn(moved, c.nodes[1], c.nodes[2], upgraded)
+		upgraded.isolate(true)
+		c.commit(1) // so that the other has the longer log
+		c.sim.Run(100 * ms)
+		third.isolate(true)
+		c.commit(20)
+		c.kill(c.nodes[:3]...)
+		c.sim.Run(time.Second)
+		c.drop = func(from, to *node, _ []byte) bool { return !heard && from == moved && to == upgraded }
+		upgraded.isolate(false)
+		third.isolate(false)
+		c.moveBack(moved, left)
+		c.startThird(moved)
+		c.sim.Run(10 * time.Second)
+		leader := c.leader()
+		knowntest.ExpectFailure(t, leader == nil || len(leader.machine.values) >= c.acknowledged, "a leader lacks acknowledged values (the old machine is heard: %v)", heard)
+	}
+}
