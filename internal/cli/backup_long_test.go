@@ -72,7 +72,7 @@ func TestUpgradeTakesYoungDataOnlyWithProof(t *testing.T) {
 
 	// A rehearsal gets a newer membership, in which mars/1 and mars/2 have been replaced.
 	const inRehearsal = " --dir rehearsal"
-	u.runInstalled(upSmall + " --detach" + inRehearsal)
+	u.upInstalled("rehearsal")
 	rehearsal, err := lab.Attach(u.path("rehearsal"))
 	u.check(err)
 	t.Cleanup(func() { _ = rehearsal.Destroy() })

@@ -106,6 +106,16 @@ func (o *operator) restoreAll(backups ...string) {
 	}
 }
 
+// awaitCalmAfterLosingAll takes the runbook's step for the loss of every outpost, which backups of over a wall minute ago need.
+func (o *operator) awaitCalmAfterLosingAll(entries int) {
+	o.t.Helper()
+	o.awaitHealth(entries)
+	for _, name := range outpostNames {
+		o.awaitOutput("clock accept --yes "+name, 0, "")
+	}
+	o.awaitCalm(entries)
+}
+
 func TestRestoreOfABackupMadeInMidClosingDropsNoPayment(t *testing.T) {
 	o := newRunbook(t)
 	o.backUpAll("monday")
@@ -126,7 +136,7 @@ func TestRestoreOfABackupMadeInMidClosingDropsNoPayment(t *testing.T) {
 
 	o.run("fault delay earth 0", 0, "")
 	o.restoreAll(midClosing, "mars-monday", "ceres-tuesday")
-	o.awaitCalm(openings + 1)
+	o.awaitCalmAfterLosingAll(openings + 1)
 	o.run("payment "+id+" --json", 0, `"memo":"acknowledged-0"`)
 }
 
@@ -137,7 +147,7 @@ func TestRunbookCopiesThatContradictEachOther(t *testing.T) {
 	for _, branch := range []string{"older", "newer"} {
 		o.restoreAll("earth-monday", "mars-monday", "ceres-monday")
 		ids[branch] = o.pay(payments(branch, 3))
-		o.awaitCalm(openings + 3)
+		o.awaitCalmAfterLosingAll(openings + 3)
 		o.backUpAll(branch)
 	}
 	o.restoreAll("earth-newer", "mars-older", "ceres-older")
@@ -147,6 +157,6 @@ func TestRunbookCopiesThatContradictEachOther(t *testing.T) {
 	o.run("backup restore --from-peers --replica earth/1 --yes", 0, "Restored")
 	o.run("fault restart earth", 0, "")
 	o.mustReplay(payments("older", 3), ids["older"])
-	o.awaitCalm(openings + 3)
+	o.awaitCalmAfterLosingAll(openings + 3)
 	o.run("backup compare mars-newer --replica mars/1", 0, "3 entries are only in")
 }

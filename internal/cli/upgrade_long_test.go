@@ -32,7 +32,7 @@ func newUpgrade(t *testing.T, old string) *upgrade {
 	u.write("network.toml", strings.Replace(threeOutposts, "name = \"earth\"\nreplicas = 1", `name = "earth"`, 1))
 	u.write("accounts.csv", runbookAccounts)
 	u.install(u.old)
-	u.runInstalled(upSmall + " --detach")
+	u.upInstalled(".meridian")
 	t.Cleanup(func() {
 		if t.Failed() {
 			out, _ := u.command("status").CombinedOutput()
@@ -53,6 +53,22 @@ func (u *upgrade) install(program string) {
 	cp := exec.Command("sh", "-c", "cat >next && chmod +x next && mv next meridian")
 	cp.Dir, cp.Stdin = u.dir, strings.NewReader(string(data))
 	u.check(cp.Run())
+}
+
+// upInstalled makes a network. An earlier release may pick a port that another process then takes, and must pick again.
+func (u *upgrade) upInstalled(dir string) {
+	u.t.Helper()
+	labtest.Await(u.t, "free ports", func() bool {
+		cmd := exec.Command(filepath.Join(u.dir, "meridian"), strings.Fields(upSmall+" --detach --dir "+dir)...)
+		cmd.Dir = u.dir
+		out, err := cmd.CombinedOutput()
+		if err != nil && !strings.Contains(string(out), "address already in use") {
+			u.t.Fatalf("the installed meridian up: %v\n%s", err, out)
+		} else if err != nil {
+			u.check(os.RemoveAll(u.path(dir)))
+		}
+		return err == nil
+	})
 }
 
 func (u *upgrade) runInstalled(line string) []byte {
