@@ -35,6 +35,16 @@ func (r *replica) noteFormat() {
 	}
 }
 
+// foundsInFormat4 reports whether the outpost is new, and all its replicas run this release. Its first command will then be in format 4.
+func (r *replica) foundsInFormat4() bool {
+	for slot := range r.g.peers {
+		if r.g.isPeer(slot) && !readsFormat4(r.g.peers[slot].hello.run) {
+			return false
+		}
+	}
+	return r.lastIndex == 0 && len(r.g.peers) > 1 // one alone never waits
+}
+
 func (g *Group) inFormat4() bool { return g.replica != nil && g.replica.format4 }
 
 // answerEarlier ends the wait of a process that is ignored. The first release reads its log only after that, and then exits with advice.

@@ -477,3 +477,14 @@ func TestKnownIssueOfFiveALeaderOfTheThirdReleaseCountsAnOldMachine(t *testing.T
 		knowntest.ExpectFailure(t, leader == nil || len(leader.machine.values) >= c.acknowledged, "a leader lacks acknowledged values (the old machine is heard: %v)", heard)
 	}
 }
+
+func TestANewOutpostSurvivesRestartsBeforeItsFirstCommand(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.format4At = 1
+	c.start(c.nodes...)
+	c.awaitLeader()
+	c.sim.Run(10 * ms)
+	c.kill(c.nodes...)
+	c.start(c.nodes[:2]...)
+	c.converge()
+}

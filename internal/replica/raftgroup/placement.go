@@ -96,6 +96,7 @@ func (r *replica) settlePlacement() bool {
 	case p.own != 0 || g.heardEnough(&g.trust.shown):
 		if p.own == 0 {
 			g.drawPlacement(0)
+			r.format4 = r.format4 || r.foundsInFormat4()
 		}
 		p.settled = g.placementIsKept()
 	}
