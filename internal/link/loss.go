@@ -9,9 +9,6 @@ import (
 const (
 	// The far end measures afresh after each outage, and has got near the truth after settledShards.
 	settledShards = 1024
-	// A slow link loses nothing until its queue is full, and then gives the far end little to measure. So its reports
-	// understate the loss for up to slowSettling: 3 minutes at a twentieth of 250 kbit/s.
-	slowSettling = 5 * time.Minute
 	// A long link that comes back within lossMemory is expected to lose as much as it did before.
 	lossMemory = 2 * time.Hour
 )
@@ -30,8 +27,8 @@ func (s *sender) loss() erasure.Loss {
 }
 
 // followLoss adopts the link's loss as the far end measures it. After an outage that measure takes a round
-// trip to arrive. Until then the link's past or the network file's figure is used. If the opposite
-// link is clearly losing more, its figure is used until this link's has settled.
+// trip to arrive. Until then the link's past or the network file's figure is used, unless the opposite
+// link is clearly losing more.
 func (s *sender) followLoss(now time.Duration) {
 	h, at, _ := s.reportedState(s.link)
 	measured := h.lit && s.belief.lit
@@ -40,10 +37,7 @@ func (s *sender) followLoss(now time.Duration) {
 	}
 	if s.measuredLoss = h.loss; !measured {
 		s.measuredLoss = priorLoss(s.link).Clamp()
-	}
-	if !measured || s.long() && h.lasted < slowSettling {
-		back, _ := s.announcer.reports[s.Home].inboundState(s.link.To)
-		if own := s.measuredLoss.Rate; back.loss.Rate > 1.5*own || 1-back.loss.Rate < (1-own)/1.5 {
+		if back, _ := s.announcer.reports[s.Home].inboundState(s.link.To); back.loss.Rate > 1.5*s.measuredLoss.Rate {
 			s.measuredLoss = back.loss
 		}
 	}

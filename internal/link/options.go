@@ -48,7 +48,6 @@ type timing struct {
 	slack         time.Duration // from an arrival to a report that must show it
 	edge          time.Duration // how far apart the two directions of a channel may change
 	replan        time.Duration // between looks at a short link's backlog
-	call          time.Duration // the least between a replica's calls
 	commitTimeout time.Duration // after which a piece that is not committed is offered again, or forwarded to the leader
 }
 
@@ -61,7 +60,6 @@ func newTiming(n *network.Network) timing {
 		failover: failover, silence: silence, slack: silence + 30*tick,
 		edge:          4*tick + n.Mission(100*time.Millisecond),
 		replan:        max(tick, n.Mission(150*time.Millisecond)),
-		call:          n.Mission(callWall),
 		commitTimeout: n.Mission(3 * time.Second),
 	}
 }

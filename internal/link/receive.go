@@ -21,7 +21,6 @@ type receiver struct {
 	clock     func() entry.Time
 	keeper    *keeper
 	callers   int // the far end's replicas
-	addresses int // at which they may call this outpost
 
 	mu        sync.Mutex
 	opener    *frame.Opener
@@ -31,9 +30,7 @@ type receiver struct {
 	everHeard bool
 	assembler stripes.Assembler
 	delayGauge
-	roll     roll
-	calledAt time.Duration
-	pace     int64 // the sender's, up to the file's rate
+	roll roll
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
@@ -46,7 +43,6 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 		opener: frame.NewOpener(key, priorLoss(link), 2*link.Jitter+l.timing.edge, outageRun(link)),
 	}
 	r.assembler.Short = l.Options.MemoryShort
-	r.addresses = len(l.Network.Outposts[l.Home].Replicas) + 1
 	r.followPace(link.Rate)
 	r.lightTime.Store(int64(link.Delay))
 	if opposite, ok := l.Network.Link(network.LinkID{From: link.To, To: link.From}); ok {
@@ -59,7 +55,7 @@ func (l *Links) newReceiver(link network.Link, key frame.Key) *receiver {
 func (r *receiver) followPace(pace int64) {
 	link := r.link
 	link.Rate = min(link.Rate, pace)
-	r.pace, r.silence = link.Rate, r.timing.silenceOn(link)
+	r.silence = r.timing.silenceOn(link)
 	r.assembler.Patience = r.silence
 }
 
@@ -85,7 +81,7 @@ func (r *receiver) inboundState(now time.Duration) inboundState {
 		r.assembler.Clear()
 		h.lit, h.lasted, h.loss = false, h.quiet, priorLoss(r.link).Clamp()
 	}
-	h.missed = r.missedCallers(h.loss.Rate, now)
+	h.missed = r.roll.missed(r.callers, h.loss.Rate)
 	return h
 }
 
@@ -136,7 +132,6 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 		return nil, err
 	}
 	if shard.Lane == frame.Call {
-		r.calledAt = now
 		return nil, r.roll.hear(shard.Bytes[0])
 	}
 	if now-r.lastHeard > r.silence {

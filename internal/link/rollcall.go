@@ -44,18 +44,18 @@ type caller struct {
 	checked      *report
 }
 
-// callPeriod is the time between a replica's calls, on a link of some bytes a second that carries some copies for all replicas.
-func (t timing) callPeriod(delay time.Duration, rate float64, copies int) time.Duration {
-	period := t.tick
-	if delay >= longDelay {
-		period = t.round
+func (s *sender) callPeriod() time.Duration {
+	period := s.timing.tick
+	if s.long() {
+		period = s.timing.round
 	}
-	return max(period, t.call, pace.Transmission(callShare*callBytes*copies, rate))
+	bytes := callBytes * len(s.Network.Outposts[s.Home].Replicas) * len(*s.paced.To.Load())
+	return max(period, s.Network.Mission(callWall), pace.Transmission(callShare*bytes, s.paced.Rate()))
 }
 
 // call sends this replica's call if one is due, and notes whether a new report has heard them.
 func (s *sender) call(now time.Duration) {
-	period := s.timing.callPeriod(s.delay(), s.paced.Rate(), len(s.Network.Outposts[s.Home].Replicas)*len(*s.paced.To.Load()))
+	period := s.callPeriod()
 	if s.format.Load() >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
 		if now > s.nextCall+period || s.callingSince == 0 {
 			s.callingSince = now
@@ -110,16 +110,6 @@ func (r *roll) missed(replicas int, loss float64) (missed slots) {
 		}
 	}
 	return missed
-}
-
-// missedCallers is the slots that are missed while others are heard. Once no calls come at all, the roll starts afresh: a
-// replica that was missed may be calling again. The caller holds the lock.
-func (r *receiver) missedCallers(loss float64, now time.Duration) slots {
-	period := r.timing.callPeriod(time.Duration(r.lightTime.Load()), float64(r.pace)/8, r.callers*r.addresses)
-	if now-r.calledAt > time.Duration(missedCallsAt(loss))*period {
-		r.roll = roll{}
-	}
-	return r.roll.missed(r.callers, loss)
 }
 
 // misses reports whether the far leader seems unheard while its peers call. It takes one call less than a

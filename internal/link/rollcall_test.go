@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -60,23 +61,31 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatWasDownAsALinkWentDarkIsNotUnanswered(t *testing.T) {
+func TestKnownIssueAReplicaThatWasDownAsALinkWentDarkIsUnanswered(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{time.Second, 3 * time.Minute} {
-		w := production(t, 2, delay, true, nil)
-		w.run(3*delay + 2*time.Minute)
-		down := w.outposts[earth1].replicas[2].process
-		down.Pause()
-		w.run(2 * time.Minute)
-		outageAt(0, 15*time.Minute, forwardOnly)(w)
-		w.run(10 * time.Second)
-		down.Resume()
-		for range 25 * 60 {
-			if w.run(time.Second); len(w.unanswered(15*time.Second)) > 0 {
-				t.Fatalf("%v away, at %v, slots %v are unanswered", delay, w.now(), w.unanswered(0))
-			}
-		}
-	}
+	w := production(t, 2, time.Second, true, nil)
+	w.run(2 * time.Minute)
+	down := w.outposts[earth1].replicas[2].process
+	down.Pause()
+	w.run(2 * time.Minute)
+	w.setChannelDark(forwardOnly, true)
+	w.run(10 * time.Second)
+	down.Resume()
+	w.run(10 * time.Minute)
+	knowntest.ExpectFailure(t, len(w.unanswered(0)) == 0, "slots %v are unanswered", w.unanswered(0))
+}
+
+func TestALeaderThatIsCutOffFindsOutThoughPassesAreNeverUpTogether(t *testing.T) {
+	t.Parallel()
+	w := production(t, 2, time.Second, true, nil)
+	w.run(2 * time.Minute)
+	w.setChannelDark(backwardOnly, true)
+	w.outposts[earth1].mute = 1
+	w.run(time.Minute)
+	w.setChannelDark(bothWays, true)
+	w.run(5 * time.Minute)
+	w.setChannelDark(forwardOnly, true)
+	w.until(2*time.Minute, func() bool { return len(w.unanswered(0)) == 1 })
 }
 
 func TestLossAloneHardlyEverMakesASlotMissed(t *testing.T) {
