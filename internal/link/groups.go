@@ -264,7 +264,7 @@ func (s *sender) policyLink(now time.Duration) policy.Link {
 	forecast := s.forecast.Follow(s.loss(), s.roundTrip(), now)
 	forecast.Rate = max(forecast.Rate, s.trialLoss())
 	return policy.Link{
-		Loss: forecast, Reported: s.loss(), Delay: s.delay(),
+		Loss: forecast, Reported: s.loss(), Unsettled: s.unsettled, Delay: s.delay(),
 		WholeWeave: s.wholeWeave(), Silences: s.doubts(), Silent: s.state == silent,
 		Outage: s.lastOutage(), Unseen: s.unseen, Extras: s.long(), Weave: s.weave(), Run: s.runShards(),
 	}

@@ -9,6 +9,9 @@ import (
 const (
 	// The far end measures afresh after each outage, and has got near the truth after settledShards.
 	settledShards = 1024
+	// A slow link loses nothing until its queue is full, and then gives the far end little to measure. So its reports
+	// understate the loss for up to slowSettling: 3 minutes at a twentieth of 250 kbit/s.
+	slowSettling = 5 * time.Minute
 	// A long link that comes back within lossMemory is expected to lose as much as it did before.
 	lossMemory = 2 * time.Hour
 )
@@ -32,6 +35,7 @@ func (s *sender) loss() erasure.Loss {
 func (s *sender) followLoss(now time.Duration) {
 	h, at, _ := s.reportedState(s.link)
 	measured := h.lit && s.belief.lit
+	s.unsettled = measured && s.long() && h.lasted < slowSettling
 	if h.lit && s.long() && h.lasted > s.airtime(settledShards) {
 		s.past = pastLoss{h.loss, at + lossMemory}
 	}

@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"meridian.example/meridian/internal/link/policy"
 )
 
 // draining is a pair with a backlog that lasts for hours, whose link then loses more than its file says.
@@ -42,12 +44,12 @@ func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
 	}
 }
 
-// If the sender took the link for healthy, even for a moment, it would write off what it has sent (policy.Link.discount).
-func TestTheFirstReportsOfASlowLinkDoNotMakeItLookHealthy(t *testing.T) {
+// The first reports make the link look healthy, so what was sent for its true loss would pass for too little.
+func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
 	t.Parallel()
 	const delay, stated = 4 * time.Minute, 250_000
 	w := newWorld(t, pair(delay, stated), 1, 1, Options{})
-	w.rate = 0
+	w.rate = 40
 	w.run(2 * delay)
 	w.setChannelDark(bothWays, true)
 	w.setRate(stated/20, earth2)
@@ -56,10 +58,27 @@ func TestTheFirstReportsOfASlowLinkDoNotMakeItLookHealthy(t *testing.T) {
 	w.run(2 * delay)
 	w.setChannelDark(bothWays, false)
 	w.run(2*delay - 30*time.Second)
-	s := w.outposts[earth1].leader.out[0]
-	for end := w.now() + 2*delay; w.now() < end; w.run(time.Second) {
-		if loss := s.loss().Rate; loss < 0.9 {
-			t.Fatalf("at %v the link is taken to lose %.2f, where it loses 0.95", w.now(), loss)
+	sent := map[*policy.Flight]int{}
+	for _, g := range w.outposts[earth1].leader.out[0].groups {
+		for _, f := range g.Flights {
+			sent[f] = f.Shards
 		}
+	}
+	w.run(2 * delay)
+	for f, shards := range sent {
+		if f.Shards < shards {
+			t.Fatalf("%d shards count as %d", shards, f.Shards)
+		}
+	}
+}
+
+func TestALinkWithShortPassesGoesByItsOwnLoss(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pair(time.Minute, 250_000), 1, 1, Options{})
+	w.rate, w.model(earth2, earth1).Weather.Loss = 40, 0.5
+	rhythm{lit: 270 * time.Second, dark: 2 * time.Minute, way: forwardOnly}.start(w)
+	w.run(3*390*time.Second + 5*time.Minute) // reports show the middle of a pass
+	if loss := w.outposts[earth1].leader.out[0].loss().Rate; loss > 0.1 {
+		t.Errorf("the link is taken to lose %.2f", loss)
 	}
 }

@@ -29,6 +29,7 @@ type sender struct {
 	current      conditions   // as of the last tick
 	pace         int64        // bits a second: the stated rate, within what an emulator can carry
 	measuredLoss erasure.Loss // as of the last tick
+	unsettled    bool         // it may be far too low
 	past         pastLoss
 	trust
 	overdrive

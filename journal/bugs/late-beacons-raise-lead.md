@@ -23,4 +23,5 @@ The kernel's time of arrival, or asking whether the socket had just been empty, 
 
 **Test.** `TestBeaconsThatWaitedChangeNoDelayAfterMoreStalls` is the test that was marked, with up to three stalls in a row in place of one. It failed without the fix.
 
-**Cost.** A delay that grew in a blackout is learned from the fifth beacon, 30 s later than before.
+**Cost.** A delay that grew in a blackout is learned from the fifth beacon that arrives, which is 30 s later than before on a healthy link. On a link that carries a tenth of its rate most beacons are lost, and a tester (a model)
+put it at 8 to 16 minutes. Until then the old delay is used.

@@ -34,7 +34,7 @@ Traces of that link, and of a twentieth of 2 Mbit/s, showed four more causes.
 - **A silent sender joined the newest entries into large groups,** at the start of each lap. If the link was in fact back, and slow, 22 minutes of lost live entries could lie in a group of 64 blocks, which went after all smaller ones.
   Whether they did hung on the lap's phase, so the first change alone took `TestFullTrouble/twentieth/60-million` from 45 minutes to 74. Entries that are younger than most of a round trip now keep their groups.
 - **The first reports made a slow link look healthy.** The sender had rightly assumed the opposite link's loss of 95%. The far end's own measure starts from the file's 2%, and takes up to 3 minutes to get there. For that moment the sender
-  believed it, wrote off 22 minutes of shards as sent for a worse link, and then sent them all again. It now keeps the opposite link's figure for the first 5 minutes, if that is clearly worse.
+  believed it, wrote off 22 minutes of shards as sent for a worse link, and then sent them all again. It now writes nothing off until the link has been lit for 5 minutes. [Keeping the opposite link's figure](short-passes-take-return-loss.md) for that long was tried first, and was wrong.
 - **Small groups fell short by chance.** A margin was held to 16 shards and a fiftieth, which at 95% loss is only 1.4 deviations for a group of 16 blocks. So one in 12 of those, and one in 60 of the smallest, waited a round trip more.
   That put the p99 on an edge: five seeds gave 30 to 58 minutes, and a change in the size of reports took the test's own from 33 to 58. Urgent groups now get 3.5 deviations of any loss that comes singly.
 
@@ -46,6 +46,6 @@ Traces of that link, and of a twentieth of 2 Mbit/s, showed four more causes.
 On the narrow link little is left to gain. The loss is known after a round trip and two minutes of measuring, which is 46 minutes for the first entries that were lost.
 
 **Tests.** `TestLiveEntriesWaitOneRoundTripOnAVerySlowLink` is the test that was marked, with its seed and its limit of 46 minutes. It replaces the one that allowed 54. `policy.TestNext` has cases for the half and for the order, and `policy.TestUrgentGroupsSeldomFallShortAtHeavyLoss` has the margin.
-`TestTheNewestEntriesStayInSmallGroupsWhileALinkSeemsDark` and `TestTheFirstReportsOfASlowLinkDoNotMakeItLookHealthy` have the other two. Each failed without its fix. Only `TestFullTrouble` shows the starved link's batches.
+`TestTheNewestEntriesStayInSmallGroupsWhileALinkSeemsDark` and `TestTheFirstReportsOfASlowLinkWriteOffNoShards` have the other two. Each failed without its fix. Only `TestFullTrouble` shows the starved link's batches.
 
 **Cost.** It is on a catch-up's path. [The full-size tests](full-size-link-tests.md) have the figures.

@@ -107,6 +107,7 @@ func (g *Group) queued() (runs int) {
 // Link is what is believed of the link.
 type Link struct {
 	Loss, Reported erasure.Loss // the first is a Forecast of the second
+	Unsettled      bool         // they may be far too low, so nothing is written off on their word
 	Delay          time.Duration
 	// Silences are when the link may have been dark, in order. Silent means that the last goes on.
 	Silences []Span
@@ -145,7 +146,7 @@ func (l Link) lossFor(g *Group) erasure.Loss {
 func (l Link) discount(g *Group) {
 	arrives := 1 - l.lossFor(g).Rate
 	for _, f := range g.Flights {
-		if f.arrives > 0 && f.arrives < arrives/2 && f.End != Queued {
+		if !l.Unsettled && f.arrives > 0 && f.arrives < arrives/2 && f.End != Queued {
 			f.Shards, f.arrives = int(float64(f.Shards)*f.arrives/arrives), arrives
 		}
 	}
