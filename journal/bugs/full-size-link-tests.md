@@ -18,3 +18,20 @@ The full one takes 1.06, as on 3c9c54b.
 
 A twentieth of the rate at full size takes 40 minutes of a core, and was last run on a3e104c. It took 1.15 times its floor, and its live p99 missed 46 minutes by 4 s. The next commit lowered
 that figure in the smaller case, so this one is not marked, and has no verdict since.
+
+## After the fixes for narrow and slow links
+
+[Those fixes](two-narrow-links.md) were followed by only a part of these tests, since the whole takes about seven hours of a core. A small change in the size of reports moves any case by a little, so a mark that was not rerun may be stale.
+
+| Cases | Code | Verdict |
+|---|---|---|
+| `TestFullHealthy` at a quarter scale, and seed 489 | Final | All pass, but for seed 489 |
+| Two links, and a twentieth, with 60 million payments | Final | 1.29 and 1.24 times the floor, where they took 1.27 and 1.23. The live p99 of the second is 32 minutes |
+| 5 minutes of darkness one way, 30 before the end, on the reference link | Final | Costs 19.8 minutes, against 20, as on aae4cc0. Its miss had been a regression, and its mark is gone |
+| The undisturbed full conjunction | Final | 1.06 times the floor, as before |
+| All 96 narrow cases of `TestFullFlap` and `TestFullOutage` | Before [the](short-passes-take-return-loss.md) [two](one-way-passes-forget-cut-leader.md) last fixes | The three that are marked miss, and no other |
+| A twentieth, at full size | The same | Passes, at 1.18 times the floor, with a live p99 of 15 minutes |
+| Eight cases of `TestFullTrouble` with a steady, flapping or one-way link | The same | All pass. With the return path dark, the full size takes 1.17 where it took 1.09, against 1.25 |
+| Half the rate, a dip and 40% loss, with 60 million payments | With only the first fixes | 1.10, 1.13 and 1.10 |
+
+The other cases of `TestFullTrouble`, and of the reference link, were not run to their end.

@@ -40,7 +40,7 @@ Traces of that link, and of a twentieth of 2 Mbit/s, showed four more causes.
 
 | Link simulation | Live p99 before, minutes | After |
 |---|---|---|
-| A twentieth of 250 kbit/s, eight seeds | 43 to 52, three over 46 | 41 to 45.7 |
+| A twentieth of 250 kbit/s, eight seeds | 43 to 52, three over 46 | 45.2 in the test's seed. All eight took 41 to 45.7 before the last two changes, and one took 47 in an earlier draft |
 | A twentieth of 2 Mbit/s, 60 million payments | 45 | 32 |
 
 On the narrow link little is left to gain. The loss is known after a round trip and two minutes of measuring, which is 46 minutes for the first entries that were lost.

@@ -19,7 +19,7 @@ An earlier attempt sized groups by the link alone, which cost a very slow link w
 Smaller groups made an old weakness reachable. A receiver keeps 1,024 groups, and dropped the one that had waited longest for a shard. A sender that gets no reports, and has more groups than that, would find
 each dropped just before its next turn. Now those that are nearest to whole stay.
 
-**Tests.** `TestFinalityKeepsMovingOnTwoNarrowLinks` has the old test's network, seed and limit, and counts from a round trip after the return: 16 minutes before, and 5.6 now.
+**Tests.** `TestFinalityKeepsMovingOnTwoNarrowLinks` has the old test's network, seed and limit, and counts from a round trip after the return: 16 minutes before, and 5.4 now.
 `TestWhatWaitedThroughABlackoutIsSentOldestFirst` and `kept.TestSomeGroupsFinishInLapsOfTooManyGroups` have the other two changes. Each failed without its fix.
 
 **Cost.** It is on a catch-up's path. Smaller groups need more margin: in two seeds that catch-up took 105.7 and 106.8 minutes, where the first had taken 105.7. The reference network's groups are as before.
