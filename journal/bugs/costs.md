@@ -2,14 +2,15 @@
 
 **Under steady load an acknowledgement takes about 55% longer:** 5.6 ms against 3.6 at p50, and 10.3 against 7.2 at p99.
 **A 100,000-row sheet takes nearly twice as long:** 1.46 s against 0.79. Capacity is 5% lower, which may be noise.
-Finality, the catch-up and memory show no cost that stands clear of it. Every run was verified. A model ran this and wrote it up.
+Finality, the catch-up and memory show no cost that stands clear of it. One old conjunction was cut off on a busy host, and every other run was verified.
+A model ran this and wrote it up.
 
 The fixes were timed together, so no cost can be laid on one of them for certain. The likely cause of the slower acknowledgements
 is the [second `fdatasync`](power-cut-bad-sector-deadlock.md) with every write of the log. All 15 replicas shared one virtual disk here.
 
 ## Method
 
-The old commit is 3c9c54b. The new one is 6571159 for the sheet, steady and capacity, and the earlier 6bfd38a for the conjunction.
+The old commit is 3c9c54b. The new one is 6571159 for the sheet, steady and capacity, and 5b41ef7, six commits later, for the conjunction.
 Later commits were not timed. Old and new ran alternately, old first, three times each, with fresh seeds
 and no warm-up. The machine was a virtual one with 32 AMD EPYC cores and 125 GiB, which ran nothing else, on a shared host.
 The conjunction had a second such machine.
@@ -58,26 +59,29 @@ while len(s)<100000:
 | Capacity, `ack_p50_ms` | 16.72, 16.25, 17.12 | 16.85, 18.53, 17.87 | 16.72 | 17.87 |
 | Capacity, `ack_p99_ms` | 34.7, 36.3, 35.3 | 35.1, 38.3, 35.2 | 35.3 | 35.2 |
 | Capacity, peak MiB | 427.6, 427.5, 428.9 | 424.9, 428.6, 427.8 | 427.6 | 427.8 |
-| Conjunction, `catchup_s` | 3,022, 3,005, 2,986 | 2,991, 2,992, 2,983 | 3,005 | 2,991 |
-| Conjunction, `live_excess_p99_s` | 45.2, 38.2, 35.8 | 35.6, 36.5, 35.7 | 38.2 | 35.7 |
-| Conjunction, `credits_excess_p99_s` | 37.1, 36.6, 36.2 | 35.9, 36.5, 35.6 | 36.6 | 35.9 |
-| Conjunction, `ack_p50_ms` | 5.43, 4.45, 3.35 | 5.61, 5.35, 4.84 | 4.45 | 5.35 |
-| Conjunction, `ack_p99_ms` | 29.5, 19.0, 13.3 | 17.4, 25.9, 15.9 | 19.0 | 17.4 |
-| Conjunction, `wire_bytes_per_payment` | 72.45, 72.81, 74.69 | 74.45, 73.55, 75.60 | 72.81 | 74.45 |
-| Conjunction, peak MiB | 440.6, 440.1, 440.6 | 441.1, 440.6, 442.4 | 440.6 | 441.1 |
+| Conjunction, `catchup_s` | cut off, 2,995, 2,968 | 3,071, 2,982, 3,001 | 2,982 | 3,001 |
+| Conjunction, `live_excess_p99_s` | cut off, 37.4, 35.8 | 60.5, 36.0, 37.5 | 36.6 | 37.5 |
+| Conjunction, `credits_excess_p99_s` | cut off, 36.6, 35.8 | 38.9, 35.5, 36.3 | 36.2 | 36.3 |
+| Conjunction, `ack_p50_ms` | cut off, 3.99, 3.12 | 21.98, 5.20, 5.62 | 3.55 | **5.62** |
+| Conjunction, `ack_p99_ms` | cut off, 21.4, 13.1 | 100.4, 17.4, 17.6 | 17.2 | 17.6 |
+| Conjunction, `wire_bytes_per_payment` | cut off, 72.98, 73.84 | 56.01, 67.56, 71.07 | 73.41 | 67.56 |
+| Conjunction, peak MiB | cut off, 441.4, 439.9 | 442.1, 442.7, 441.7 | 440.7 | 442.1 |
+
+The conjunction's old medians are the means of two runs, one short of the method's three.
 
 | | Old runs | New runs |
 |---|---|---|
 | Sheet's seed | 1866612363, 1298620754, 2492847970 | 3645552088, 1635276004, 2786088095 |
 | Steady's seed | 721640795, 2550126123, 3924029717 | 2905110213, 2080806006, 514090859 |
 | Capacity's seed | 2010479394, 1676801415, 3746254686 | 1229549719, 516953765, 2782557758 |
-| Conjunction's seed | 2175262081, 16900430, 957400272 | 1694088942, 2822000800, 1962837667 |
+| Conjunction's seed | not recorded, 2488777298, 1658663185 | 2782827102, 440751234, 3078073630 |
 | Seconds that the CPUs waited for the host: sheet, steady and capacity | 9, 12, 23 | 18, 15, 4 |
-| The same in the conjunction | 196, 178, 12 | 28, 15, 7 |
+| The same in the conjunction | 3,284, 277, 6 | 687, 11, 43 |
 
 ## What was checked
 
-- All 18 runs of `bench` said `verified`, with no findings.
+- Of the 18 runs of `bench`, 17 said `verified`, with no findings. The first old conjunction reached the model's limit of 220 s
+  while the CPUs waited for the host almost half the time. It gave no figures and no verdict, and was not repeated.
 - Each of the six sheets reported 100,000 new rows, none refused or unsettled, and its results file had 100,000 different ids.
   `verify` then said `verified` and `complete`, with exactly 100,000 final payments and the same hash at all five outposts.
   Rows were not compared with the history one by one, because the old commit's `verify --receipts` is too slow.
@@ -92,10 +96,12 @@ while len(s)<100000:
 - Capacity is down 5%, and its `ack_p50_ms` is up 7%. Both medians are outside the old ranges, and each new run is worse than the old one before it,
   by 1, 12 and 3% in rate. But the ranges overlap, and the old commit's own median was 1.514 when a3e104c was timed. Three runs can't settle it.
 - Steady's `finality_excess_p99_s` is up 0.12 mission seconds, which is 2 wall ms. The worst run, 13.67, was the third old one.
-- **The conjunction's medians flatter the new commit.** The host was busy during the first two old runs, so the lower figures are no gain.
-  In the third pair, where it was quiet for both, `ack_p50_ms` went from 3.35 to 4.84 and `ack_p99_ms` from 13.3 to 15.9,
-  while the catch-up and both excesses were no worse.
-- Wire bytes are up 2%, within the old range, though each new run is 1 to 3% above the old one before it. Three runs can't settle a cost of that size.
+- **The host was busy during the conjunction's first three runs,** two old and one new. That is the likely cause of the first new run's
+  100 ms at p99 and 60.5 s of live excess, but that seed was not run again on a quiet host.
+- The conjunction's `ack_p50_ms` is up 58%, as steady's is, and every new run is worse than both old ones.
+  Its `ack_p99_ms` has about the same median, but the quietest old run had 13.1 and the two quiet new ones 17.4 and 17.6.
+- The catch-up is up 0.7% and the live excess 2%. Both medians are just above the old ranges, and the ranges overlap. Memory is up 0.3%.
+- Wire bytes are down 8%, and every new run is below both old ones. The lowest, 56.01, is from the busy host, so count only the other two: 3 and 8% below the old median.
 
 ## Earlier timings
 
