@@ -10,6 +10,7 @@ None of the bounds changes an answer. The simulator's tests pass with two replic
 
 **Tests.** `link.TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort` and `streamstore.TestAnOfferHoldsLessAtOnceWhileMemoryIsShort` fail without the quarter. Home's unsealed blocks and the width of sealing have no test of their own.
 
-**Measured.** The same flood then peaked at 458 MiB, in one run.
+**Measured.** The same flood then peaked at 458 and 468 MiB. A third run, at a load average of 330, had reached 456 when the benchmark gave up, after 2.2 million payments and dozens of elections at earth-1.
+We take that for [starvation](n6-starved-outpost-collapses.md), but did not run the old code beside it.
 
 **Cost.** None within the budget. Beyond it, a replica that is already behind its links drops stripes sooner, and blocks with habits are sealed on one thread for each stream.
