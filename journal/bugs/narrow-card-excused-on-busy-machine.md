@@ -10,4 +10,6 @@
 
 `leads/saturated-leader-stays`, on two cores beside eight busy loops, showed its bug before and holds now, in one run of each.
 
-**Cost.** A few bytes in each heartbeat of format 4. A card is still not named while the other machines' own waits are longer, since no hand-over would help: on those cores a follower's card of 5 Mbit/s was not.
+**Cost.** A few bytes in each heartbeat of format 4.
+
+**Still open,** with `health.TestKnownIssueANarrowCardIsNotNamedBesideLongerWaits`. A card is not named while the other machines' own waits are longer, since no hand-over would help: on those cores a follower's card of 5 Mbit/s was not.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/wire"
 )
@@ -212,4 +213,15 @@ func TestANarrowCardIsNamedOnABusyMachine(t *testing.T) {
 	if idle, narrow, wide := named(CPU{}, 0), named(busy, trip), named(busy, time.Millisecond); !idle || !narrow || wide {
 		t.Errorf("named on an idle machine: %v; on a busy one with a narrow card: %v, and with a wide one: %v", idle, narrow, wide)
 	}
+}
+
+// The others' machines stall for longer than its card takes over a probe, and its own happens not to.
+func TestKnownIssueANarrowCardIsNotNamedBesideLongerWaits(t *testing.T) {
+	const probe = 26 * time.Millisecond // at 5 Mbit/s
+	judge, slow, busy := NewJudge(3), false, CPU{Queued: time.Millisecond}
+	stalling := &Figures{CPU: busy, Waits: Waits{Unscheduled: 2 * probe}}
+	for range usualRounds {
+		slow = judge.Look([]*Figures{{CPU: busy, Waits: Waits{RoundTrip: probe}, Carrying: probe}, stalling, stalling})[0].Slow
+	}
+	knowntest.ExpectFailure(t, slow, "a replica whose card takes %v over a probe is not named", probe)
 }
