@@ -105,6 +105,8 @@ func (s *service) withinMemory(next http.Handler) http.Handler {
 			w.WriteHeader(http.StatusServiceUnavailable) // a body would keep the goroutine until the caller had room for it
 			return
 		}
+		s.shares.calls.Add(1)
+		defer s.shares.calls.Add(-1)
 		next.ServeHTTP(w, r)
 	})
 }

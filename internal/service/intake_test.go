@@ -46,3 +46,16 @@ func TestAConnectionThatIsTurnedAwayIsNotReadWhileItsAnswersPileUp(t *testing.T)
 		read(0, "later")
 	})
 }
+
+// It replaces a variable of the package, so it must not be parallel.
+func TestCallsThatNeedNoTokenAreNoPile(t *testing.T) {
+	goroutines = func() int { return maxUncharged + 1 }
+	defer func() { goroutines = runtime.NumGoroutine }()
+	s := &service{shares: newShares()}
+	during := true
+	s.withinMemory(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { during = s.shares.piledUp() })).
+		ServeHTTP(httptest.NewRecorder(), requestOn(new(connection), "/metrics"))
+	if after := s.shares.piledUp(); during || !after {
+		t.Errorf("there is a pile during the call: %t; after it: %t", during, after)
+	}
+}
