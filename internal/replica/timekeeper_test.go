@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
 
@@ -107,4 +108,16 @@ func TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard(t *testing.T) {
 	hear(off, -time.Hour)
 	hear(off, -time.Hour, off)
 	hear(0, 0, 0) // they were wrong, and have been set
+}
+
+// From inside, this looks just like one fast machine, which must end no token.
+func TestKnownIssueOneSlowMachineRevivesATokenAfterAPowerCutWhileAnotherIsDown(t *testing.T) {
+	const off = 72 * time.Hour
+	host := &fixedHost{wall: noon.Add(off), uptime: time.Minute}
+	keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+	keeper.reach(noon)
+	keeper.heard(0, host.wall)
+	keeper.heard(1, noon)
+	behind := host.wall.Sub(keeper.wall())
+	knowntest.ExpectFailure(t, behind == 0, "tokens are judged %v behind the time", behind)
 }

@@ -1,11 +1,15 @@
 package service
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 	"unsafe"
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/link/stripes"
@@ -18,4 +22,42 @@ func TestKnownIssueThePartsBoundsAddUpToMoreThanThePromise(t *testing.T) {
 	sum := accounts*(int64(unsafe.Sizeof(money.Account{}))+inASnapshotToo*longestName) + inASnapshotToo*tokens.MaxBytes +
 		links*stripes.MaxBytes/4 + raftgroup.MaxProposal + leastForCallers()
 	knowntest.ExpectFailure(t, sum <= 512<<20, "they come to %d MiB, of which callers have %d", sum>>20, leastForCallers()>>20)
+}
+
+func TestKnownIssueASlowReaderKeepsTheRightOfWay(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		ss := newShares()
+		slow, next := enterAs(ss, 1, token.Gateway), enterAs(ss, 2, token.Gateway)
+		if !slow.line().pass(slow) {
+			t.Fatal("the first call has no right of way")
+		}
+		time.Sleep(10 * slowSender) // its request has arrived, and its answer is on its way
+		knowntest.ExpectFailure(t, next.line().pass(next), "another large call still waits after %v", 10*slowSender)
+	})
+}
+
+func TestKnownIssueManyConnectionsFillTheRoomOfCallsThatNeedNoToken(t *testing.T) {
+	const connections = 100
+	s := &service{shares: newShares()}
+	s.shares.budget.Store(noBudget)
+	var h http.Handler
+	var careless *connection
+	calls, turnedAway := 0, false
+	h = s.withinMemory(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { // each call stays in progress during the next
+		if calls%maxOpenCalls == 0 {
+			careless = new(connection)
+		}
+		if calls++; calls > connections*maxOpenCalls {
+			return
+		}
+		for _, c := range []*connection{careless, new(connection)} {
+			answer := httptest.NewRecorder()
+			if h.ServeHTTP(answer, requestOn(c, "/metrics")); answer.Code == http.StatusOK {
+				return
+			}
+		}
+		turnedAway = true
+	}))
+	h.ServeHTTP(httptest.NewRecorder(), requestOn(new(connection), "/metrics"))
+	knowntest.ExpectFailure(t, !turnedAway, "a new connection is turned away beside %d calls", calls)
 }
