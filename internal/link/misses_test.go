@@ -21,7 +21,6 @@ var knownMisses = []string{
 	"TestFullOutage/reference/for=2m0s/forward/before=30m0s",
 	"TestFullOutage/reference/for=30s/both/before=30m0s",
 	"TestFullOutage/reference/for=30s/forward/before=30m0s",
-	"TestFullOutage/reference/for=5m0s/forward/before=30m0s",
 	"TestFullOutage/reference/for=5s/both/before=30m0s",
 	"TestFullOutage/reference/for=5s/forward/before=30m0s",
 	"TestFullTrouble/twentieth/60-million",
