@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,27 +49,45 @@ func TestLossIsRememberedThroughAnOutageButNotAConjunction(t *testing.T) {
 func TestTheFirstReportsOfASlowLinkWriteOffNoShards(t *testing.T) {
 	t.Parallel()
 	const delay, stated = 4 * time.Minute, 250_000
-	w := newWorld(t, pair(delay, stated), 1, 1, Options{})
-	w.rate = 40
-	w.run(2 * delay)
-	w.setChannelDark(bothWays, true)
-	w.setRate(stated/20, earth2)
-	w.grow(earth1, 1e7)
-	w.grow(earth2, 1e7)
-	w.run(2 * delay)
-	w.setChannelDark(bothWays, false)
-	w.run(2*delay - 30*time.Second)
-	sent := map[*policy.Flight]int{}
-	for _, g := range w.outposts[earth1].leader.out[0].groups {
-		for _, f := range g.Flights {
-			sent[f] = f.Shards
-		}
-	}
-	w.run(2 * delay)
-	for f, shards := range sent {
-		if f.Shards < shards {
-			t.Fatalf("%d shards count as %d", shards, f.Shards)
-		}
+	for _, rate := range []float64{0, 40} {
+		t.Run(fmt.Sprint("rate=", rate), func(t *testing.T) {
+			w := newWorld(t, pair(delay, stated), 1, 1, Options{})
+			w.rate = rate
+			w.run(2 * delay)
+			w.setChannelDark(bothWays, true)
+			w.setRate(stated/20, earth2)
+			w.grow(earth1, 1e6)
+			w.grow(earth2, 1e6)
+			w.run(2 * delay)
+			w.setChannelDark(bothWays, false)
+			w.run(2*delay - 30*time.Second)
+			s := w.outposts[earth1].leader.out[0]
+			sent, atRisk := map[*policy.Flight]int{}, 0
+			for end := w.now() + 2*delay; w.now() <= end; w.run(time.Second) {
+				for f, shards := range sent {
+					if f.Shards < shards {
+						t.Fatalf("at %v, %d shards count as %d", w.now(), shards, f.Shards)
+					}
+				}
+				looksHealthy := s.loss().Rate < 0.9
+				if looksHealthy && !s.policyLink(w.now()).Unsettled {
+					t.Fatalf("at %v a loss of %.2f is trusted, where the link loses 0.95", w.now(), s.loss().Rate)
+				}
+				for _, g := range s.groups {
+					for _, f := range g.Flights {
+						if looksHealthy {
+							atRisk += sent[f]
+						}
+						if f.End != policy.Queued {
+							sent[f] = f.Shards
+						}
+					}
+				}
+			}
+			if atRisk == 0 {
+				t.Error("no shards were under way while the link looked healthy")
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,18 +62,33 @@ func TestLossOutagesAndRestartsMakeNoReplicaUnanswered(t *testing.T) {
 	}
 }
 
+// Only the time until the link's return can be known is marked. After it, no slot may be unanswered.
 func TestKnownIssueAReplicaThatWasDownAsALinkWentDarkIsUnanswered(t *testing.T) {
 	t.Parallel()
-	w := production(t, 2, time.Second, true, nil)
-	w.run(2 * time.Minute)
-	down := w.outposts[earth1].replicas[2].process
-	down.Pause()
-	w.run(2 * time.Minute)
-	w.setChannelDark(forwardOnly, true)
-	w.run(10 * time.Second)
-	down.Resume()
-	w.run(10 * time.Minute)
-	knowntest.ExpectFailure(t, len(w.unanswered(0)) == 0, "slots %v are unanswered", w.unanswered(0))
+	const outage = 15 * time.Minute
+	for _, delay := range []time.Duration{time.Second, 3 * time.Minute} {
+		w := production(t, 2, delay, true, nil)
+		w.run(3*delay + 2*time.Minute)
+		down := w.outposts[earth1].replicas[2].process
+		down.Pause()
+		w.run(2 * time.Minute)
+		outageAt(0, outage, forwardOnly)(w)
+		known := w.now() + outage + 2*delay + 30*time.Second
+		w.run(10 * time.Second)
+		down.Resume()
+		var wronged time.Duration
+		for range 25 * 60 {
+			w.run(time.Second)
+			slots := w.unanswered(0)
+			if len(slots) > 0 && (w.now() > known || !slices.Equal(slots, []int{2})) {
+				t.Fatalf("%v away, at %v, slots %v are unanswered", delay, w.now(), slots)
+			}
+			if len(w.unanswered(15*time.Second)) > 0 {
+				wronged += time.Second
+			}
+		}
+		knowntest.ExpectFailure(t, wronged == 0, "%v away, the replica is unanswered for %v", delay, wronged)
+	}
 }
 
 func TestALeaderThatIsCutOffFindsOutThoughPassesAreNeverUpTogether(t *testing.T) {

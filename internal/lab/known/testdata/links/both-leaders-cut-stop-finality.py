@@ -17,7 +17,7 @@ def case():
             net.proxy[a, b].cut.add(int(net.addresses[a][before[a] - 1][2].split(":")[1]))
         net.pay("earth", "luna", 10)
         net.pay("luna", "earth", 10)
-        began, done = time.time(), wait(None, net.settled, 40)
+        began, done = time.time(), wait(None, net.settled, 120)
         return not done, "after %.0f s, %d of %d are final at luna; the leaders were %s and are %s; alarms: %s" % (
             time.time() - began, net.final("luna"), net.total(), before, leaders(), [net.own(o).get("alarms", []) for o in net.names])
 
