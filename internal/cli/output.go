@@ -24,7 +24,8 @@ func (o *output) Write(p []byte) (n int, _ error) {
 	return n, o.err
 }
 
-// endLine ends a row that a full disk or a power cut has left unfinished in the output's file, if it can read that.
+// endLine ends a row that a full disk or a power cut has left unfinished in the output's file.
+// If it can't read the file it ends the line anyway, since a blank line costs less than a row that is lost.
 func (o *output) endLine() error {
 	file, ok := o.to.(*os.File)
 	if !ok {
@@ -34,14 +35,14 @@ func (o *output) endLine() error {
 	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return err
 	}
-	if !endsInMidLine(file.Name(), info.Size()) {
+	if endsWithLineEnd(file.Name(), info.Size()) {
 		return nil
 	}
 	_, err = io.WriteString(o, "\n")
 	return err
 }
 
-func endsInMidLine(path string, size int64) bool {
+func endsWithLineEnd(path string, size int64) bool {
 	file, err := os.Open(path) // a shell opens standard output only for writing
 	if err != nil {
 		return false
@@ -49,7 +50,7 @@ func endsInMidLine(path string, size int64) bool {
 	defer file.Close()
 	var last [1]byte
 	_, err = file.ReadAt(last[:], size-1)
-	return err == nil && last[0] != '\n'
+	return err == nil && last[0] == '\n'
 }
 
 // sync puts what has been written on disk, if it went to a file.
