@@ -10,7 +10,7 @@ which used up the rows' keys and gave the reservations up. A colleague paid the 
 **Test.** `payrun.TestACommandWhoseKeysWereUsedUpPaysNothing` pays twice without the fix, with and without `--retry-refused`.
 
 **The same mistake elsewhere.** A command gave up reservations that it had taken itself without using the rows' keys up, though a later command of its run may rely on them. Now it always uses them up,
-and a rerun allows for that when it looks for its refused batch. `payrun.TestARefusedAtomicRunCancelsALaterCommandsPayment` pays twice without this. It was found by reading, and was not tried on separate processes.
+and a rerun allows for that when it looks for its refused batch. Its test paid twice without this, and went when [every command came to sign its reservations](retry-pays-without-reservation.md). It was found by reading, and was not tried on separate processes.
 That still left holes, and [every command now signs its reservations](retry-pays-without-reservation.md). The test became `TestARefusedAtomicRunLeavesALaterCommandItsReservation`.
 
 **Cost.** One more refusal for each row that a stopped or refused atomic run had reserved. With `--retry-refused`, a refusal whose answer was lost looks the same, so that command must be repeated.

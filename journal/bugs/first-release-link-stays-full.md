@@ -1,6 +1,6 @@
 # A link from the first release sent everything again, for ever
 
-**Found by** a model, in an upgrade. It was listed as N7, with no test.
+**Found by** a model, in an upgrade. It was known for a while, with no test.
 
 **How it showed.** With Mars on the first release and Earth on this one, Mars paid 30,000 payments, and all became final. Mars then sent them again in every round trip: 107 kB a wall second with nothing new to send.
 Its last news of Earth dated from before Earth's upgrade.

@@ -4,7 +4,7 @@
 
 **Cause.** The first release's operators' and auditors' tokens look like the admin folder's, and `--keep-tokens` spared all of those, although a backup says nothing of them.
 
-**Fix.** In format 4 every restore ends the tokens that need no record, and writes a new one for the admin folder. That also ends half of [N22](known-n22-tokens-come-back.md).
+**Fix.** In format 4 every restore ends the tokens that need no record, and writes a new one for the admin folder. That also ends half of [the tokens that came back](known-n22-tokens-come-back.md).
 
 **Test.** `TestNoLabelSparesATokenFromARestore` asserted the old rule. It asserts the new one, which failed before, and the old one for format 3's logs.
 

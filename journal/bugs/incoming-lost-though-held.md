@@ -6,4 +6,4 @@
 
 **Cause.** A restore keeps a stream up to its first missing entry, as docs/promises.md says. The guide and the README said that every copy had to be lost.
 
-**Fix.** The two documents are mended. For the loss itself, see [N17](known-n17-final-entries-lost.md).
+**Fix.** The two documents are mended. For the loss itself, see [the final entries that are lost](known-n17-final-entries-lost.md).

@@ -1,6 +1,6 @@
 # The last groups of a backlog gain a few shards at a time on a flapping link
 
-**Open**, as a miss of a ratio. A model found it in a benchmark, and it was listed as J10. A backlog of about one light time took 1.5 to 1.6 times its floor on a link that flapped one way, and up to 2.1 times
+**Open**, as a miss of a ratio. A model found it in a benchmark. A backlog of about one light time took 1.5 to 1.6 times its floor on a link that flapped one way, and up to 2.1 times
 at 7 minutes lit and 4 dark. `TestKnownIssueAFlappingLinkIsFarFromItsFloor` is of this kind.
 
 **Cause.** The link simulation was traced at the benchmark's scale, 7.5 million payments at 250 kbit/s, where three seeds of each rhythm take 1.24 to 1.42 times the floor. The link is full throughout, and shards that

@@ -1,14 +1,14 @@
 # An outpost that loses all its disks loses entries that it showed as final
 
-Still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. The following shows that no fix can work within the brief. One part of the loss is not covered by that, and an attempt at it failed.
+Still open. The manual admits this, and a model that tested restores showed it on real processes: Mars's final position went from 8 to 6. The following shows that no fix can work within the design's rules. One part of the loss is not covered by that, and an attempt at it failed.
 
 ## The loss
 
-The brief has a payment acknowledged once a majority of its own outpost has it, and links dark for two weeks. Take a payment that is acknowledged in the dark, after the last backup, and then destroy every disk. No bit anywhere depends on that payment. So every survivor is in the same state as if it had never been made, and any restore gives the same result in both histories. It must leave the payment out in one, so it does in both.
+A payment is acknowledged once a majority of its own outpost has it, and links are dark for two weeks. Take a payment that is acknowledged in the dark, after the last backup, and then destroy every disk. No bit anywhere depends on that payment. So every survivor is in the same state as if it had never been made, and any restore gives the same result in both histories. It must leave the payment out in one, so it does in both.
 
 ## The shrinking history
 
-The brief makes an entry final once every outpost's watermark has passed it. Let Mars hear all the others while nothing that it sends arrives, as on a one-way link. Every watermark then passes its new entry, so by that rule the entry is final at Mars. Mars is in the same state whether or not its datagrams arrived, until a report comes back, and on a one-way link none does. If they didn't arrive and the disks die, the first argument applies.
+The rule makes an entry final once every outpost's watermark has passed it. Let Mars hear all the others while nothing that it sends arrives, as on a one-way link. Every watermark then passes its new entry, so by that rule the entry is final at Mars. Mars is in the same state whether or not its datagrams arrived, until a report comes back, and on a one-way link none does. If they didn't arrive and the disks die, the first argument applies.
 
 So Mars must either call an entry final that can be lost, or not call one final that the rule makes final. Holding its own watermark back until a peer reports the entry is the second choice under another name: finality would wait for a round trip, which the brief rules out, and would stop for good at an outpost that is never answered. Putting a placeholder at the lost position doesn't help, since nobody knows how many entries were lost, or their hashes.
 

@@ -14,7 +14,7 @@ is acknowledged, and an hour later the machines boot from the images. Every disk
 - If it serves in the first history, it serves in the second, without the payment.
 - If it waits in both, then every power cut in a conjunction stops an outpost with three sound disks for up to two weeks. It would also gain nothing: when the link returns, no peer has the payment either.
 
-Acknowledging only once a peer has the payment would end the loss, and the brief rules that out. Hardware that counts and can't be put back, such as a TPM, would tell the two histories apart. The outpost could then stop, but the payment would still be gone.
+Acknowledging only once a peer has the payment would end the loss, and the promise of an acknowledgement at home rules that out. Hardware that counts and can't be put back, such as a TPM, would tell the two histories apart. The outpost could then stop, but the payment would still be gone.
 
 A vouch is the same argument with fewer disks. The replicas that are up are in a state that a power cut could have left, and the one that knows better is down. Without the vouch they wait, which is R10.
 The vouch exists because the machine may never come back. Its answer can only come from the operator.

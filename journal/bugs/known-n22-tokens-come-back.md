@@ -19,7 +19,7 @@ A list of over 20 ids must be in the order of the revocations if it has any that
 A revocation that no report had carried away is on the dead disks alone, like [a payment that nobody else holds](known-n17-final-entries-lost.md). The restore sees the same backup and the same peers
 whether it was made or not. Only ending every token is then safe, and that is the default. The flag is the operator's word that the list is complete.
 
-The shared script revokes and kills at once, so it shows that case. [Its copy](known-n22-tokens-come-back.patch) waits six light times in between. It holds, and shows the bug on 3c9c54b.
+The script that first showed it revokes and kills at once, so it shows that case. [Its copy](known-n22-tokens-come-back.patch) waits six light times in between. It holds, and shows the bug on 3c9c54b.
 
 A kept token can still give an operator's other commands while the outpost is recovering.
 

@@ -1,6 +1,6 @@
 # A refused atomic batch replayed with other answers than its first
 
-**Found** by a tester (a model) in an earlier round, when the manual was changed to fit. A batch with row keys was refused, one row was then paid alone, and the batch's replay
+**Found** by a tester (a model) before the third release, when the manual was changed to fit. A batch with row keys was refused, one row was then paid alone, and the batch's replay
 said `[accepted, refused]` where it had said `[refused, refused]`.
 
 **Cause.** A replay looked each row's key up afresh. It had to, since a row that was paid before the batch shows as accepted, and nothing recorded which rows those were.

@@ -12,4 +12,4 @@ We did not try that: it would slow every replica, to cover a case that no run ha
 
 **Names.** 600,000 of the longest are 320 MiB, and as much again in a snapshot, so they can't stay in memory. We designed a fix and did not build it. Past some total, an account would keep only hashes of its name, as written and as folded,
 which is all that `Apply` and `JudgeNames` need. A read would fetch the name from the opening entry, by the account's stamp. That changes the snapshot's format, has genesis and older formats read names back from the streams,
-and puts a block's decoding into `GetBalance`. The list of openings is also read whole. The brief has 60,000 holders, and 166,000 fit with the longest names, so the risk seemed the greater harm.
+and puts a block's decoding into `GetBalance`. The list of openings is also read whole. The reference network has 60,000 holders, and 166,000 fit with the longest names, so the risk seemed the greater harm.

@@ -1,6 +1,6 @@
 # A statement called credits spendable that its own position and advice did not cover
 
-**Found by** a model that ran the recorder on [the fix](cleared-payment-shown-incoming.md) that caused it. It showed in 2% of a busy account's statements.
+**Found by** a model that recorded clients' requests and checked the answers, after [the fix](cleared-payment-shown-incoming.md) that caused it. It showed in 2% of a busy account's statements.
 
 **Cause.** That fix judges a page's incoming rows after the page is read, since only the rows say whose advices matter. It judged the account's own credits again too, at that later moment.
 

@@ -1,6 +1,6 @@
 # One stream gained nothing in order for a while, with two narrow links
 
-**Found by** a model, in a benchmark, and listed as J14. With both of Mars's links back at 250 kbit/s, none of Earth 1's entries came in order for 14 to 19 minutes, where the test allows 10.
+**Found by** a model, in a benchmark. With both of Mars's links back at 250 kbit/s, none of Earth 1's entries came in order for 14 to 19 minutes, where the test allows 10.
 A trace shows both links full of groups that Mars lacks, all the time. There are two waits. The one after the senders know of the return is fixed. The one before is open.
 
 ## Once the senders know
