@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/meridian/internal/ledger"
@@ -28,6 +29,32 @@ func TestDataThatStandsStillGivesNoCurrentBackup(t *testing.T) {
 	if _, missing := os.Stat(to); !errors.Is(err, ErrBehind) || missing == nil {
 		t.Errorf("it gave %v, and its folder %v", err, missing)
 	}
+}
+
+// The disk follows the outpost's log until the copy begins, and then shows less.
+func TestACopyThatEndsBeforeWhatWasCommittedIsRefused(t *testing.T) {
+	r, to := create(t).load(0, 0), filepath.Join(t.TempDir(), "backup")
+	step := new(ledger.Step).Command(ledger.Format2, 0)
+	restore := func(from string) error {
+		_, err := r.Restore(t.Context(), Backup{Data: from}, step) // which adds an entry
+		return err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		answers := 0
+		err := restore("")
+		if err == nil {
+			_, err = r.BackUp(t.Context(), to, time.Second, func() (uint64, error) {
+				if answers++; answers == 1 {
+					time.AfterFunc(time.Millisecond, func() { _ = restore(r.DataDir) })
+					return 2, nil
+				}
+				return 2, restore("")
+			})
+		}
+		if _, missing := os.Stat(to); answers != 2 || !errors.Is(err, ErrBehind) || missing == nil {
+			t.Errorf("after %d answers it gave %v, and its folder %v", answers, err, missing)
+		}
+	})
 }
 
 // An old outpost of one replica goes on committing by itself.

@@ -182,10 +182,14 @@ func (c *cluster) replayed(n *node, dir string) (inSnapshot int, values []uint64
 
 // The replica saves snapshots, drops old files and recycles segments before each of a backup's reads in turn.
 // When its entries are of one size, a recycled segment has a sound entry wherever it had one before.
+// With the seeds 9 and 14, the last segment is recycled between the reads of its header and its records.
 func TestBackupOutlastsTheReplicaMovingOn(t *testing.T) {
-	for _, oneSize := range []bool{false, true} {
-		c := newCluster(t, 1, 1)
-		c.oneSize = oneSize
+	for _, run := range []struct {
+		seed    uint64
+		oneSize bool
+	}{{1, false}, {1, true}, {9, false}, {14, true}} {
+		c := newCluster(t, run.seed, 1)
+		c.oneSize = run.oneSize
 		c.start(c.nodes...)
 		c.commit(30)
 		n := c.leader()

@@ -56,10 +56,15 @@ func Open(c Config) (*Log, error) {
 	return l, nil
 }
 
-// Inspect opens a log for reading, and changes nothing.
+// Inspect opens a log for reading, and changes nothing. If its writer drops a segment meanwhile, the error may wrap os.ErrNotExist.
 func Inspect(fs vfs.FS, dir string) (*Log, error) {
 	l := &Log{files: &files{fs: fs, dir: dir}}
-	if _, err := l.load(func(path string) (vfs.File, error) { return fs.Open(path) }); err != nil {
+	_, err := l.load(func(path string) (vfs.File, error) { return fs.Open(path) })
+	if err == nil {
+		// A segment that is recycled while it is read looks like the log's end. The oldest go first, so none after this one has been.
+		_, err = fs.Stat(l.newest.path)
+	}
+	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
