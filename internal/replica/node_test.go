@@ -1,10 +1,13 @@
 package replica_test
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/replica"
@@ -36,5 +39,40 @@ func TestACopyOfAFolderDoesNotStartBesideItsOriginal(t *testing.T) {
 	}
 	if err := run(original); err != nil {
 		t.Errorf("the original got %v", err)
+	}
+}
+
+func TestAVouchOutwaitsALoopThatSendsOtherCallersAway(t *testing.T) {
+	var n *replica.Node
+	rig.Start(t, rig.Options{Replicas: 1, Node: func(_ testing.TB, r *folder.Replica) service.Node {
+		n = rig.Must(replica.Open(r, "test", slog.New(slog.DiscardHandler)))(t)
+		return nil
+	}})
+	ctx := rig.Context(t)
+	hold, release := context.WithCancel(ctx)
+	defer func() {
+		release()
+		if err := n.Close(); err != nil {
+			t.Error(err)
+		}
+	}()
+	stuck := make(chan error)
+	for held := false; !held; held = <-stuck == nil { // a replica that is still opening has nothing to vouch for
+		n.Group().Vouch(func(err error) { // this runs on the Raft loop
+			if stuck <- err; err == nil {
+				<-hold.Done()
+			}
+		})
+	}
+	n.HandOver() // needs that loop, so it returns only once callers are sent away
+
+	ended, end := context.WithCancel(ctx)
+	end()
+	if err := n.Vouch(ended); !errors.Is(err, replica.ErrUnknown) {
+		t.Errorf("a vouch that its caller gave up got %v", err)
+	}
+	time.AfterFunc(100*time.Millisecond, release)
+	if err := n.Vouch(ctx); err != nil {
+		t.Errorf("the vouch got %v", err)
 	}
 }
