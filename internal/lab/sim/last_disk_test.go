@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
@@ -430,6 +431,33 @@ func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
 			}
 			again := w.payUnchecked(far, late)
 			w.require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+1, "a lost payment's retry gets %+v", again)
+		})
+	}
+}
+
+// The survivor's disk is the same whether or not a newer backup exists, so nothing can refuse it.
+func TestKnownIssueRestoringAStaleDiskLosesWhatANewerBackupHas(t *testing.T) {
+	for name, staleFirst := range map[string]bool{"the backup alone": false, "the disk, and then the backup": true} {
+		t.Run(name, func(t *testing.T) {
+			w := calmWorld(t)
+			w.opened = nil
+			w.blackout(far, true)
+			_, _, survivor := w.roles(far)
+			survivor.isolate(true)
+			b := w.fromFar(31)
+			first := w.payUnchecked(far, b)
+			backup := w.backUp(far)
+			if stale := w.salvageLastDisk(survivor); staleFirst {
+				w.rebuildFar(stale)
+			}
+			w.rebuildFar(backup)
+			w.requireOneLedger()
+			again := w.payUnchecked(far, b)
+			if kept := again.Replayed && again.Number == first.Number; staleFirst {
+				knowntest.ExpectFailure(t, kept, "the backup has the payment %+v, whose retry gets %+v", first, again)
+			} else {
+				w.require(kept, "the backup alone gives %+v for %+v", again, first)
+			}
 		})
 	}
 }
