@@ -41,13 +41,20 @@ type facts struct {
 	KeylessRetry ledger.Outcome
 	Closings     int
 	Contacts     []byte
+
+	// These are stored from format 4 on. Digest is that of the log's last command.
+	Digest uint64
+	Added  *format4Facts
 }
 
 const fixtureToken ledger.TokenID = 7
 
-func fixtureWorld(t *testing.T) *world {
-	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 1, func() time.Duration { return lightTime }))
-	return w
+func fixtureWorld(t *testing.T, format ledger.Format) *world {
+	outposts := 2
+	if format >= ledger.Format4 {
+		outposts = 3 // a cover takes two that are lost, and one that is not
+	}
+	return newWorld(t, loop.NewSim(1), smallNetwork(outposts, 1, func() time.Duration { return lightTime }))
 }
 
 // fixtureBatch is requests that are sent early, so that their keys are on disk, or late, so that they are in the log.
@@ -100,6 +107,9 @@ func (w *world) facts(format ledger.Format) facts {
 		f.KeylessRetry = w.answersTo(fixtureKeyless())[0].Outcome
 		f.Closings, f.Contacts = len(l.Summary().Lineage), l.Summary().Contacts.Encoded()
 	}
+	if format >= ledger.Format4 {
+		f.Added = w.format4Facts(l)
+	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
 		w.must(err)
@@ -109,10 +119,11 @@ func (w *world) facts(format ledger.Format) facts {
 
 // makeFixture stores a replica whose snapshot has a restore of its own outpost, and whose log has one of the other.
 func makeFixture(t *testing.T, format ledger.Format) {
-	w := fixtureWorld(t)
+	w := fixtureWorld(t, format)
 	w.options.Ledger.SnapshotWork = 15_000
 	w.heal()
 	w.sim.Run(time.Second)
+	w.storeACoverAndALeap()
 	w.answersTo(fixtureBatch("early"))
 	w.answersTo(fixtureAtomic("early wages"))
 	w.must(w.command(near, ledger.Control{RevokeToken: fixtureToken}))
@@ -120,9 +131,9 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	w.answersTo(fixtureKeyless())
 	w.converge()
 	w.destroy(near)
-	w.restore(near, backup, ledger.Restore{Rank: 1})
+	w.restore(near, backup, ledger.Restore{Rank: 2})
 	w.recovered(near)
-	w.loadMarkedPlan(near, 1_000_000)
+	w.storeFormat4(inSnapshot)
 	w.wait(w.submit(w.bulk(far, 4200)))
 	w.converge()
 	for range 5 {
@@ -136,16 +147,20 @@ func makeFixture(t *testing.T, format ledger.Format) {
 	m.start()
 	backup = w.backUp(far)
 	w.destroy(far)
-	w.restore(far, backup, ledger.Restore{Rank: 2})
+	w.restore(far, backup, ledger.Restore{Rank: 3})
 	w.recovered(far)
 	w.converge()
 	w.outposts[far][0].kill()
+	w.outposts[third][0].kill()
 	w.sim.Run(time.Second)
 	w.answersTo(fixtureBatch("late"))
 	w.answersTo(fixtureAtomic("late wages"))
-	text, err := json.MarshalIndent(w.facts(format), "", "\t")
-	w.must(err)
+	w.storeFormat4(inLog)
+	shown := w.facts(format)
 	m.cutPower()
+	shown.Digest = w.replayedDigest(m)
+	text, err := json.MarshalIndent(shown, "", "\t")
+	w.must(err)
 	w.must(os.RemoveAll(fixtureDir(format)))
 	_, err = vfs.Clone(m.disk, vfs.Default, dataDir, fixtureDir(format), vfs.CloneSkip(func(path string) bool { return strings.HasSuffix(path, ".spare") }))
 	w.must(err)
@@ -156,13 +171,13 @@ func TestStoredReplicasOpen(t *testing.T) {
 	if *writeFixture {
 		makeFixture(t, ledger.NewestFormat)
 	}
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3} {
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3, ledger.Format4} {
 		t.Run(fmt.Sprint("version ", format), func(t *testing.T) { openFixture(t, format) })
 	}
 }
 
 func openFixture(t *testing.T, format ledger.Format) {
-	w := fixtureWorld(t)
+	w := fixtureWorld(t, format)
 	m := w.outposts[near][0]
 	m.wipe()
 	_, err := vfs.Clone(vfs.Default, m.disk, fixtureDir(format), dataDir, vfs.CloneSync)
@@ -176,9 +191,16 @@ func openFixture(t *testing.T, format ledger.Format) {
 	w.must(err)
 	w.must(json.Unmarshal(text, &want))
 
+	var digest uint64
+	if format >= ledger.Format4 {
+		digest = w.replayedDigest(m)
+	}
 	m.start()
 	got := w.facts(format)
-	w.require(reflect.DeepEqual(got, want), "the stored replica shows\n%+v\nand showed\n%+v", got, want)
+	got.Digest = digest
+	shown, err := json.Marshal(got)
+	w.must(err)
+	w.require(reflect.DeepEqual(got, want), "the stored replica shows what %s doesn't:\n%s", fixtureFacts(format), shown)
 	reader, err := w.ledgerOf(m).History(ledger.Period{})
 	w.must(err)
 	page, err := reader.Packed(1 << 30)

@@ -42,13 +42,13 @@ func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 }
 
 func TestStoredReplicasFitOnlyTheirOwnGenesis(t *testing.T) {
-	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2} {
-		fixtureWorld(t).requireOnlyOwnGenesisFits(vfs.Default, fixtureDir(format))
+	for _, format := range []ledger.Format{ledger.Format1, ledger.Format2, ledger.Format3, ledger.Format4} {
+		fixtureWorld(t, format).requireOnlyOwnGenesisFits(vfs.Default, fixtureDir(format))
 	}
 }
 
 func TestALogWithNoSnapshotFitsOnlyItsOwnGenesis(t *testing.T) {
-	w := fixtureWorld(t)
+	w := fixtureWorld(t, ledger.Format1)
 	w.options.Ledger.SnapshotWork = 1 << 30
 	w.heal()
 	w.wait(w.submit(w.bulk(near, 3)))
