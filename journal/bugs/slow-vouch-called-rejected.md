@@ -6,4 +6,7 @@
 
 **Fix.** A vouch waits for its disk as long as its caller does, since no other replica could take it. If it is cut short, it is `unknown`.
 
-**Test.** `service.TestAVouchThatMayYetTakeEffectIsNotRejected` fails without the second part. The first has no test in the repository: we showed it on real processes, with `strace` holding each sync for 1.5 s. **Cost.** None.
+**Test.** `service.TestAVouchThatMayYetTakeEffectIsNotRejected` fails without the second part. `replica.TestAVouchOutwaitsALoopThatSendsOtherCallersAway` holds a real replica's Raft loop, and fails without the first.
+We also showed that on real processes, with `strace` holding each sync for 1.5 s.
+
+**Cost.** None.
