@@ -10,7 +10,7 @@ A payment is acknowledged once a majority of its own outpost has it, and links a
 
 The rule makes an entry final once every outpost's watermark has passed it. Let Mars hear all the others while nothing that it sends arrives, as on a one-way link. Every watermark then passes its new entry, so by that rule the entry is final at Mars. Mars is in the same state whether or not its datagrams arrived, until a report comes back, and on a one-way link none does. If they didn't arrive and the disks die, the first argument applies.
 
-So Mars must either call an entry final that can be lost, or not call one final that the rule makes final. Holding its own watermark back until a peer reports the entry is the second choice under another name: finality would wait for a round trip, which the brief rules out, and would stop for good at an outpost that is never answered. Putting a placeholder at the lost position doesn't help, since nobody knows how many entries were lost, or their hashes.
+So Mars must either call an entry final that can be lost, or not call one final that the rule makes final. Holding its own watermark back until a peer reports the entry is the second choice under another name: finality would wait for a round trip, which the design rules out, and would stop for good at an outpost that is never answered. Putting a placeholder at the lost position doesn't help, since nobody knows how many entries were lost, or their hashes.
 
 ## What was fixed around it
 
