@@ -31,7 +31,7 @@ Examples:
 }
 
 type openCommand struct {
-	Account string `arg:"" optional:"" help:"An outpost, for its next free number, or an account such as mars:9100."`
+	Account string `arg:"" optional:"" help:"An outpost, which then picks the number, or an account such as mars:9100."`
 	At      string `placeholder:"OUTPOST" help:"Another way to give the outpost."`
 	Name    string `placeholder:"NAME" help:"The holder's name, which payers can check with --payee-name."`
 	Balance string `default:"0" placeholder:"AMOUNT" help:"The opening balance."`
