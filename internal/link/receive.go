@@ -30,7 +30,8 @@ type receiver struct {
 	everHeard bool
 	assembler stripes.Assembler
 	delayGauge
-	roll roll
+	roll   roll
+	answer answer
 	// reverse is the state of the opposite link in the last beacon, which came at reverseAt.
 	reverse   *inboundState
 	reverseAt time.Duration
@@ -132,6 +133,7 @@ func (r *receiver) receive(datagram []byte, now time.Duration) (*stripes.Assembl
 		return nil, err
 	}
 	if shard.Lane == frame.Call {
+		r.answer = answer{slots(shard.Bytes[1]), now}
 		return nil, r.roll.hear(shard.Bytes[0])
 	}
 	if now-r.lastHeard > r.silence {

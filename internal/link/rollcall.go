@@ -14,10 +14,12 @@ import (
 
 // Every replica, leader or not, calls its slot on each link, and the far end reports the slots that it
 // misses while it hears others. So a leader that alone can't reach an outpost finds out, and can hand
-// over (R19). Calls neither light a link nor count towards its loss.
+// over (R19). Only leaders send reports, and the far one may be cut off too, so from answeringFormat the
+// calls in the other direction also carry those slots. Calls neither light a link nor count towards its loss.
 const (
-	rollCallFormat = 3
-	callBytes      = frame.Overhead + 2 + network.HeaderBytes
+	rollCallFormat, answeringFormat = 3, 4
+
+	callBytes = frame.Overhead + 2 + network.HeaderBytes
 	// Calls are at least callWall of wall time apart, so that emulation doesn't multiply their cost, nor make
 	// a short stall look like a cut. All replicas' together take at most 1/callShare of a link, which fits in the pace's headroom.
 	callWall  = time.Second
@@ -41,7 +43,15 @@ type caller struct {
 	nextCall time.Duration
 	// callingSince is when this process last began to call without a break.
 	callingSince time.Duration
-	checked      *report
+	// checked is the far end's newest report, and missedInReport is its verdict on this process's calls.
+	checked        *report
+	missedInReport bool
+}
+
+// answer is the slots of this outpost that a far replica's call said it misses, and when that call came.
+type answer struct {
+	missed slots
+	at     time.Duration
 }
 
 func (s *sender) callPeriod() time.Duration {
@@ -53,7 +63,7 @@ func (s *sender) callPeriod() time.Duration {
 	return max(period, s.Network.Mission(callWall), pace.Transmission(callShare*bytes, s.paced.Rate()))
 }
 
-// call sends this replica's call if one is due, and notes whether a new report has heard them.
+// call sends this replica's call if one is due, and notes whether the far end hears them.
 func (s *sender) call(now time.Duration) {
 	period := s.callPeriod()
 	if s.format.Load() >= rollCallFormat && s.state != resting && now >= s.nextCall && len(s.Network.Outposts[s.Home].Replicas) > 1 {
@@ -61,25 +71,45 @@ func (s *sender) call(now time.Duration) {
 			s.callingSince = now
 		}
 		s.nextCall = now + period - s.timing.tick/2
-		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), 0}})
+		var own inboundState
+		if s.format.Load() >= answeringFormat {
+			own, _ = s.announcer.reports[s.Home].inboundState(s.link.To)
+		}
+		s.paced.SendAtOnce(frame.Shard{Lane: frame.Call, Data: 1, Bytes: []byte{byte(s.Slot), byte(own.missed)}})
 	}
 	far := s.far()
-	if far == s.checked {
-		return
-	}
-	s.checked = far
-	// Calls that this process never made, as before a restart, say nothing of its way to the far end.
 	h, _ := far.inboundState(s.Home)
-	judged := s.callingSince > 0 && s.arrivedBy(far, now) > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
-	if !judged || h.missed&(1<<s.Slot) == 0 {
-		s.missedAt.Store(0)
-	} else {
+	// Calls that this process never made, as before a restart, say nothing of its way to the far end.
+	among := func(missed slots, arrivedBy time.Duration) bool {
+		return missed&(1<<s.Slot) != 0 && s.callingSince > 0 && arrivedBy > s.callingSince+time.Duration(missedCallsAt(h.loss.Rate))*period
+	}
+	if far != s.checked {
+		s.checked, s.missedInReport = far, among(h.missed, s.arrivedBy(far, now))
+	}
+	// An answer never overrules a report that misses this replica, since a zero is also what an older format sends.
+	a, made := s.in[s.link.To].answerInTheDark()
+	if s.missedInReport || a.at > s.announcer.arrived[s.link.To] && among(a.missed, made-s.delay()) {
 		s.missedAt.CompareAndSwap(0, int64(now))
+	} else {
+		s.missedAt.Store(0)
 	}
 }
 
-// Unanswered is the mission time for which an outpost's reports have missed this replica's calls, or 0 if its
-// newest did not. This outpost must have a link to that one. Any goroutine may call it.
+// answerInTheDark is the newest call's answer, and when it was made, if the link is dark but for calls. A nil receiver has none.
+func (r *receiver) answerInTheDark() (a answer, made time.Duration) {
+	if r == nil {
+		return answer{}, 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answer.at-r.lastHeard <= r.silence {
+		return answer{}, 0
+	}
+	return r.answer, r.sentAt(r.answer.at)
+}
+
+// Unanswered is the mission time for which an outpost has said that it misses this replica's calls, or 0 if its
+// newest word did not. This outpost must have a link to that one. Any goroutine may call it.
 func (l *Links) Unanswered(to entry.Outpost) time.Duration {
 	for _, s := range l.out {
 		if since := s.missedAt.Load(); s.link.To == to && since != 0 {

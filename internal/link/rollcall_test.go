@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
 )
@@ -102,6 +103,82 @@ func TestALeaderThatIsCutOffFindsOutThoughPassesAreNeverUpTogether(t *testing.T)
 	w.run(5 * time.Minute)
 	w.setChannelDark(forwardOnly, true)
 	w.until(2*time.Minute, func() bool { return len(w.unanswered(0)) == 1 })
+}
+
+// requireUnanswered fails unless just the given slots are unanswered at each end of a pair.
+func (w *world) requireUnanswered(want ...int) {
+	w.t.Helper()
+	for _, o := range w.outposts {
+		for _, r := range o.replicas {
+			if since := r.Unanswered(earth1 + earth2 - o.id); since > 0 != slices.Contains(want, r.slot) {
+				w.t.Fatalf("at %v, slot %d of outpost %d has been unanswered for %v", w.now(), r.slot, o.id, since)
+			}
+		}
+	}
+}
+
+func TestTwoLeadersThatAreCutOffAtOnceFindOut(t *testing.T) {
+	t.Parallel()
+	for delay, limit := range map[time.Duration]time.Duration{time.Second: 12 * time.Second, 3 * time.Minute: 7*time.Minute + 30*time.Second} {
+		for _, receivers := range []bool{true, false} {
+			w := production(t, 2, delay, receivers, nil)
+			w.rate = 4
+			w.run(3*delay + time.Minute)
+			w.outposts[earth1].mute, w.outposts[earth2].mute = 1, 1
+			w.run(limit)
+			for range 60 {
+				w.requireUnanswered(0)
+				w.run(time.Second)
+			}
+			w.outposts[earth1].mute, w.outposts[earth2].mute = 0, 0
+			w.run(limit)
+			w.requireUnanswered()
+		}
+	}
+}
+
+// The far followers' calls go on missing the replica for a round trip after it is back.
+func TestAnAnswerFromBeforeAReplicaWasBackDoesNotCount(t *testing.T) {
+	t.Parallel()
+	const delay = 3 * time.Minute
+	w := production(t, 2, delay, true, nil)
+	w.rate = 4
+	w.run(3 * delay)
+	w.outposts[earth2].mute = 1
+	down := w.outposts[earth1].replicas[2].process
+	down.Pause()
+	w.run(3 * delay)
+	down.Resume()
+	for range 3 * delay / time.Second {
+		if w.run(time.Second); len(w.unanswered(0)) > 0 {
+			t.Fatalf("at %v, slots %v are unanswered", w.now(), w.unanswered(0))
+		}
+	}
+}
+
+// Each verdict has to pass the other leader, since no link leads straight back.
+func TestKnownIssueTwoLeadersThatAreCutOffInAOneWayRingNeverFindOut(t *testing.T) {
+	t.Parallel()
+	net := network.Scaled(3, 3)
+	net.Speed, net.Links = 1, nil
+	for from := range entry.Outpost(3) {
+		net.Links = append(net.Links, network.Link{From: from, To: (from + 1) % 3, Delay: time.Second, Rate: 2e6})
+	}
+	for _, cut := range [][]entry.Outpost{{earth1}, {earth1, earth2}} {
+		w := newWorld(t, net.Clone(), 3, 1, Options{})
+		w.rate = 0
+		w.run(2 * time.Minute)
+		for _, o := range cut {
+			w.outposts[o].mute = 1
+		}
+		w.run(10 * time.Minute)
+		knows := slices.ContainsFunc(cut, func(o entry.Outpost) bool { return w.outposts[o].leader.Unanswered(o+1) > 0 })
+		if len(cut) > 1 {
+			knowntest.ExpectFailure(t, knows, "neither leader is unanswered after 10 minutes")
+		} else if !knows {
+			t.Fatal("a leader that alone is cut off is not unanswered")
+		}
+	}
 }
 
 func TestLossAloneHardlyEverMakesASlotMissed(t *testing.T) {

@@ -156,6 +156,24 @@ func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
 	}
 }
 
+func TestLeadersThatNoLinkHearsHandOverThoughNoReportCrosses(t *testing.T) {
+	w := calmWorld(t)
+	_, stop := w.payingAt(far)
+	all := []entry.Outpost{near, far, third}
+	for _, home := range all {
+		w.leader(home).unheard = true
+	}
+	w.await(8*time.Second, "other leaders", func() bool {
+		return !slices.ContainsFunc(all, func(home entry.Outpost) bool { return w.leader(home) == nil || w.leader(home).unheard })
+	})
+	final := w.leader(far).own().FinalPosition
+	w.sim.Run(2 * time.Second)
+	w.require(w.leader(far).own().FinalPosition > final+20, "finality has stopped")
+	stop()
+	w.heal()
+	w.finish()
+}
+
 // Senders then reach it directly, so it may go on leading, if finality keeps its pace.
 func TestALeaderThatMissesTheReceiversCopiesHoldsNothingUp(t *testing.T) {
 	w := calmWorld(t)
