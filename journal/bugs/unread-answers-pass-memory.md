@@ -1,14 +1,29 @@
-# HTTP/2 answers that nobody reads take memory without bound
+# HTTP/2 answers that nobody read took memory without bound
 
-Open. The script is the test. No fix has been tried.
+**Found by** a tester, a model. Twelve connections with a window of 0 and 8,000 calls each took a replica with 10 accounts to between 684 and 1,069 MiB. They needed no token. Ordinary client libraries set no such window. Payments were still answered.
 
-**Found by** a tester, a model. Twelve connections with a window of 0 and 8,000 calls each took a replica with 10 accounts to between 684 and 1,069 MiB. Ordinary client libraries set no such window. Payments were still answered.
+**Cause,** checked in net/http's `h2_bundle.go` of Go 1.26. An answer of under 4 KiB stays in a buffer, so its handler returns and gives up its charge. `runHandler` then flushes it, and the goroutine waits for the stream's window.
+Only the limit of 8,192 streams bounded those, and that is for each connection.
 
-**Likely cause.** A short answer is buffered, so its handler returns and gives up its charge. net/http keeps the goroutine until the body has been sent. `/healthz` and `/readyz` are not charged at all.
+**Fix.** While over 1,500 goroutines are outside all calls, the outermost handler flushes each HTTP/2 answer itself, and lists it until it has gone. Once 8,192 are listed, the connection with the oldest is closed.
+One connection can't reach that alone. gRPC and gRPC-Web are left as they were: Connect flushes their messages during the call, and headers and trailers need no window. Forwarded calls and the Go client use HTTP/1.
 
-**To try.** Flush within the charge, and charge those two paths. Or close a connection that has many unfinished streams outside all calls.
+**Tests.** `service.TestTheConnectionWithTheOldestOfTooManyUnreadAnswersIsClosed` failed before. `TestAnswersThatAreReadLateCloseNoConnection` fails if answers that were read still count.
 
-Two smaller gaps in admission are open too, each with a marked test in `service`. The model that rebuilt admission found them by reading, and neither was run on real processes.
+| The tester's script, on a busy host | Peak, MiB |
+|---|---|
+| `/readyz`, before | 1,070 |
+| `/readyz`; and with a caller that doesn't read its socket either | 276; 279 |
+| `GetStatus` with a token, on 40 connections | 440 |
+| gRPC with no token; and with an unread socket | 184; 171 |
+| `/readyz` and `GetStatus` at 600,000 accounts, where the start takes 439 | 440 and 443 |
 
-- A call keeps the right of way while its answer is read, however slowly. Giving it up then would let answers pile up beyond the pool. Two uploads that each take over 10 s can also take it from each other, which the test doesn't show.
-- Calls that need no token have a share for each connection, so enough connections fill their pool.
+**What lost.**
+
+- Flushing within each call's charge bounds nothing, since the answer that turns a call away has a body too, and no charge. It would also cost every short answer a frame.
+- Not reading a connection with many unsent answers also leaves its window updates unread, so an ordinary client with a small window would stall.
+- Listing gRPC's answers too. In a burst of 40,000 calls on a starved host the list then reached 7,500, close to closing a gateway's channel. The same burst over Connect reached 4,000.
+
+**Cost.** A count of goroutines for each HTTP/2 answer that is not gRPC's. During a pile, such an answer has one more frame and no `Content-Length`. The calls of a connection that is closed are in doubt, and are settled by their keys.
+
+**Not covered.** net/http answers a request with illegal or oversized headers by itself, before any handler. We read that in its source, and did not try it.
