@@ -2,15 +2,12 @@ package client_test
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/client"
-	"meridian.example/meridian/internal/base/entry"
-	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/rig"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
@@ -56,55 +53,4 @@ func TestARateLimitedCallBeginsNoAttemptThatItHasNoTimeFor(t *testing.T) {
 	defer cancel()
 	_, err := c.Pay(ctx, payment("a"))
 	wantError(t, err, api.OutcomeUnavailable, api.ReasonRateLimited)
-}
-
-// A replica holds the rejections of a token that has had too many. It must let each go while its caller still waits.
-func TestARejectionIsHeldForLessThanItsCallersWait(t *testing.T) {
-	t.Parallel()
-	const deadline = 900 * time.Millisecond // under the longest hold
-	script := &rig.Script{OnSubmit: func(int, *ledger.Batch) error {
-		return &rpc.Problem{Reason: api.ReasonRateLimited, RetryAfter: time.Hour}
-	}}
-	n := rig.Start(t, rig.Options{Node: script.Node})
-	for slot, where := range []string{"the leader", "a follower"} {
-		secret := n.Mint(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1)})
-		c := n.Client(0, slot, client.Config{Token: secret, Pinned: true, NoBatching: true})
-		var calls sync.WaitGroup
-		var stop atomic.Bool
-		var slowest atomic.Int64
-		for range 150 {
-			calls.Go(func() {
-				for !stop.Load() {
-					start := time.Now()
-					_, _ = c.Pay(rig.Context(t), payment("flood"))
-					slowest.Store(int64(time.Since(start)))
-				}
-			})
-		}
-		for ctx := rig.Context(t); time.Duration(slowest.Load()) < time.Second && ctx.Err() == nil; {
-			time.Sleep(10 * time.Millisecond)
-		}
-		// A busy host can delay answers past any deadline, so a round may be made again. A whole hold would outlast every call of every round.
-		var answered atomic.Int64
-		var short sync.WaitGroup
-		for limit := rig.Context(t); answered.Load() < 10 && limit.Err() == nil; {
-			answered.Store(0)
-			for i := range 20 {
-				short.Go(func() {
-					time.Sleep(time.Duration(i) * 50 * time.Millisecond)
-					ctx, cancel := context.WithTimeout(t.Context(), deadline)
-					defer cancel()
-					if _, err := c.Pay(ctx, payment("short")); client.Reason(err) == api.ReasonRateLimited {
-						answered.Add(1)
-					}
-				})
-			}
-			short.Wait()
-		}
-		stop.Store(true)
-		calls.Wait()
-		if answered.Load() < 10 {
-			t.Errorf("at %s, %d of 20 calls were told that they are rate limited", where, answered.Load())
-		}
-	}
 }

@@ -1,11 +1,19 @@
 package service
 
 import (
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"meridian.example/meridian/api/apiconnect"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/base/token"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/service/rpc"
 )
 
@@ -43,4 +51,47 @@ func TestARejectionIsHeldForHalfOfItsCallersWait(t *testing.T) {
 			}
 		}
 	})
+}
+
+// lenient takes every token and every payment.
+type lenient struct{ alone }
+
+func (lenient) TokenTime() time.Time                                  { return time.Now() }
+func (lenient) Revoked(ledger.TokenID) bool                           { return false }
+func (lenient) EndedByRestore(ledger.TokenID, entry.Incarnation) bool { return false }
+func (lenient) Overloaded() bool                                      { return false }
+
+// The token has had too many rejections, so each is held. What a call has already waited counts towards that.
+func TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait(t *testing.T) {
+	const patience = 900 * time.Millisecond // under the longest hold
+	for name, c := range map[string]struct{ turn, atLeader time.Duration }{
+		"turned away at once by the leader": {},
+		"held by the leader first":          {atLeader: patience / 3},
+		"held for its turn first":           {turn: patience / 3},
+		"with a turn that comes too late":   {turn: patience * 2 / 3},
+	} {
+		inFakeTime(t, func(t *testing.T) {
+			s := &service{shares: newShares(), node: lenient{}, net: network.Scaled(1, 1), errors: connecthttp.NewErrorWriter()}
+			s.shares.budget.Store(noBudget)
+			s.metrics = newMetrics(s, "")
+			s.tokens, _ = token.NewAuthority(s.net, 0, make([]byte, 32))
+			secret, claims, err := s.tokens.Issue(token.Claims{Role: token.Holder, Account: entry.NewAccount(0, 1), Expires: time.Now().Add(time.Hour)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.shares.of(&claims).rejections.charge(uptime(), 100)
+			s.shares.of(&claims).work.charge(uptime(), allowanceBurst+c.turn.Seconds())
+
+			const pay = apiconnect.LedgerPayProcedure
+			request, answer, start := requestOn(&connection{closed: true}, pay), httptest.NewRecorder(), time.Now()
+			request.Method, request.Header = http.MethodPost, http.Header{"Authorization": {"Bearer " + secret}, rpc.HeaderPatience: {fmt.Sprint(patience.Milliseconds())}}
+			s.withAdmission(pay, accessOf(pay), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				time.Sleep(c.atLeader)
+				callerOf(r.Context()).recordProblem(errBusy)
+			})).ServeHTTP(answer, request)
+			if held := time.Since(start); held != patience/2 || answer.Header().Get("Retry-After") == "" {
+				t.Errorf("%s, a call ended after %v with %v", name, held, answer.Header())
+			}
+		})
+	}
 }
