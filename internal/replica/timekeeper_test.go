@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/knowntest"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 )
 
 type fixedHost struct {
@@ -87,6 +89,25 @@ func TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind(t *testin
 	if got, err := keeper.wall().Sub(host.wall), keeper.awaitMajority(t.Context()); got != 0 || err != nil {
 		t.Errorf("after a silence, tokens are judged %v from the time: %v", got, err)
 	}
+}
+
+// The caller of a read judges a token by it.
+func TestAReadWaitsForTheMajoritysTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := &fixedHost{wall: noon.Add(72 * time.Hour), uptime: time.Minute}
+		keeper := newTimekeeper(place{net: network.Scaled(1, 3)}, host, nil, nil)
+		keeper.reach(noon)
+		keeper.heard(0, host.wall)
+		n := &Node{Replica: &Replica{time: keeper}, givingUp: newLatch()}
+		caughtUp := func(done func(*ledger.Ledger, error)) { done(nil, nil) }
+		if _, err := n.readBy(t.Context(), caughtUp); !errors.Is(err, ErrNoMajority) {
+			t.Errorf("with only its own clock heard, a read ends with %v", err)
+		}
+		time.AfterFunc(wallLasts/2, func() { keeper.heard(1, host.wall) })
+		if _, err := n.readBy(t.Context(), caughtUp); err != nil || keeper.wall() != host.wall {
+			t.Errorf("after a read, tokens are judged %v behind the time: %v", host.wall.Sub(keeper.wall()), err)
+		}
+	})
 }
 
 func TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard(t *testing.T) {

@@ -72,3 +72,25 @@ func TestAnOfferHoldsLessAtOnceWhileMemoryIsShort(t *testing.T) {
 		t.Errorf("it held %d MiB, and %d while memory was short", usual>>20, short>>20)
 	}
 }
+
+func TestBlocksAreSealedOneAtATimeWhileMemoryIsShort(t *testing.T) {
+	entries := habitualStream(24)
+	for short, want := range map[bool]int{false: 4, true: 1} {
+		widest := 0
+		store := open(t, vfs.NewMem(), Options{Streams: 2, Home: 1, MemoryShort: func() bool { return short }, Parallel: func(n int, f func(int)) {
+			widest = max(widest, n)
+			for i := range n {
+				f(i)
+			}
+		}}, nil)
+		store.SetWritable(block.Format2)
+		store.Append(1, entries[:lastOf(19)])
+		settle(t, store) // which trains a model with habits
+		store.Append(1, entries[lastOf(19):])
+		widest = 0
+		if check(t, store.streams[1].seal()); widest != want {
+			t.Errorf("with memory short: %t, it encoded %d blocks at once", short, widest)
+		}
+		check(t, store.Close())
+	}
+}
