@@ -6,7 +6,7 @@
 
 **Fix.** The majority's last time runs on until another replaces it. A new process waits to hear it before its first read or payment, and answers `no_majority` after 2 s.
 
-**Test.** `replica.TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind` failed before, on the first part. That reads wait for the second is shown only by the script, which holds for cuts, pauses and restarts.
+**Test.** `replica.TestTokensStayExpiredThroughASilenceWhileTheOutpostsClockIsBehind` failed before, on the first part. `replica.TestAReadWaitsForTheMajoritysTime` fails without the second. The script holds for cuts, pauses and restarts.
 
 With one slow machine as well, the time still went back whenever only that one and one other were heard. It now moves only as far as those that are heard prove.
 `replica.TestTheTokensTimeDoesNotGoBackWhileMachinesAreNotHeard` failed before.

@@ -8,7 +8,7 @@ that wait for the disk. Their bounds were sized for the second release's stripes
 **Fix.** One rule, in `base/memory`: while the budget is overdrawn, each of those bounds is a quarter. A link still keeps three of its largest stripes, and one that waits for repair, so none is stopped for good.
 None of the bounds changes an answer. The simulator's tests pass with two replicas of three short of memory throughout.
 
-**Tests.** `link.TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort` and `streamstore.TestAnOfferHoldsLessAtOnceWhileMemoryIsShort` fail without the quarter. Home's unsealed blocks and the width of sealing have no test of their own.
+**Tests.** `link.TestEveryQueueBeforeTheInboxShrinksWhileMemoryIsShort` and `streamstore.TestAnOfferHoldsLessAtOnceWhileMemoryIsShort` fail without the quarter. So do `ledger.TestFewerBlocksWaitToBeSealedWhileMemoryIsShort` and `streamstore.TestBlocksAreSealedOneAtATimeWhileMemoryIsShort`.
 
 **Measured.** The same flood then peaked at 458 and 468 MiB. A third run, at a load average of 330, had reached 456 when the benchmark gave up, after 2.2 million payments and dozens of elections at earth-1.
 We take that for [starvation](n6-starved-outpost-collapses.md), but did not run the old code beside it.

@@ -14,7 +14,8 @@ A replica holds the calls of a token that is past its share, for a second or mor
 
 ## Tests
 
-`client.TestARejectionIsHeldForLessThanItsCallersWait` and `client.TestARateLimitedCallBeginsNoAttemptThatItHasNoTimeFor`.
+`service.TestAllOfACallsHoldsTogetherEndByTheMiddleOfItsCallersWait`, `service.TestTheLeaderLearnsHowLongTheGoClientWaits` and `client.TestARateLimitedCallBeginsNoAttemptThatItHasNoTimeFor`.
+The first runs on a fake clock. It replaced a test on the real one, which a busy host could fail, and which therefore repeated its round until it passed.
 
 ## What failed
 
