@@ -10,5 +10,6 @@ three days before, and paid with it when it led.
 **Test.** `replica.TestOneSlowMachineRevivesNoTokenWhileTheOutpostsClockIsBehind` failed before. The tester's script holds.
 
 **What no rule can tell.** With one of the right machines down as well, the outpost's clock and one machine say one time, and one machine says another. That looks just like one fast machine, which must end no tokens.
+Answering `unavailable` for the tokens in dispute would close the gap, but one fast clock would then stop every payment while a machine is down. Doing so only after a power cut needs the outpost to remember that its clock stood still. Neither was built.
 
 **Cost.** If most machines are fast, tokens now end early at the right one too.

@@ -13,3 +13,18 @@ We did not try that: it would slow every replica, to cover a case that no run ha
 **Names.** 600,000 of the longest are 320 MiB, and as much again in a snapshot, so they can't stay in memory. We designed a fix and did not build it. Past some total, an account would keep only hashes of its name, as written and as folded,
 which is all that `Apply` and `JudgeNames` need. A read would fetch the name from the opening entry, by the account's stamp. That changes the snapshot's format, has genesis and older formats read names back from the streams,
 and puts a block's decoding into `GetBalance`. The list of openings is also read whole. The reference network has 60,000 holders, and 166,000 fit with the longest names, so the risk seemed the greater harm.
+
+**Where the bytes of long names go.** A model measured one replica with 600,000 accounts, each with 140 characters of 4 bytes, by `/debug/pprof/heap?gc=1` and `/proc`. The profile is sampled, so the same names read as 318 to 371 MiB.
+
+| MiB | Live heap | Process | Its peak |
+|---|---|---|---|
+| After the first start | 468 | 530 | 886 |
+| After a restart | 520 | 622 | 897 |
+| After 1.5 million payments | 581 | 651 | 897 |
+| After another restart | 563 | 667 | 924 |
+
+An account's name is held once, in 564 bytes: 323 MiB in all. Its row takes about 65 bytes, and the rows that sum a step 74. Every start also holds the whole list of openings, a third of a GiB, which makes these peaks.
+This run saved no snapshot. One adds a copy of the names, which gave the [earlier peak of 1,031](long-names-fill-the-budget.md).
+
+So there is no waste to cut. Reading the openings in parts and writing a snapshot as it is encoded would lower the peaks, but the process is past 512 MiB at rest. Names can be random, so compression bounds nothing.
+A fix needs both of those, and the names on disk. Keeping them in a file that is rebuilt at each start would leave the formats alone, but puts a read that can fail into `Apply`. None of this was built, and no part's bound was cut.
