@@ -43,6 +43,8 @@ type outcome struct {
 	// trueFloor allows for the true rate, loss and darkness, IP headers and the live entries' coded bytes.
 	trueFloor time.Duration
 	inOrder   float64 // the share of the backlog that could be final after three quarters of the time
+	// standstill is the longest that this share stayed the same, once entries could have arrived.
+	standstill time.Duration
 }
 
 func (o outcome) String() string {
@@ -173,6 +175,12 @@ func (c conjunction) run(t testing.TB) outcome {
 		return caughtUp()
 	})
 	o.inOrder = ordered[len(ordered)*3/4]
+	for i, moved := int(light.Seconds()), int(light.Seconds()); i < len(ordered); i++ {
+		if ordered[i] > ordered[moved] {
+			moved = i
+		}
+		o.standstill = max(o.standstill, time.Duration(i-moved)*time.Second)
+	}
 	lastLeft := max(len(sentBy)-1-int((o.floor-sending).Seconds()), 0)
 	o.overCoded = float64(sentBy[lastLeft]) / float64(held()-heldBefore) / blockBytes
 	sent := float64(w.models[busy].Counters.Sent.Bytes - sentBefore)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/meridian/internal/base/knowntest"
 )
@@ -52,4 +53,14 @@ func TestKnownIssueFinalityStandsStillUntilSendersKnowOfAReturn(t *testing.T) {
 	t.Parallel()
 	longest := longestStandstillOnTwoNarrowLinks(t, marsLight)
 	knowntest.ExpectFailure(t, longest <= standstillLimit, "no more of earth-1's entries came in order for %v, want at most %v", longest, standstillLimit)
+}
+
+// An hour is what the alarm "stalled" allows. The limit on live entries is as for the longer rhythms of TestFullTrouble.
+func TestKnownIssueALinkThatFlapsOneWayHoldsUpFinalityForHours(t *testing.T) {
+	t.Parallel()
+	r := rhythm{lit: 7 * time.Minute, dark: 4 * time.Minute, way: forwardOnly}
+	o := conjunction{shrink: 1, loss: 0.02, during: r.start}.run(t)
+	knowntest.ExpectFailure(t, o.standstill <= time.Hour, "no more of the backlog came in order for %v, want at most an hour", o.standstill)
+	limit := 2*marsLight + 2*time.Minute + r.dark
+	knowntest.ExpectFailure(t, o.live <= limit, "the live p99 is %v, want at most %v", o.live, limit)
 }

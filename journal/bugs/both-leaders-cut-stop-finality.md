@@ -2,6 +2,7 @@
 
 **Found by** a tester (a model), in production mode, with two outposts and no third path. What each leader sent to the other outpost was dropped, and all four followers were heard. After 170 s nothing new was final,
 both leaders were the same, and neither end had an alarm. One cut leader alone hands over in about 8 s. 3c9c54b does the same.
+The alarm `stalled` did come at both ends after 61 minutes, when a model ran the case for that long.
 
 **Cause.** Each end missed the calls of the other's leader. But that verdict travelled only in reports, which only leaders send.
 
@@ -17,3 +18,4 @@ without the check of how long the replica had been calling.
 
 **Still open: a ring of one-way links.** No link leads straight back there, so each verdict has to pass the other leader that is cut off. Followers would have to relay verdicts about other links, which takes
 a new record and rules for its age. That was too much to make safe. `TestKnownIssueTwoLeadersThatAreCutOffInAOneWayRingNeverFindOut` shows it.
+On real processes finality stood for the 9 minutes of the run, and was back 14 s after one of the two leaders was restarted.

@@ -35,3 +35,15 @@ that figure in the smaller case, so this one is not marked, and has no verdict s
 | Half the rate, a dip and 40% loss, with 60 million payments | With only the first fixes | 1.10, 1.13 and 1.10 |
 
 The other cases of `TestFullTrouble`, and of the reference link, were not run to their end.
+
+## The whole again, on 8ca3cc3
+
+A model ran all 220 cases with their limits and seeds unchanged. Every case finished its catch-up, and every marked case still missed. Two more miss, and are now marked:
+
+| Case | By | Before |
+|---|---|---|
+| 5 s of darkness both ways, an hour before the end, on the reference link | 6.4 minutes, against 5 | It passed on c2799fb |
+| A tenth of the rate for 30 minutes, at full size | 1.21 times the floor, against 1.2 | 1.17 |
+
+Their logs also showed [a bug that no limit of these tests catches](flapping-link-holds-up-finality.md). The one later change to links, [for two leaders that are cut off](both-leaders-cut-stop-finality.md),
+touches only calls, which these tests' single replicas don't make.
