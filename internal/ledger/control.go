@@ -95,7 +95,7 @@ func (l *Ledger) control(c *Control) error {
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
 	case l.tokens.Revoked(c.By):
 		return ErrRevoked
-	case c.IssueToken != nil && l.recovery.tokensInDoubt():
+	case l.recovery.tokensInDoubt() && (c.IssueToken != nil || l.recoverer.keeps(c.By)):
 		refusal = errTokensInDoubt
 	case c.IssueToken != nil:
 		refusal = l.issueToken(c.IssueToken)

@@ -41,8 +41,8 @@ type HeardRevocations struct {
 	token.Tally
 }
 
-// errTokensInDoubt keeps a token that may turn out to be revoked from making others.
-var errTokensInDoubt = errors.New("no token can be issued until the other outposts have confirmed the ones that this restore keeps")
+// errTokensInDoubt keeps a token that may turn out to be revoked from doing what would outlast it.
+var errTokensInDoubt = errors.New("until the other outposts have confirmed the tokens that this restore keeps, none can be issued, and only the one that the restore wrote can give commands")
 
 func (s *revocationState) tokensInDoubt() bool { return s.Restored != nil && s.Restored.Kept }
 
@@ -95,6 +95,12 @@ func (s *revocationState) keepsAll() *closing.Keeping {
 		return &closing.Keeping{Revoked: r.Backup, Tokens: r.Tokens}
 	}
 	return nil
+}
+
+// keeps reports whether a token is the backup's, during a restore. It needs the lock.
+func (rc *recoverer) keeps(id TokenID) bool {
+	_, listed := rc.tokens.Get(id)
+	return listed && token.ID(id) != token.OfRestore(rc.state.TokenLife)
 }
 
 // backupTokens lists the tokens that the backup has as working, oldest first.

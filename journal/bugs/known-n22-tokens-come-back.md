@@ -21,7 +21,7 @@ whether it was made or not. Only ending every token is then safe, and that is th
 
 The script that first showed it revokes and kills at once, so it shows that case. [Its copy](known-n22-tokens-come-back.patch) waits six light times in between. It holds, and shows the bug on 3c9c54b.
 
-A kept token can still give an operator's other commands while the outpost is recovering.
+A kept token [gives no commands](revoked-operator-plans-during-restore.md) until it is confirmed, but it can read.
 
 ## Sign-in links
 

@@ -13,6 +13,7 @@ import (
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/lab/emulator"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
@@ -77,7 +78,9 @@ func (w *world) beginRestore(home entry.Outpost, backup *vfs.MemFS, r ledger.Res
 // restore makes a stopped and wiped machine the first of a new group.
 func (m *machine) restore(backup *vfs.MemFS, r ledger.Restore) {
 	w := m.w
-	r.Life = closing.NewLife(w.rand.Uint64())
+	if r.Life = closing.NewLife(w.rand.Uint64()); r.Operator != nil {
+		r.Operator.ID = ledger.TokenID(token.OfRestore(r.Life))
+	}
 	command, err := (&ledger.Control{Restore: &r}).Command(ledger.NewestFormat, 0)
 	w.must(err)
 	restoration := raftgroup.Restoration{Slot: m.slot, Replicas: len(w.outposts[m.home]), Lineage: 1 + w.rand.Uint64()>>1, Mark: ledger.TailMark(), Entry: command}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -84,6 +85,26 @@ func TestARestoreKeepsNoTokenUnlessItKnowsOfEveryRevocationThatAPeerHeard(t *tes
 			}
 		})
 	}
+}
+
+func TestAKeptTokenGivesNoOrdersUntilItIsConfirmed(t *testing.T) {
+	const kept = 11
+	w := calmWorld(t)
+	w.issueAtFar(kept, 0)
+	backup := w.backUp(far)
+	w.destroy(far)
+	w.blackout(far, true)
+	var own ledger.Token
+	w.restore(far, backup, ledger.Restore{KeepTokens: true, Operator: &own})
+	lead := new(time.Minute)
+	for _, order := range []ledger.Control{{By: kept, Lead: lead}, {By: kept, RevokeToken: own.ID}} {
+		err := w.command(far, order)
+		w.require(errors.Is(err, ledger.ErrControl), "while the token was in doubt, %+v got %v", order, err)
+	}
+	w.must(w.command(far, ledger.Control{By: own.ID, Lead: lead}))
+	w.blackout(far, false)
+	w.recovered(far)
+	w.must(w.command(far, ledger.Control{By: kept, Lead: lead}))
 }
 
 // The second backup has an account that the first restore went on without.
