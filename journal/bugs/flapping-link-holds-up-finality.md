@@ -14,7 +14,7 @@ So the third release has it too. Its catch-ups are longer, but its standstills a
 **Cause,** a guess. News of a loss is a fixed time late, so on a link that flaps in step with that time [the top-ups of the same few groups fall into the dark again](../groups.md#order-on-a-flapping-link).
 A round trip of 44 minutes is a whole number of these three periods. The echo that should break that begins only with the fourth attempt.
 
-**Tried.** Echoing sooner doesn't cure it, so the guess is at best a part of the cause. From the third attempt the standstills of the last two rhythms were 132 and 108 minutes. From the second they were 96 and 109,
-and the catch-ups took 10 and 14% longer. Live p99 stayed above 135 minutes in all four. The first rhythm did not finish with either in the 8 minutes that it was given, where it takes under 4. Neither change was kept.
+**Tried.** Echoing sooner doesn't cure it, so the guess is at best a part of the cause. From the third attempt the three standstills were 136, 132 and 108 minutes. From the second they were 90, 96 and 109,
+and the catch-ups took 5 to 14% longer. Live p99 was no better with either. Neither change was kept.
 
 **Test.** `TestKnownIssueALinkThatFlapsOneWayHoldsUpFinalityForHours`.
