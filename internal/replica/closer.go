@@ -217,5 +217,20 @@ func (c *closer) alarm(s *ledger.Summary) (Alarm, bool) {
 		}
 		return Alarm{AlarmClosing, "finality waits for the restore of " + strings.Join(lost, ", ") + c.progress()}, true
 	}
+	if names := c.steppedBack(s); names != nil {
+		return Alarm{AlarmClosing, fmt.Sprintf("finality waits for %s, which is being restored with an earlier release than the network has moved to; upgrade every replica there", strings.Join(names, ", "))}, true
+	}
 	return Alarm{}, false
+}
+
+// steppedBack names the restored outposts that can't read what this one sends, and so can't begin a closing. Only the leader knows.
+func (c *closer) steppedBack(s *ledger.Summary) (names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for o, p := range c.peers {
+		if p != nil && p.Recovering && p.Before4 && s.CommonFormat >= ledger.Format4 && c.state.leading.Load() {
+			names = append(names, c.net.Name(entry.Outpost(o)))
+		}
+	}
+	return names
 }

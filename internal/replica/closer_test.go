@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"meridian.example/meridian/internal/base/network"
@@ -28,6 +29,28 @@ func TestTheCloserIsIdleOnlyOnceEveryRestoreIsOver(t *testing.T) {
 		own := &ledger.Summary{Lineage: lineage, Rank: 7}
 		if c.change(closer, own); closer.idle(own) != c.idle {
 			t.Errorf("%s: idle is %v", name, !c.idle)
+		}
+	}
+}
+
+func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		common       ledger.Format
+		reads        ledger.Format
+		restored, is bool
+	}{
+		"after the network has moved on": {ledger.Format4, 3, true, true},
+		"in the middle of an upgrade":    {ledger.Format3, 3, true, false},
+		"with this release":              {ledger.Format4, 4, true, false},
+		"a report from before it":        {ledger.Format4, 3, false, false},
+	} {
+		closer := newCloser(nil, &closer{place: place{net: network.Scaled(3, 1)}, state: new(state)})
+		closer.state.leading.Store(true)
+		closer.peers[1] = &closing.Peer{Before4: c.reads < ledger.Format4}
+		closer.peers[1].Recovering = c.restored
+		a, raised := closer.alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: c.common})
+		if raised != c.is || raised && !(strings.Contains(a.Detail, closer.net.Name(1)) && strings.Contains(a.Detail, "upgrade")) {
+			t.Errorf("%s: the alarm is %+v", name, a)
 		}
 	}
 }
