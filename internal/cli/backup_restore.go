@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,10 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/token"
 	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/replica"
 	"meridian.example/meridian/internal/replica/folder"
 )
 
@@ -62,18 +65,47 @@ func (c *restoreBackupCommand) source(r *folder.Replica) (b folder.Backup, end f
 
 func describeEnd(end folder.End) string {
 	if end.Waiting {
-		return "in the middle of a restore, which goes no further than the copy that it began from"
+		return "in the middle of a restore, with the copy that it began from and all that other outposts have sent back since"
 	}
 	return fmt.Sprintf("as of %s, up to log entry %d of term %d", words.Time(end.At), end.Index, end.Term)
 }
 
 // chooseTheLatest is what the operator must know before the restored outpost starts.
-func chooseTheLatest(r *folder.Replica, source folder.End) string {
+func chooseTheLatest(ctx context.Context, r *folder.Replica, b folder.Backup, source folder.End) string {
 	text := "Restore the backup or disk that goes furthest. Once the other outposts have agreed, no later copy brings a payment back.\n"
-	if own, err := r.EndOf(r.DataDir); err == nil && own.Beyond(source) {
+	own, err := r.EndOf(r.DataDir)
+	switch {
+	case err != nil:
+	case own.Waiting:
+		text += compareWithWaiting(ctx, r, b)
+	case own.Beyond(source):
 		text += fmt.Sprintf("WARNING: %s's own data goes further: %s.\n", r.Name(), describeEnd(own))
 	}
 	return text
+}
+
+// compareWithWaiting goes by entries, since a waiting restore's date and log grow whether or not a peer sends it any.
+func compareWithWaiting(ctx context.Context, r *folder.Replica, source folder.Backup) string {
+	const risk = "Restore that data if another outpost has been lost since it began, as it may be the last copy of what that one sent back.\n"
+	count := func(data string) (n entry.Number, err error) {
+		if data == "" { // the restore is from peers
+			return 0, nil
+		}
+		err = replica.Inspect(ctx, r, folder.Backup{Data: data}, r.Dir, func(l *ledger.Ledger) error {
+			n = l.Count(r.Home)
+			return nil
+		})
+		return n, err
+	}
+	own, ownErr := count(r.DataDir)
+	other, err := count(source.Data)
+	switch err = cmp.Or(ownErr, err); {
+	case err != nil:
+		return fmt.Sprintf("WARNING: %s's own data is in the middle of a restore, and may go further (%v).\n", r.Name(), err) + risk
+	case own > other:
+		return fmt.Sprintf("WARNING: %s's own data goes further: its waiting restore has %d of %s's entries, and this copy has %d.\n", r.Name(), own, source.Outpost, other) + risk
+	}
+	return fmt.Sprintf("This copy has %d of %s's entries, and the waiting restore in %s's own data has %d.\n", other, source.Outpost, r.Name(), own)
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
@@ -114,7 +146,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {
 	if b.Unproven {
 		fmt.Fprintf(env.Stderr, "An earlier release wrote this data, and nothing in it proves that it is that of %s. Only the folder that it came from says so.\n", b.Outpost)
 	}
-	advice := chooseTheLatest(r, end)
+	advice := chooseTheLatest(ctx, r, b, end)
 	if err := c.confirm(ctx, env, fmt.Sprintf(restoreWarning, b.Outpost, source, advice)); err != nil {
 		return err
 	}

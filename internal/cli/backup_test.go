@@ -226,8 +226,8 @@ func TestARestoreSaysHowFarADiskGoes(t *testing.T) {
 	o.run("backup restore early --replica earth/2 --yes", 0, "own data goes further")
 }
 
-// A restore that waits adds a step to its log each second, and no payment.
-func TestAWaitingRestoreGoesNoFurtherThanItsCopy(t *testing.T) {
+// In a blackout, a restore that waits adds a step to its log each second, and no payment.
+func TestAWaitingRestoreInTheDarkGoesNoFurtherThanItsCopy(t *testing.T) {
 	o := newOperator(t)
 	o.run(upSmall+" --detach", 0, "")
 	o.run("fault blackout mars", 0, "")
@@ -245,11 +245,32 @@ func TestAWaitingRestoreGoesNoFurtherThanItsCopy(t *testing.T) {
 	if out, _ := o.command("backup restore newer --replica mars/1").CombinedOutput(); strings.Contains(string(out), "goes further") {
 		t.Errorf("it asks: %s", out)
 	}
-	o.run("backup restore .meridian/mars-1/data --replica mars/1", 1, "no further than the copy")
+	o.run("backup restore .meridian/mars-1/data --replica mars/1", 1, "all that other outposts have sent back")
 
 	o.run("fault restart mars", 0, "")
 	o.run("fault restore mars", 0, "")
 	o.awaitBackup("ended", "mars/1")
 	o.run("fault stop mars", 0, "")
 	o.run("backup restore newer --replica mars/1", 1, "own data goes further")
+}
+
+// While one outpost is down, a restore can't end, but takes its entries back from another.
+func TestAWaitingRestoreThatHasGatheredPaymentsGoesFurtherThanABackup(t *testing.T) {
+	o := newOperator(t)
+	o.write("network.toml", twoOutposts+"[[outpost]]\nname = \"luna\"\nreplicas = 1\n[[link]]\nbetween = [\"earth\", \"luna\"]\ndelay = \"10s\"\nrate = \"2 Mbit/s\"\n")
+	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,0\nmars:1,Greenhouse,100.00\n")
+	o.run(upSmall+" --detach", 0, "")
+	o.awaitBackup("backup", "mars/1")
+	o.run("pay mars:1 earth:1 1 --wait final --timeout 2m", 0, "")
+	labtest.Await(t, "earth to hold the payment", func() bool { return o.status("")[0].FinalPosition == 3 })
+	o.run("fault kill luna", 0, "")
+	o.run("fault kill mars", 0, "")
+	o.run("backup restore backup --replica mars/1 --yes", 0, "")
+	o.run("fault restart mars", 0, "")
+	labtest.Await(t, "mars to take it back", func() bool {
+		mars := o.status("")[1]
+		return mars.ReportedBy == "" && mars.FinalPosition+mars.Pending == 3
+	})
+	o.run("fault stop mars", 0, "")
+	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of mars's entries, and this copy has 1.")
 }

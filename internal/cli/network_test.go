@@ -102,6 +102,7 @@ type outpostStatus struct {
 	Name          string
 	FinalPosition uint64 `json:"final_position"`
 	FinalHash     string `json:"final_hash"`
+	Pending       uint64
 	ReportedBy    string `json:"news_from"`
 	Leader        int
 	Replicas      []struct {

@@ -164,7 +164,7 @@ type LastReading struct {
 	awaited entry.Incarnation
 }
 
-// Waiting reports whether the data ends before its restore was agreed. Its last commands then hold no payment.
+// Waiting reports whether the data ends before its restore was agreed. It may still have taken entries back from peers.
 func (r *LastReading) Waiting() bool { return r.awaited != 0 }
 
 // Snapshot takes in the snapshot's reading.

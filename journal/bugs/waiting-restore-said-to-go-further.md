@@ -6,8 +6,8 @@
 
 **Cause.** A waiting restore adds a step to its log each second, so its date and its last entry say nothing of its payments.
 
-**Fix.** Data whose log has a restore, and not the closing that opens it, is compared with nothing. As a source it is described as going no further than the copy that it began from. The runbook counts only restores that ended.
+**Fix.** Data whose log has a restore, and not the closing that opens it, is not compared by its date or its log. We first took it to go no further than the copy that it began from, [which lost payments too](waiting-restore-said-to-hold-nothing.md). The runbook counts only restores that ended.
 
-**Test.** `cli.TestAWaitingRestoreGoesNoFurtherThanItsCopy` failed before. The tester's script holds.
+**Test.** `cli.TestAWaitingRestoreInTheDarkGoesNoFurtherThanItsCopy` failed before. The tester's script holds.
 
 **Cost.** None.

@@ -140,7 +140,7 @@ func (r *Replica) Salvage(to string, checkEnded func(Backup) error) (Backup, err
 type End struct {
 	At time.Time
 	raftlog.Point
-	// Waiting means that it ends in a restore that has not been agreed, which adds to its log, and not to its payments.
+	// Waiting means that it ends in a restore that has not been agreed, whose log grows whether or not it gains payments.
 	Waiting bool
 	// restored says that the data shows the start of a restore.
 	restored bool
