@@ -49,7 +49,7 @@ func TestAnOutpostThatIsRestoredWithAnEarlierReleaseIsNamed(t *testing.T) {
 		closer.peers[1] = &closing.Peer{Before4: c.reads < ledger.Format4}
 		closer.peers[1].Recovering = c.restored
 		a, raised := closer.alarm(&ledger.Summary{Format: ledger.Format4, CommonFormat: c.common})
-		if raised != c.is || raised && !(strings.Contains(a.Detail, closer.net.Name(1)) && strings.Contains(a.Detail, "upgrade")) {
+		if raised != c.is || raised && (!strings.Contains(a.Detail, closer.net.Name(1)) || !strings.Contains(a.Detail, "upgrade")) {
 			t.Errorf("%s: the alarm is %+v", name, a)
 		}
 	}
