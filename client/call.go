@@ -22,6 +22,8 @@ const (
 	// An attempt in which no byte has moved for firstSilence is given up, if there is another address. The
 	// next may be silent for twice as long, since a slow upload or a long scan looks the same from here.
 	firstSilence = 5 * time.Second
+	// A dial that runs out gives the next one twice as long, up to maxDial, since a far outpost looks like a dead one.
+	maxDial = 8 * time.Second
 	// A call that asked to be held is expected to be slow, and is checked less often.
 	heldCheck = 500 * time.Millisecond
 
@@ -51,6 +53,8 @@ type call struct {
 	// gathered is set if the request is made of several callers' payments.
 	gathered *gathered
 	failures failures
+	// dialFor is 0 until a dial has run out.
+	dialFor time.Duration
 }
 
 func (c *call) SendHeaders() error { return nil }
@@ -113,6 +117,9 @@ func (c *call) Receive(into any) error {
 		if took >= silence+hold {
 			silence *= 2
 		}
+		if had := max(c.dialFor, rpc.DialTimeout); problem.Reason == api.ReasonUnreachable && took >= had {
+			c.dialFor = min(2*had, maxDial)
+		}
 		// An attempt that the deadline cuts short would turn "unavailable" into "unknown".
 		needed := lastChance
 		switch problem.Reason {
@@ -143,7 +150,7 @@ func (c *call) attempt(to *replica, response proto.Message, start, deadline time
 	router := c.client.router
 	one := &rpc.Call{
 		Procedure: c.procedure, Token: c.client.config.Token, Request: c.request, Response: response,
-		Deadline: deadline, FirstLeaves: c.gathered.firstDeadline(), Patience: stallCheck,
+		Deadline: deadline, DialFor: c.dialFor, FirstLeaves: c.gathered.firstDeadline(), Patience: stallCheck,
 		Abandon: func() error {
 			switch {
 			case c.client.ctx.Err() != nil:

@@ -19,8 +19,9 @@ const (
 	maxConns = 1024 // to one replica; further calls wait for one
 	// After a failover, a busy caller has a thousand calls for a replica to which it has no connection. A handshake costs as much
 	// as dozens of calls, so most of them had better wait for a connection that another has opened (journal/sick-machines.md).
-	maxDials    = 32
-	dialTimeout = 2 * time.Second
+	maxDials = 32
+	// DialTimeout is for TCP and TLS together, unless a call allows more.
+	DialTimeout = 2 * time.Second
 	maxIdle     = time.Minute // shorter than the server's, which would close under a new call
 	// A connection idle for longer than this is checked before use, since a call sent
 	// to a replica that has died meanwhile would end as "unknown".
@@ -41,7 +42,7 @@ type Peer struct {
 	// dials has a place for each dial under way, and freed passes a connection to a call that waits for one.
 	dials chan struct{}
 	freed chan *conn
-	// dialFor is dialTimeout, except in tests.
+	// dialFor is DialTimeout, except in tests.
 	dialFor time.Duration
 
 	mu     sync.Mutex
@@ -51,7 +52,7 @@ type Peer struct {
 
 // NewPeer connects when first used. A nil config trusts the system's roots.
 func NewPeer(to Endpoint, config *tls.Config) *Peer {
-	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns), dials: make(chan struct{}, maxDials), freed: make(chan *conn), dialFor: dialTimeout}
+	p := &Peer{Endpoint: to, slots: make(chan struct{}, maxConns), dials: make(chan struct{}, maxDials), freed: make(chan *conn), dialFor: DialTimeout}
 	if to.TLS {
 		if p.tls = config.Clone(); p.tls == nil {
 			p.tls = new(tls.Config)
@@ -72,6 +73,8 @@ type Call struct {
 	Request, Response proto.Message
 	// Deadline ends the call, as the context does.
 	Deadline time.Time
+	// DialFor, if it is more than DialTimeout, is how long a new connection may take.
+	DialFor time.Duration
 	// FirstLeaves, if set, is when the first of those for whom the call is made stops waiting.
 	FirstLeaves time.Time
 	// Abandon, if set, is asked every Patience while the call lasts, and ends it by giving a reason.
@@ -201,7 +204,7 @@ func (p *Peer) awaitSlot(ctx context.Context, call *Call) error {
 }
 
 func (p *Peer) dial(ctx context.Context, call *Call) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(p.dialFor, time.Until(call.Deadline)))
+	ctx, cancel := context.WithTimeout(ctx, min(max(p.dialFor, call.DialFor), time.Until(call.Deadline)))
 	defer cancel()
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", p.Address)
 	if err != nil {
