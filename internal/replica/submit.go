@@ -41,6 +41,9 @@ func (r *Replica) answerByReading(receipt ledger.Receipt, done func(ledger.Recei
 	})
 }
 
+// TakesPayments says why SubmitAsync would now turn away even a freeze, if it would.
+func (r *Replica) TakesPayments() error { return r.admit(true) }
+
 // admit says why a batch must be turned away, if it must.
 func (r *Replica) admit(urgent bool) error {
 	switch {

@@ -189,10 +189,13 @@ func (s *service) awaitCatchUp(ctx context.Context) {
 	}
 }
 
-// recheck verifies a token again before a write, if it was let in while the replica was starting.
-// The replica may not have applied a restore by then, and the ledger itself checks only revocations.
+// recheck verifies a token again before a write, since the ledger itself checks only revocations. A restore may have
+// ended it while its request was on the way. If it was let in while the replica was starting, that may not have been applied yet.
 func (s *service) recheck(ctx context.Context, who *caller) error {
 	if !who.early {
+		if endedByRestore(who.Claims, s.node) {
+			return errEndedByRestore
+		}
 		return nil
 	}
 	if _, err := s.node.Inspect(ctx); err != nil {

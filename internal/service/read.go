@@ -60,9 +60,12 @@ func confirmed[T any](ctx context.Context, s *service, l *ledger.Ledger, f func(
 	if unconfirmed := s.node.Confirm(ctx, l); unconfirmed != nil {
 		return none, unconfirmed
 	}
-	// f may have waited for its turn, and seen what came after a revocation.
+	// f may have waited for its turn, and seen what came after the token was ended.
 	if l.Revoked(ledger.TokenID(callerOf(ctx).ID)) {
 		return none, errRevoked
+	}
+	if endedByRestore(callerOf(ctx).Claims, l) {
+		return none, errEndedByRestore
 	}
 	return result, err
 }

@@ -53,9 +53,9 @@ type Node interface {
 	Check(error) error
 	Changed() <-chan struct{}
 	revocations
-	TokenLife() entry.Incarnation
 	Debt(ledger.TokenID) time.Duration
 	Overloaded() bool
+	TakesPayments() error
 	LogPaused() bool
 	Standing() raftgroup.Status
 	Blocked() string

@@ -14,6 +14,13 @@ import (
 // It gives a receipt for each part. They are of different moments, so they are never merged.
 func (s *service) submit(ctx context.Context, batch *ledger.Batch) ([]ledger.Receipt, error) {
 	who := callerOf(ctx)
+	// A restore ends tokens until the outpost serves again, so the order of these two matters.
+	if err := s.node.TakesPayments(); err != nil {
+		return nil, err
+	}
+	if endedByRestore(who.Claims, s.node) {
+		return nil, errEndedByRestore
+	}
 	sh, rows := who.share, len(batch.Requests)
 	if who.class == classUrgent {
 		receipt, err := s.node.Submit(ctx, batch)

@@ -24,23 +24,65 @@ var errEndedByRestore = rpc.Problemf(api.ReasonTokenRevoked, "the token was ende
 	"or renew the admin folder's own with `meridian token revoke admin/OUTPOST.token`")
 
 func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+	asked, _, err := s.newToken(ctx, in, 0) // only to check the request
+	if err != nil {
+		return nil, err
+	}
+	// The secret leaves only once its record is committed, so every token in use can be listed.
+	const procedure = apiconnect.LedgerIssueTokenProcedure
+	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
+		if err := s.checkOpen(ctx, asked.Account); err != nil {
+			return nil, err
+		}
+		if err := s.recordCaller(ctx); err != nil {
+			return nil, err
+		}
+		// A replica that is starting has an earlier life and time until it has applied its log.
+		l, err := s.ledgerFrom(ctx, s.node.Inspect)
+		if err != nil {
+			return nil, err
+		}
+		claims, record, err := s.newToken(ctx, in, l.TokenLife())
+		if err != nil {
+			return nil, err
+		}
+		if err := s.control(ctx, procedure, s.tokenMessage(record), ledger.Control{IssueToken: record}); err != nil {
+			return nil, err
+		}
+		if l, err = s.readBack(ctx); err != nil {
+			return nil, err
+		}
+		if endedByRestore(callerOf(ctx).Claims, s.node) { // just ahead of the command; the record is of no use without the secret
+			return nil, errEndedByRestore
+		}
+		// After a repeat, the record and its expiry are those of the first attempt.
+		if first, found := l.Token(record.ID); found {
+			record, claims.Expires = &first, first.Expires
+		}
+		secret, _, err := s.tokens.Issue(claims)
+		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(record)}, err
+	})
+}
+
+// newToken makes the token that a request asks for, in one life of the outpost.
+func (s *service) newToken(ctx context.Context, in *api.IssueTokenRequest, life entry.Incarnation) (none token.Claims, _ *ledger.Token, _ error) {
 	lifetime := durationOr(in.Lifetime, defaultLifetime)
 	switch {
 	case lifetime < time.Second || lifetime > maxLifetime:
-		return nil, malformed("a token's lifetime is from a second to 10 years")
+		return none, nil, malformed("a token's lifetime is from a second to 10 years")
 	case !entry.ValidText(in.Label):
-		return nil, malformed("a label is up to %d characters of valid UTF-8", entry.MaxMemoRunes)
+		return none, nil, malformed("a label is up to %d characters of valid UTF-8", entry.MaxMemoRunes)
 	}
 	now := s.node.TokenTime()
 	claims := token.Claims{Role: token.Role(in.Role), ReadOnly: in.ReadOnly, Expires: now.Add(lifetime + time.Second - 1)}
-	claims.Recorded, claims.Life, claims.Link = true, s.node.TokenLife(), in.Link
+	claims.Recorded, claims.Life, claims.Link = true, life, in.Link
 	if in.Share != nil {
 		claims.Share = token.Share{Burst: cmp.Or(in.Share.Burst, token.HolderShare.Burst), PerSecond: cmp.Or(in.Share.PerSecond, token.HolderShare.PerSecond)}
 	}
 	if in.Account != "" {
 		var problem *rpc.Problem
 		if claims.Account, problem = s.account(in.Account); problem != nil {
-			return nil, problem
+			return none, nil, problem
 		}
 	}
 	if in.Key != "" {
@@ -58,35 +100,12 @@ func (s *service) IssueToken(ctx context.Context, in *api.IssueTokenRequest) (*a
 	}
 	_, claims, err := s.tokens.Issue(claims)
 	if err != nil {
-		return nil, malformed("%v", err)
+		return none, nil, malformed("%v", err)
 	}
-	record := ledger.Token{
+	return claims, &ledger.Token{
 		ID: ledger.TokenID(claims.ID), Role: in.Role, Account: claims.Account, ReadOnly: in.ReadOnly,
 		Label: in.Label, Issued: now, Expires: claims.Expires, Burst: claims.Share.Burst, PerSecond: claims.Share.PerSecond,
-	}
-	// The secret leaves only once its record is committed, so every token in use can be listed.
-	const procedure = apiconnect.LedgerIssueTokenProcedure
-	return write(ctx, s, procedure, in, func() (*api.IssueTokenResponse, error) {
-		if err := s.checkOpen(ctx, claims.Account); err != nil {
-			return nil, err
-		}
-		if err := s.recordCaller(ctx); err != nil {
-			return nil, err
-		}
-		if err := s.control(ctx, procedure, s.tokenMessage(&record), ledger.Control{IssueToken: &record}); err != nil {
-			return nil, err
-		}
-		l, err := s.readBack(ctx)
-		if err != nil {
-			return nil, err
-		}
-		// After a repeat, the record and its expiry are those of the first attempt.
-		if first, found := l.Token(record.ID); found {
-			record, claims.Expires = first, first.Expires
-		}
-		secret, _, err := s.tokens.Issue(claims)
-		return &api.IssueTokenResponse{Secret: secret, Token: s.tokenMessage(&record)}, err
-	})
+	}, nil
 }
 
 var (

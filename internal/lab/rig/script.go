@@ -53,6 +53,7 @@ type scripted struct {
 
 func (n *scripted) Revoked(ledger.TokenID) bool       { return false }
 func (n *scripted) Debt(ledger.TokenID) time.Duration { return 0 }
+func (n *scripted) TakesPayments() error              { return nil }
 func (n *scripted) LogPaused() bool                   { return false }
 func (n *scripted) Blocked() string                   { return "" }
 func (n *scripted) Overloaded() bool                  { return n.script.Overloaded.Load() }
