@@ -165,7 +165,7 @@ func TestATokenThatARestoreEndsDuringItsCallDoesNothing(t *testing.T) {
 			return node
 		}})
 		eventually(t, "the replica to apply its log", node.caughtUp.Load)
-		err := call(n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Operator, Recorded: true})}))
+		err := call(n.Client(0, 0, client.Config{Token: n.Mint(token.Claims{Role: token.Operator, Recorded: true}), Pinned: true}))
 		if client.Reason(err) != api.ReasonTokenRevoked {
 			t.Errorf("ended %s, the token's call gave %v", moment, err)
 		}
