@@ -11,10 +11,13 @@ after three quarters of the time. Shards arrive throughout, and those catch-ups 
 
 So the third release has it too. Its catch-ups are longer, but its standstills are shorter.
 
-**Cause,** a guess. News of a loss is a fixed time late, so on a link that flaps in step with that time [the top-ups of the same few groups fall into the dark again](../groups.md#order-on-a-flapping-link).
-A round trip of 44 minutes is a whole number of these three periods. The echo that should break that begins only with the fourth attempt.
+**Cause.** News of a loss is a fixed time late, so on a link that flaps in step with that time [the top-ups of the same few groups fall into the dark again](../groups.md#order-on-a-flapping-link).
+A round trip of 44 minutes is a whole number of these three periods. In a trace of the second, dark from minute 15 to 22 of every 22, Luna's oldest group was sent at minutes 15, 60 and 105, each time into the dark.
+A part got through at 110, and the next top-up left at 154.
 
-**Tried.** Echoing sooner doesn't cure it, so the guess is at best a part of the cause. From the third attempt the three standstills were 136, 132 and 108 minutes. From the second they were 90, 96 and 109,
+**Tried.** The echo that should break the step begins with the fourth attempt, but echoing sooner doesn't cure it. From the third attempt the three standstills were 136, 132 and 108 minutes. From the second they were 90, 96 and 109,
 and the catch-ups took 5 to 14% longer. Live p99 was no better with either. Neither change was kept.
+
+**A fix to try.** Spread the oldest groups' top-ups over a whole period of the link, or time them by its known rhythm. Either changes every troubled catch-up, so all the full-size tests would have to be run again.
 
 **Test.** `TestKnownIssueALinkThatFlapsOneWayHoldsUpFinalityForHours`.
