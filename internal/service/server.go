@@ -150,7 +150,7 @@ func Serve(ctx context.Context, config Config) error {
 		listener = pacedListener{listener, s.shares}
 	}
 	server := &http.Server{
-		Handler:           s.shares.boundUnsent(allowReplicaOrigins(s.routes(config.Console))),
+		Handler:           allowReplicaOrigins(s.routes(config.Console)),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(context.Background(), serviceKey{}, s) },
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: headerTimeout,

@@ -52,8 +52,6 @@ type shares struct {
 	collection uint64
 	// calls counts those in progress.
 	calls atomic.Int64
-	// unsent has answers whose calls are over.
-	unsent unsentAnswers
 
 	mu      sync.Mutex
 	byToken map[token.ID]*share

@@ -8,9 +8,9 @@
 
 **Test.** `service.TestAConnectionThatIsTurnedAwayIsNotReadWhileItsAnswersPileUp` fails without the pause. The script peaked at 455 and 470 MiB in two runs, and answered several times as many payments.
 
-**What it doesn't bound.** This is back pressure and no charge. [Answers that nobody reads](unread-answers-pass-memory.md) have a bound of their own.
+**What it doesn't bound.** This is back pressure and no charge. [Answers that nobody reads](unread-answers-pass-memory.md) still have no bound.
 
-**It can still pass 512 MiB on a starved host.** With a load average of 90 to 145 on 32 cores, the script peaked at 440 (a shorter run), 512 and 558 MiB before that other fix, and at 442, 448 and 642 after it, which leaves gRPC's path alone.
-At a load of about 25, three runs of each peaked at 440 to 453 before and 440 to 454 after. The run of 642 shared its four cores with a build and tests. In every run here the leader lost office. We did not find what held the memory. It is listed with [the parts' bounds](parts-add-up-to-more.md), since no script shows it every time.
+**It can still pass 512 MiB on a starved host.** With a load average of 90 to 145 on 32 cores, the script peaked at 440 (a shorter run), 512 and 558 MiB without the fix that was tried for those, and at 442, 448 and 642 with it, although it left gRPC's path alone.
+At a load of about 25, three runs of each peaked at 440 to 453 without and 440 to 454 with it. The run of 642 shared its four cores with a build and tests. In every run here the leader lost office. We did not find what held the memory. It is listed with [the parts' bounds](parts-add-up-to-more.md), since no script shows it every time.
 
 **Cost.** In such a flood, the calls that were let in on a paused connection wait for their requests too.
