@@ -11,7 +11,7 @@ Only the limit of 8,192 streams bounded those, and that is for each connection.
 One connection can't reach that alone. gRPC and gRPC-Web are left as they were: Connect flushes their messages during the call, and headers and trailers need no window. Forwarded calls and the Go client use HTTP/1.
 
 **Why it was undone.** Another tester, a model, had 6 gateways each keep 4,000 Connect payments in progress over HTTP/2, and read every answer at once. The replica wrote more slowly than it read, so the list filled,
-connections were closed, and thousands of payments were left in doubt. Before the fix all were answered. That takes only ordinary clients, so it was the worse bug. Our own burst had 1,000 calls on a connection, and missed it.
+connections were closed, and thousands of payments were left in doubt. Before the fix all were answered. That takes only ordinary clients, so it was the worse bug. Five Node gateways with their default window and 3,000 payments each lost about 5,000 answers in every run. Our own burst had 1,000 calls on a connection, and missed it.
 
 **To try.** A count can't tell a caller with no room from a replica that is behind. Close only a connection on which no listed answer has gone for some seconds, and bound what piles up meanwhile.
 
