@@ -87,25 +87,33 @@ func chooseTheLatest(ctx context.Context, r *folder.Replica, b folder.Backup, so
 // compareWithWaiting goes by entries, since a waiting restore's date and log grow whether or not a peer sends it any.
 func compareWithWaiting(ctx context.Context, r *folder.Replica, source folder.Backup) string {
 	const risk = "Restore that data if another outpost has been lost since it began, as it may be the last copy of what that one sent back.\n"
-	count := func(data string) (n entry.Number, err error) {
+	count := func(data string) ([]entry.Number, error) {
+		counts := make([]entry.Number, len(r.Network.Outposts))
 		if data == "" { // the restore is from peers
-			return 0, nil
+			return counts, nil
 		}
-		err = replica.Inspect(ctx, r, folder.Backup{Data: data}, r.Dir, func(l *ledger.Ledger) error {
-			n = l.Count(r.Home)
+		return counts, replica.Inspect(ctx, r, folder.Backup{Data: data}, r.Dir, func(l *ledger.Ledger) error {
+			for o := range counts {
+				counts[o] = l.Count(entry.Outpost(o))
+			}
 			return nil
 		})
-		return n, err
 	}
 	own, ownErr := count(r.DataDir)
 	other, err := count(source.Data)
-	switch err = cmp.Or(ownErr, err); {
-	case err != nil:
+	if err = cmp.Or(ownErr, err); err != nil {
 		return fmt.Sprintf("WARNING: %s's own data is in the middle of a restore, and may go further (%v).\n", r.Name(), err) + risk
-	case own > other:
-		return fmt.Sprintf("WARNING: %s's own data goes further: its waiting restore has %d of %s's entries, and this copy has %d.\n", r.Name(), own, source.Outpost, other) + risk
 	}
-	return fmt.Sprintf("This copy has %d of %s's entries, and the waiting restore in %s's own data has %d.\n", other, source.Outpost, r.Name(), own)
+	var text string
+	for o := range own {
+		if own[o] > other[o] {
+			text += fmt.Sprintf("WARNING: %s's own data goes further: its waiting restore has %d of %s's entries, and this copy has %d.\n", r.Name(), own[o], r.Network.Name(entry.Outpost(o)), other[o])
+		}
+	}
+	if text != "" {
+		return text + risk
+	}
+	return fmt.Sprintf("This copy has %d of %s's entries, and the waiting restore in %s's own data has %d.\n", other[r.Home], source.Outpost, r.Name(), own[r.Home])
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {

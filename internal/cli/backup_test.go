@@ -274,3 +274,23 @@ func TestAWaitingRestoreThatHasGatheredPaymentsGoesFurtherThanABackup(t *testing
 	o.run("fault stop mars", 0, "")
 	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of mars's entries, and this copy has 1.")
 }
+
+// What it takes in of another outpost's stream is the last copy, if that outpost is lost next.
+func TestAWaitingRestoreThatHasAPeersPaymentsGoesFurtherThanABackup(t *testing.T) {
+	o := newOperator(t)
+	o.write("network.toml", twoOutposts+"[[outpost]]\nname = \"luna\"\nreplicas = 1\n[[link]]\nbetween = [\"earth\", \"luna\"]\ndelay = \"10s\"\nrate = \"2 Mbit/s\"\n")
+	o.write("accounts.csv", "account,name,balance\nearth:1,Depot,100.00\nmars:1,Greenhouse,0\n")
+	o.run(upSmall+" --detach", 0, "")
+	o.awaitBackup("backup", "mars/1")
+	o.run("fault kill luna", 0, "")
+	o.run("fault kill mars", 0, "")
+	o.run("pay earth:1 mars:1 1 --timeout 2m", 0, "")
+	o.run("backup restore backup --replica mars/1 --yes", 0, "")
+	o.run("fault restart mars", 0, "")
+	labtest.Await(t, "mars to take it in", func() bool {
+		mars := o.status("")[1]
+		return mars.ReportedBy == "" && mars.FinalPosition+mars.Pending == 3
+	})
+	o.run("fault stop mars", 0, "")
+	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of earth's entries")
+}

@@ -7,7 +7,7 @@ The command said that Mars's own data went no further than its older backup. The
 
 **Cause.** We took a waiting restore to gain no payments, since it gains none in a blackout. It takes its own stream back from any peer that it hears.
 
-**Fix.** The command says that such data also has what peers have sent back. If it is the replica's own, the command opens both copies, counts the outpost's entries in each,
+**Fix.** The command says that such data also has what peers have sent back. If it is the replica's own, the command opens both copies, counts [every stream's](waiting-restore-holds-a-lost-peers-payments.md) entries in each,
 and warns if the waiting one has more, or if it can't count. It doesn't refuse: the backup has keys that the peers' entries lack, so it is the better copy while those peers are well, and nothing at this machine says whether they are.
 The count leaves out entries behind a gap, and a last disk's tail that the waiting restore has set aside.
 
