@@ -47,7 +47,7 @@ func (c *Call) key(home entry.Outpost) keys.Key {
 
 // controlOnce is control, unless the command's call has been answered before. It needs the lock.
 func (l *Ledger) controlOnce(c *Control) (answer, err error) {
-	if c.Call == nil || l.tokens.Revoked(c.By) {
+	if c.Call == nil || l.tokenEnded(c) {
 		return l.control(c), nil
 	}
 	if c.Call.Key != "" && !ValidKey(c.Call.Key) {

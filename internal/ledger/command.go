@@ -215,7 +215,7 @@ func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
 			return nil, ErrOldFormat
 		}
 		old := *c
-		old.Call, old.Accepted = nil, 0
+		old.ByLife, old.Call, old.Accepted = nil, nil, 0
 		c, reading = &old, max(reading, c.Accepted)
 	}
 	body, err := json.Marshal(c)

@@ -12,9 +12,11 @@ import (
 // ErrControl is the error of an operator's command that the ledger turned down.
 var ErrControl = errors.New("refused")
 
-// Control is an operator's command. Exactly one field besides By, Call and Accepted is set.
+// Control is an operator's command. Exactly one field besides By, ByLife, Call and Accepted is set.
 type Control struct {
 	By TokenID `json:",omitempty"`
+	// ByLife, from Format4 on, is the life in which By was issued, if By works only while it has a record.
+	ByLife *entry.Incarnation `json:",omitempty"`
 	// Call makes a command take effect once, from Format4 on. Any that could undo a later one needs it.
 	Call        *Call          `json:",omitempty"`
 	IssueToken  *Token         `json:",omitempty"`
@@ -93,7 +95,7 @@ func (l *Ledger) control(c *Control) error {
 			l.recoverer.followV1Restore(c.V1Update)
 		}
 	case c.Fork != nil && c.Fork.PeerHolds != nil && l.recovery.recovering(): // peers are expected to hold more
-	case l.tokens.Revoked(c.By):
+	case l.tokenEnded(c):
 		return ErrRevoked
 	case l.recovery.tokensInDoubt() && (c.IssueToken != nil || l.recoverer.keeps(c.By)):
 		refusal = errTokensInDoubt
@@ -124,6 +126,11 @@ func (l *Ledger) control(c *Control) error {
 		return fmt.Errorf("%w: %w", ErrControl, refusal)
 	}
 	return nil
+}
+
+// tokenEnded reports whether a command's token has been ended, as it may have been just ahead of it in the log.
+func (l *Ledger) tokenEnded(c *Control) bool {
+	return l.tokens.Revoked(c.By) || c.ByLife != nil && l.tokens.EndedByRestore(c.By, *c.ByLife)
 }
 
 // logControl logs a command as it was committed, but a contact plan only by its version, since it can take megabytes.

@@ -27,10 +27,18 @@ func (s *service) audit(who *caller, procedure string, request any, result ...an
 // rises moments after the last replica is back.
 const formatWait = 2 * time.Second
 
+// sign names the caller's token in a command, so that the ledger can refuse it if the token has been ended by then.
+func (c *caller) sign(command ledger.Control) ledger.Control {
+	if command.By = c.tokenID(); !c.Direct && c.NeedsRecord() {
+		command.ByLife = new(c.Life)
+	}
+	return command
+}
+
 // control commits an operator's command here. Only the leader can.
 func (s *service) control(ctx context.Context, procedure string, in proto.Message, c ledger.Control) error {
 	who := callerOf(ctx)
-	c.By = who.tokenID()
+	c = who.sign(c)
 	err := s.node.Control(ctx, c)
 	for start := time.Now(); errors.Is(err, ledger.ErrOldFormat) && time.Since(start) < formatWait; {
 		time.Sleep(formatWait / 40)
@@ -128,7 +136,7 @@ func (s *service) SetLead(ctx context.Context, in *api.SetLeadRequest) (*api.Don
 func (s *service) AcceptClock(ctx context.Context, in *api.AcceptClockRequest) (*api.AcceptClockResponse, error) {
 	const procedure = apiconnect.LedgerAcceptClockProcedure
 	return once(ctx, s, procedure, in, func(call *ledger.Call) (*api.AcceptClockResponse, error) {
-		now, err := s.node.AcceptClock(ctx, ledger.Control{By: callerOf(ctx).tokenID(), Call: call})
+		now, err := s.node.AcceptClock(ctx, callerOf(ctx).sign(ledger.Control{Call: call}))
 		s.audit(callerOf(ctx), procedure, in, "error", err)
 		return &api.AcceptClockResponse{Clock: stamp(now)}, err
 	})

@@ -10,6 +10,6 @@ This covers `followTokens` and `EndHoldersOf` as well, by reading. No command or
 
 **Test.** `service.TestATokenThatARestoreEndsDuringItsCallDoesNothing` ends the token at four moments, and failed before at each. The look after a read has no test of its own. The tester's script holds.
 
-**What remains.** Such an upload is refused at its end, and not cut short. Another command that is already on its way into the log takes effect, as if it had come a moment sooner. An `IssueToken` that is so overtaken leaves a record whose secret nobody has.
+**What remains.** Such an upload is refused at its end, and not cut short. A command that is already on its way into the log [is refused there](revoked-token-races-end-of-restore.md).
 
 **Cost.** A few atomic loads for each write and read, and look-ups in the table for a token from before a restore.

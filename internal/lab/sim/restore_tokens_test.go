@@ -107,6 +107,22 @@ func TestAKeptTokenGivesNoOrdersUntilItIsConfirmed(t *testing.T) {
 	w.must(w.command(far, ledger.Control{By: kept, Lead: lead}))
 }
 
+// The token was good when the command was let in, and the restore's end overtakes it.
+func TestACommandJustBehindTheEndOfItsTokenIsRefused(t *testing.T) {
+	const leaked = 11
+	w := calmWorld(t)
+	w.issueAtFar(leaked, 0)
+	order := ledger.Control{By: leaked, ByLife: new(w.leader(far).replica.TokenLife()), Call: &ledger.Call{Key: "k"}, Lead: new(time.Minute)}
+	backup := w.backUp(far)
+	w.must(w.command(far, ledger.Control{RevokeToken: leaked}))
+	w.pass(3 * lightTime)
+	w.destroy(far)
+	w.restore(far, backup, ledger.Restore{KeepTokens: true})
+	w.recovered(far)
+	err := w.command(far, order)
+	w.require(errors.Is(err, ledger.ErrRevoked), "it got %v", err)
+}
+
 // The second backup has an account that the first restore went on without.
 func TestLostAccountsLeaveNoNumberOrTokenToOthers(t *testing.T) {
 	w := calmWorld(t)
