@@ -107,7 +107,7 @@ func awaitSameLog(ctx context.Context, committed uint64, outpost, onDisk CommitI
 		switch {
 		case ctx.Err() == nil:
 		case err != nil:
-			return err
+			return fmt.Errorf("the time ran out before its log could be read: %w", err)
 		case index < committed:
 			return fmt.Errorf("%w: its disk reaches log entry %d of %d", ErrBehind, index, committed)
 		default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,18 @@ func TestDataThatStandsStillGivesNoCurrentBackup(t *testing.T) {
 	_, err := r.BackUp(t.Context(), to, 300*time.Millisecond, counting(1, 1))
 	if _, missing := os.Stat(to); !errors.Is(err, ErrBehind) || missing == nil {
 		t.Errorf("it gave %v, and its folder %v", err, missing)
+	}
+}
+
+// A command that is paused in its first reading finds a segment gone, and its time up.
+func TestABackupThatIsHeldUpSaysThatItsTimeRanOut(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	err := awaitSameLog(ctx, 1, counting(1, 1), func() (uint64, error) {
+		cancel()
+		return 0, os.ErrNotExist
+	})
+	if !errors.Is(err, os.ErrNotExist) || !strings.Contains(err.Error(), "time ran out") {
+		t.Errorf("it gave %v", err)
 	}
 }
 
