@@ -35,7 +35,7 @@ func TestDataThatStandsStillGivesNoCurrentBackup(t *testing.T) {
 // A command that is paused in its first reading finds a segment gone, and its time up.
 func TestABackupThatIsHeldUpSaysThatItsTimeRanOut(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	err := awaitSameLog(ctx, 1, counting(1, 1), func() (uint64, error) {
+	err := awaitSameLog(ctx, 1, counting(1, 0), func() (uint64, error) {
 		cancel()
 		return 0, os.ErrNotExist
 	})
