@@ -111,9 +111,9 @@ func compareWithWaiting(ctx context.Context, r *folder.Replica, source folder.Ba
 		}
 	}
 	if text != "" {
-		return text + risk
+		text += risk
 	}
-	return fmt.Sprintf("This copy has %d of %s's entries, and the waiting restore in %s's own data has %d.\n", other[r.Home], source.Outpost, r.Name(), own[r.Home])
+	return text + fmt.Sprintf("This copy has %d of %s's entries, and the waiting restore in %s's own data has %d.\n", other[r.Home], source.Outpost, r.Name(), own[r.Home])
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context, env *Env) error {

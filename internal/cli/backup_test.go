@@ -293,4 +293,5 @@ func TestAWaitingRestoreThatHasAPeersPaymentsGoesFurtherThanABackup(t *testing.T
 	})
 	o.run("fault stop mars", 0, "")
 	o.run("backup restore backup --replica mars/1", 1, "own data goes further: its waiting restore has 2 of earth's entries")
+	o.run("backup restore backup --replica mars/1", 1, "This copy has 1 of mars's entries, and the waiting restore in mars/1's own data has 1.")
 }
