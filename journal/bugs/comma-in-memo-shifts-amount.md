@@ -35,3 +35,5 @@ The only cure is to refuse every CSV file that has text before its amount and a 
 ## Cost
 
 A whole amount between text and another number needs its decimals if the numbers are neighbours, if no other row has a number there, or if the file is uneven.
+
+What is left has two tests that are expected to fail: `sheet.TestKnownIssueCommasInAMemoShiftTheAmountOfARowThatLooksLikeTheOthers` and `TestKnownIssueASavedRowThatLooksLikeASlipIsRefused`.

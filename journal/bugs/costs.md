@@ -3,7 +3,7 @@
 **Under steady load an acknowledgement takes about 55% longer:** 5.6 ms against 3.6 at p50, and 10.3 against 7.2 at p99.
 **A 100,000-row sheet takes nearly twice as long:** 1.46 s against 0.79. Capacity is 5% lower, which may be noise.
 Finality, the catch-up and memory show no cost that stands clear of it. One old conjunction was cut off on a busy host, and every other run was verified.
-A model ran this and wrote it up.
+A model ran this and wrote it up. Those figures are of 6571159. [The last timings](#the-last-timings) are of later code, on a busier host.
 
 The fixes were timed together, so no cost can be laid on one of them for certain. The likely cause of the slower acknowledgements
 is the [second `fdatasync`](power-cut-bad-sector-deadlock.md) with every write of the log. All 15 replicas shared one virtual disk here.
@@ -11,7 +11,7 @@ is the [second `fdatasync`](power-cut-bad-sector-deadlock.md) with every write o
 ## Method
 
 The old commit is 3c9c54b. The new one is 6571159 for the sheet, steady and capacity, and 5b41ef7, six commits later, for the conjunction.
-Later commits were not timed. Old and new ran alternately, old first, three times each, with fresh seeds
+Old and new ran alternately, old first, three times each, with fresh seeds
 and no warm-up. The machine was a virtual one with 32 AMD EPYC cores and 125 GiB, which ran nothing else, on a shared host.
 The conjunction had a second such machine.
 
@@ -102,6 +102,37 @@ The conjunction's old medians are the means of two runs, one short of the method
   Its `ack_p99_ms` has about the same median, but the quietest old run had 13.1 and the two quiet new ones 17.4 and 17.6.
 - The catch-up is up 0.7% and the live excess 2%. Both medians are just above the old ranges, and the ranges overlap. Memory is up 0.3%.
 - Wire bytes are down 8%, and every new run is below both old ones. The lowest, 56.01, is from the busy host, so count only the other two: 3 and 8% below the old median.
+
+## The last timings
+
+The method is the same. The sheet, steady and capacity are of 4f7a703, after which only a message of `backup restore` changed. The conjunction is of 8ca3cc3.
+Every run was verified. Each sheet exited with 0, and left 100,000 final payments at all five outposts.
+
+| Figure | Old runs | New runs | Old median | New median |
+|---|---|---|---|---|
+| Sheet, wall ms | 1,260, 782, 709 | 1,562, 1,518, 1,477 | 782 | **1,518** |
+| Steady, `ack_p50_ms` | 5.35, 3.29, 5.36 | 8.42, 6.25, 5.88 | 5.35 | **6.25** |
+| Steady, `ack_p99_ms` | 11.58, 6.21, 12.60 | 18.34, 11.87, 10.67 | 11.58 | 11.87 |
+| Steady, `finality_excess_p99_s` | 8.12, 7.93, 8.03 | 8.41, 8.07, 8.10 | 8.03 | 8.10 |
+| Capacity, millions a second | 1.596, 1.603, 1.444 | 1.419, 1.483, 1.579 | 1.596 | 1.483 |
+| Seconds that the CPUs waited for the host in those | 51, 6, 57 | 72, 25, 12 | | |
+| Conjunction, `catchup_s` | 2,988, 2,985, 2,981 | 3,015, 3,004, 3,009 | 2,985 | **3,009** |
+| Conjunction, `live_excess_p99_s` | 36.8, 40.2, 35.8 | 37.8, 42.0, 45.5 | 36.8 | 42.0 |
+| Conjunction, `credits_excess_p99_s` | 37.5, 36.3, 36.4 | 36.6, 36.3, 36.0 | 36.4 | 36.3 |
+| Conjunction, `ack_p50_ms` | 2.98, 3.60, 3.53 | 6.46, 6.13, 6.74 | 3.53 | **6.46** |
+| Conjunction, `ack_p99_ms` | 15.2, 17.5, 15.5 | 22.5, 34.4, 23.0 | 15.5 | **23.0** |
+| Conjunction, `wire_bytes_per_payment` | 74.2, 72.5, 74.6 | 69.0, 71.8, 66.4 | 74.2 | 69.0 |
+| Seconds that the CPUs waited for the host in it | 4, 45, 24 | 75, 45, 169 | | |
+
+| Seeds | Old runs | New runs |
+|---|---|---|
+| Sheet | 620129682, 1998219340, 3063248476 | 458554783, 308744043, 478636080 |
+| Steady | 3317970528, 185011876, 1007687885 | 2134353968, 616350944, 2990051260 |
+| Capacity | 2199461185, 1921772472, 3313250684 | 2799910251, 75098459, 2195997873 |
+| Conjunction | 122791712, 3827779786, 782977885 | 1640502775, 3813180261, 2624369982 |
+
+Two old runs of steady met a busy host, so its medians understate the cost. The quietest run of each took 3.29 and 5.88 ms at p50, and 6.21 and 10.67 at p99.
+The conjunction's new runs met the busier host, so its medians may overstate it.
 
 ## Earlier timings
 

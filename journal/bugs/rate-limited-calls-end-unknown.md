@@ -27,3 +27,5 @@ We did not send `Connect-Timeout-Ms` with writes. It starts a timer for each, an
 ## Cost
 
 A request is about 28 bytes longer. A call gives up sooner, by as long as it was held. A caller with a short deadline can be turned away more often in a second.
+
+**Not tested.** A model that checked the tests took the limit out of two holds, for a full pool of forwards and for a large call in line, and no short test failed.
