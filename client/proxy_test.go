@@ -93,8 +93,8 @@ func TestAProxysRefusalIsNotInDoubt(t *testing.T) {
 		{http.StatusBadGateway, api.OutcomeUnknown, api.ReasonUnknown, 2},
 		{http.StatusGatewayTimeout, api.OutcomeUnknown, api.ReasonUnknown, 2},
 	} {
+		// Not in parallel: under the race detector, one case's large request can hold up another's dial until it runs out.
 		t.Run(fmt.Sprint(c.status), func(t *testing.T) {
-			t.Parallel()
 			for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
 				for _, request := range []*api.PayBatchRequest{{}, large} {
 					server := start(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<html>", c.status) }))
