@@ -28,27 +28,27 @@ func TestANewCreditWaitsOnlyForItsAuthor(t *testing.T) {
 			t.Parallel()
 			net := network.Scaled(5, 1)
 			net.Speed = 600
-			w := newWorld(t, loop.NewSim(1), net)
-			w.heal()
+			w := NewWorld(t, loop.NewSim(1), net)
+			w.Heal()
 			w.pass(30 * time.Minute) // every outpost hears which format the others read
-			w.blackout(network.Mars, true)
+			w.Blackout(network.Mars, true)
 			w.stall(network.Mars)
-			w.wait(w.submit(w.bulk(network.Earth1, 200)))
-			w.wait(w.submit(w.bulk(network.Ceres, 200)))
+			w.Wait(w.Submit(w.Bulk(network.Earth1, 200)))
+			w.Wait(w.Submit(w.Bulk(network.Ceres, 200)))
 			w.pass(50 * time.Minute)
 			for _, o := range c.lit {
 				w.links[network.LinkID{From: o, To: network.Mars}].Weather.Dark = false
 				w.links[network.LinkID{From: network.Mars, To: o}].Weather.Dark = false
 			}
 			if c.ceresPays {
-				w.wait(w.pay(w.richAccount(network.Ceres), w.richAccount(network.Luna), 1))
+				w.Wait(w.Pay(w.RichAccount(network.Ceres), w.RichAccount(network.Luna), 1))
 			}
 			earner := entry.NewAccount(network.Mars, 1)
-			w.wait(w.pay(w.richAccount(network.Earth1), earner, wage))
+			w.Wait(w.Pay(w.RichAccount(network.Earth1), earner, wage))
 			paid := w.missionTime()
-			w.await(w.net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
+			w.Await(w.Net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
 			over := w.missionTime().Sub(paid) - c.minutes*time.Minute
-			w.require(over > -slack/10 && over < slack, "the wage cleared after %d minutes and %v", c.minutes, over)
+			w.Require(over > -slack/10 && over < slack, "the wage cleared after %d minutes and %v", c.minutes, over)
 		})
 	}
 }

@@ -19,32 +19,32 @@ type branch struct {
 	backups  []*vfs.MemFS
 }
 
-func (w *world) newBranch(from []*vfs.MemFS) (b branch) {
+func (w *World) newBranch(from []*vfs.MemFS) (b branch) {
 	w.rebuildAll(from)
 	for home := range entry.Outpost(len(from)) {
-		payment := &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(home), w.richAccount(near), 77)}}
+		payment := &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(home), w.RichAccount(Near), 77)}}
 		payment.Requests[0].Memo = w.newKey()
 		number := w.payUnchecked(home, payment).Number
 		b.payments = append(b.payments, payment)
-		b.ids = append(b.ids, w.ledgerOf(w.leader(home)).Summary().Lineage.Name(home, number))
+		b.ids = append(b.ids, w.ledgerOf(w.Leader(home)).Summary().Lineage.Name(home, number))
 	}
-	w.converge()
+	w.Converge()
 	b.backups = w.backUpAll()
 	return b
 }
 
 // requireKept requires that an outpost still has a branch's payment, and its key.
-func (w *world) requireKept(b branch, home entry.Outpost) {
+func (w *World) requireKept(b branch, home entry.Outpost) {
 	w.t.Helper()
-	_, err := w.ledgerOf(w.leader(home)).PaymentByID(b.ids[home])
-	w.require(err == nil, "%s was in the backup, and now: %v", w.net.FormatID(b.ids[home]), err)
+	_, err := w.ledgerOf(w.Leader(home)).PaymentByID(b.ids[home])
+	w.Require(err == nil, "%s was in the backup, and now: %v", w.Net.FormatID(b.ids[home]), err)
 	again := w.payUnchecked(home, b.payments[home])
-	w.require(again.Replayed && again.Number == b.ids[home].Number, "its retry got %+v", again)
+	w.Require(again.Replayed && again.Number == b.ids[home].Number, "its retry got %+v", again)
 }
 
 // twoBranches loses every outpost twice, and restores the same backups each time.
-func twoBranches(t *testing.T) (w *world, older, newer branch) {
-	w = calmWorld(t)
+func twoBranches(t *testing.T) (w *World, older, newer branch) {
+	w = CalmWorld(t)
 	w.opened = nil
 	first := w.backUpAll()
 	older = w.newBranch(first)
@@ -59,13 +59,13 @@ func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
 	for _, choice := range []string{"the older", "the newer"} {
 		t.Run(choice, func(t *testing.T) {
 			w, older, newer := twoBranches(t)
-			w.restoreAll([]*vfs.MemFS{near: older.backups[near], far: newer.backups[far], third: nil})
-			w.requireStopped(near, diverged+"earth-2;")
-			w.requireStopped(far, diverged+"earth-1;")
-			w.require(len(w.inspect(w.leader(third)).Summary().Lineage) == 0, "the outpost with no backup took a side")
-			kept, keeper, other := older, near, far
+			w.restoreAll([]*vfs.MemFS{Near: older.backups[Near], Far: newer.backups[Far], Third: nil})
+			w.requireStopped(Near, diverged+"earth-2;")
+			w.requireStopped(Far, diverged+"earth-1;")
+			w.Require(len(w.inspect(w.Leader(Third)).Summary().Lineage) == 0, "the outpost with no backup took a side")
+			kept, keeper, other := older, Near, Far
 			if choice == "the newer" {
-				kept, keeper, other = newer, far, near
+				kept, keeper, other = newer, Far, Near
 			}
 			w.restoreAgain(other, nil)
 			w.carryOn()
@@ -79,11 +79,11 @@ func TestBackupsOfTwoBranchesStopUntilTheOperatorChooses(t *testing.T) {
 
 func TestABackupOfAnotherBranchThanASurvivorsStops(t *testing.T) {
 	w, older, newer := twoBranches(t)
-	w.restoreAgain(far, older.backups[far])
-	w.requireStopped(far, diverged+"earth-1, luna;")
-	w.rebuildFar(newer.backups[far])
-	w.requireKept(newer, far)
-	w.requireNames(older.ids[far], nil)
+	w.restoreAgain(Far, older.backups[Far])
+	w.requireStopped(Far, diverged+"earth-1, luna;")
+	w.rebuildFar(newer.backups[Far])
+	w.requireKept(newer, Far)
+	w.requireNames(older.ids[Far], nil)
 	w.requireOneLedger()
 }
 
@@ -92,19 +92,19 @@ func TestABranchDoesNotGiveWayToOutpostsThatAreGone(t *testing.T) {
 	w, older, _ := twoBranches(t)
 	late := map[entry.Outpost][][]byte{}
 	w.tap = func(id network.LinkID, datagram []byte) { late[id.To] = append(late[id.To], bytes.Clone(datagram)) }
-	w.sim.Run(3 * time.Second)
+	w.Sim.Run(3 * time.Second)
 	w.tap = nil
-	outposts := entry.Outpost(len(w.outposts))
+	outposts := entry.Outpost(len(w.Outposts))
 	for home := range outposts {
 		w.destroy(home)
 	}
-	w.sim.Run(3 * time.Second)
+	w.Sim.Run(3 * time.Second)
 	for home := range outposts {
 		w.restore(home, older.backups[home], ledger.Restore{})
 		for _, datagram := range late[home] {
 			w.inject(home, 0, datagram)
 		}
-		w.sim.Run(time.Second)
+		w.Sim.Run(time.Second)
 	}
 	for home := range outposts {
 		w.count[home] = w.recovered(home).Recovered
@@ -127,11 +127,11 @@ func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
 		"the older had its clocks days ahead": {1, 1, 48 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
 			shared := w.newBranch(w.backUpAll())
 			grow := func(restores int, ahead time.Duration) branch {
-				for _, m := range w.machines() {
+				for _, m := range w.Machines() {
 					m.clockOffset = ahead
 				}
 				b := shared
@@ -142,13 +142,13 @@ func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
 			}
 			older := grow(c.older, c.olderAhead)
 			newer := grow(c.newer, 0)
-			w.restoreAll([]*vfs.MemFS{near: older.backups[near], far: newer.backups[far], third: older.backups[third]})
-			w.requireStopped(far, diverged+"earth-1, luna;")
-			w.requireStopped(near, diverged+"earth-2;")
-			w.restoreAgain(near, shared.backups[near])
-			w.restoreAgain(third, shared.backups[third])
+			w.restoreAll([]*vfs.MemFS{Near: older.backups[Near], Far: newer.backups[Far], Third: older.backups[Third]})
+			w.requireStopped(Far, diverged+"earth-1, luna;")
+			w.requireStopped(Near, diverged+"earth-2;")
+			w.restoreAgain(Near, shared.backups[Near])
+			w.restoreAgain(Third, shared.backups[Third])
 			w.carryOn()
-			w.requireKept(newer, far)
+			w.requireKept(newer, Far)
 			for home := range entry.Outpost(len(shared.backups)) {
 				w.requireKept(shared, home)
 			}
@@ -157,22 +157,22 @@ func TestAnOutpostKeepsTheKeysThatBothBranchesShare(t *testing.T) {
 }
 
 func TestARefusalOnAnAbandonedBranchNeverAnswersForAPayment(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	before, payer := w.backUpAll(), entry.NewAccount(far, 1)
-	request := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}}
-	w.payUnchecked(far, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), payer, 1)}})
-	paid := w.payUnchecked(far, request)
-	w.converge()
+	before, payer := w.backUpAll(), entry.NewAccount(Far, 1)
+	request := &ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), poor+1)}}
+	w.payUnchecked(Far, &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Far), payer, 1)}})
+	paid := w.payUnchecked(Far, request)
+	w.Converge()
 	after := w.backUpAll()
 
 	w.rebuildAll(before)
-	w.require(paid.Outcome == ledger.Accepted && w.payUnchecked(far, request).Outcome == ledger.Refused, "the branches don't differ")
-	abandoned := w.backUp(far)
+	w.Require(paid.Outcome == ledger.Accepted && w.payUnchecked(Far, request).Outcome == ledger.Refused, "the branches don't differ")
+	abandoned := w.backUp(Far)
 	w.rebuildAll(after)
-	w.restoreAgain(far, abandoned)
-	w.requireStopped(far, diverged)
-	w.rebuildFar(before[far])
-	again := w.payUnchecked(far, request)
-	w.require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
+	w.restoreAgain(Far, abandoned)
+	w.requireStopped(Far, diverged)
+	w.rebuildFar(before[Far])
+	again := w.payUnchecked(Far, request)
+	w.Require(again.Reason == ledger.PossibleDuplicate && again.Number == paid.Number, "a request that is paid got %+v", again)
 }

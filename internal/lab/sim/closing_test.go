@@ -16,100 +16,100 @@ import (
 )
 
 // rebuildFar destroys far, restores it and waits until it serves again.
-func (w *world) rebuildFar(backup *vfs.MemFS) ledger.Restoration {
+func (w *World) rebuildFar(backup *vfs.MemFS) ledger.Restoration {
 	w.t.Helper()
-	w.destroy(far)
-	w.blackout(far, false)
-	w.restore(far, backup, ledger.Restore{})
-	got := w.recovered(far)
-	w.count[far] = got.Recovered + got.Remade
+	w.destroy(Far)
+	w.Blackout(Far, false)
+	w.restore(Far, backup, ledger.Restore{})
+	got := w.recovered(Far)
+	w.count[Far] = got.Recovered + got.Remade
 	return got
 }
 
 // payUnchecked has a batch accepted past the checker, and gives the answer to its first row.
-func (w *world) payUnchecked(home entry.Outpost, b *ledger.Batch) ledger.Answer {
+func (w *World) payUnchecked(home entry.Outpost, b *ledger.Batch) ledger.Answer {
 	w.t.Helper()
 	receipt, err := w.offer(home, b)
-	w.must(err)
+	w.Must(err)
 	for _, a := range receipt.Answers {
 		w.count[home] = max(w.count[home], a.Number)
 	}
 	return receipt.Answers[0]
 }
 
-func (w *world) fromFar(amount entry.Amount) *ledger.Batch {
-	return &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), w.richAccount(near), amount)}}
+func (w *World) fromFar(amount entry.Amount) *ledger.Batch {
+	return &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Far), w.RichAccount(Near), amount)}}
 }
 
 func TestANewerBackupAfterAnOlderOne(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	older, kept := w.backUp(far), w.count[far]
-	w.blackout(far, true)
+	older, kept := w.backUp(Far), w.count[Far]
+	w.Blackout(Far, true)
 	dark := w.fromFar(31)
-	w.payUnchecked(far, dark)
-	w.payUnchecked(far, w.bulk(far, 49))
-	newer := w.backUp(far)
+	w.payUnchecked(Far, dark)
+	w.payUnchecked(Far, w.Bulk(Far, 49))
+	newer := w.backUp(Far)
 
-	w.require(w.rebuildFar(older).Recovered == kept, "entries came back that never left")
+	w.Require(w.rebuildFar(older).Recovered == kept, "entries came back that never left")
 	once := w.fromFar(32)
-	w.payUnchecked(far, once)
-	w.converge()
+	w.payUnchecked(Far, once)
+	w.Converge()
 	got := w.rebuildFar(newer)
-	w.require(got.Recovered == kept+1 && got.Backup == kept, "it reports %+v, and had kept %d", got, kept)
+	w.Require(got.Recovered == kept+1 && got.Backup == kept, "it reports %+v, and had kept %d", got, kept)
 
 	// The newer backup has a key for the number that another payment has now.
-	again := w.payUnchecked(far, dark)
-	w.require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+2, "a lost payment was answered with %+v", again)
-	receipt, err := w.offer(far, once)
-	w.require(err == nil && receipt.Answers[0].Reason == ledger.PossibleDuplicate, "a payment without its key was answered with %+v, %v", receipt, err)
+	again := w.payUnchecked(Far, dark)
+	w.Require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+2, "a lost payment was answered with %+v", again)
+	receipt, err := w.offer(Far, once)
+	w.Require(err == nil && receipt.Answers[0].Reason == ledger.PossibleDuplicate, "a payment without its key was answered with %+v, %v", receipt, err)
 	w.requireOneLedger()
 }
 
 func TestADarkOutpostKeepsAllThatIsInItsBackup(t *testing.T) {
-	w := calmWorld(t)
-	w.watch()
-	w.blackout(far, true)
-	w.wait(w.submit(w.bulk(far, 9000)))
-	w.wait(w.submit(w.bulk(near, 9000)))
-	issued := w.count[far]
-	got := w.rebuildFar(w.backUp(far))
-	w.require(got.Backup == issued && got.Recovered == issued, "it reports %+v, and had issued %d", got, issued)
+	w := CalmWorld(t)
+	w.Watch()
+	w.Blackout(Far, true)
+	w.Wait(w.Submit(w.Bulk(Far, 9000)))
+	w.Wait(w.Submit(w.Bulk(Near, 9000)))
+	issued := w.count[Far]
+	got := w.rebuildFar(w.backUp(Far))
+	w.Require(got.Backup == issued && got.Recovered == issued, "it reports %+v, and had issued %d", got, issued)
 	w.payEverywhere()
-	w.finish()
+	w.Finish()
 }
 
 func TestRestoreFromPeersShowsNothingFromThePast(t *testing.T) {
-	w := calmWorld(t)
-	w.watch()
-	w.wait(w.submit(w.bulk(far, 9000)))
-	w.wait(w.submit(w.bulk(near, 9000)))
-	w.converge()
-	account := w.richAccount(far)
-	before, err := w.ledgerOf(w.leader(far)).Balance(account)
-	w.must(err)
-	w.destroy(far)
-	w.restore(far, nil, ledger.Restore{})
+	w := CalmWorld(t)
+	w.Watch()
+	w.Wait(w.Submit(w.Bulk(Far, 9000)))
+	w.Wait(w.Submit(w.Bulk(Near, 9000)))
+	w.Converge()
+	account := w.RichAccount(Far)
+	before, err := w.ledgerOf(w.Leader(Far)).Balance(account)
+	w.Must(err)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
 	refused, served, waiting := 0, 0, 0
-	w.await(time.Minute, "reads to be served", func() bool {
-		for _, m := range w.outposts[far] {
+	w.Await(time.Minute, "reads to be served", func() bool {
+		for _, m := range w.Outposts[Far] {
 			waiting++
-			m.replica.ReadAsync(func(l *ledger.Ledger, err error) {
+			m.Replica.ReadAsync(func(l *ledger.Ledger, err error) {
 				if waiting--; errors.Is(err, replica.ErrHalted) {
 					refused++
 				} else if err == nil {
 					served++
 					after, err := l.Balance(account)
-					w.require(err == nil && after == before, "%v shows %+v, %v; before, it was %+v", m, after, err, before)
+					w.Require(err == nil && after == before, "%v shows %+v, %v; before, it was %+v", m, after, err, before)
 				}
 			})
 		}
 		return served > 10
 	})
-	w.await(time.Minute, "the last reads, which could show the next payment", func() bool { return waiting == 0 })
-	w.require(refused > 0, "no read was turned away")
-	w.wait(w.pay(account, w.richAccount(near), 4321)) // unlike any payment whose key was lost
-	w.finish()
+	w.Await(time.Minute, "the last reads, which could show the next payment", func() bool { return waiting == 0 })
+	w.Require(refused > 0, "no read was turned away")
+	w.Wait(w.Pay(account, w.RichAccount(Near), 4321)) // unlike any payment whose key was lost
+	w.Finish()
 }
 
 func TestARestoreThatIsItselfLost(t *testing.T) {
@@ -120,71 +120,71 @@ func TestARestoreThatIsItselfLost(t *testing.T) {
 		"once decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			w.watch()
-			backup := w.backUp(far)
+			w := CalmWorld(t)
+			w.Watch()
+			backup := w.backUp(Far)
 			w.payEverywhere()
-			w.converge()
-			issued := w.count[far]
-			w.destroy(far)
-			w.restore(far, backup, ledger.Restore{Rank: 1 << 40})
-			l := w.inspect(w.leader(near))
-			w.await(time.Minute, "near to follow", func() bool { return reached(l.Summary()) })
-			w.require(w.rebuildFar(backup).Recovered == issued, "entries were lost")
+			w.Converge()
+			issued := w.count[Far]
+			w.destroy(Far)
+			w.restore(Far, backup, ledger.Restore{Rank: 1 << 40})
+			l := w.inspect(w.Leader(Near))
+			w.Await(time.Minute, "near to follow", func() bool { return reached(l.Summary()) })
+			w.Require(w.rebuildFar(backup).Recovered == issued, "entries were lost")
 			w.payEverywhere()
-			w.finish()
+			w.Finish()
 		})
 	}
 }
 
-func (w *world) backUpAll() (backups []*vfs.MemFS) {
-	for home := range entry.Outpost(len(w.outposts)) {
+func (w *World) backUpAll() (backups []*vfs.MemFS) {
+	for home := range entry.Outpost(len(w.Outposts)) {
 		backups = append(backups, w.backUp(home))
 	}
 	return backups
 }
 
 // rebuildAll loses every outpost at once, restores them all and requires that they carry on.
-func (w *world) rebuildAll(backups []*vfs.MemFS) {
+func (w *World) rebuildAll(backups []*vfs.MemFS) {
 	w.restoreAll(backups)
 	w.carryOn()
 }
 
 // restoreAll loses every outpost at once, and begins to restore them.
-func (w *world) restoreAll(backups []*vfs.MemFS) {
+func (w *World) restoreAll(backups []*vfs.MemFS) {
 	for home := range entry.Outpost(len(backups)) {
 		w.destroy(home)
 	}
-	w.sim.Run(3 * time.Second)
+	w.Sim.Run(3 * time.Second)
 	for home := range entry.Outpost(len(backups)) {
 		w.restore(home, backups[home], ledger.Restore{})
 	}
 }
 
 // carryOn requires that the restores of all outposts end, and that they settle payments again.
-func (w *world) carryOn() {
-	for home := range entry.Outpost(len(w.outposts)) {
+func (w *World) carryOn() {
+	for home := range entry.Outpost(len(w.Outposts)) {
 		got := w.recovered(home)
 		w.count[home] = got.Recovered + got.Remade
 	}
-	for home := range entry.Outpost(len(w.outposts)) {
-		w.payUnchecked(home, w.bulk(home, 20))
+	for home := range entry.Outpost(len(w.Outposts)) {
+		w.payUnchecked(home, w.Bulk(home, 20))
 	}
 	w.requireOneLedger()
 }
 
 func TestTheOnlyOutpostIsRestored(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(1, 3, nil))
-	w.heal()
-	w.payUnchecked(near, w.bulk(near, 20))
-	backup, kept := w.backUp(near), w.count[near]
-	w.payUnchecked(near, w.bulk(near, 20))
-	w.destroy(near)
-	w.beginRestore(near, backup, ledger.Restore{})
-	w.await(10*time.Second, "a closing", func() bool { return w.leader(near) != nil && len(w.leader(near).own().Restorations) == 1 })
-	w.count[near] = w.recovered(near).Recovered
-	w.require(w.payUnchecked(near, w.bulk(near, 1)).Number == kept+1, "it didn't carry on from its backup")
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(1, 3, nil))
+	w.Heal()
+	w.payUnchecked(Near, w.Bulk(Near, 20))
+	backup, kept := w.backUp(Near), w.count[Near]
+	w.payUnchecked(Near, w.Bulk(Near, 20))
+	w.destroy(Near)
+	w.beginRestore(Near, backup, ledger.Restore{})
+	w.Await(10*time.Second, "a closing", func() bool { return w.Leader(Near) != nil && len(w.Leader(Near).Own().Restorations) == 1 })
+	w.count[Near] = w.recovered(Near).Recovered
+	w.Require(w.payUnchecked(Near, w.Bulk(Near, 1)).Number == kept+1, "it didn't carry on from its backup")
 	w.requireOneLedger()
 }
 
@@ -193,84 +193,84 @@ func TestAForkEndsWhenTheOddOutpostIsRebuilt(t *testing.T) {
 	t.Parallel()
 	for _, from := range []string{"its peers", "its forked disk, and then its peers"} {
 		t.Run(from, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
 			var images []*vfs.MemFS
-			for _, m := range w.outposts[far] {
+			for _, m := range w.Outposts[Far] {
 				images = append(images, m.copyDisk())
 			}
-			w.payUnchecked(far, w.bulk(far, 300))
-			w.converge()
-			issued, before := w.count[far], w.leader(near).own()
-			w.blackout(far, true)
-			w.sim.Run(3 * time.Second)
-			for slot, m := range w.outposts[far] {
-				m.cutPower()
+			w.payUnchecked(Far, w.Bulk(Far, 300))
+			w.Converge()
+			issued, before := w.count[Far], w.Leader(Near).Own()
+			w.Blackout(Far, true)
+			w.Sim.Run(3 * time.Second)
+			for slot, m := range w.Outposts[Far] {
+				m.CutPower()
 				m.disk = images[slot]
-				m.start()
+				m.Start()
 			}
-			w.await(10*time.Second, "it to be elected", func() bool { return w.leader(far) != nil && w.leader(far).replica.Now() != 0 })
-			w.sim.Run(time.Second)
-			w.payUnchecked(far, w.bulk(far, 400))
-			w.blackout(far, false)
-			for _, home := range []entry.Outpost{far, near} {
-				w.await(20*time.Second, "the alarm", func() bool { return w.leader(home) != nil && w.leader(home).alarmed(replica.AlarmFork) })
+			w.Await(10*time.Second, "it to be elected", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Replica.Now() != 0 })
+			w.Sim.Run(time.Second)
+			w.payUnchecked(Far, w.Bulk(Far, 400))
+			w.Blackout(Far, false)
+			for _, home := range []entry.Outpost{Far, Near} {
+				w.Await(20*time.Second, "the alarm", func() bool { return w.Leader(home) != nil && w.Leader(home).Alarmed(replica.AlarmFork) })
 			}
 
 			if from != "its peers" {
-				w.restoreAgain(far, w.backUp(far))
-				w.requireStopped(far, "the one at earth-1, luna hold different entries of earth-2's stream")
+				w.restoreAgain(Far, w.backUp(Far))
+				w.requireStopped(Far, "the one at earth-1, luna hold different entries of earth-2's stream")
 			}
-			w.restoreAgain(far, nil)
-			for _, m := range w.machines() {
-				w.await(2*time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.own().Alarms) == 0 })
+			w.restoreAgain(Far, nil)
+			for _, m := range w.Machines() {
+				w.Await(2*time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.Own().Alarms) == 0 })
 			}
-			w.count[far] = w.recovered(far).Recovered
-			w.require(w.count[far] == issued, "%d entries were kept of the %d that its peers had", w.count[far], issued)
-			w.payUnchecked(far, w.bulk(far, 10))
+			w.count[Far] = w.recovered(Far).Recovered
+			w.Require(w.count[Far] == issued, "%d entries were kept of the %d that its peers had", w.count[Far], issued)
+			w.payUnchecked(Far, w.Bulk(Far, 10))
 			w.requireOneLedger()
-			hash, _, err := w.ledgerOf(w.leader(far)).HashAt(before.FinalPosition)
-			w.require(err == nil && hash == before.FinalHash, "the history was rewritten: %v", err)
+			hash, _, err := w.ledgerOf(w.Leader(Far)).HashAt(before.FinalPosition)
+			w.Require(err == nil && hash == before.FinalHash, "the history was rewritten: %v", err)
 		})
 	}
 }
 
 // The old machines were only cut off, and come back after their outpost has been restored on others.
 func TestAnOldCopyHaltsWhenItHearsOfItsRestore(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	var old []*vfs.MemFS
-	for _, m := range w.outposts[far] {
+	for _, m := range w.Outposts[Far] {
 		old = append(old, m.copyDisk())
 	}
 	w.rebuildFar(nil)
-	w.payUnchecked(far, w.fromFar(5))
-	w.converge()
-	for slot, m := range w.outposts[far] {
-		m.cutPower()
+	w.payUnchecked(Far, w.fromFar(5))
+	w.Converge()
+	for slot, m := range w.Outposts[Far] {
+		m.CutPower()
 		m.disk = old[slot]
-		m.start()
+		m.Start()
 	}
-	w.await(time.Minute, "it to halt", func() bool { return w.leader(far) != nil && w.leader(far).alarmed(replica.AlarmFork) })
-	_, err := w.offer(far, w.fromFar(6))
-	w.require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
-	w.require(!w.leader(near).alarmed(replica.AlarmFork) && w.heldAt(near, far) == w.count[far], "it misled its peer")
+	w.Await(time.Minute, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmFork) })
+	_, err := w.offer(Far, w.fromFar(6))
+	w.Require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
+	w.Require(!w.Leader(Near).Alarmed(replica.AlarmFork) && w.heldAt(Near, Far) == w.count[Far], "it misled its peer")
 }
 
 // Each outpost hears a restore of the other that is then lost, and whose clock was ahead of the next one's.
 func TestRestoresThatOutrankEachOther(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 3, func() time.Duration { return lightTime }))
-	w.heal()
-	w.wait(w.submit(w.bulk(far, 20)))
-	w.converge()
-	both := []entry.Outpost{near, far}
-	backups := []*vfs.MemFS{near: w.backUp(near), far: w.backUp(far)}
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(2, 3, func() time.Duration { return lightTime }))
+	w.Heal()
+	w.Wait(w.Submit(w.Bulk(Far, 20)))
+	w.Converge()
+	both := []entry.Outpost{Near, Far}
+	backups := []*vfs.MemFS{Near: w.backUp(Near), Far: w.backUp(Far)}
 	restoreBoth := func(rank uint64) {
-		w.blackout(far, true)
+		w.Blackout(Far, true)
 		for _, home := range both {
 			w.destroy(home)
 		}
-		w.sim.Run(3 * time.Second)
+		w.Sim.Run(3 * time.Second)
 		for _, home := range both {
 			w.restore(home, backups[home], ledger.Restore{Rank: rank})
 		}
@@ -278,7 +278,7 @@ func TestRestoresThatOutrankEachOther(t *testing.T) {
 	restoreBoth(1 << 50)
 	late := map[entry.Outpost][][]byte{}
 	w.tap = func(id network.LinkID, datagram []byte) { late[id.To] = append(late[id.To], bytes.Clone(datagram)) }
-	w.sim.Run(3 * time.Second)
+	w.Sim.Run(3 * time.Second)
 	w.tap = nil
 	restoreBoth(1)
 	for _, home := range both {
@@ -286,34 +286,34 @@ func TestRestoresThatOutrankEachOther(t *testing.T) {
 			w.inject(home, 0, datagram)
 		}
 	}
-	w.sim.Run(time.Second)
-	w.blackout(far, false)
+	w.Sim.Run(time.Second)
+	w.Blackout(Far, false)
 	for _, home := range both {
-		w.require(w.recovered(home).Recovered == w.count[home], "entries were lost")
+		w.Require(w.recovered(home).Recovered == w.count[home], "entries were lost")
 	}
 	w.requireOneLedger()
 }
 
 // Near's backup has its backlog. Its next payment is only in the others' backups, behind the gap.
 func TestBackupsKeepWhatTheyHoldBehindAGap(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	w.converge()
-	w.blackout(near, true)
-	w.stall(far)
-	w.stall(third)
-	w.payUnchecked(near, w.bulk(near, 200))
-	older := w.backUp(near)
+	w.Converge()
+	w.Blackout(Near, true)
+	w.stall(Far)
+	w.stall(Third)
+	w.payUnchecked(Near, w.Bulk(Near, 200))
+	older := w.backUp(Near)
 	w.pass(3 * time.Minute)
-	w.blackout(near, false)
+	w.Blackout(Near, false)
 	w.pass(2 * lightTime)
-	next := &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(near), w.richAccount(far), 77)}}
-	id := entry.ID{Stream: near, Number: w.payUnchecked(near, next).Number}
-	l := w.inspect(w.leader(far))
-	w.await(time.Minute, "it to overtake the backlog", func() bool { return len(l.Summary().View.Ahead(near)) > 0 })
+	next := &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), w.RichAccount(Far), 77)}}
+	id := entry.ID{Stream: Near, Number: w.payUnchecked(Near, next).Number}
+	l := w.inspect(w.Leader(Far))
+	w.Await(time.Minute, "it to overtake the backlog", func() bool { return len(l.Summary().View.Ahead(Near)) > 0 })
 	backups := w.backUpAll()
-	w.require(w.heldAt(far, near) < id.Number-1, "the backlog has crossed")
-	backups[near] = older
+	w.Require(w.heldAt(Far, Near) < id.Number-1, "the backlog has crossed")
+	backups[Near] = older
 	w.restoreAll(backups)
 	clear(w.stalled)
 	w.carryOn()
@@ -322,15 +322,15 @@ func TestBackupsKeepWhatTheyHoldBehindAGap(t *testing.T) {
 
 func TestARestoredOutpostTakesOnNobodyElsesPromise(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 3, func() time.Duration { return lightTime }))
-	w.heal()
-	w.converge()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(2, 3, func() time.Duration { return lightTime }))
+	w.Heal()
+	w.Converge()
 	plan := ledger.NewPlan(w.missionTime().Add(time.Minute), 14*24*time.Hour, time.Minute, 20*time.Minute)
-	w.must(w.command(near, ledger.Control{Plan: &plan}))
-	l := w.inspect(w.leader(near))
-	w.await(time.Minute, "the promise", func() bool { return l.Summary().Promise.Time != 0 })
+	w.Must(w.command(Near, ledger.Control{Plan: &plan}))
+	l := w.inspect(w.Leader(Near))
+	w.Await(time.Minute, "the promise", func() bool { return l.Summary().Promise.Time != 0 })
 	w.rebuildFar(nil)
-	paid := w.payUnchecked(far, w.fromFar(5)).Number
-	l = w.ledgerOf(w.leader(far))
-	w.await(w.net.Wall(20*time.Minute), "a new payment to be final", func() bool { return l.Summary().Final.Counts[far] == paid })
+	paid := w.payUnchecked(Far, w.fromFar(5)).Number
+	l = w.ledgerOf(w.Leader(Far))
+	w.Await(w.Net.Wall(20*time.Minute), "a new payment to be final", func() bool { return l.Summary().Final.Counts[Far] == paid })
 }

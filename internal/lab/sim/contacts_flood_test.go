@@ -11,24 +11,24 @@ import (
 )
 
 // loadMarkedPlan loads a plan that is known by its one contact's rate, and that begins only years from now.
-func (w *world) loadMarkedPlan(at entry.Outpost, rate int64) {
+func (w *World) loadMarkedPlan(at entry.Outpost, rate int64) {
 	start := w.missionTime().Add(50_000 * time.Hour)
-	p, err := contacts.New(start, []contacts.Contact{{Link: network.LinkID{From: near, To: far}, Start: start, End: contacts.Forever, Rate: rate}})
-	w.must(err)
-	w.must(w.command(at, ledger.Control{LoadContacts: p.Encoded()}))
+	p, err := contacts.New(start, []contacts.Contact{{Link: network.LinkID{From: Near, To: Far}, Start: start, End: contacts.Forever, Rate: rate}})
+	w.Must(err)
+	w.Must(w.command(at, ledger.Control{LoadContacts: p.Encoded()}))
 }
 
-func (w *world) awaitMarkedPlan(rate int64) {
+func (w *World) awaitMarkedPlan(rate int64) {
 	w.t.Helper()
-	w.await(time.Minute, "every outpost to have the newest plan, and to know that the others have", func() bool {
-		w.sim.Run(50 * ms)
-		for o := range entry.Outpost(len(w.outposts)) {
-			leader := w.leader(o)
+	w.Await(time.Minute, "every outpost to have the newest plan, and to know that the others have", func() bool {
+		w.Sim.Run(50 * ms)
+		for o := range entry.Outpost(len(w.Outposts)) {
+			leader := w.Leader(o)
 			if leader == nil {
 				return false
 			}
 			p := w.inspect(leader).Summary().Contacts
-			if c, _ := p.Next(network.LinkID{From: near, To: far}, 0); c.Rate != rate || len(leader.replica.LackingContacts(p.Version())) > 0 {
+			if c, _ := p.Next(network.LinkID{From: Near, To: Far}, 0); c.Rate != rate || len(leader.Replica.LackingContacts(p.Version())) > 0 {
 				return false
 			}
 		}
@@ -37,29 +37,29 @@ func (w *world) awaitMarkedPlan(rate int64) {
 }
 
 func TestTheNewestContactPlanWinsEverywhere(t *testing.T) {
-	w := calmWorld(t)
-	w.loadMarkedPlan(far, 1000)
+	w := CalmWorld(t)
+	w.loadMarkedPlan(Far, 1000)
 	w.awaitMarkedPlan(1000)
-	backup := w.backUp(far)
+	backup := w.backUp(Far)
 
 	// Each side loads a plan without knowing of the other's.
-	for _, order := range [][2]entry.Outpost{{near, far}, {far, near}} {
-		w.blackout(far, true)
+	for _, order := range [][2]entry.Outpost{{Near, Far}, {Far, Near}} {
+		w.Blackout(Far, true)
 		w.loadMarkedPlan(order[0], 2000)
-		w.sim.Run(200 * ms)
+		w.Sim.Run(200 * ms)
 		w.loadMarkedPlan(order[1], 3000+int64(order[1]))
-		w.leader(near).kill()
-		w.heal()
+		w.Leader(Near).Kill()
+		w.Heal()
 		w.awaitMarkedPlan(3000 + int64(order[1]))
 	}
 
 	// The backup's plan doesn't come back.
-	w.loadMarkedPlan(far, 4000)
+	w.loadMarkedPlan(Far, 4000)
 	w.awaitMarkedPlan(4000)
-	w.destroy(far)
-	w.restore(far, backup, ledger.Restore{})
-	w.recovered(far)
+	w.destroy(Far)
+	w.restore(Far, backup, ledger.Restore{})
+	w.recovered(Far)
 	w.awaitMarkedPlan(4000)
-	w.loadMarkedPlan(far, 5000)
+	w.loadMarkedPlan(Far, 5000)
 	w.awaitMarkedPlan(5000)
 }

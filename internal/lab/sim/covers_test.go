@@ -13,42 +13,42 @@ import (
 	"meridian.example/meridian/internal/ledger"
 )
 
-var payers = []entry.Outpost{near, third}
+var payers = []entry.Outpost{Near, Third}
 
 // wages is a run in which far is behind, and spends on an advice what the other two have paid its first account.
 type wages struct {
-	*world
+	*World
 	earner  entry.Account
 	batches map[entry.Outpost]*ledger.Batch
 	// last has a machine whose disk ends with a batch, and doesn't know that to be committed.
-	last  map[entry.Outpost]*machine
+	last  map[entry.Outpost]*Machine
 	disks map[entry.Outpost]*vfs.MemFS
 	// older is near's backup from just before its batch.
 	older *vfs.MemFS
 }
 
 // payWages has each payer open an account, fund it, and pay a wage from it, all in one batch.
-func (w *world) payWages(inTail ...entry.Outpost) *wages {
-	s := &wages{w, entry.NewAccount(far, 1), map[entry.Outpost]*ledger.Batch{}, map[entry.Outpost]*machine{}, map[entry.Outpost]*vfs.MemFS{}, nil}
+func (w *World) payWages(inTail ...entry.Outpost) *wages {
+	s := &wages{w, entry.NewAccount(Far, 1), map[entry.Outpost]*ledger.Batch{}, map[entry.Outpost]*Machine{}, map[entry.Outpost]*vfs.MemFS{}, nil}
 	w.opened = nil
-	w.blackout(far, true)
-	w.stall(far)
+	w.Blackout(Far, true)
+	w.stall(Far)
 	for _, payer := range payers {
-		w.payUnchecked(payer, w.bulk(payer, 200))
+		w.payUnchecked(payer, w.Bulk(payer, 200))
 	}
 	w.pass(time.Minute)
-	s.older = w.backUp(near)
+	s.older = w.backUp(Near)
 	for _, payer := range payers {
 		till := entry.NewAccount(payer, 7777)
 		s.send(slices.Contains(inTail, payer),
-			w.payment(w.richAccount(payer), w.richAccount(far), 1),
+			w.Payment(w.RichAccount(payer), w.RichAccount(Far), 1),
 			ledger.Request{Kind: entry.Open, To: entry.NewAccount(payer, 0), Memo: "Numbered", Key: w.newKey()},
 			ledger.Request{Kind: entry.Open, To: till, Memo: "Till", Key: w.newKey()},
-			w.payment(w.richAccount(payer), till, wage), w.payment(till, s.earner, wage))
+			w.Payment(w.RichAccount(payer), till, wage), w.Payment(till, s.earner, wage))
 	}
 	w.pass(3 * time.Minute)
-	w.blackout(far, false)
-	w.await(w.net.Wall(6*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
+	w.Blackout(Far, false)
+	w.Await(w.Net.Wall(6*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
 	return s
 }
 
@@ -63,7 +63,7 @@ func (s *wages) send(inTail bool, rows ...ledger.Request) {
 }
 
 func (s *wages) spend(inTail bool) {
-	s.send(inTail, s.payment(s.earner, s.richAccount(far), poor+2*wage))
+	s.send(inTail, s.Payment(s.earner, s.RichAccount(Far), poor+2*wage))
 }
 
 // lose destroys outposts, and keeps their last disks.
@@ -88,24 +88,24 @@ func (s *wages) bringBack(lost ...entry.Outpost) {
 func (s *wages) requirePaidOnce() {
 	s.t.Helper()
 	var owed entry.Amount
-	for home := range entry.Outpost(len(s.outposts)) {
-		if s.await(2*time.Minute, "every outpost to serve", func() bool {
-			return s.leader(home) != nil && s.inspect(s.leader(home)).Summary().Serves()
-		}); home != far && s.disks[home] == nil {
+	for home := range entry.Outpost(len(s.Outposts)) {
+		if s.Await(2*time.Minute, "every outpost to serve", func() bool {
+			return s.Leader(home) != nil && s.inspect(s.Leader(home)).Summary().Serves()
+		}); home != Far && s.disks[home] == nil {
 			owed += wage
 		}
 	}
-	s.sim.Run(time.Second)
+	s.Sim.Run(time.Second)
 	s.requireCovered(owed)
 	b := s.balanceOf(s.earner)
-	s.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+	s.Require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
 	for home := range s.disks {
 		receipt, err := s.offer(home, s.batches[home])
-		s.must(err)
+		s.Must(err)
 		for i, a := range receipt.Answers {
-			found, err := s.ledgerOf(s.leader(home)).Payment(home, a.Number)
+			found, err := s.ledgerOf(s.Leader(home)).Payment(home, a.Number)
 			r := s.batches[home].Requests[i]
-			s.require(err == nil && a.Replayed && found.Row.Kind == r.Kind && found.Row.Amount == r.Amount, "row %d of outpost %d gets %+v, which is %+v", i, home, a, found.Row)
+			s.Require(err == nil && a.Replayed && found.Row.Kind == r.Kind && found.Row.Amount == r.Amount, "row %d of outpost %d gets %+v, which is %+v", i, home, a, found.Row)
 		}
 	}
 }
@@ -113,24 +113,24 @@ func (s *wages) requirePaidOnce() {
 func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ tails, lost []entry.Outpost }{
-		{[]entry.Outpost{near}, payers},
-		{[]entry.Outpost{third}, payers},
+		{[]entry.Outpost{Near}, payers},
+		{[]entry.Outpost{Third}, payers},
 		{payers, payers},
-		{[]entry.Outpost{near}, []entry.Outpost{near, far, third}},
-		{[]entry.Outpost{near, far}, []entry.Outpost{near, far, third}},
-		{[]entry.Outpost{near, far, third}, []entry.Outpost{near, far, third}},
+		{[]entry.Outpost{Near}, []entry.Outpost{Near, Far, Third}},
+		{[]entry.Outpost{Near, Far}, []entry.Outpost{Near, Far, Third}},
+		{[]entry.Outpost{Near, Far, Third}, []entry.Outpost{Near, Far, Third}},
 	} {
 		t.Run(fmt.Sprintf("tails %d, lost %d", c.tails, c.lost), func(t *testing.T) {
-			s := calmWorld(t).payWages(c.tails...)
-			s.spend(slices.Contains(c.tails, far))
+			s := CalmWorld(t).payWages(c.tails...)
+			s.spend(slices.Contains(c.tails, Far))
 			var backup *vfs.MemFS
-			if !slices.Contains(c.tails, far) {
-				backup = s.backUp(far)
+			if !slices.Contains(c.tails, Far) {
+				backup = s.backUp(Far)
 			}
 			s.lose(c.lost...)
 			for _, home := range c.lost {
-				if home == far && backup != nil {
-					s.restore(far, backup, ledger.Restore{})
+				if home == Far && backup != nil {
+					s.restore(Far, backup, ledger.Restore{})
 				} else {
 					s.bringBack(home)
 				}
@@ -142,28 +142,28 @@ func TestASpentCreditInATailIsMadeAgainAndNotCovered(t *testing.T) {
 
 // Near's tail opens an account, which third pays, and then has the wage. Of all that, far holds only third's payment.
 func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
-	w := calmWorld(t)
-	earner := entry.NewAccount(far, 1)
-	w.blackout(far, true)
-	w.stall(far)
-	w.payUnchecked(near, w.bulk(near, 200))
+	w := CalmWorld(t)
+	earner := entry.NewAccount(Far, 1)
+	w.Blackout(Far, true)
+	w.stall(Far)
+	w.payUnchecked(Near, w.Bulk(Near, 200))
 	w.pass(time.Minute)
 	last, first := w.lastDiskWithTail(&ledger.Batch{Requests: []ledger.Request{
-		{Kind: entry.Open, To: entry.NewAccount(near, 0), Memo: "Numbered", Key: w.newKey()}, w.payment(w.richAccount(near), earner, wage),
+		{Kind: entry.Open, To: entry.NewAccount(Near, 0), Memo: "Numbered", Key: w.newKey()}, w.Payment(w.RichAccount(Near), earner, wage),
 	}})
 	w.pass(3 * time.Minute)
-	w.blackout(far, false)
-	w.await(w.net.Wall(6*time.Minute), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
-	opening, err := w.ledgerOf(w.leader(near)).Payment(near, first.Number)
-	w.must(err)
-	for home, r := range []ledger.Request{far: w.payment(earner, w.richAccount(far), poor+wage), third: w.payment(w.richAccount(third), opening.Row.To, 7)} {
+	w.Blackout(Far, false)
+	w.Await(w.Net.Wall(6*time.Minute), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
+	opening, err := w.ledgerOf(w.Leader(Near)).Payment(Near, first.Number)
+	w.Must(err)
+	for home, r := range []ledger.Request{Far: w.Payment(earner, w.RichAccount(Far), poor+wage), Third: w.Payment(w.RichAccount(Third), opening.Row.To, 7)} {
 		if r.Amount != 0 {
 			a := w.payUnchecked(entry.Outpost(home), &ledger.Batch{Requests: []ledger.Request{r}})
-			w.require(a.Outcome == ledger.Accepted, "%+v gets %+v", r, a)
+			w.Require(a.Outcome == ledger.Accepted, "%+v gets %+v", r, a)
 		}
 	}
 	w.pass(2 * lightTime)
-	s := &wages{world: w, last: map[entry.Outpost]*machine{near: last}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	s := &wages{World: w, last: map[entry.Outpost]*Machine{Near: last}, disks: map[entry.Outpost]*vfs.MemFS{}}
 	s.lose(payers...)
 	s.bringBack(payers...)
 	for _, home := range payers {
@@ -172,7 +172,7 @@ func TestASpentCreditBehindTheOpeningOfAPaidAccountIsNotCovered(t *testing.T) {
 	w.pass(4 * lightTime)
 	w.requireCovered(0)
 	b := w.balanceOf(earner)
-	w.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+	w.Require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
 }
 
 // One of the payers is restored again from its last disk, once far has learned of so many closings.
@@ -185,12 +185,12 @@ func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 	} {
 		for _, again := range payers {
 			t.Run(fmt.Sprint(name, again), func(t *testing.T) {
-				s := calmWorld(t).payWages(payers...)
+				s := CalmWorld(t).payWages(payers...)
 				s.spend(false)
 				s.lose(payers...)
 				s.bringBack(payers...)
-				l := s.inspect(s.leader(far))
-				s.await(time.Minute, "far to follow", func() bool { return reached(l.Summary()) })
+				l := s.inspect(s.Leader(Far))
+				s.Await(time.Minute, "far to follow", func() bool { return reached(l.Summary()) })
 				s.destroy(again)
 				s.bringBack(again)
 				s.requirePaidOnce()
@@ -200,26 +200,26 @@ func TestATailInPlaceOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 }
 
 func TestALastDiskThatTurnsUpAfterItsCreditWasCoveredPaysNothing(t *testing.T) {
-	s := calmWorld(t).payWages(near)
+	s := CalmWorld(t).payWages(Near)
 	s.spend(false)
 	s.lose(payers...)
-	lastDisk := s.disks[near]
-	delete(s.disks, near)
-	s.restore(near, s.older, ledger.Restore{})
-	s.bringBack(third)
+	lastDisk := s.disks[Near]
+	delete(s.disks, Near)
+	s.restore(Near, s.older, ledger.Restore{})
+	s.bringBack(Third)
 	s.requirePaidOnce()
-	s.destroy(near)
-	s.restore(near, lastDisk, ledger.Restore{})
+	s.destroy(Near)
+	s.restore(Near, lastDisk, ledger.Restore{})
 	s.requirePaidOnce()
 }
 
 // requireSettled requires that each outpost's accounts hold what it has brought in, and what the settlement says that the others owe it.
-func (w *world) requireSettled() {
+func (w *World) requireSettled() {
 	w.t.Helper()
-	m := w.leader(near)
+	m := w.Leader(Near)
 	sums, err := w.ledgerOf(m).Settlement(ledger.Period{})
-	w.must(err)
-	unexplained := make([]entry.Amount, len(w.outposts))
+	w.Must(err)
+	unexplained := make([]entry.Amount, len(w.Outposts))
 	for h := range entry.Packed(w.export(m)).Headers() {
 		if !h.From().None() {
 			unexplained[h.From().Home()] -= h.Amount()
@@ -240,7 +240,7 @@ func (w *world) requireSettled() {
 			unexplained[to] -= entry.Amount(gross.Lo)
 		}
 	}
-	w.require(!slices.ContainsFunc(unexplained, func(a entry.Amount) bool { return a != 0 }), "the settlement leaves %d unexplained", unexplained)
+	w.Require(!slices.ContainsFunc(unexplained, func(a entry.Amount) bool { return a != 0 }), "the settlement leaves %d unexplained", unexplained)
 }
 
 func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
@@ -251,36 +251,36 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 		"the restored clocks are ahead":  {clocks: 50 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
 			for home := range entry.Outpost(3) {
-				w.must(w.command(home, ledger.Control{Lead: &c.lead}))
+				w.Must(w.command(home, ledger.Control{Lead: &c.lead}))
 			}
 			w.pass(5 * time.Minute)
 			closed := w.missionTime().Add(-3 * time.Minute)
 			period := ledger.Period{Until: ledger.Bound{Accepted: closed}}
-			coverage, err := w.ledgerOf(w.leader(far)).Coverage(closed-1, nil)
-			w.require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
-			before, err := w.ledgerOf(w.leader(far)).Settlement(period)
-			w.must(err)
+			coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed-1, nil)
+			w.Require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
+			before, err := w.ledgerOf(w.Leader(Far)).Settlement(period)
+			w.Must(err)
 
 			// Far is lost too, so only the closing bounds the credits that it can have spent.
-			earner := entry.NewAccount(far, 1)
+			earner := entry.NewAccount(Far, 1)
 			debit := w.spendALostCredit(earner, func() {
-				for _, m := range slices.Concat(w.outposts[near], w.outposts[far]) {
+				for _, m := range slices.Concat(w.Outposts[Near], w.Outposts[Far]) {
 					m.clockOffset = c.clocks
 				}
 			})
 			w.requireCovered(poor)
-			l := w.ledgerOf(w.leader(far))
-			spent, err := l.Payment(far, debit)
-			w.must(err)
+			l := w.ledgerOf(w.Leader(Far))
+			spent, err := l.Payment(Far, debit)
+			w.Must(err)
 			for at, want := range map[entry.Time]entry.Amount{closed: poor, spent.Row.AcceptedAt: 0} {
 				b, err := l.BalanceAt(earner, ledger.Bound{Accepted: at})
-				w.require(err == nil && b.Final == want, "as of %v the earner has %d, and should have %d: %v", at.UTC(), b.Final, want, err)
+				w.Require(err == nil && b.Final == want, "as of %v the earner has %d, and should have %d: %v", at.UTC(), b.Final, want, err)
 			}
 			after, err := l.Settlement(period)
-			w.require(err == nil && after.Last == before.Last, "a final period was %+v, and is now %+v, %v", before, after, err)
+			w.Require(err == nil && after.Last == before.Last, "a final period was %+v, and is now %+v, %v", before, after, err)
 		})
 	}
 }
@@ -289,14 +289,14 @@ func TestACoverIsDatedBetweenTheFinalPeriodsAndItsSpending(t *testing.T) {
 // stream has room below that for one cover, and two wages seem lost. One is in near's tail.
 func TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds(t *testing.T) {
 	t.Parallel()
-	for name, again := range map[string][]entry.Outpost{"once": nil, "near is lost again": {near}, "third is lost again": {third}} {
+	for name, again := range map[string][]entry.Outpost{"once": nil, "near is lost again": {Near}, "third is lost again": {Third}} {
 		t.Run(name, func(t *testing.T) {
-			s, a, b := calmWorld(t).spendCrowdedWages()
-			s.lose(third)
+			s, a, b := CalmWorld(t).spendCrowdedWages()
+			s.lose(Third)
 			s.bringBack(payers...)
-			l := s.inspect(s.leader(far))
+			l := s.inspect(s.Leader(Far))
 			for _, home := range again {
-				s.await(time.Minute, "far to follow", func() bool { return len(l.Summary().Lineage) > 0 })
+				s.Await(time.Minute, "far to follow", func() bool { return len(l.Summary().Lineage) > 0 })
 				s.destroy(home)
 				s.bringBack(home)
 			}
@@ -307,42 +307,42 @@ func TestATailIsNotCoveredWhenNoStreamHasRoomBeforeTheAdviceEnds(t *testing.T) {
 			s.requireCovered(wage)
 			for _, earner := range []entry.Account{a, b} {
 				left := s.balanceOf(earner)
-				s.require(left.Final == 0 && left.Available == 0, "an earner has %+v", left)
+				s.Require(left.Final == 0 && left.Available == 0, "an earner has %+v", left)
 			}
-			receipt, err := s.offer(near, s.batches[near])
-			s.require(err == nil && receipt.Answers[0].Replayed, "the tail's wage gets %+v, %v", receipt, err)
+			receipt, err := s.offer(Near, s.batches[Near])
+			s.Require(err == nil && receipt.Answers[0].Replayed, "the tail's wage gets %+v, %v", receipt, err)
 		})
 	}
 }
 
 // spendCrowdedWages has two accounts of far spend a wage from each payer, once near is lost.
-func (w *world) spendCrowdedWages() (s *wages, a, b entry.Account) {
-	s = &wages{world: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
-	a, b, w.opened = entry.NewAccount(far, 1), entry.NewAccount(far, 2), nil
-	w.blackout(far, true)
-	w.stall(far)
+func (w *World) spendCrowdedWages() (s *wages, a, b entry.Account) {
+	s = &wages{World: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*Machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	a, b, w.opened = entry.NewAccount(Far, 1), entry.NewAccount(Far, 2), nil
+	w.Blackout(Far, true)
+	w.stall(Far)
 	for _, payer := range payers {
-		w.payUnchecked(payer, w.bulk(payer, 200))
+		w.payUnchecked(payer, w.Bulk(payer, 200))
 	}
 	plan := ledger.NewPlan(w.missionTime(), 5*time.Minute, 0, 5*time.Minute)
 	for _, payer := range payers {
-		w.must(w.command(payer, ledger.Control{Plan: &plan}))
+		w.Must(w.command(payer, ledger.Control{Plan: &plan}))
 	}
-	w.sim.Run(100 * ms)
+	w.Sim.Run(100 * ms)
 	for _, payer := range payers {
-		w.payUnchecked(payer, w.bulk(payer, 1))
+		w.payUnchecked(payer, w.Bulk(payer, 1))
 	}
-	w.sim.Run(300 * ms)
-	s.disks[third] = w.backUp(third)
-	s.send(true, w.payment(w.richAccount(near), a, wage))
-	s.send(false, w.payment(w.richAccount(third), b, wage))
+	w.Sim.Run(300 * ms)
+	s.disks[Third] = w.backUp(Third)
+	s.send(true, w.Payment(w.RichAccount(Near), a, wage))
+	s.send(false, w.Payment(w.RichAccount(Third), b, wage))
 	w.pass(4 * lightTime)
-	s.lose(near)
-	w.stall(far)
+	s.lose(Near)
+	w.stall(Far)
 	w.pass(10 * time.Minute)
-	w.blackout(far, false)
-	w.await(w.net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(a).Ahead.Unspent+w.balanceOf(b).Ahead.Unspent == 2*wage })
-	s.send(false, w.payment(a, w.richAccount(far), poor+wage), w.payment(b, w.richAccount(far), poor+wage))
+	w.Blackout(Far, false)
+	w.Await(w.Net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(a).Ahead.Unspent+w.balanceOf(b).Ahead.Unspent == 2*wage })
+	s.send(false, w.Payment(a, w.RichAccount(Far), poor+wage), w.Payment(b, w.RichAccount(Far), poor+wage))
 	return s, a, b
 }
 
@@ -350,36 +350,36 @@ func (w *world) spendCrowdedWages() (s *wages, a, b entry.Account) {
 // tail, and the advice ends there. So its stream has room for one cover, and third's wages need more.
 func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) {
 	const earners = watchedAccounts
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	w.blackout(far, true)
-	w.stall(far)
+	w.Blackout(Far, true)
+	w.stall(Far)
 	for _, payer := range payers {
-		w.payUnchecked(payer, w.bulk(payer, 200))
+		w.payUnchecked(payer, w.Bulk(payer, 200))
 	}
-	s := &wages{world: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
+	s := &wages{World: w, batches: map[entry.Outpost]*ledger.Batch{}, last: map[entry.Outpost]*Machine{}, disks: map[entry.Outpost]*vfs.MemFS{}}
 	var credits, debits []ledger.Request
 	for n := range uint32(earners) {
-		credits = append(credits, w.payment(w.richAccount(third), entry.NewAccount(far, n+1), wage))
-		debits = append(debits, w.payment(entry.NewAccount(far, n+1), w.richAccount(far), poor+wage))
+		credits = append(credits, w.Payment(w.RichAccount(Third), entry.NewAccount(Far, n+1), wage))
+		debits = append(debits, w.Payment(entry.NewAccount(Far, n+1), w.RichAccount(Far), poor+wage))
 	}
 	for _, lead := range []time.Duration{5 * time.Minute, 0} {
-		w.must(w.command(near, ledger.Control{Lead: &lead}))
-		w.sim.Run(100 * ms)
+		w.Must(w.command(Near, ledger.Control{Lead: &lead}))
+		w.Sim.Run(100 * ms)
 	}
-	w.payUnchecked(near, w.bulk(near, 1))
-	w.sim.Run(300 * ms)
-	s.earner, debits[0].Amount = entry.NewAccount(far, 1), poor+2*wage
-	s.send(true, w.payment(w.richAccount(near), s.earner, wage))
+	w.payUnchecked(Near, w.Bulk(Near, 1))
+	w.Sim.Run(300 * ms)
+	s.earner, debits[0].Amount = entry.NewAccount(Far, 1), poor+2*wage
+	s.send(true, w.Payment(w.RichAccount(Near), s.earner, wage))
 	s.send(false, credits...)
 	w.pass(4 * lightTime)
-	s.lose(near)
-	w.stall(far)
+	s.lose(Near)
+	w.stall(Far)
 	w.pass(5 * time.Minute)
-	w.blackout(far, false)
-	w.await(w.net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
+	w.Blackout(Far, false)
+	w.Await(w.Net.Wall(10*time.Minute), "the wages to clear", func() bool { return w.balanceOf(s.earner).Ahead.Unspent == 2*wage })
 	s.send(false, debits...)
-	s.lose(third)
+	s.lose(Third)
 	s.bringBack(payers...)
 	for _, home := range payers {
 		w.recovered(home)
@@ -387,21 +387,21 @@ func TestATailIsNotCoveredWhenItsStreamHasNoRoomForTheOtherCovers(t *testing.T) 
 	w.pass(4 * lightTime)
 	w.requireCovered(earners * wage)
 	b := w.balanceOf(s.earner)
-	w.require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
-	w.requireKeys(s.batches[near], w.count[near])
+	w.Require(b.Final == 0 && b.Available == 0, "the earner has %+v", b)
+	w.requireKeys(s.batches[Near], w.count[Near])
 }
 
 // Far has a lead, so a credit that third pays after far's loss sorts before the debit, and makes up for the lost one.
 func TestKnownIssueABalanceByDateIsNegativeBetweenASpendingAndALaterCredit(t *testing.T) {
-	w, earner, lead := calmWorld(t), entry.NewAccount(far, 1), 30*time.Minute
+	w, earner, lead := CalmWorld(t), entry.NewAccount(Far, 1), 30*time.Minute
 	w.opened = nil
-	w.must(w.command(far, ledger.Control{Lead: &lead}))
-	w.sim.Run(100 * ms)
-	debit := w.spendALostCredit(earner, func() { w.wait(w.pay(w.richAccount(third), earner, poor)) })
-	l := w.ledgerOf(w.leader(far))
-	spent, err := l.Payment(far, debit)
-	w.must(err)
+	w.Must(w.command(Far, ledger.Control{Lead: &lead}))
+	w.Sim.Run(100 * ms)
+	debit := w.spendALostCredit(earner, func() { w.Wait(w.Pay(w.RichAccount(Third), earner, poor)) })
+	l := w.ledgerOf(w.Leader(Far))
+	spent, err := l.Payment(Far, debit)
+	w.Must(err)
 	b, err := l.BalanceAt(earner, ledger.Bound{Accepted: spent.Row.AcceptedAt})
-	w.must(err)
+	w.Must(err)
 	knowntest.ExpectFailure(t, b.Final >= 0, "as of its spending, the earner has %d", b.Final)
 }

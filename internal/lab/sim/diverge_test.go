@@ -2,12 +2,9 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"log/slog"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,34 +14,17 @@ import (
 	"meridian.example/meridian/internal/replica"
 )
 
-// divergenceCheck reads a replica's log. A rebuild would mend, and so hide, a bug that makes replicas differ.
-type divergenceCheck struct {
-	slog.Handler
-	m *machine
-}
-
-func (divergenceCheck) Enabled(_ context.Context, level slog.Level) bool {
-	return level >= slog.LevelError
-}
-
-func (c divergenceCheck) Handle(_ context.Context, r slog.Record) error {
-	if w := c.m.w; strings.HasPrefix(r.Message, "replicas disagree") {
-		w.sim.After(0, func() { w.require(w.planted, "%v came to another state than the other replicas", c.m) })
-	}
-	return nil
-}
-
 // plantedWorld is a calm one in which replicas may diverge.
-func plantedWorld(t *testing.T) *world {
-	w := calmWorld(t)
+func plantedWorld(t *testing.T) *World {
+	w := CalmWorld(t)
 	w.planted = true
-	w.watch()
+	w.Watch()
 	return w
 }
 
 // serve reads from a replica as the API does, and passes on what a client would be told.
-func serve[T any](m *machine, read func(*ledger.Ledger) (T, error), told func(T, error)) {
-	m.receive(0, func(r *replica.Replica) {
+func serve[T any](m *Machine, read func(*ledger.Ledger) (T, error), told func(T, error)) {
+	m.Receive(0, func(r *replica.Replica) {
 		r.ReadAsync(func(l *ledger.Ledger, err error) {
 			if err != nil {
 				return
@@ -62,33 +42,33 @@ func serve[T any](m *machine, read func(*ledger.Ledger) (T, error), told func(T,
 }
 
 // keepReading runs read every millisecond, until the odd replica has been rebuilt and votes again.
-func (w *world) keepReading(odd *machine, was uint64, read func()) {
+func (w *World) keepReading(odd *Machine, was uint64, read func()) {
 	w.t.Helper()
-	for end := w.sim.Now() + 10*time.Second; odd.raftID() == was || !odd.votes(); w.sim.Run(ms) {
-		w.require(w.sim.Now() < end, "%v was not rebuilt", odd)
+	for end := w.Sim.Now() + 10*time.Second; odd.raftID() == was || !odd.votes(); w.Sim.Run(ms) {
+		w.Require(w.Sim.Now() < end, "%v was not rebuilt", odd)
 		read()
 	}
 }
 
 // onLeaderAndFollower runs a test with each as the odd replica. No other may lose its data.
-func onLeaderAndFollower(t *testing.T, test func(w *world, leader, odd *machine)) {
+func onLeaderAndFollower(t *testing.T, test func(w *World, leader, odd *Machine)) {
 	for _, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			w := plantedWorld(t)
-			leader, odd, _ := w.roles(far)
+			leader, odd, _ := w.Roles(Far)
 			if role == "leader" {
 				odd = leader
 			}
-			ids := map[*machine]uint64{}
-			for _, m := range w.machines() {
+			ids := map[*Machine]uint64{}
+			for _, m := range w.Machines() {
 				ids[m] = m.raftID()
 			}
 			test(w, leader, odd)
 			w.tamper = nil
 			w.payEverywhere()
-			w.finish()
-			for _, m := range w.machines() {
-				w.require((m.raftID() != ids[m]) == (m == odd), "%v went from id %d to %d", m, ids[m], m.raftID())
+			w.Finish()
+			for _, m := range w.Machines() {
+				w.Require((m.raftID() != ids[m]) == (m == odd), "%v went from id %d to %d", m, ids[m], m.raftID())
 			}
 		})
 	}
@@ -98,39 +78,39 @@ func onLeaderAndFollower(t *testing.T, test func(w *world, leader, odd *machine)
 // the test if that is acknowledged, and watch if its entry reaches another outpost.
 func TestABalanceThatDivergesIsNeverSpent(t *testing.T) {
 	t.Parallel()
-	onLeaderAndFollower(t, func(w *world, leader, odd *machine) {
-		payer, id, held := entry.NewAccount(far, 1), odd.raftID(), w.count[far]
+	onLeaderAndFollower(t, func(w *World, leader, odd *Machine) {
+		payer, id, held := entry.NewAccount(Far, 1), odd.raftID(), w.count[Far]
 		l := w.ledgerOf(odd)
 		ledgertest.AddInMemory(l, payer, 1000)
-		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1)}})
+		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), poor+1)}})
 		w.send(leader, c, func() {})
-		for end := w.sim.Now() + time.Second; ; w.sim.Run(20 * time.Microsecond) {
-			w.require(w.sim.Now() < end, "the planted money was not spent")
-			if _, err := l.Payment(far, held+1); err == nil {
+		for end := w.Sim.Now() + time.Second; ; w.Sim.Run(20 * time.Microsecond) {
+			w.Require(w.Sim.Now() < end, "the planted money was not spent")
+			if _, err := l.Payment(Far, held+1); err == nil {
 				break
 			}
 		}
 		w.keepReading(odd, id, func() {
 			serve(odd, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(payer) }, func(b ledger.Balance, _ error) {
-				w.require(b.Available == poor, "a balance of %d was served", b.Available)
+				w.Require(b.Available == poor, "a balance of %d was served", b.Available)
 			})
-			w.require(odd.own().Held[far] <= held, "the entry was shown to the links")
+			w.Require(odd.Own().Held[Far] <= held, "the entry was shown to the links")
 		})
-		w.require(c.answers == nil || c.answers[0].Outcome == ledger.Refused, "the answer was %+v", c.answers)
-		retry := w.submit(c.batch)
-		w.converge()
-		w.require(retry.answers[0].Reason == ledger.InsufficientFunds && retry.answers[0].Replayed, "the retry got %+v", retry.answers)
+		w.Require(c.Answers == nil || c.Answers[0].Outcome == ledger.Refused, "the answer was %+v", c.Answers)
+		retry := w.Submit(c.batch)
+		w.Converge()
+		w.Require(retry.Answers[0].Reason == ledger.InsufficientFunds && retry.Answers[0].Replayed, "the retry got %+v", retry.Answers)
 	})
 }
 
 func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
 	t.Parallel()
-	onLeaderAndFollower(t, func(w *world, _, odd *machine) {
-		account := entry.NewAccount(far, 1)
+	onLeaderAndFollower(t, func(w *World, _, odd *Machine) {
+		account := entry.NewAccount(Far, 1)
 		ledgertest.AddInMemory(w.ledgerOf(odd), account, 1)
 		w.keepReading(odd, odd.raftID(), func() {
 			serve(odd, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(account) }, func(b ledger.Balance, _ error) {
-				w.require(b.Available == poor, "a balance of %d was served", b.Available)
+				w.Require(b.Available == poor, "a balance of %d was served", b.Available)
 			})
 		})
 	})
@@ -139,20 +119,20 @@ func TestABalanceThatDivergesWhileIdleIsNeverRead(t *testing.T) {
 // The odd replica records a refusal under one key, and the others under another. No balance or stream differs.
 func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 	t.Parallel()
-	onLeaderAndFollower(t, func(w *world, leader, odd *machine) {
-		payer, id, oddKey := entry.NewAccount(far, 1), odd.raftID(), "changed-key"
+	onLeaderAndFollower(t, func(w *World, leader, odd *Machine) {
+		payer, id, oddKey := entry.NewAccount(Far, 1), odd.raftID(), "changed-key"
 		if odd == leader {
 			oddKey = "planted-key"
 		}
-		w.tamper = func(to *machine, msg []byte) []byte {
+		w.tamper = func(to *Machine, msg []byte) []byte {
 			if odd == leader || to == odd && odd.raftID() == id {
 				return bytes.ReplaceAll(msg, []byte("planted-key"), []byte("changed-key"))
 			}
 			return msg
 		}
 		answered, recorded := errors.New("no answer"), false
-		batch := &ledger.Batch{Requests: []ledger.Request{{From: payer, To: w.richAccount(near), Amount: poor + 1, Key: "planted-key"}}}
-		leader.replica.SubmitAsync(batch, func(_ ledger.Receipt, err error) { answered = err })
+		batch := &ledger.Batch{Requests: []ledger.Request{{From: payer, To: w.RichAccount(Near), Amount: poor + 1, Key: "planted-key"}}}
+		leader.Replica.SubmitAsync(batch, func(_ ledger.Receipt, err error) { answered = err })
 		w.keepReading(odd, id, func() {
 			if recorded {
 				w.tamper = nil
@@ -162,11 +142,11 @@ func TestARecordedAnswerThatDivergesIsNeverServed(t *testing.T) {
 				recorded = recorded || err == nil
 				return found, err
 			}, func(found ledger.Found, err error) {
-				w.require(errors.Is(err, ledger.ErrNotFound), "the odd record was served: %+v, %v", found, err)
+				w.Require(errors.Is(err, ledger.ErrNotFound), "the odd record was served: %+v, %v", found, err)
 			})
 		})
-		w.require(recorded, "no read found the odd record")
-		w.require(odd == leader && errors.Is(answered, replica.ErrUnknown) || odd != leader && answered == nil, "the client was told: %v", answered)
+		w.Require(recorded, "no read found the odd record")
+		w.Require(odd == leader && errors.Is(answered, replica.ErrUnknown) || odd != leader && answered == nil, "the client was told: %v", answered)
 	})
 }
 
@@ -175,37 +155,37 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 	for _, thirdIs := range []string{"different too", "down"} {
 		t.Run("the third is "+thirdIs, func(t *testing.T) {
 			w := plantedWorld(t)
-			leader, second, last := w.roles(far)
-			payer, ids := entry.NewAccount(far, accountsEach), []uint64{leader.raftID(), second.raftID(), last.raftID()}
+			leader, second, last := w.Roles(Far)
+			payer, ids := entry.NewAccount(Far, accountsEach), []uint64{leader.raftID(), second.raftID(), last.raftID()}
 			if thirdIs == "down" {
-				last.kill()
+				last.Kill()
 			} else {
 				ledgertest.AddInMemory(w.ledgerOf(last), payer, 2)
 			}
 			ledgertest.AddInMemory(w.ledgerOf(leader), payer, 1)
-			held, batch := w.count[far], &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), 1)}}
+			held, batch := w.count[Far], &ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), 1)}}
 			c := w.newCall(batch)
 			w.send(leader, c, func() {})
-			w.sim.Run(3 * time.Second)
-			w.require(errors.Is(c.lastErr, replica.ErrUnknown), "the payment got %+v, %v", c.answers, c.lastErr)
-			_, err := w.offer(far, batch)
-			w.require(errors.Is(err, replica.ErrHalted), "its retry got %v", err)
-			for _, m := range []*machine{leader, second} {
+			w.Sim.Run(3 * time.Second)
+			w.Require(errors.Is(c.lastErr, replica.ErrUnknown), "the payment got %+v, %v", c.Answers, c.lastErr)
+			_, err := w.offer(Far, batch)
+			w.Require(errors.Is(err, replica.ErrHalted), "its retry got %v", err)
+			for _, m := range []*Machine{leader, second} {
 				serve(m, func(l *ledger.Ledger) (ledger.Balance, error) { return l.Balance(payer) }, func(b ledger.Balance, _ error) {
-					w.require(false, "%v served %+v", m, b)
+					w.Require(false, "%v served %+v", m, b)
 				})
-				w.require(m.alarmed(replica.AlarmDiverged), "%v has no alarm", m)
+				w.Require(m.Alarmed(replica.AlarmDiverged), "%v has no alarm", m)
 			}
-			w.sim.Run(3 * time.Second)
-			w.require(w.heldAt(near, far) == held, "the entry was sent")
-			w.require(slices.Equal(ids, []uint64{leader.raftID(), second.raftID(), last.raftID()}), "a replica gave up its data")
+			w.Sim.Run(3 * time.Second)
+			w.Require(w.heldAt(Near, Far) == held, "the entry was sent")
+			w.Require(slices.Equal(ids, []uint64{leader.raftID(), second.raftID(), last.raftID()}), "a replica gave up its data")
 
-			last.kill() // a restart replays the log from a snapshot that a majority had confirmed
-			last.start()
+			last.Kill() // a restart replays the log from a snapshot that a majority had confirmed
+			last.Start()
 			w.keepReading(leader, ids[0], func() {})
-			w.require(w.wait(w.submit(batch)) == held+1, "the payment was made twice")
-			w.finish()
-			w.require(!second.alarmed(replica.AlarmDiverged) && second.raftID() == ids[1] && last.raftID() == ids[2], "the majority did not carry on")
+			w.Require(w.Wait(w.Submit(batch)) == held+1, "the payment was made twice")
+			w.Finish()
+			w.Require(!second.Alarmed(replica.AlarmDiverged) && second.raftID() == ids[1] && last.raftID() == ids[2], "the majority did not carry on")
 		})
 	}
 }
@@ -213,16 +193,16 @@ func TestWithNoAgreeingMajorityTheOutpostHalts(t *testing.T) {
 // If it were saved, a replica that then joined would copy it, and the two would outvote the correct replica.
 func TestAStateThatDivergesIsNeverSavedAsASnapshot(t *testing.T) {
 	w := plantedWorld(t)
-	leader, _, last := w.roles(far)
-	last.kill()
-	ledgertest.AddInMemory(w.ledgerOf(leader), entry.NewAccount(far, accountsEach), 1)
+	leader, _, last := w.Roles(Far)
+	last.Kill()
+	ledgertest.AddInMemory(w.ledgerOf(leader), entry.NewAccount(Far, accountsEach), 1)
 	saved := leader.sizes("/snapshot")
-	batch := w.bulk(far, 6000) // enough for a snapshot at the next step
+	batch := w.Bulk(Far, 6000) // enough for a snapshot at the next step
 	w.send(leader, w.newCall(batch), func() {})
-	w.sim.Run(3 * time.Second)
-	w.require(reflect.DeepEqual(saved, leader.sizes("/snapshot")), "the leader saved a snapshot")
-	last.start()
+	w.Sim.Run(3 * time.Second)
+	w.Require(reflect.DeepEqual(saved, leader.sizes("/snapshot")), "the leader saved a snapshot")
+	last.Start()
 	w.keepReading(leader, leader.raftID(), func() {})
-	w.submit(batch)
-	w.finish()
+	w.Submit(batch)
+	w.Finish()
 }

@@ -12,30 +12,30 @@ import (
 
 // The payee's home has every watermark past the payment, but another outpost's restore holds its finality still.
 func TestAPaymentIsNotCalledFinalAtAPayeeThatHasNotMadeItSo(t *testing.T) {
-	w := calmWorld(t)
-	w.sim.Run(w.net.Wall(3 * lightTime))
-	backup := w.backUp(far)
-	w.blackout(near, true)
-	found, err := w.ledgerOf(w.leader(near)).Payment(near, w.wait(w.pay(w.richAccount(near), w.richAccount(third), 1)))
-	w.must(err)
+	w := CalmWorld(t)
+	w.Sim.Run(w.Net.Wall(3 * lightTime))
+	backup := w.backUp(Far)
+	w.Blackout(Near, true)
+	found, err := w.ledgerOf(w.Leader(Near)).Payment(Near, w.Wait(w.Pay(w.RichAccount(Near), w.RichAccount(Third), 1)))
+	w.Must(err)
 	row := found.Row
-	w.await(10*time.Second, "a watermark past it", func() bool { return w.leader(third).own().Watermarks[far] > row.Stamp })
-	w.destroy(far)
-	w.blackout(near, false)
-	w.links[network.LinkID{From: near, To: third}].Weather.Dark = true
-	w.restore(far, backup, ledger.Restore{})
-	w.await(10*time.Second, "the closing", func() bool { return w.inspect(w.leader(third)).Summary().Answer.Frozen() })
-	w.blackout(near, false)
-	w.blackout(far, true)
-	heard := func() replica.OutpostStatus { return w.leader(near).replica.Outposts()[third] }
-	w.await(time.Minute, "word that it has arrived", func() bool { return slices.Min(heard().Watermarks) >= row.Stamp })
+	w.Await(10*time.Second, "a watermark past it", func() bool { return w.Leader(Third).Own().Watermarks[Far] > row.Stamp })
+	w.destroy(Far)
+	w.Blackout(Near, false)
+	w.links[network.LinkID{From: Near, To: Third}].Weather.Dark = true
+	w.restore(Far, backup, ledger.Restore{})
+	w.Await(10*time.Second, "the closing", func() bool { return w.inspect(w.Leader(Third)).Summary().Answer.Frozen() })
+	w.Blackout(Near, false)
+	w.Blackout(Far, true)
+	heard := func() replica.OutpostStatus { return w.Leader(Near).Replica.Outposts()[Third] }
+	w.Await(time.Minute, "word that it has arrived", func() bool { return slices.Min(heard().Watermarks) >= row.Stamp })
 
-	there, err := w.ledgerOf(w.leader(third)).Payment(near, row.Number)
-	w.require(err == nil && there.Row.State == ledger.StateIncoming, "at the payee's home it is %v, %v", there.Row.State, err)
-	w.require(!w.leader(near).replica.Estimate(row, third).Final, "the payer's home calls it final there")
-	w.require(heard().Frontier < row.Stamp, "the payer's home shows a frontier past it")
+	there, err := w.ledgerOf(w.Leader(Third)).Payment(Near, row.Number)
+	w.Require(err == nil && there.Row.State == ledger.StateIncoming, "at the payee's home it is %v, %v", there.Row.State, err)
+	w.Require(!w.Leader(Near).Replica.Estimate(row, Third).Final, "the payer's home calls it final there")
+	w.Require(heard().Frontier < row.Stamp, "the payer's home shows a frontier past it")
 
 	// The row has no position, as when the payer's home is the one that is behind.
-	w.blackout(far, false)
-	w.await(time.Minute, "word that it is final", func() bool { return w.leader(near).replica.Estimate(row, third).Final })
+	w.Blackout(Far, false)
+	w.Await(time.Minute, "word that it is final", func() bool { return w.Leader(Near).Replica.Estimate(row, Third).Final })
 }

@@ -13,42 +13,42 @@ import (
 const quarter = 90 * 24 * time.Hour
 
 // startWithClocks first starts a network, with each outpost's wall clocks that far after the genesis.
-func startWithClocks(t *testing.T, offsets ...time.Duration) *world {
+func startWithClocks(t *testing.T, offsets ...time.Duration) *World {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(len(offsets), 3, func() time.Duration { return lightTime }))
-	for _, m := range w.machines() {
-		m.clockOffset = offsets[m.home]
-		m.start()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(len(offsets), 3, func() time.Duration { return lightTime }))
+	for _, m := range w.Machines() {
+		m.clockOffset = offsets[m.Home]
+		m.Start()
 	}
 	return w
 }
 
 // payLocally gives the entry of a new payment within one outpost.
-func (w *world) payLocally(home entry.Outpost) entry.Entry {
+func (w *World) payLocally(home entry.Outpost) entry.Entry {
 	w.t.Helper()
-	number := w.wait(w.pay(w.richAccount(home), w.richAccount(home), 1))
+	number := w.Wait(w.Pay(w.RichAccount(home), w.RichAccount(home), 1))
 	var found ledger.Found
-	leader, _, _ := w.roles(home)
-	leader.replica.ReadAsync(func(l *ledger.Ledger, err error) {
-		w.must(err)
+	leader, _, _ := w.Roles(home)
+	leader.Replica.ReadAsync(func(l *ledger.Ledger, err error) {
+		w.Must(err)
 		found, err = l.Payment(home, number)
-		w.must(err)
+		w.Must(err)
 	})
-	w.await(5*time.Second, "the payment", func() bool { return found.Row.Number == number })
+	w.Await(5*time.Second, "the payment", func() bool { return found.Row.Number == number })
 	return found.Row.Entry
 }
 
 // requireTime requires that every outpost's clock and new payments are that far after the genesis, and that those become final.
-func (w *world) requireTime(offset time.Duration) {
+func (w *World) requireTime(offset time.Duration) {
 	w.t.Helper()
-	for home := range entry.Outpost(len(w.outposts)) {
+	for home := range entry.Outpost(len(w.Outposts)) {
 		e := w.payLocally(home)
-		for _, shown := range []entry.Time{e.AcceptedAt, entry.Time(e.Stamp), w.leader(home).replica.Now()} {
+		for _, shown := range []entry.Time{e.AcceptedAt, entry.Time(e.Stamp), w.Leader(home).Replica.Now()} {
 			off := shown.Sub(w.missionTime()) - offset
-			w.require(off <= time.Second && off > -5*lightTime, "outpost %d is off by %v", home, off)
+			w.Require(off <= time.Second && off > -5*lightTime, "outpost %d is off by %v", home, off)
 		}
 	}
-	w.await(10*time.Second, "finality", func() bool { return w.leader(near).own().FinalPosition == w.total() })
+	w.Await(10*time.Second, "finality", func() bool { return w.Leader(Near).Own().FinalPosition == w.total() })
 }
 
 func TestFirstStartWithWrongClocks(t *testing.T) {
@@ -65,15 +65,15 @@ func TestFirstStartWithWrongClocks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startWithClocks(t, offsets...)
-			w.payLocally(far)
-			w.sim.Run(3 * time.Second)
-			w.requireTime(offsets[near])
-			w.require(w.leader(far).alarmed(replica.AlarmClock) && !w.leader(near).alarmed(replica.AlarmClock), "the alarm is not at the wrong outpost alone")
+			w.payLocally(Far)
+			w.Sim.Run(3 * time.Second)
+			w.requireTime(offsets[Near])
+			w.Require(w.Leader(Far).Alarmed(replica.AlarmClock) && !w.Leader(Near).Alarmed(replica.AlarmClock), "the alarm is not at the wrong outpost alone")
 
-			w.leader(far).everywhere(func(m *machine) { m.clockOffset = offsets[near] })()
-			w.await(2*time.Second, "the alarm to end", func() bool { return !w.leader(far).alarmed(replica.AlarmClock) })
-			w.requireTime(offsets[near])
-			w.finish()
+			w.Leader(Far).everywhere(func(m *Machine) { m.clockOffset = offsets[Near] })()
+			w.Await(2*time.Second, "the alarm to end", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmClock) })
+			w.requireTime(offsets[Near])
+			w.Finish()
 		})
 	}
 }
@@ -85,12 +85,12 @@ func TestFirstStartLongAfterTheGenesis(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startWithClocks(t, offsets...)
-			w.sim.Run(3 * time.Second)
-			w.requireTime(offsets[near])
-			for _, m := range w.machines() {
-				w.require(!m.alarmed(replica.AlarmClock), "%v has an alarm", m)
+			w.Sim.Run(3 * time.Second)
+			w.requireTime(offsets[Near])
+			for _, m := range w.Machines() {
+				w.Require(!m.Alarmed(replica.AlarmClock), "%v has an alarm", m)
 			}
-			w.finish()
+			w.Finish()
 		})
 	}
 }
@@ -102,22 +102,22 @@ func TestFirstStartInTheDark(t *testing.T) {
 			w := startWithClocks(t, quarter, wall, quarter)
 			dark := func(is bool) {
 				for id, l := range w.links {
-					l.Weather.Dark = is && (id.From == far || id.To == far)
+					l.Weather.Dark = is && (id.From == Far || id.To == Far)
 				}
 			}
 			dark(true)
 			for range 2 { // it must still be waiting after a restart
-				w.sim.Run(2 * time.Second)
-				e := w.payLocally(far)
-				w.require(entry.Time(e.Stamp).Sub(w.missionTime()) < time.Second, "it stamped %v on its own word", entry.Time(e.Stamp).UTC())
-				w.require(w.leader(far).alarmed(replica.AlarmClock), "there is no alarm")
-				w.leader(far).everywhere((*machine).kill)()
-				w.revive(far)
+				w.Sim.Run(2 * time.Second)
+				e := w.payLocally(Far)
+				w.Require(entry.Time(e.Stamp).Sub(w.missionTime()) < time.Second, "it stamped %v on its own word", entry.Time(e.Stamp).UTC())
+				w.Require(w.Leader(Far).Alarmed(replica.AlarmClock), "there is no alarm")
+				w.Leader(Far).everywhere((*Machine).Kill)()
+				w.Revive(Far)
 			}
 			dark(false)
-			w.sim.Run(3 * time.Second)
+			w.Sim.Run(3 * time.Second)
 			w.requireTime(quarter)
-			w.finish()
+			w.Finish()
 		})
 	}
 }
@@ -127,11 +127,11 @@ func TestOperatorAcceptsTheFirstClock(t *testing.T) {
 	for _, l := range w.links {
 		l.Weather.Dark = true
 	}
-	w.payLocally(far)
-	w.leader(far).replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.must(err) })
-	off := w.payLocally(far).AcceptedAt.Sub(w.missionTime()) - quarter
-	w.require(off.Abs() < time.Minute, "its payment is off by %v", off)
-	w.finish()
+	w.payLocally(Far)
+	w.Leader(Far).Replica.AcceptClockAsync(ledger.Control{}, func(_ entry.Time, err error) { w.Must(err) })
+	off := w.payLocally(Far).AcceptedAt.Sub(w.missionTime()) - quarter
+	w.Require(off.Abs() < time.Minute, "its payment is off by %v", off)
+	w.Finish()
 }
 
 // An outpost that is restored from its peers starts from the genesis again, however old the network is.
@@ -141,52 +141,52 @@ func TestRestoreFromPeersWithWrongClocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := startWithClocks(t, quarter, quarter, quarter)
 			w.payEverywhere()
-			w.converge()
-			w.destroy(far)
-			for _, m := range w.outposts[far] {
+			w.Converge()
+			w.destroy(Far)
+			for _, m := range w.Outposts[Far] {
 				m.clockOffset = wall
 			}
-			w.restore(far, nil, ledger.Restore{})
-			ended := w.recovered(far).Ended.Sub(w.missionTime()) - quarter
-			w.require(ended.Abs() < 5*lightTime, "it began to accept payments with its clock off by %v", ended)
+			w.restore(Far, nil, ledger.Restore{})
+			ended := w.recovered(Far).Ended.Sub(w.missionTime()) - quarter
+			w.Require(ended.Abs() < 5*lightTime, "it began to accept payments with its clock off by %v", ended)
 			w.requireTime(quarter)
-			w.finish()
+			w.Finish()
 		})
 	}
 }
 
 func TestNothingIsDatedBeforeTheGenesis(t *testing.T) {
 	w := startWithClocks(t, 0, -30*time.Minute, 0)
-	w.blackout(far, true)
-	early := entry.TimeOf(w.net.Genesis).Sub(w.payLocally(far).AcceptedAt)
-	w.require(early <= 0, "a payment is dated %v before the genesis", early)
-	w.blackout(far, false)
-	w.sim.Run(3 * time.Second)
+	w.Blackout(Far, true)
+	early := entry.TimeOf(w.Net.Genesis).Sub(w.payLocally(Far).AcceptedAt)
+	w.Require(early <= 0, "a payment is dated %v before the genesis", early)
+	w.Blackout(Far, false)
+	w.Sim.Run(3 * time.Second)
 	w.requireTime(0)
-	w.finish()
+	w.Finish()
 }
 
 func TestANewOutpostsFirstPaymentHasTheNewestFormat(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		w := newWorld(t, loop.NewSim(seed), smallNetwork(2, 3, func() time.Duration { return lightTime }))
-		for _, m := range w.machines() {
-			m.start()
+		w := NewWorld(t, loop.NewSim(seed), SmallNetwork(2, 3, func() time.Duration { return lightTime }))
+		for _, m := range w.Machines() {
+			m.Start()
 		}
-		first := w.payment(w.richAccount(far), w.richAccount(far), 1)
+		first := w.Payment(w.RichAccount(Far), w.RichAccount(Far), 1)
 		edited := first
 		edited.Amount++
 		var answers []ledger.Answer
-		for ; answers == nil; w.sim.Run(100 * time.Microsecond) {
-			w.require(w.sim.Now() < 10*time.Second, "no payment was answered")
-			if m := w.leader(far); m != nil {
-				m.replica.SubmitAsync(&ledger.Batch{Requests: []ledger.Request{first, edited}}, func(r ledger.Receipt, err error) {
+		for ; answers == nil; w.Sim.Run(100 * time.Microsecond) {
+			w.Require(w.Sim.Now() < 10*time.Second, "no payment was answered")
+			if m := w.Leader(Far); m != nil {
+				m.Replica.SubmitAsync(&ledger.Batch{Requests: []ledger.Request{first, edited}}, func(r ledger.Receipt, err error) {
 					if err == nil && answers == nil {
 						answers = r.Answers
 					}
 				})
 			}
 		}
-		w.require(answers[1].Number == answers[0].Number, "key_reused names no first answer, as before format 3: %+v", answers)
+		w.Require(answers[1].Number == answers[0].Number, "key_reused names no first answer, as before format 3: %+v", answers)
 	}
 }

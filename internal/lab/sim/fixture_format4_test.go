@@ -47,70 +47,70 @@ func (p period) call(fields uint64) ledger.Control {
 
 func (p period) anyPayer(payer uint32) *ledger.Batch {
 	return &ledger.Batch{Atomic: true, AnyPayer: true, Key: fmt.Sprint("any payer ", p), Requests: []ledger.Request{
-		{From: entry.NewAccount(near, payer), To: entry.NewAccount(far, 4), Amount: 5 + entry.Amount(p)},
+		{From: entry.NewAccount(Near, payer), To: entry.NewAccount(Far, 4), Amount: 5 + entry.Amount(p)},
 	}}
 }
 
 func (p period) refused() *ledger.Batch {
-	from, to := entry.NewAccount(near, 10), entry.NewAccount(far, 4)
+	from, to := entry.NewAccount(Near, 10), entry.NewAccount(Far, 4)
 	return &ledger.Batch{Atomic: true, Key: fmt.Sprint("refused ", p), Requests: []ledger.Request{
 		{From: from, To: to, Amount: 15 + entry.Amount(p), Key: fmt.Sprint("paid later ", p)},
 		{From: from, To: to, Amount: 100 * rich, Key: fmt.Sprint("too much ", p)},
 	}}
 }
 
-func (w *world) storeACoverAndALeap() {
-	w.spendALostCredit(entry.NewAccount(far, 1), func() { w.pass(2 * time.Hour) })
+func (w *World) storeACoverAndALeap() {
+	w.spendALostCredit(entry.NewAccount(Far, 1), func() { w.pass(2 * time.Hour) })
 	w.requireCovered(poor)
 }
 
-func (w *world) storeFormat4(p period) {
-	issued := w.net.Genesis
-	w.must(w.command(near, ledger.Control{IssueToken: &ledger.Token{
+func (w *World) storeFormat4(p period) {
+	issued := w.Net.Genesis
+	w.Must(w.command(Near, ledger.Control{IssueToken: &ledger.Token{
 		ID: p.token(), Role: string(token.Gateway), Issued: issued, Expires: issued.AddDate(1, 0, 0), Burst: 10_000, PerSecond: 1,
 	}}))
-	inDebt := w.bulk(near, 200)
+	inDebt := w.Bulk(Near, 200)
 	inDebt.Token = p.token()
-	w.payUnchecked(near, inDebt)
+	w.payUnchecked(Near, inDebt)
 
-	w.must(w.command(near, p.call(1)))
-	w.payUnchecked(near, p.anyPayer(11))
+	w.Must(w.command(Near, p.call(1)))
+	w.payUnchecked(Near, p.anyPayer(11))
 	w.answersTo(p.refused())
-	w.payUnchecked(near, &ledger.Batch{Requests: p.refused().Requests[:1]})
+	w.payUnchecked(Near, &ledger.Batch{Requests: p.refused().Requests[:1]})
 	if p == inSnapshot {
-		w.must(w.command(far, p.call(1)))
+		w.Must(w.command(Far, p.call(1)))
 		start := w.missionTime().Add(50_000 * time.Hour)
-		plan, err := contacts.New(start, []contacts.Contact{{Link: network.LinkID{From: near, To: far}, Start: start, End: contacts.Forever, Rate: 1_000_000}})
-		w.must(err)
-		plan, err = plan.Favoring(contacts.Favor{Outpost: near, Notice: time.Hour, Longest: 2 * contacts.DefaultLongestPromise})
-		w.must(err)
-		w.must(w.command(near, ledger.Control{LoadContacts: plan.Encoded()}))
+		plan, err := contacts.New(start, []contacts.Contact{{Link: network.LinkID{From: Near, To: Far}, Start: start, End: contacts.Forever, Rate: 1_000_000}})
+		w.Must(err)
+		plan, err = plan.Favoring(contacts.Favor{Outpost: Near, Notice: time.Hour, Longest: 2 * contacts.DefaultLongestPromise})
+		w.Must(err)
+		w.Must(w.command(Near, ledger.Control{LoadContacts: plan.Encoded()}))
 	}
 }
 
-func (w *world) format4Facts(l *ledger.Ledger) *format4Facts {
+func (w *World) format4Facts(l *ledger.Ledger) *format4Facts {
 	s := l.Summary()
-	f := &format4Facts{Owed: s.Owed, Skipped: s.Skipped(), Restorations: s.Restorations, Revoked: s.Revoked, FarsOwn: s.RevokedAt(far)}
+	f := &format4Facts{Owed: s.Owed, Skipped: s.Skipped(), Restorations: s.Restorations, Revoked: s.Revoked, FarsOwn: s.RevokedAt(Far)}
 	f.Favor, _ = s.Contacts.Favor()
-	w.require(f.Owed > 0 && f.Skipped > 0 && f.FarsOwn.Count > 0, "it lacks a cover, a leap or a peer's tally: %+v", f)
+	w.Require(f.Owed > 0 && f.Skipped > 0 && f.FarsOwn.Count > 0, "it lacks a cover, a leap or a peer's tally: %+v", f)
 	for p := range inLog + 1 {
 		stored := &f.Stored[p]
 		stored.DebtPaidAt = l.DebtPaidAt(p.token())
 		stored.OtherPayers, stored.Refused = w.answersTo(p.anyPayer(12)), w.answersTo(p.refused())
-		stored.CallIsKnown = errors.Is(w.command(near, p.call(2)), ledger.ErrKeyReused)
-		w.require(stored.DebtPaidAt > 0 && stored.OtherPayers[0].Reason == ledger.KeyReused && stored.CallIsKnown, "of period %d it has only %+v", p, *stored)
+		stored.CallIsKnown = errors.Is(w.command(Near, p.call(2)), ledger.ErrKeyReused)
+		w.Require(stored.DebtPaidAt > 0 && stored.OtherPayers[0].Reason == ledger.KeyReused && stored.CallIsKnown, "of period %d it has only %+v", p, *stored)
 	}
 	return f
 }
 
 // replayedDigest applies a stopped replica's log to its snapshot. The digest covers the state that no read shows.
-func (w *world) replayedDigest(m *machine) uint64 {
+func (w *World) replayedDigest(m *Machine) uint64 {
 	runtime, disk := loop.NewReal(), m.copyDisk()
 	defer runtime.Stop()
 	var l *ledger.Ledger
-	w.must(raftgroup.Replay(disk, dataDir, "/replayed", func(dir string, s *raftgroup.Snapshot) (err error) {
+	w.Must(raftgroup.Replay(disk, dataDir, "/replayed", func(dir string, s *raftgroup.Snapshot) (err error) {
 		c := ledger.Config{
-			FS: disk, Dir: dir, Names: w.net.Names(), Home: m.home, Speed: w.net.Speed, Options: w.options.Ledger,
+			FS: disk, Dir: dir, Names: w.Net.Names(), Home: m.Home, Speed: w.Net.Speed, Options: w.Options.Ledger,
 			Loops: ledger.NewLoops(runtime), Runtime: runtime, Log: slog.New(slog.DiscardHandler), OnReady: func() {}, OnError: func(err error) { w.t.Error(err) },
 		}
 		c.Options.SnapshotWork = math.MaxInt / 2
@@ -118,6 +118,6 @@ func (w *world) replayedDigest(m *machine) uint64 {
 		return err
 	}, func(index uint64, command []byte) error { return l.Apply(index, command, nil) }))
 	digest := l.Digest()
-	w.must(l.Close())
+	w.Must(l.Close())
 	return digest
 }

@@ -49,19 +49,19 @@ type facts struct {
 
 const fixtureToken ledger.TokenID = 7
 
-func fixtureWorld(t *testing.T, format ledger.Format) *world {
+func fixtureWorld(t *testing.T, format ledger.Format) *World {
 	outposts := 2
 	if format >= ledger.Format4 {
 		outposts = 3 // a cover takes two that are lost, and one that is not
 	}
-	return newWorld(t, loop.NewSim(1), smallNetwork(outposts, 1, func() time.Duration { return lightTime }))
+	return NewWorld(t, loop.NewSim(1), SmallNetwork(outposts, 1, func() time.Duration { return lightTime }))
 }
 
 // fixtureBatch is requests that are sent early, so that their keys are on disk, or late, so that they are in the log.
 func fixtureBatch(when ...string) *ledger.Batch {
 	b := &ledger.Batch{}
 	for _, name := range when {
-		from, to := entry.NewAccount(near, 5), entry.NewAccount(far, 1)
+		from, to := entry.NewAccount(Near, 5), entry.NewAccount(Far, 1)
 		b.Requests = append(b.Requests,
 			ledger.Request{From: from, To: to, Amount: 12_50, Key: name, Memo: "Rechnung № 1"},
 			ledger.Request{From: from, To: to, Amount: 100 * rich, Key: fmt.Sprintf("01900000-0000-7000-8000-%012d", len(name))})
@@ -72,32 +72,32 @@ func fixtureBatch(when ...string) *ledger.Batch {
 // fixtureAtomic has two payers.
 func fixtureAtomic(key string) *ledger.Batch {
 	return &ledger.Batch{Atomic: true, Key: key, Requests: []ledger.Request{
-		{From: entry.NewAccount(near, 6), To: entry.NewAccount(far, 2), Amount: 310_00, Memo: "wages"},
-		{From: entry.NewAccount(near, 7), To: entry.NewAccount(near, 8), Amount: 1_50, Memo: "fee"},
+		{From: entry.NewAccount(Near, 6), To: entry.NewAccount(Far, 2), Amount: 310_00, Memo: "wages"},
+		{From: entry.NewAccount(Near, 7), To: entry.NewAccount(Near, 8), Amount: 1_50, Memo: "fee"},
 	}}
 }
 
 func fixtureKeyless() *ledger.Batch {
-	return &ledger.Batch{Requests: []ledger.Request{{From: entry.NewAccount(near, 9), To: entry.NewAccount(far, 3), Amount: 77_77, Key: "after the backup"}}}
+	return &ledger.Batch{Requests: []ledger.Request{{From: entry.NewAccount(Near, 9), To: entry.NewAccount(Far, 3), Amount: 77_77, Key: "after the backup"}}}
 }
 
-func (w *world) answersTo(b *ledger.Batch) []ledger.Answer {
-	receipt, err := w.offer(near, b)
-	w.must(err)
+func (w *World) answersTo(b *ledger.Batch) []ledger.Answer {
+	receipt, err := w.offer(Near, b)
+	w.Must(err)
 	for i, a := range receipt.Answers { // the stored facts have only numbers, so the incarnations are checked here
-		w.require(a.ID(near) == receipt.Lineage.Name(near, a.Number), "row %d has the id %v", i, a.ID(near))
+		w.Require(a.ID(Near) == receipt.Lineage.Name(Near, a.Number), "row %d has the id %v", i, a.ID(Near))
 		receipt.Answers[i].Incarnation = 0
 	}
 	return receipt.Answers
 }
 
-func (w *world) facts(format ledger.Format) facts {
-	m := w.outposts[near][0]
+func (w *World) facts(format ledger.Format) facts {
+	m := w.Outposts[Near][0]
 	w.ledgerOf(m)
-	w.sim.Run(500 * ms)
-	l, own := w.ledgerOf(m), m.own()
+	w.Sim.Run(500 * ms)
+	l, own := w.ledgerOf(m), m.Own()
 	hash, _, err := l.HashAt(own.FinalPosition)
-	w.must(err)
+	w.Must(err)
 	f := facts{
 		Held: own.Held, FinalPosition: own.FinalPosition, FinalHash: hash.String(), Balances: map[entry.Account]ledger.Balance{},
 		Revoked: l.Revoked(fixtureToken), Replays: w.answersTo(fixtureBatch("early", "late")),
@@ -112,7 +112,7 @@ func (w *world) facts(format ledger.Format) facts {
 	}
 	for _, o := range w.openings {
 		f.Balances[o.Account], err = l.Balance(o.Account)
-		w.must(err)
+		w.Must(err)
 	}
 	return f
 }
@@ -120,51 +120,51 @@ func (w *world) facts(format ledger.Format) facts {
 // makeFixture stores a replica whose snapshot has a restore of its own outpost, and whose log has one of the other.
 func makeFixture(t *testing.T, format ledger.Format) {
 	w := fixtureWorld(t, format)
-	w.options.Ledger.SnapshotWork = 15_000
-	w.heal()
-	w.sim.Run(time.Second)
+	w.Options.Ledger.SnapshotWork = 15_000
+	w.Heal()
+	w.Sim.Run(time.Second)
 	w.storeACoverAndALeap()
 	w.answersTo(fixtureBatch("early"))
 	w.answersTo(fixtureAtomic("early wages"))
-	w.must(w.command(near, ledger.Control{RevokeToken: fixtureToken}))
-	backup := w.backUp(near)
+	w.Must(w.command(Near, ledger.Control{RevokeToken: fixtureToken}))
+	backup := w.backUp(Near)
 	w.answersTo(fixtureKeyless())
-	w.converge()
-	w.destroy(near)
-	w.restore(near, backup, ledger.Restore{Rank: 2})
-	w.recovered(near)
+	w.Converge()
+	w.destroy(Near)
+	w.restore(Near, backup, ledger.Restore{Rank: 2})
+	w.recovered(Near)
 	w.storeFormat4(inSnapshot)
-	w.wait(w.submit(w.bulk(far, 4200)))
-	w.converge()
+	w.Wait(w.Submit(w.Bulk(Far, 4200)))
+	w.Converge()
 	for range 5 {
-		w.wait(w.submit(w.bulk(near, 900)))
+		w.Wait(w.Submit(w.Bulk(Near, 900)))
 	}
-	w.converge()
+	w.Converge()
 
-	m := w.outposts[near][0]
-	m.kill()
-	w.options.Ledger.SnapshotWork = 1 << 30
-	m.start()
-	backup = w.backUp(far)
-	w.destroy(far)
-	w.restore(far, backup, ledger.Restore{Rank: 3})
-	w.recovered(far)
-	w.converge()
-	w.outposts[far][0].kill()
-	w.outposts[third][0].kill()
-	w.sim.Run(time.Second)
+	m := w.Outposts[Near][0]
+	m.Kill()
+	w.Options.Ledger.SnapshotWork = 1 << 30
+	m.Start()
+	backup = w.backUp(Far)
+	w.destroy(Far)
+	w.restore(Far, backup, ledger.Restore{Rank: 3})
+	w.recovered(Far)
+	w.Converge()
+	w.Outposts[Far][0].Kill()
+	w.Outposts[Third][0].Kill()
+	w.Sim.Run(time.Second)
 	w.answersTo(fixtureBatch("late"))
 	w.answersTo(fixtureAtomic("late wages"))
 	w.storeFormat4(inLog)
 	shown := w.facts(format)
-	m.cutPower()
+	m.CutPower()
 	shown.Digest = w.replayedDigest(m)
 	text, err := json.MarshalIndent(shown, "", "\t")
-	w.must(err)
-	w.must(os.RemoveAll(fixtureDir(format)))
+	w.Must(err)
+	w.Must(os.RemoveAll(fixtureDir(format)))
 	_, err = vfs.Clone(m.disk, vfs.Default, dataDir, fixtureDir(format), vfs.CloneSkip(func(path string) bool { return strings.HasSuffix(path, ".spare") }))
-	w.must(err)
-	w.must(os.WriteFile(fixtureFacts(format), append(text, '\n'), 0o644))
+	w.Must(err)
+	w.Must(os.WriteFile(fixtureFacts(format), append(text, '\n'), 0o644))
 }
 
 func TestStoredReplicasOpen(t *testing.T) {
@@ -178,32 +178,32 @@ func TestStoredReplicasOpen(t *testing.T) {
 
 func openFixture(t *testing.T, format ledger.Format) {
 	w := fixtureWorld(t, format)
-	m := w.outposts[near][0]
-	m.wipe()
+	m := w.Outposts[Near][0]
+	m.Wipe()
 	_, err := vfs.Clone(vfs.Default, m.disk, fixtureDir(format), dataDir, vfs.CloneSync)
-	w.must(err)
+	w.Must(err)
 	stored := strings.Join(m.files(dataDir), " ")
 	for _, part := range []string{"/snapshot", "/log/", "/streams/stream-", "/keys/", "/history/"} {
-		w.require(strings.Contains(stored, part), "the fixture has no %s among %s", part, stored)
+		w.Require(strings.Contains(stored, part), "the fixture has no %s among %s", part, stored)
 	}
 	var want facts
 	text, err := os.ReadFile(fixtureFacts(format))
-	w.must(err)
-	w.must(json.Unmarshal(text, &want))
+	w.Must(err)
+	w.Must(json.Unmarshal(text, &want))
 
 	var digest uint64
 	if format >= ledger.Format4 {
 		digest = w.replayedDigest(m)
 	}
-	m.start()
+	m.Start()
 	got := w.facts(format)
 	got.Digest = digest
 	shown, err := json.Marshal(got)
-	w.must(err)
-	w.require(reflect.DeepEqual(got, want), "the stored replica shows what %s doesn't:\n%s", fixtureFacts(format), shown)
+	w.Must(err)
+	w.Require(reflect.DeepEqual(got, want), "the stored replica shows what %s doesn't:\n%s", fixtureFacts(format), shown)
 	reader, err := w.ledgerOf(m).History(ledger.Period{})
-	w.must(err)
+	w.Must(err)
 	page, err := reader.Packed(1 << 30)
-	w.must(err)
-	w.require(entry.Hash(sha256.Sum256(page.Packed)).String() == want.FinalHash, "its entries don't give its hash")
+	w.Must(err)
+	w.Require(entry.Hash(sha256.Sum256(page.Packed)).String() == want.FinalHash, "its entries don't give its hash")
 }

@@ -10,21 +10,21 @@ import (
 
 func TestTheCommonFormatWaitsForEveryOutpostAndOutlastsRestarts(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
 	common := func() ledger.Format {
-		w.sim.Run(3 * time.Second)
-		leader, _, _ := w.roles(near)
+		w.Sim.Run(3 * time.Second)
+		leader, _, _ := w.Roles(Near)
 		return w.inspect(leader).Summary().CommonFormat
 	}
-	w.heal()
-	w.blackout(far, true)
-	w.require(common() < ledger.NewestFormat, "the common format rose though an outpost was never heard")
-	w.blackout(far, false)
-	w.require(common() == ledger.NewestFormat, "the common format did not rise")
-	w.blackout(far, true)
-	for _, m := range w.outposts[near] {
-		m.kill()
+	w.Heal()
+	w.Blackout(Far, true)
+	w.Require(common() < ledger.NewestFormat, "the common format rose though an outpost was never heard")
+	w.Blackout(Far, false)
+	w.Require(common() == ledger.NewestFormat, "the common format did not rise")
+	w.Blackout(Far, true)
+	for _, m := range w.Outposts[Near] {
+		m.Kill()
 	}
-	w.revive(near)
-	w.require(common() == ledger.NewestFormat, "the common format fell in a restart")
+	w.Revive(Near)
+	w.Require(common() == ledger.NewestFormat, "the common format fell in a restart")
 }

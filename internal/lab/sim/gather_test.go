@@ -13,15 +13,15 @@ import (
 // or each on the answer to the last if gap is 0. It skips the first payments, from which the leader
 // learns how long a commit takes. For the rest it returns the mean and longest wait, and how many went
 // into one command.
-func (w *world) pace(disk, gap time.Duration) (mean, longest time.Duration, perCommand float64) {
+func (w *World) pace(disk, gap time.Duration) (mean, longest time.Duration, perCommand float64) {
 	const warmUp, measured = 400, 400
-	w.sim.Delay = func(name string) time.Duration {
+	w.Sim.Delay = func(name string) time.Duration {
 		if strings.HasPrefix(name, "raft-log ") {
 			return disk
 		}
 		return time.Microsecond
 	}
-	leader, _, _ := w.roles(near)
+	leader, _, _ := w.Roles(Near)
 	var commands uint64
 	var sent, answered int
 	var pay func()
@@ -29,12 +29,12 @@ func (w *world) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 		if sent++; sent > warmUp+measured {
 			return
 		}
-		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(near), w.richAccount(far), 1)}})
-		start := w.sim.Now()
-		leader.replica.SubmitAsync(c.batch, func(receipt ledger.Receipt, err error) {
-			w.must(err)
-			w.record(near, c, receipt)
-			commit, wait := leader.replica.Group().Status().Commit, w.sim.Now()-start
+		c := w.newCall(&ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), w.RichAccount(Far), 1)}})
+		start := w.Sim.Now()
+		leader.Replica.SubmitAsync(c.batch, func(receipt ledger.Receipt, err error) {
+			w.Must(err)
+			w.record(Near, c, receipt)
+			commit, wait := leader.Replica.Group().Status().Commit, w.Sim.Now()-start
 			if answered++; answered == warmUp {
 				commands = commit
 			} else if answered > warmUp {
@@ -42,16 +42,16 @@ func (w *world) pace(disk, gap time.Duration) (mean, longest time.Duration, perC
 				perCommand = measured / float64(commit-commands)
 			}
 			if gap == 0 {
-				w.sim.After(0, pay)
+				w.Sim.After(0, pay)
 			}
 		})
 		if gap > 0 {
-			w.sim.After(gap, pay)
+			w.Sim.After(gap, pay)
 		}
 	}
 	pay()
-	w.await(time.Minute, "every answer", func() bool { return answered == warmUp+measured })
-	w.finish()
+	w.Await(time.Minute, "every answer", func() bool { return answered == warmUp+measured })
+	w.Finish()
 	return mean, longest, perCommand
 }
 
@@ -62,26 +62,26 @@ func TestNoTimerHoldsUpAQuickCommit(t *testing.T) {
 	for i := range uint64(16) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := calmWorldOf(t, seed)
-			w.lastEntries = map[*machine]time.Duration{}
+			w := CalmWorldOf(t, seed)
+			w.lastEntries = map[*Machine]time.Duration{}
 			_, longest, _ := w.pace(0, 150*time.Microsecond)
-			w.require(longest < ms/2, "a payment waited %v, and a commit takes a quarter of a millisecond", longest)
+			w.Require(longest < ms/2, "a payment waited %v, and a commit takes a quarter of a millisecond", longest)
 		})
 	}
 }
 
 func TestSlowCommitsAreGathered(t *testing.T) {
 	const disk, gap, maxGather = 3 * ms, ms / 4, 6 * ms
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	_, longest, perCommand := w.pace(disk, gap)
-	w.require(perCommand > float64(disk/gap), "a command held %.1f payments, fewer than arrive during one write", perCommand)
-	w.require(longest < maxGather+2*disk+ms/2, "a payment waited %v", longest)
+	w.Require(perCommand > float64(disk/gap), "a command held %.1f payments, fewer than arrive during one write", perCommand)
+	w.Require(longest < maxGather+2*disk+ms/2, "a payment waited %v", longest)
 }
 
 func TestLoneClientIsNotGathered(t *testing.T) {
 	const disk = 3 * ms
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	mean, _, _ := w.pace(disk, 0)
 	// Some of its payments queue behind the write of a step.
-	w.require(mean < disk*3/2, "payments waited %v on average", mean)
+	w.Require(mean < disk*3/2, "payments waited %v on average", mean)
 }

@@ -16,9 +16,9 @@ import (
 )
 
 // requireOnlyOwnGenesisFits checks the data of the near outpost against its own network and against others.
-func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
+func (w *World) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 	readOnly := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		w.require(op.Kind.ReadOrWrite() == errorfs.OpIsRead, "the check wrote to %s", op.Path)
+		w.Require(op.Kind.ReadOrWrite() == errorfs.OpIsRead, "the check wrote to %s", op.Path)
 		return nil
 	}))
 	richer := slices.Clone(w.openings)
@@ -27,17 +27,17 @@ func (w *world) requireOnlyOwnGenesisFits(fs vfs.FS, dir string) {
 		"":                   func(*ledger.Config) {},
 		"an earlier genesis": func(c *ledger.Config) { c.Genesis = c.Genesis.Add(-time.Second) },
 		"a later genesis":    func(c *ledger.Config) { c.Genesis = c.Genesis.Add(time.Second) },
-		"another outpost":    func(c *ledger.Config) { c.Home = far },
+		"another outpost":    func(c *ledger.Config) { c.Home = Far },
 		"other balances":     func(c *ledger.Config) { c.Openings = network.Listed(richer) },
 	} {
-		c := ledger.Config{FS: readOnly, Names: w.net.Names(), Home: near, Genesis: entry.TimeOf(w.net.Genesis), Openings: network.Listed(w.openings)}
+		c := ledger.Config{FS: readOnly, Names: w.Net.Names(), Home: Near, Genesis: entry.TimeOf(w.Net.Genesis), Openings: network.Listed(w.openings)}
 		change(&c)
 		check, err := ledger.NewGenesisCheck(c)
-		w.must(err)
+		w.Must(err)
 		err = raftgroup.Scan(readOnly, dir,
 			func(dir string, s *raftgroup.Snapshot) error { return check.Snapshot(dir, (*ledger.Snapshot)(s)) },
 			func(_ uint64, command []byte) error { return check.Command(command) })
-		w.require(name == "" && err == nil || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)
+		w.Require(name == "" && err == nil || name != "" && errors.Is(err, ledger.ErrForeign), "%s, checked against %q: %v", dir, name, err)
 	}
 }
 
@@ -49,17 +49,17 @@ func TestStoredReplicasFitOnlyTheirOwnGenesis(t *testing.T) {
 
 func TestALogWithNoSnapshotFitsOnlyItsOwnGenesis(t *testing.T) {
 	w := fixtureWorld(t, ledger.Format1)
-	w.options.Ledger.SnapshotWork = 1 << 30
-	w.heal()
-	w.wait(w.submit(w.bulk(near, 3)))
-	w.wait(w.submit(w.bulk(far, 3)))
-	w.converge()
-	w.requireOnlyOwnGenesisFits(w.outposts[near][0].disk, dataDir)
+	w.Options.Ledger.SnapshotWork = 1 << 30
+	w.Heal()
+	w.Wait(w.Submit(w.Bulk(Near, 3)))
+	w.Wait(w.Submit(w.Bulk(Far, 3)))
+	w.Converge()
+	w.requireOnlyOwnGenesisFits(w.Outposts[Near][0].disk, dataDir)
 
 	// A restored outpost takes in its own stream.
-	w.destroy(near)
-	w.restore(near, nil, ledger.Restore{Rank: 1})
-	w.recovered(near)
-	w.converge()
-	w.requireOnlyOwnGenesisFits(w.outposts[near][0].disk, dataDir)
+	w.destroy(Near)
+	w.restore(Near, nil, ledger.Restore{Rank: 1})
+	w.recovered(Near)
+	w.Converge()
+	w.requireOnlyOwnGenesisFits(w.Outposts[Near][0].disk, dataDir)
 }

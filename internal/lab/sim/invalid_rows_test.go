@@ -8,19 +8,19 @@ import (
 )
 
 func TestOnlyAMajorityGivesInvalidRowsAFinalPosition(t *testing.T) {
-	w := calmWorld(t)
-	leader, _, _ := w.roles(far)
-	invalid := &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(far), w.richAccount(far), 0)}}
-	before := leader.own().FinalPosition
-	receipt, err := w.offer(far, invalid)
-	w.require(err == nil && receipt.Answers[0].Outcome == ledger.Invalid && receipt.FinalPosition >= before, "with a majority: %+v, %v", receipt, err)
+	w := CalmWorld(t)
+	leader, _, _ := w.Roles(Far)
+	invalid := &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Far), w.RichAccount(Far), 0)}}
+	before := leader.Own().FinalPosition
+	receipt, err := w.offer(Far, invalid)
+	w.Require(err == nil && receipt.Answers[0].Outcome == ledger.Invalid && receipt.FinalPosition >= before, "with a majority: %+v, %v", receipt, err)
 
-	w.sim.Run(time.Second)
-	leader.isolate(true)
+	w.Sim.Run(time.Second)
+	leader.Isolate(true)
 	answered := false
-	leader.replica.SubmitAsync(invalid, func(r ledger.Receipt, e error) { receipt, err, answered = r, e, true })
-	w.await(5*time.Second, "an answer", func() bool { return answered })
-	w.require(err != nil, "a leader that is cut off gave the position %d", receipt.FinalPosition)
-	leader.isolate(false)
-	w.finish()
+	leader.Replica.SubmitAsync(invalid, func(r ledger.Receipt, e error) { receipt, err, answered = r, e, true })
+	w.Await(5*time.Second, "an answer", func() bool { return answered })
+	w.Require(err != nil, "a leader that is cut off gave the position %d", receipt.FinalPosition)
+	leader.Isolate(false)
+	w.Finish()
 }

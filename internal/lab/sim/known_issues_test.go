@@ -17,28 +17,28 @@ func TestKnownIssueANewCreditWaitsTwoLightTimesBehindABacklog(t *testing.T) {
 	t.Parallel()
 	net := network.Scaled(5, 1)
 	net.Speed = 600
-	w := newWorld(t, loop.NewSim(1), net)
-	w.heal()
+	w := NewWorld(t, loop.NewSim(1), net)
+	w.Heal()
 	w.pass(30 * time.Minute) // every outpost hears which format the others read
-	w.blackout(network.Mars, true)
+	w.Blackout(network.Mars, true)
 	w.stall(network.Mars)
-	w.wait(w.submit(w.bulk(network.Earth1, 200)))
-	w.wait(w.submit(w.bulk(network.Ceres, 200)))
+	w.Wait(w.Submit(w.Bulk(network.Earth1, 200)))
+	w.Wait(w.Submit(w.Bulk(network.Ceres, 200)))
 	w.pass(50 * time.Minute)
-	w.blackout(network.Mars, false)
-	w.wait(w.pay(w.richAccount(network.Ceres), w.richAccount(network.Luna), 1))
+	w.Blackout(network.Mars, false)
+	w.Wait(w.Pay(w.RichAccount(network.Ceres), w.RichAccount(network.Luna), 1))
 	earner := entry.NewAccount(network.Mars, 1)
-	w.wait(w.pay(w.richAccount(network.Earth1), earner, wage))
+	w.Wait(w.Pay(w.RichAccount(network.Earth1), earner, wage))
 	paid := w.missionTime()
-	w.await(net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
+	w.Await(net.Wall(2*time.Hour), "the wage to clear", func() bool { return w.balanceOf(earner).Ahead.Unspent == wage })
 	took, limit := w.missionTime().Sub(paid), net.LightTime(network.Earth1, network.Mars)+3*time.Minute
 	knowntest.ExpectFailure(t, took <= limit, "the wage cleared after %v, want at most %v", took, limit)
 }
 
 func TestKnownIssueALateFirstStartInTheDarkDatesPaymentsAtTheGenesis(t *testing.T) {
 	w := startWithClocks(t, quarter, quarter, quarter)
-	w.blackout(far, true)
-	w.sim.Run(2 * time.Second)
-	early := w.missionTime().Add(quarter).Sub(w.payLocally(far).AcceptedAt)
+	w.Blackout(Far, true)
+	w.Sim.Run(2 * time.Second)
+	early := w.missionTime().Add(quarter).Sub(w.payLocally(Far).AcceptedAt)
 	knowntest.ExpectFailure(t, early < time.Minute, "with every wall clock right, a payment is dated %v early", early)
 }

@@ -15,29 +15,29 @@ import (
 )
 
 // salvageLastDisk cuts the power of m's outpost, and gives a disk with a backup of m's.
-func (w *world) salvageLastDisk(m *machine) *vfs.MemFS {
-	for _, other := range w.outposts[m.home] {
-		other.cutPower()
-		other.isolate(false)
+func (w *World) salvageLastDisk(m *Machine) *vfs.MemFS {
+	for _, other := range w.Outposts[m.Home] {
+		other.CutPower()
+		other.Isolate(false)
 	}
 	copied := m.copyDisk()
-	w.must(copied.RemoveAll(backupDir)) // the one that it was restored from
+	w.Must(copied.RemoveAll(backupDir)) // the one that it was restored from
 	_, err := raftgroup.Salvage(copied, dataDir, backupDir)
-	w.must(errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/")))
+	w.Must(errors.Join(err, copied.RemoveAll(dataDir), disk.SyncDir(copied, "/")))
 	return copied
 }
 
 func TestTheLastDiskOfADarkOutpostKeepsItsLastPayment(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	w.blackout(far, true)
-	_, last, other := w.roles(far)
-	other.isolate(true)
+	w.Blackout(Far, true)
+	_, last, other := w.Roles(Far)
+	other.Isolate(true)
 	b := w.fromFar(31)
-	first := w.payUnchecked(far, b)
+	first := w.payUnchecked(Far, b)
 	w.rebuildFar(w.salvageLastDisk(last))
-	again := w.payUnchecked(far, b)
-	w.require(again.Replayed && again.Number == first.Number, "it was answered with %+v, and then with %+v", first, again)
+	again := w.payUnchecked(Far, b)
+	w.Require(again.Replayed && again.Number == first.Number, "it was answered with %+v, and then with %+v", first, again)
 	w.requireOneLedger()
 }
 
@@ -59,52 +59,52 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 		"it overlaps what peers hold behind a gap": {tail: 8, unheard: 5, heard: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			w.converge()
-			common := w.count[far]
-			w.blackout(far, c.dark)
-			tail := w.bulk(far, c.tail)
+			w.Converge()
+			common := w.count[Far]
+			w.Blackout(Far, c.dark)
+			tail := w.Bulk(Far, c.tail)
 			for i := range tail.Requests {
 				tail.Requests[i].Memo = tail.Requests[i].Key // or it could by chance repeat a payment whose key is lost
 			}
 			deposed := w.depose(tail)
 			if c.unheard > 0 {
-				w.blackout(far, true)
-				w.payUnchecked(far, w.bulk(far, c.unheard))
-				w.sim.Run(40 * ms)
-				w.blackout(far, c.heard == 0)
+				w.Blackout(Far, true)
+				w.payUnchecked(Far, w.Bulk(Far, c.unheard))
+				w.Sim.Run(40 * ms)
+				w.Blackout(Far, c.heard == 0)
 			}
 			if c.heard > 0 {
-				w.payUnchecked(far, w.bulk(far, c.heard))
+				w.payUnchecked(Far, w.Bulk(Far, c.heard))
 			}
-			w.sim.Run(80 * ms) // too short to repair a gap
+			w.Sim.Run(80 * ms) // too short to repair a gap
 			backup := w.salvageLastDisk(deposed)
-			w.sim.Run(time.Second)
-			heard := w.ledgerOf(w.leader(near)).Summary().View
-			chain, err := heard.Chain(far, heard.Count(far))
-			w.must(err)
-			w.require((len(heard.Ahead(far)) > 0) == (c.unheard > 0 && c.heard > 0), "near holds %v behind a gap", heard.Ahead(far))
+			w.Sim.Run(time.Second)
+			heard := w.ledgerOf(w.Leader(Near)).Summary().View
+			chain, err := heard.Chain(Far, heard.Count(Far))
+			w.Must(err)
+			w.Require((len(heard.Ahead(Far)) > 0) == (c.unheard > 0 && c.heard > 0), "near holds %v behind a gap", heard.Ahead(Far))
 
 			got := w.rebuildFar(backup)
-			after, err := w.ledgerOf(w.leader(far)).Summary().View.Chain(far, heard.Count(far))
-			w.require(err == nil && after == chain, "what peers held has changed: %v", err)
+			after, err := w.ledgerOf(w.Leader(Far)).Summary().View.Chain(Far, heard.Count(Far))
+			w.Require(err == nil && after == chain, "what peers held has changed: %v", err)
 			// The tail is made again unless other entries have come back in its place.
 			back, remade := c.heard, 0
 			if c.heard == 0 || c.unheard > 0 {
 				back, remade = 0, c.tail
 			}
-			w.require(got.Recovered == common+entry.Number(back) && got.Remade == entry.Number(remade), "it reports %+v after %d", got, common)
+			w.Require(got.Recovered == common+entry.Number(back) && got.Remade == entry.Number(remade), "it reports %+v after %d", got, common)
 
 			// Whether a payment of the tail was kept or not, its key gives an entry that is its own.
-			receipt, err := w.offer(far, tail)
-			w.must(err)
+			receipt, err := w.offer(Far, tail)
+			w.Must(err)
 			for i, a := range receipt.Answers {
-				w.count[far] = max(w.count[far], a.Number)
-				found, err := w.ledgerOf(w.leader(far)).Payment(far, a.Number)
+				w.count[Far] = max(w.count[Far], a.Number)
+				found, err := w.ledgerOf(w.Leader(Far)).Payment(Far, a.Number)
 				r := tail.Requests[i]
-				w.require(err == nil && found.Row.From == r.From && found.Row.To == r.To && found.Row.Amount == r.Amount, "%+v gives %+v, %v", a, found, err)
-				w.require(a.Replayed == (remade > 0) && found.Row.Incarnation != 0, "it is answered with %+v, as %v", a, found.Row.ID())
+				w.Require(err == nil && found.Row.From == r.From && found.Row.To == r.To && found.Row.Amount == r.Amount, "%+v gives %+v, %v", a, found, err)
+				w.Require(a.Replayed == (remade > 0) && found.Row.Incarnation != 0, "it is answered with %+v, as %v", a, found.Row.ID())
 			}
 			w.requireOneLedger()
 		})
@@ -112,35 +112,35 @@ func TestTheLastDiskHasATailThatWasNeverCommitted(t *testing.T) {
 }
 
 // lastDiskWithTail has an outpost acknowledge a batch whose commit one disk never learns of, and gives that disk's machine.
-func (w *world) lastDiskWithTail(b *ledger.Batch) (last *machine, first ledger.Answer) {
+func (w *World) lastDiskWithTail(b *ledger.Batch) (last *Machine, first ledger.Answer) {
 	w.opened = nil
 	home := homeOf(b)
-	leader, last, other := w.roles(home)
-	other.isolate(true)
+	leader, last, other := w.Roles(home)
+	other.Isolate(true)
 	l, answered := w.ledgerOf(leader), false
 	before, step := l.Count(home), l.Summary().Index
-	w.sim.RunUntil(2*time.Second, func() bool { return l.Summary().Index > step }) // so that no step is close behind the batch
-	leader.replica.SubmitAsync(b, func(receipt ledger.Receipt, err error) {
-		w.must(err)
+	w.Sim.RunUntil(2*time.Second, func() bool { return l.Summary().Index > step }) // so that no step is close behind the batch
+	leader.Replica.SubmitAsync(b, func(receipt ledger.Receipt, err error) {
+		w.Must(err)
 		first, answered, w.count[home] = receipt.Answers[0], true, l.Count(home)
 	})
 	// The disk's next write would record the commit, and that can come before the answer.
-	w.require(w.sim.RunUntil(2*time.Second, func() bool { return l.Count(home) > before }), "the batch was not committed")
+	w.Require(w.Sim.RunUntil(2*time.Second, func() bool { return l.Count(home) > before }), "the batch was not committed")
 	synced := last.disk.CrashClone(vfs.CrashCloneCfg{})
-	w.await(2*time.Second, "an answer", func() bool { return answered })
-	last.cutPower()
+	w.Await(2*time.Second, "an answer", func() bool { return answered })
+	last.CutPower()
 	last.disk = synced
-	other.isolate(false)
+	other.Isolate(false)
 	return last, first
 }
 
 // requireKeys requires that each row of a batch is replayed, from a number on.
-func (w *world) requireKeys(b *ledger.Batch, first entry.Number) ledger.Receipt {
+func (w *World) requireKeys(b *ledger.Batch, first entry.Number) ledger.Receipt {
 	w.t.Helper()
 	receipt, err := w.offer(homeOf(b), b)
-	w.must(err)
+	w.Must(err)
 	for i, a := range receipt.Answers {
-		w.require(a.Outcome == ledger.Accepted && a.Replayed && a.Number == first+entry.Number(i), "row %d gets %+v", i, a)
+		w.Require(a.Outcome == ledger.Accepted && a.Replayed && a.Number == first+entry.Number(i), "row %d gets %+v", i, a)
 	}
 	return receipt
 }
@@ -155,21 +155,21 @@ func TestATailOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 		"once accepted":                    {reached: func(s *ledger.Summary, _ entry.Number) bool { return s.Answer.Accepted != nil }},
 		"once decided":                     {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }},
 		"once decided, from its own data":  {reached: func(s *ledger.Summary, _ entry.Number) bool { return len(s.Lineage) > 0 }, ownData: true},
-		"once the remade entries are sent": {reached: func(s *ledger.Summary, last entry.Number) bool { return s.View.Count(far) == last }},
+		"once the remade entries are sent": {reached: func(s *ledger.Summary, last entry.Number) bool { return s.View.Count(Far) == last }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			w.blackout(far, true)
-			b := w.bulk(far, 20)
+			w := CalmWorld(t)
+			w.Blackout(Far, true)
+			b := w.Bulk(Far, 20)
 			last, first := w.lastDiskWithTail(b)
 			backup := w.salvageLastDisk(last)
-			w.destroy(far)
-			w.blackout(far, false)
-			w.restore(far, backup, ledger.Restore{})
-			l := w.inspect(w.leader(near))
-			w.await(time.Minute, "near to follow", func() bool { return c.reached(l.Summary(), first.Number+19) })
+			w.destroy(Far)
+			w.Blackout(Far, false)
+			w.restore(Far, backup, ledger.Restore{})
+			l := w.inspect(w.Leader(Near))
+			w.Await(time.Minute, "near to follow", func() bool { return c.reached(l.Summary(), first.Number+19) })
 			if c.ownData {
-				backup = w.salvageLastDisk(w.leader(far))
+				backup = w.salvageLastDisk(w.Leader(Far))
 			}
 			w.rebuildFar(backup)
 			w.requireKeys(b, first.Number)
@@ -179,108 +179,108 @@ func TestATailOutlastsARestoreThatIsStartedAgain(t *testing.T) {
 }
 
 func TestATailFillsTheGapBeforeWhatPeersHold(t *testing.T) {
-	w := calmWorld(t)
-	w.converge()
-	w.blackout(far, true)
-	b := w.bulk(far, 5)
+	w := CalmWorld(t)
+	w.Converge()
+	w.Blackout(Far, true)
+	b := w.Bulk(Far, 5)
 	last, first := w.lastDiskWithTail(b)
-	w.sim.Run(time.Second)
-	w.blackout(far, false)
+	w.Sim.Run(time.Second)
+	w.Blackout(Far, false)
 	next := w.fromFar(77)
-	id := entry.ID{Stream: far, Number: w.payUnchecked(far, next).Number}
-	w.sim.Run(80 * ms) // too short to repair a gap
+	id := entry.ID{Stream: Far, Number: w.payUnchecked(Far, next).Number}
+	w.Sim.Run(80 * ms) // too short to repair a gap
 	backup := w.salvageLastDisk(last)
-	w.sim.Run(time.Second)
-	w.require(len(w.ledgerOf(w.leader(near)).Summary().View.Ahead(far)) > 0, "near holds nothing behind a gap")
+	w.Sim.Run(time.Second)
+	w.Require(len(w.ledgerOf(w.Leader(Near)).Summary().View.Ahead(Far)) > 0, "near holds nothing behind a gap")
 
 	got := w.rebuildFar(backup)
-	w.require(got.Recovered == id.Number && got.Remade == 0, "it reports %+v, and had issued %d", got, id.Number)
-	w.require(w.requireKeys(b, first.Number).Lineage.Incarnation(far, first.Number) == 0, "the tail has new ids")
+	w.Require(got.Recovered == id.Number && got.Remade == 0, "it reports %+v, and had issued %d", got, id.Number)
+	w.Require(w.requireKeys(b, first.Number).Lineage.Incarnation(Far, first.Number) == 0, "the tail has new ids")
 	w.requireOneLedger()
 	w.requireNames(id, &next.Requests[0])
 }
 
 // replacedPayment cuts far's leader off with a payment that it can't commit, and has the other two acknowledge
 // another under the same number, and then some more. It gives the leader's disk, the two payments and the id that was acknowledged.
-func (w *world) replacedPayment(more int) (lastDisk *vfs.MemFS, uncommitted, acknowledged *ledger.Batch, id entry.ID) {
+func (w *World) replacedPayment(more int) (lastDisk *vfs.MemFS, uncommitted, acknowledged *ledger.Batch, id entry.ID) {
 	w.opened = nil
 	uncommitted, acknowledged = w.fromFar(41), w.fromFar(42)
 	deposed := w.depose(uncommitted)
-	id = entry.ID{Stream: far, Number: w.payUnchecked(far, acknowledged).Number}
+	id = entry.ID{Stream: Far, Number: w.payUnchecked(Far, acknowledged).Number}
 	if more > 0 {
-		w.payUnchecked(far, w.bulk(far, more))
+		w.payUnchecked(Far, w.Bulk(Far, more))
 	}
-	w.sim.Run(40 * ms) // it is sent, and has yet to arrive
+	w.Sim.Run(40 * ms) // it is sent, and has yet to arrive
 	return w.salvageLastDisk(deposed), uncommitted, acknowledged, id
 }
 
 // depose cuts far's leader off with a batch in its log, and waits for another leader.
-func (w *world) depose(tail *ledger.Batch) *machine {
-	deposed, _, _ := w.roles(far)
-	deposed.isolate(true)
-	deposed.replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.require(err != nil, "the tail was committed") })
-	w.await(5*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != deposed })
-	w.sim.Run(100 * ms)
+func (w *World) depose(tail *ledger.Batch) *Machine {
+	deposed, _, _ := w.Roles(Far)
+	deposed.Isolate(true)
+	deposed.Replica.SubmitAsync(tail, func(_ ledger.Receipt, err error) { w.Require(err != nil, "the tail was committed") })
+	w.Await(5*time.Second, "another leader", func() bool { return w.Leader(Far) != nil && w.Leader(Far) != deposed })
+	w.Sim.Run(100 * ms)
 	return deposed
 }
 
 // requireNames requires that an id gives a payment everywhere, or nothing if that is nil.
-func (w *world) requireNames(id entry.ID, payment *ledger.Request) {
+func (w *World) requireNames(id entry.ID, payment *ledger.Request) {
 	w.t.Helper()
-	for home := range entry.Outpost(len(w.outposts)) {
-		found, err := w.ledgerOf(w.leader(home)).PaymentByID(id)
+	for home := range entry.Outpost(len(w.Outposts)) {
+		found, err := w.ledgerOf(w.Leader(home)).PaymentByID(id)
 		same := err == nil && payment != nil && found.Row.From == payment.From && found.Row.To == payment.To && found.Row.Amount == payment.Amount
-		w.require(same || err != nil && payment == nil, "%s was given to %+v, and names %+v, %v", w.net.FormatID(id), payment, found.Row, err)
+		w.Require(same || err != nil && payment == nil, "%s was given to %+v, and names %+v, %v", w.Net.FormatID(id), payment, found.Row, err)
 	}
 }
 
 // The first reports that the restored outpost hears were sent before its peers had the acknowledged payment.
 func TestALastDiskIsRestoredWithinARoundTrip(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	lastDisk, _, acknowledged, id := w.replacedPayment(0)
-	w.require(w.rebuildFar(lastDisk).Recovered == id.Number, "the acknowledged payment is lost")
+	w.Require(w.rebuildFar(lastDisk).Recovered == id.Number, "the acknowledged payment is lost")
 	w.requireOneLedger()
 	w.requireNames(id, &acknowledged.Requests[0])
 }
 
 func TestAnUncommittedPaymentNeverTakesALostOnesID(t *testing.T) {
-	w := calmWorld(t)
-	w.blackout(far, true)
+	w := CalmWorld(t)
+	w.Blackout(Far, true)
 	lastDisk, uncommitted, _, id := w.replacedPayment(0)
 	w.rebuildFar(lastDisk)
-	kept := w.payUnchecked(far, uncommitted)
-	w.require(kept.Replayed && kept.Number == id.Number, "the disk's payment got %+v", kept)
+	kept := w.payUnchecked(Far, uncommitted)
+	w.Require(kept.Replayed && kept.Number == id.Number, "the disk's payment got %+v", kept)
 	w.requireOneLedger()
 	w.requireNames(id, nil)
-	first := w.leader(far).own().Restorations[0]
+	first := w.Leader(Far).Own().Restorations[0]
 	for range 2 { // the second time, after a restore that has only the peers' word for the first
-		for home := range entry.Outpost(len(w.outposts)) {
-			_, err := w.ledgerOf(w.leader(home)).PaymentByID(id)
-			w.require(errors.Is(err, ledger.ErrRemade), "outpost %d claims to know what became of the id: %v", home, err)
-			_, err = w.ledgerOf(w.leader(home)).PaymentByID(entry.ID{Stream: far, Number: id.Number + 1})
-			w.require(errors.Is(err, ledger.ErrLost), "outpost %d says of the next id: %v", home, err)
+		for home := range entry.Outpost(len(w.Outposts)) {
+			_, err := w.ledgerOf(w.Leader(home)).PaymentByID(id)
+			w.Require(errors.Is(err, ledger.ErrRemade), "outpost %d claims to know what became of the id: %v", home, err)
+			_, err = w.ledgerOf(w.Leader(home)).PaymentByID(entry.ID{Stream: Far, Number: id.Number + 1})
+			w.Require(errors.Is(err, ledger.ErrLost), "outpost %d says of the next id: %v", home, err)
 		}
 		w.rebuildFar(nil)
 	}
-	told := w.leader(far).own().Restorations[0]
+	told := w.Leader(Far).Own().Restorations[0]
 	told.Ended = first.Ended
-	w.require(told == first && first.Proposed != 0, "the first restore was %+v, and is now %+v", first, told)
+	w.Require(told == first && first.Proposed != 0, "the first restore was %+v, and is now %+v", first, told)
 }
 
 func TestALaterRestoreReportsWhatAnEarlierOneLost(t *testing.T) {
 	t.Parallel()
 	for name, newerFirst := range map[string]bool{"from an older backup": true, "from a newer one": false} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			backups := map[bool]*vfs.MemFS{false: w.backUp(far)}
-			w.payUnchecked(far, w.bulk(far, 5))
-			w.converge()
-			backups[true] = w.backUp(far)
+			backups := map[bool]*vfs.MemFS{false: w.backUp(Far)}
+			w.payUnchecked(Far, w.Bulk(Far, 5))
+			w.Converge()
+			backups[true] = w.backUp(Far)
 			first := w.rebuildFar(backups[newerFirst])
 			w.rebuildFar(backups[!newerFirst])
-			told := w.leader(far).own().Restorations[0]
-			w.require(told.Backup == first.Backup && told.Proposed == first.Proposed, "the first restore was %+v, and is now %+v", first, told)
+			told := w.Leader(Far).Own().Restorations[0]
+			w.Require(told.Backup == first.Backup && told.Proposed == first.Proposed, "the first restore was %+v, and is now %+v", first, told)
 		})
 	}
 }
@@ -290,11 +290,11 @@ func TestARefusalInATailIsNotReplayed(t *testing.T) {
 	t.Parallel()
 	for name, atomic := range map[string]bool{"alone": false, "in an atomic batch": true} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			w.blackout(far, true)
-			payer := entry.NewAccount(far, 1)
-			rent := &ledger.Batch{Requests: []ledger.Request{w.payment(payer, w.richAccount(near), poor+1), w.payment(entry.NewAccount(far, 2), payer, 1)}}
+			w.Blackout(Far, true)
+			payer := entry.NewAccount(Far, 1)
+			rent := &ledger.Batch{Requests: []ledger.Request{w.Payment(payer, w.RichAccount(Near), poor+1), w.Payment(entry.NewAccount(Far, 2), payer, 1)}}
 			key := rent.Requests[0].Key
 			if atomic {
 				rent.Atomic, rent.Key, rent.Requests[0].Key, rent.Requests[1].Key = true, key, "", ""
@@ -303,24 +303,24 @@ func TestARefusalInATailIsNotReplayed(t *testing.T) {
 			}
 			deposed := w.depose(rent)
 			fund := ledger.Request{Kind: entry.Deposit, To: payer, Amount: 1}
-			w.requestUnchecked(far, fund)
-			w.require(w.payUnchecked(far, rent).Outcome == ledger.Accepted, "the others refused it too")
+			w.requestUnchecked(Far, fund)
+			w.Require(w.payUnchecked(Far, rent).Outcome == ledger.Accepted, "the others refused it too")
 			w.rebuildFar(w.salvageLastDisk(deposed))
-			w.requestUnchecked(far, fund)
+			w.requestUnchecked(Far, fund)
 
-			again := w.payUnchecked(far, rent)
-			w.require(again.Outcome == ledger.Invalid && again.Reason == ledger.PossibleDuplicate, "its retry got %+v", again)
-			found, err := w.ledgerOf(w.leader(far)).PaymentByKey(payer, key)
-			w.require(errors.Is(err, ledger.ErrNotFound) && found.InDoubt && found.Fingerprint != 0, "its key has %+v, %v", found, err)
+			again := w.payUnchecked(Far, rent)
+			w.Require(again.Outcome == ledger.Invalid && again.Reason == ledger.PossibleDuplicate, "its retry got %+v", again)
+			found, err := w.ledgerOf(w.Leader(Far)).PaymentByKey(payer, key)
+			w.Require(errors.Is(err, ledger.ErrNotFound) && found.InDoubt && found.Fingerprint != 0, "its key has %+v, %v", found, err)
 			rent.Requests[0].AllowDuplicate = true
-			paid := w.payUnchecked(far, rent)
-			w.require(paid.Outcome == ledger.Accepted && !paid.Replayed, "with the flag it got %+v", paid)
+			paid := w.payUnchecked(Far, rent)
+			w.Require(paid.Outcome == ledger.Accepted && !paid.Replayed, "with the flag it got %+v", paid)
 			for _, rent.Requests[0].AllowDuplicate = range []bool{true, false} {
 				w.requireKeys(rent, paid.Number)
 			}
 			for i, r := range rent.Requests {
-				found, err := w.ledgerOf(w.leader(far)).PaymentByKey(r.From, key)
-				w.require(err == nil && found.Row.Number == paid.Number+entry.Number(i), "payer %d's key has %+v, %v", i, found, err)
+				found, err := w.ledgerOf(w.Leader(Far)).PaymentByKey(r.From, key)
+				w.Require(err == nil && found.Row.Number == paid.Number+entry.Number(i), "payer %d's key has %+v, %v", i, found, err)
 			}
 			w.requireOneLedger()
 		})
@@ -329,23 +329,23 @@ func TestARefusalInATailIsNotReplayed(t *testing.T) {
 
 // The deposed leader chose a number for Alice that the other two then gave to Bob.
 func TestARemadeOpeningTakesNoNumberThatMayBeAnothers(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	w.opened = nil
-	w.blackout(far, true)
-	next := w.openUnchecked(far) + 1
+	w.Blackout(Far, true)
+	next := w.openUnchecked(Far) + 1
 	alice := &ledger.Batch{Requests: []ledger.Request{
-		{Kind: entry.Open, To: entry.NewAccount(far, 0), Memo: "Alice", Key: w.newKey()}, w.payment(w.richAccount(far), next, 9),
+		{Kind: entry.Open, To: entry.NewAccount(Far, 0), Memo: "Alice", Key: w.newKey()}, w.Payment(w.RichAccount(Far), next, 9),
 	}}
 	deposed := w.depose(alice)
-	w.require(w.openUnchecked(far) == next, "Bob got another number")
+	w.Require(w.openUnchecked(Far) == next, "Bob got another number")
 	backup := w.salvageLastDisk(deposed)
 	for range 2 { // the second restore finds what the first made
 		w.rebuildFar(backup)
-		got := w.requireKeys(alice, w.count[far]-1).Answers[0].Account
+		got := w.requireKeys(alice, w.count[Far]-1).Answers[0].Account
 		w.requireOneLedger()
-		w.require(got != next && w.balanceOf(got).Final == 9, "Alice has account %d, with %+v", got.Number(), w.balanceOf(got))
-		_, err := w.ledgerOf(w.leader(far)).Balance(next)
-		w.require(err != nil, "Bob's number is open")
+		w.Require(got != next && w.balanceOf(got).Final == 9, "Alice has account %d, with %+v", got.Number(), w.balanceOf(got))
+		_, err := w.ledgerOf(w.Leader(Far)).Balance(next)
+		w.Require(err != nil, "Bob's number is open")
 	}
 }
 
@@ -354,29 +354,29 @@ func TestAnAcknowledgedTailKeepsItsKeys(t *testing.T) {
 	t.Parallel()
 	for name, heard := range map[string]bool{"they have it": true, "they don't": false} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			_, last, other := w.roles(far)
-			other.isolate(true)
+			_, last, other := w.Roles(Far)
+			other.Isolate(true)
 			// The batch spends a credit from another outpost, and pays an account that it opens.
-			payer, payee := entry.NewAccount(far, 1), entry.NewAccount(far, 77)
-			w.payUnchecked(near, &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(near), payer, poor)}})
-			w.await(10*time.Second, "the credit", func() bool { return w.leader(far).own().FinalPosition == w.total() })
-			w.blackout(far, !heard)
-			b := &ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: payee, Memo: "Newcomer", Key: w.newKey()}, w.payment(payer, payee, 2*poor)}}
-			first := w.payUnchecked(far, b)
-			last.cutPower()
-			other.isolate(false)
-			w.sim.Run(time.Second)
+			payer, payee := entry.NewAccount(Far, 1), entry.NewAccount(Far, 77)
+			w.payUnchecked(Near, &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(Near), payer, poor)}})
+			w.Await(10*time.Second, "the credit", func() bool { return w.Leader(Far).Own().FinalPosition == w.total() })
+			w.Blackout(Far, !heard)
+			b := &ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: payee, Memo: "Newcomer", Key: w.newKey()}, w.Payment(payer, payee, 2*poor)}}
+			first := w.payUnchecked(Far, b)
+			last.CutPower()
+			other.Isolate(false)
+			w.Sim.Run(time.Second)
 			got := w.rebuildFar(w.salvageLastDisk(last))
-			receipt, err := w.offer(far, b)
-			w.must(err)
+			receipt, err := w.offer(Far, b)
+			w.Must(err)
 			for i, a := range receipt.Answers {
-				id := a.ID(far)
-				w.require(a.Replayed && a.Number == first.Number+entry.Number(i) && (id.Incarnation == 0) == heard, "row %d gets %+v, as %v", i, a, id)
+				id := a.ID(Far)
+				w.Require(a.Replayed && a.Number == first.Number+entry.Number(i) && (id.Incarnation == 0) == heard, "row %d gets %+v, as %v", i, a, id)
 			}
-			lostUntil, err := w.ledgerOf(w.leader(far)).KeysLostUntil()
-			w.require(err == nil && lostUntil == 0 && got.Backup == got.Recovered, "it reports lost keys: %+v, %v", got, err)
+			lostUntil, err := w.ledgerOf(w.Leader(Far)).KeysLostUntil()
+			w.Require(err == nil && lostUntil == 0 && got.Backup == got.Recovered, "it reports lost keys: %+v, %v", got, err)
 			w.requireOneLedger()
 		})
 	}
@@ -391,46 +391,46 @@ func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
 		"after a shorter tail that wasn't remade": {firstHasTail: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			w.converge()
-			first, early, late := w.backUp(far), w.bulk(far, 3), w.bulk(far, 10_000) // a smaller one would wait for the first
-			kept := w.count[far]
-			deposed, _, _ := w.roles(far)
-			deposed.isolate(true)
+			w.Converge()
+			first, early, late := w.backUp(Far), w.Bulk(Far, 3), w.Bulk(Far, 10_000) // a smaller one would wait for the first
+			kept := w.count[Far]
+			deposed, _, _ := w.Roles(Far)
+			deposed.Isolate(true)
 			for _, b := range []*ledger.Batch{early, late} {
 				if b == late && c.firstHasTail {
 					var err error
 					first, _, err = deposed.backUp(raftgroup.Salvage)
-					w.must(err)
+					w.Must(err)
 					kept += 3
 				}
-				deposed.replica.SubmitAsync(b, func(ledger.Receipt, error) {})
-				w.sim.Run(30 * ms)
+				deposed.Replica.SubmitAsync(b, func(ledger.Receipt, error) {})
+				w.Sim.Run(30 * ms)
 			}
 			lastDisk := w.salvageLastDisk(deposed)
-			w.destroy(far)
-			w.restore(far, first, ledger.Restore{})
-			l := w.inspect(w.leader(near))
-			w.await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
+			w.destroy(Far)
+			w.restore(Far, first, ledger.Restore{})
+			l := w.inspect(w.Leader(Near))
+			w.Await(time.Minute, "near to learn the cut", func() bool { return len(l.Summary().Lineage) > 0 })
 			requireLost := func() {
-				_, err := w.ledgerOf(w.leader(near)).PaymentByID(entry.ID{Stream: far, Number: kept + 1})
-				w.require(errors.Is(err, ledger.ErrLost), "the first id that the restore went on without gets %v", err)
+				_, err := w.ledgerOf(w.Leader(Near)).PaymentByID(entry.ID{Stream: Far, Number: kept + 1})
+				w.Require(errors.Is(err, ledger.ErrLost), "the first id that the restore went on without gets %v", err)
 			}
 			if requireLost(); c.serves {
-				w.recovered(far)
+				w.recovered(Far)
 				w.pass(3 * lightTime)
 			}
 
 			w.rebuildFar(lastDisk)
 			requireLost()
 			w.pass(3 * lightTime)
-			w.require(w.heldAt(far, far) == kept, "far has %d entries, and had kept %d", w.heldAt(far, far), kept)
+			w.Require(w.heldAt(Far, Far) == kept, "far has %d entries, and had kept %d", w.heldAt(Far, Far), kept)
 			if c.firstHasTail {
 				w.requireKeys(early, kept-2)
 			}
-			again := w.payUnchecked(far, late)
-			w.require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+1, "a lost payment's retry gets %+v", again)
+			again := w.payUnchecked(Far, late)
+			w.Require(again.Outcome == ledger.Accepted && !again.Replayed && again.Number == kept+1, "a lost payment's retry gets %+v", again)
 		})
 	}
 }
@@ -439,24 +439,24 @@ func TestATailBringsBackNothingThatAnEarlierRestoreCalledLost(t *testing.T) {
 func TestKnownIssueRestoringAStaleDiskLosesWhatANewerBackupHas(t *testing.T) {
 	for name, staleFirst := range map[string]bool{"the backup alone": false, "the disk, and then the backup": true} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			w.blackout(far, true)
-			_, _, survivor := w.roles(far)
-			survivor.isolate(true)
+			w.Blackout(Far, true)
+			_, _, survivor := w.Roles(Far)
+			survivor.Isolate(true)
 			b := w.fromFar(31)
-			first := w.payUnchecked(far, b)
-			backup := w.backUp(far)
+			first := w.payUnchecked(Far, b)
+			backup := w.backUp(Far)
 			if stale := w.salvageLastDisk(survivor); staleFirst {
 				w.rebuildFar(stale)
 			}
 			w.rebuildFar(backup)
 			w.requireOneLedger()
-			again := w.payUnchecked(far, b)
+			again := w.payUnchecked(Far, b)
 			if kept := again.Replayed && again.Number == first.Number; staleFirst {
 				knowntest.ExpectFailure(t, kept, "the backup has the payment %+v, whose retry gets %+v", first, again)
 			} else {
-				w.require(kept, "the backup alone gives %+v for %+v", again, first)
+				w.Require(kept, "the backup alone gives %+v for %+v", again, first)
 			}
 		})
 	}

@@ -43,17 +43,17 @@ func lopsidedNetwork(sim *loop.Sim, outposts, replicas int) *network.Network {
 // the ring may be lost for good.
 func TestLopsidedNetworks(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, func(t *testing.T, v variant) {
-		sim := loop.NewSim(v.seed)
+	EachSeed(t, func(t *testing.T, v Variant) {
+		sim := loop.NewSim(v.Seed)
 		outposts, replicas := pick(sim, 3, 4, 4, 6, 16), 3
 		if outposts > 4 {
 			replicas = 1
 		}
-		runStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *storm, m *machine) []fault {
+		RunStormOn(t, v, sim, lopsidedNetwork(sim, outposts, replicas), func(s *Storm, m *Machine) []Fault {
 			faults := s.linkFaults(m)
-			if spare := s.net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
+			if spare := s.Net.Links[outposts:]; len(spare) > 0 && s.rand.IntN(2) == 0 {
 				id := pick(sim, spare...).ID()
-				faults = append(faults, fault{fmt.Sprint("link ", id, " is lost for good"), func() { s.severed = append(s.severed, id) }})
+				faults = append(faults, Fault{fmt.Sprint("link ", id, " is lost for good"), func() { s.severed = append(s.severed, id) }})
 			}
 			return faults
 		})

@@ -13,14 +13,14 @@ import (
 // lossClients is the users of a network whose outposts are lost and restored. They
 // send old requests again at any time, and each request's memo tells it from all others.
 type lossClients struct {
-	*world
+	*World
 	evidence *check.Restores
 	// lives has the life that each machine's data is of.
-	lives   map[*machine]*check.Life
+	lives   map[*Machine]*check.Life
 	batches []*ledger.Batch
 	given   [][]entry.ID // by outpost, oldest first
 	// onReceipt hears of each answer.
-	onReceipt func(*machine, ledger.Receipt)
+	onReceipt func(*Machine, ledger.Receipt)
 }
 
 func fieldsOf(r *ledger.Request) check.Fields {
@@ -42,9 +42,9 @@ func (c *lossClients) begin(b *ledger.Batch) {
 // repeat sends a batch until some life answers it.
 func (c *lossClients) repeat(b *ledger.Batch) {
 	answered := false
-	c.persist(homeOf(b), func() bool { return answered }, func(m *machine, done func()) {
+	c.persist(homeOf(b), func() bool { return answered }, func(m *Machine, done func()) {
 		called := c.tick()
-		m.receive(c.upTo(ms), func(r *replica.Replica) {
+		m.Receive(c.upTo(ms), func(r *replica.Replica) {
 			process, life := m.process, c.lives[m]
 			for i := range b.Requests {
 				c.evidence.Sent(life, b.Requests[i].Key, fieldsOf(&b.Requests[i]), called)
@@ -53,7 +53,7 @@ func (c *lossClients) repeat(b *ledger.Batch) {
 				if m.process != process {
 					return
 				}
-				c.require(!errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
+				c.Require(!errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
 				if err == nil {
 					answered = true
 					c.record(m, b, receipt, called)
@@ -64,9 +64,9 @@ func (c *lossClients) repeat(b *ledger.Batch) {
 	})
 }
 
-func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
+func (c *lossClients) record(m *Machine, b *ledger.Batch, receipt ledger.Receipt, called int64) {
 	c.onReceipt(m, receipt)
-	c.noteCleared(m.home, receipt.Cleared, &c.spentAhead)
+	c.noteCleared(m.Home, receipt.Cleared, &c.spentAhead)
 	returned := c.tick()
 	for i, a := range receipt.Answers {
 		reply := check.Reply{
@@ -74,8 +74,8 @@ func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt
 			Final: receipt.FinalPosition, Cleared: receipt.Cleared, Called: called, Returned: returned,
 		}
 		if a.Outcome == ledger.Accepted || a.Reason == ledger.PossibleDuplicate {
-			reply.ID = a.ID(m.home)
-			c.given[m.home] = append(c.given[m.home], reply.ID)
+			reply.ID = a.ID(m.Home)
+			c.given[m.Home] = append(c.given[m.Home], reply.ID)
 		}
 		if a.Outcome == ledger.Accepted && !a.Replayed && b.Requests[i].Kind == entry.Open {
 			c.opened = append(c.opened, a.Account)
@@ -85,17 +85,17 @@ func (c *lossClients) record(m *machine, b *ledger.Batch, receipt ledger.Receipt
 }
 
 // look reads a balance, the history's hash and an earlier payment at one replica.
-func (c *lossClients) look(m *machine) {
-	v := check.View{BalanceRead: check.BalanceRead{Called: c.tick()}, Account: c.poorAccount(m.home)}
-	if given := c.given[m.home]; len(given) > 0 {
-		v.Asked = given[len(given)-1-c.rand.IntN(min(len(given), pick(c.sim, 1, 30, len(given))))]
+func (c *lossClients) look(m *Machine) {
+	v := check.View{BalanceRead: check.BalanceRead{Called: c.tick()}, Account: c.PoorAccount(m.Home)}
+	if given := c.given[m.Home]; len(given) > 0 {
+		v.Asked = given[len(given)-1-c.rand.IntN(min(len(given), pick(c.Sim, 1, 30, len(given))))]
 	}
-	m.receive(c.upTo(ms), func(r *replica.Replica) {
+	m.Receive(c.upTo(ms), func(r *replica.Replica) {
 		process := m.process
 		r.ReadAsync(func(l *ledger.Ledger, err error) {
 			if m.process == process && err == nil && r.Check(fill(&v, l)) == nil {
 				v.Returned = c.tick()
-				c.noteCleared(m.home, v.Cleared, &c.readAhead)
+				c.noteCleared(m.Home, v.Cleared, &c.readAhead)
 				c.lives[m].Showed(v)
 			}
 		})
@@ -138,27 +138,27 @@ func (c *lossClients) act(bulkRows int) {
 	home := c.anyOutpost()
 	switch dice := c.rand.IntN(100); {
 	case dice < 35 || c.waiting[home] > 8:
-		c.look(pick(c.sim, c.outposts[home]...))
+		c.look(pick(c.Sim, c.Outposts[home]...))
 	case dice < 75:
-		r := c.payment(c.poorAccount(home), c.poorAccount(c.anyOutpost()), 1+entry.Amount(c.rand.IntN(poor)))
+		r := c.Payment(c.PoorAccount(home), c.PoorAccount(c.anyOutpost()), 1+entry.Amount(c.rand.IntN(poor)))
 		c.begin(&ledger.Batch{Requests: []ledger.Request{r}})
 	case dice < 85:
-		c.begin(c.bulk(home, 1+c.rand.IntN(bulkRows)))
+		c.begin(c.Bulk(home, 1+c.rand.IntN(bulkRows)))
 	case dice < 87:
-		b := c.bulk(home, 1+c.rand.IntN(5))
+		b := c.Bulk(home, 1+c.rand.IntN(5))
 		b.Atomic, b.Key = true, c.newKey()
 		c.begin(b)
 	case dice < 90:
 		c.begin(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Key: c.newKey()}}})
 	case len(c.batches) > 0:
-		c.repeat(pick(c.sim, c.batches...))
+		c.repeat(pick(c.Sim, c.batches...))
 	}
 }
 
 // repeatAll sends every request once more, so that each entry that is left has an answer.
 func (c *lossClients) repeatAll() {
 	for _, b := range c.batches {
-		c.await(giveUpAfter*100, "calls to be answered", func() bool { return c.unsettled < 50 })
+		c.Await(giveUpAfter*100, "calls to be answered", func() bool { return c.unsettled < 50 })
 		c.repeat(b)
 	}
 }

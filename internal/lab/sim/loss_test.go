@@ -26,19 +26,19 @@ import (
 // for those restores, and the choice between branches, the network must converge, and lose only what it had to.
 func TestRandomRestores(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, func(t *testing.T, v variant) { t.Logf("%+v", runLosses(t, v, nil)) })
+	EachSeed(t, func(t *testing.T, v Variant) { t.Logf("%+v", runLosses(t, v, nil)) })
 }
 
 // lossStorm is the state of the losses in one run.
 type lossStorm struct {
-	*storm
+	*Storm
 	users        *lossClients
 	sites        []*site
 	lostOutposts []*lostOutpost
 	// ledgers has those of the running replicas, once they have caught up with their outpost's restore.
-	ledgers map[*machine]*ledger.Ledger
+	ledgers map[*Machine]*ledger.Ledger
 	// answered is the last own entry that each machine has answered for.
-	answered map[*machine]entry.Number
+	answered map[*Machine]entry.Number
 	// recorded is datagrams to replay.
 	recorded map[network.LinkID][][]byte
 }
@@ -54,7 +54,7 @@ type site struct {
 	// lost is the state of the outpost as it was lost, until it is restored.
 	lost *lostOutpost
 	// frozen is the leader of an earlier life, which still has its memory and its disk.
-	frozen *machine
+	frozen *Machine
 	// source is what its current life was restored from, and sure how many own entries that has at least.
 	source *backup
 	sure   entry.Number
@@ -79,22 +79,22 @@ type backup struct {
 }
 
 // beginLosses starts a random network, and its users until stop is called.
-func beginLosses(t *testing.T, v variant) (_ *lossStorm, stop func()) {
-	sim := loop.NewSim(v.seed)
-	net := smallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
+func beginLosses(t *testing.T, v Variant) (_ *lossStorm, stop func()) {
+	sim := loop.NewSim(v.Seed)
+	net := SmallNetwork(pick(sim, 2, 3, 3, 3, 3, 4, 5), pick(sim, 1, 3, 3, 3), func() time.Duration {
 		return pick(sim, 1300*ms, 1300*ms, 20*time.Second, 70*time.Second)
 	})
 	// A recovery takes several round trips and its limit is in wall time, so at speed 1 all links are near ones.
-	if net.Speed = v.speed; net.Speed == 1 {
+	if net.Speed = v.Speed; net.Speed == 1 {
 		for i, l := range net.Links {
 			net.Links[i].Delay = min(l.Delay, 1300*ms)
 		}
 	}
-	w := newWorld(t, sim, net)
-	w.options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
+	w := NewWorld(t, sim, net)
+	w.Options.Ledger.SnapshotWork = pick(sim, 5000, 20_000, 200_000)
 	s := newLossStorm(w)
-	s.changes = rand.New(rand.NewPCG(v.seed, 1))
-	w.heal()
+	s.changes = rand.New(rand.NewPCG(v.Seed, 1))
+	w.Heal()
 	s.watch()
 	stopped, rows := false, pick(sim, 3, 3, 10, 10, 10, 30, 30, 300)
 	var act func()
@@ -109,24 +109,24 @@ func beginLosses(t *testing.T, v variant) (_ *lossStorm, stop func()) {
 }
 
 // runLosses makes one of the extra faults, if there are any, before each of its own.
-func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) check.Outcome {
+func runLosses(t *testing.T, v Variant, extra func(*Storm, *Machine) []Fault) check.Outcome {
 	s, stop := beginLosses(t, v)
-	w, sim := s.world, s.sim
+	w, sim := s.World, s.Sim
 	losing := pick(sim, 8, 15, 30)
 	for range 40 {
 		sim.Run(w.upTo(pick(sim, 10*ms, 100*ms, 800*ms, 2*time.Second)))
-		m := pick(sim, w.machines()...)
-		if leader := w.leader(m.home); leader != nil && w.rand.IntN(2) == 0 {
+		m := pick(sim, w.Machines()...)
+		if leader := w.Leader(m.Home); leader != nil && w.rand.IntN(2) == 0 {
 			m = leader
 		}
 		if extra != nil {
-			other := pick(sim, w.machines()...)
-			s.strike(other, extra(s.storm, other))
+			other := pick(sim, w.Machines()...)
+			s.strike(other, extra(s.Storm, other))
 		}
 		if w.rand.IntN(100) < losing {
 			s.strike(m, s.losses(m))
 			if w.rand.IntN(2) == 0 { // or else the next loss is likely to overlap this one
-				s.strike(m, []fault{{"heal all until the recoveries end", s.recover}})
+				s.strike(m, []Fault{{"heal all until the recoveries end", s.recover}})
 			}
 			continue
 		}
@@ -138,13 +138,13 @@ func runLosses(t *testing.T, v variant, extra func(*storm, *machine) []fault) ch
 	return s.judge()
 }
 
-func newLossStorm(w *world) *lossStorm {
+func newLossStorm(w *World) *lossStorm {
 	s := &lossStorm{
-		storm:   &storm{world: w, copies: map[*machine]*vfs.MemFS{}, harmed: map[*machine]harm{}},
-		ledgers: map[*machine]*ledger.Ledger{}, answered: map[*machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
+		Storm:   &Storm{World: w, copies: map[*Machine]*vfs.MemFS{}, harmed: map[*Machine]harm{}},
+		ledgers: map[*Machine]*ledger.Ledger{}, answered: map[*Machine]entry.Number{}, recorded: map[network.LinkID][][]byte{},
 	}
-	s.users = &lossClients{world: w, evidence: w.checker.NewRestores(), lives: map[*machine]*check.Life{}, given: make([][]entry.ID, len(w.outposts))}
-	s.users.onReceipt = func(m *machine, receipt ledger.Receipt) {
+	s.users = &lossClients{World: w, evidence: w.Checker.NewRestores(), lives: map[*Machine]*check.Life{}, given: make([][]entry.ID, len(w.Outposts))}
+	s.users.onReceipt = func(m *Machine, receipt ledger.Receipt) {
 		if s.current(m) {
 			s.serves(m, receipt.Lineage)
 			for _, a := range receipt.Answers {
@@ -154,11 +154,11 @@ func newLossStorm(w *world) *lossStorm {
 			}
 		}
 	}
-	for range w.outposts {
+	for range w.Outposts {
 		s.sites = append(s.sites, &site{})
 	}
-	for _, m := range w.machines() {
-		s.users.lives[m] = s.users.evidence.Life(m.home)
+	for _, m := range w.Machines() {
+		s.users.lives[m] = s.users.evidence.Life(m.Home)
 		s.harmed[m] = harm{} // a restored outpost has no disk to spare, so single disks are left alone
 	}
 	w.tap = func(id network.LinkID, datagram []byte) {
@@ -168,15 +168,15 @@ func newLossStorm(w *world) *lossStorm {
 }
 
 // current reports whether a machine belongs to its outpost's current life.
-func (s *lossStorm) current(m *machine) bool {
-	return s.users.lives[m] == s.users.evidence.Life(m.home)
+func (s *lossStorm) current(m *Machine) bool {
+	return s.users.lives[m] == s.users.evidence.Life(m.Home)
 }
 
 // watch keeps up with each outpost's state. No restore may make a replica see a fork.
 func (s *lossStorm) watch() {
-	for _, m := range s.machines() {
+	for _, m := range s.Machines() {
 		if process := m.process; process != nil && s.current(m) {
-			m.receive(0, func(r *replica.Replica) {
+			m.Receive(0, func(r *replica.Replica) {
 				r.InspectAsync(func(l *ledger.Ledger, err error) {
 					if m.process == process && err == nil && s.current(m) {
 						s.ledgers[m] = l
@@ -186,17 +186,17 @@ func (s *lossStorm) watch() {
 		}
 	}
 	s.observe()
-	s.sim.After(100*ms, s.watch)
+	s.Sim.After(100*ms, s.watch)
 }
 
 func (s *lossStorm) observe() {
-	for _, m := range s.machines() {
-		l, site := s.ledgers[m], s.sites[m.home]
+	for _, m := range s.Machines() {
+		l, site := s.ledgers[m], s.sites[m.Home]
 		if l == nil {
 			continue
 		}
 		now := l.Summary()
-		s.require(now.Fork == "", "%v sees a fork: %s", m, now.Fork)
+		s.Require(now.Fork == "", "%v sees a fork: %s", m, now.Fork)
 		if site.known == nil || now.Index > site.known.Index {
 			site.known = now
 		}
@@ -229,11 +229,11 @@ func branchOf(lineage closing.Lineage) (b check.Branch) {
 }
 
 // serves records the lineage under which a machine of a current life has answered.
-func (s *lossStorm) serves(m *machine, lineage closing.Lineage) {
-	site, branch := s.sites[m.home], branchOf(lineage)
+func (s *lossStorm) serves(m *Machine, lineage closing.Lineage) {
+	site, branch := s.sites[m.Home], branchOf(lineage)
 	site.lineage, site.open = lineage, true
 	for i, c := range slices.Backward(lineage) {
-		if _, opens := c.Cut(m.home); opens {
+		if _, opens := c.Cut(m.Home); opens {
 			s.users.lives[m].Opened(branch[:i], c.ID)
 			return
 		}
@@ -265,7 +265,7 @@ func (site *site) heldIn(stream entry.Outpost, state *ledger.Summary) []entry.Ra
 }
 
 // copyOut makes a backup of a machine, or gives nil if its disk holds no replica yet.
-func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
+func (s *lossStorm) copyOut(m *Machine, salvage bool) *backup {
 	b := &backup{Backup: check.Backup{Of: s.users.lives[m], Salvaged: salvage}}
 	export := raftgroup.Export
 	if salvage {
@@ -274,7 +274,7 @@ func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
 	var index uint64
 	var err error
 	if b.disk, index, err = m.backUp(export); err != nil {
-		s.require(s.ledgers[m] == nil || !m.votes(), "%v can't be backed up: %v", m, err)
+		s.Require(s.ledgers[m] == nil || !m.votes(), "%v can't be backed up: %v", m, err)
 		return nil
 	}
 	if l := s.ledgers[m]; l != nil && (salvage || l.Summary().Index <= index) {
@@ -283,29 +283,29 @@ func (s *lossStorm) copyOut(m *machine, salvage bool) *backup {
 	return b
 }
 
-func (s *lossStorm) backups(m *machine) []fault {
-	keep := func(m *machine) {
+func (s *lossStorm) backups(m *Machine) []Fault {
+	keep := func(m *Machine) {
 		if b := s.copyOut(m, false); b != nil {
-			s.sites[m.home].backups = append(s.sites[m.home].backups, b)
+			s.sites[m.Home].backups = append(s.sites[m.Home].backups, b)
 		}
 	}
-	return []fault{
+	return []Fault{
 		{"back up", func() { keep(m) }},
 		{"back up every outpost", func() {
-			for _, machines := range s.outposts {
-				keep(pick(s.sim, machines...))
+			for _, machines := range s.Outposts {
+				keep(pick(s.Sim, machines...))
 			}
 		}},
 	}
 }
 
-func (s *lossStorm) losses(m *machine) []fault {
-	other := pick(s.sim, s.machines()...)
+func (s *lossStorm) losses(m *Machine) []Fault {
+	other := pick(s.Sim, s.Machines()...)
 	// inTheDark lets payments pile up that no other outpost has.
-	inTheDark := func(darken func(), lose ...*machine) func() {
+	inTheDark := func(darken func(), lose ...*Machine) func() {
 		return func() {
 			darken()
-			s.sim.Run(s.upTo(pick(s.sim, 300*ms, 3*time.Second)))
+			s.Sim.Run(s.upTo(pick(s.Sim, 300*ms, 3*time.Second)))
 			for _, m := range lose {
 				s.lose(m)
 			}
@@ -313,34 +313,34 @@ func (s *lossStorm) losses(m *machine) []fault {
 	}
 	// Each of two outposts may then have spent credits that only the other knows.
 	isolatePair := func() {
-		for _, l := range s.net.Links {
-			if l.From == m.home && l.To != other.home || l.From == other.home && l.To != m.home && s.rand.IntN(2) == 0 {
+		for _, l := range s.Net.Links {
+			if l.From == m.Home && l.To != other.Home || l.From == other.Home && l.To != m.Home && s.rand.IntN(2) == 0 {
 				s.links[l.ID()].Weather.Dark = true
 			}
 		}
 	}
-	var everyOutpost []*machine
-	for _, machines := range s.outposts {
-		everyOutpost = append(everyOutpost, machines[m.slot])
+	var everyOutpost []*Machine
+	for _, machines := range s.Outposts {
+		everyOutpost = append(everyOutpost, machines[m.Slot])
 	}
-	faults := []fault{
+	faults := []Fault{
 		{"lose the outpost", func() { s.lose(m) }},
-		{"lose the outpost in the dark", inTheDark(func() { s.blackout(m.home, true) }, m)},
+		{"lose the outpost in the dark", inTheDark(func() { s.Blackout(m.Home, true) }, m)},
 		{"lose the outpost, back up and lose it again", func() {
 			s.lose(m)
-			s.sim.Run(s.upTo(pick(s.sim, time.Second, 6*time.Second)))
-			s.backups(m)[0].do()
+			s.Sim.Run(s.upTo(pick(s.Sim, time.Second, 6*time.Second)))
+			s.backups(m)[0].Do()
 			s.lose(m)
 		}},
 		{fmt.Sprint("lose the outpost and ", other), inTheDark(isolatePair, m, other)},
 	}
-	return append(append(faults, faults...), fault{"lose every outpost", inTheDark(func() {}, everyOutpost...)})
+	return append(append(faults, faults...), Fault{"lose every outpost", inTheDark(func() {}, everyOutpost...)})
 }
 
 // lose destroys m's outpost, and has it restored a little later. m's disk may
 // survive, and so may the leader, frozen.
-func (s *lossStorm) lose(m *machine) {
-	home, site := m.home, s.sites[m.home]
+func (s *lossStorm) lose(m *Machine) {
+	home, site := m.Home, s.sites[m.Home]
 	if site.lost != nil {
 		return
 	}
@@ -369,11 +369,11 @@ func (s *lossStorm) lose(m *machine) {
 	site.lost, site.known, site.open = lost, nil, false
 	s.lostOutposts = append(s.lostOutposts, lost)
 	// A leader that is its group's only voter would be a whole outpost by itself.
-	if leader := s.leader(home); leader != nil && s.allVote(home) && s.rand.IntN(2) == 0 {
+	if leader := s.Leader(home); leader != nil && s.allVote(home) && s.rand.IntN(2) == 0 {
 		site.frozen = leader
-		leader.pause(true)
+		leader.Pause(true)
 	}
-	for _, each := range s.outposts[home] {
+	for _, each := range s.Outposts[home] {
 		delete(s.answered, each)
 		if delete(s.ledgers, each); each != site.frozen {
 			s.replace(each)
@@ -382,22 +382,22 @@ func (s *lossStorm) lose(m *machine) {
 	if s.rand.IntN(2) == 0 {
 		s.sendLastDatagrams(home)
 	}
-	if len(s.outposts[home]) == 1 { // an only replica refuses to start with an empty disk
+	if len(s.Outposts[home]) == 1 { // an only replica refuses to start with an empty disk
 		s.bringBack(home)
 		return
 	}
-	s.sim.After(s.upTo(pick(s.sim, ms, 300*ms, 2*time.Second)), func() { s.bringBack(home) })
+	s.Sim.After(s.upTo(pick(s.Sim, ms, 300*ms, 2*time.Second)), func() { s.bringBack(home) })
 }
 
 func (s *lossStorm) allVote(home entry.Outpost) bool {
-	machines := s.outposts[home]
-	return len(machines) > 1 && !slices.ContainsFunc(machines, func(m *machine) bool { return !m.votes() })
+	machines := s.Outposts[home]
+	return len(machines) > 1 && !slices.ContainsFunc(machines, func(m *Machine) bool { return !m.votes() })
 }
 
 // sendLastDatagrams delivers the last datagrams of a lost outpost, even those that were sent during a
 // blackout, just as one of its neighbours has accepted a cut.
 func (s *lossStorm) sendLastDatagrams(home entry.Outpost) {
-	for _, l := range s.net.Links {
+	for _, l := range s.Net.Links {
 		if l.From != home {
 			continue
 		}
@@ -405,7 +405,7 @@ func (s *lossStorm) sendLastDatagrams(home entry.Outpost) {
 		var await func()
 		await = func() {
 			if known := s.sites[l.To].known; known == nil || known.Answer.Accepted == nil {
-				s.sim.After(20*ms, await)
+				s.Sim.After(20*ms, await)
 				return
 			}
 			for _, datagram := range sent[max(0, len(sent)-400):] {
@@ -417,17 +417,17 @@ func (s *lossStorm) sendLastDatagrams(home entry.Outpost) {
 }
 
 // replace gives a machine an empty disk, for its outpost's current life.
-func (s *lossStorm) replace(m *machine) {
-	m.cutPower()
-	m.wipe()
-	s.users.lives[m] = s.users.evidence.Life(m.home)
+func (s *lossStorm) replace(m *Machine) {
+	m.CutPower()
+	m.Wipe()
+	s.users.lives[m] = s.users.evidence.Life(m.Home)
 }
 
 // thaw replaces an outpost's frozen leader, if it has one.
 func (s *lossStorm) thaw(home entry.Outpost) {
 	if site := s.sites[home]; site.frozen != nil {
 		s.replace(site.frozen)
-		site.frozen.start()
+		site.frozen.Start()
 		site.frozen = nil
 	}
 }
@@ -449,7 +449,7 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 	if from == nil {
 		from = &backup{}
 		if n := len(site.backups); n > 0 && s.rand.IntN(5) > 0 {
-			from = site.backups[pick(s.sim, n-1, s.rand.IntN(n))]
+			from = site.backups[pick(s.Sim, n-1, s.rand.IntN(n))]
 		}
 	}
 	// Before a life has opened, an earlier restore may have settled the cut.
@@ -467,30 +467,30 @@ func (s *lossStorm) bringBack(home entry.Outpost) {
 			other.life.HeldBy(s.users.evidence.Life(home), other.heldIn(other.home, from.has)...)
 		}
 	}
-	first := pick(s.sim, s.outposts[home]...)
+	first := pick(s.Sim, s.Outposts[home]...)
 	if first == site.frozen {
-		first = s.outposts[home][(first.slot+1)%len(s.outposts[home])]
+		first = s.Outposts[home][(first.Slot+1)%len(s.Outposts[home])]
 	}
 	if *narrate {
-		fmt.Printf("at=%v RESTORE %v: backup %t, salvaged %t, sure of %d, frozen %v\n", s.sim.Now(), first, from.disk != nil, from.Salvaged, described.Count, site.frozen)
+		fmt.Printf("at=%v RESTORE %v: backup %t, salvaged %t, sure of %d, frozen %v\n", s.Sim.Now(), first, from.disk != nil, from.Salvaged, described.Count, site.frozen)
 	}
 	s.replace(first)
-	first.restore(from.disk, ledger.Restore{Rank: pick(s.sim, 0, uint64(s.sim.Now()), s.rand.Uint64N(1<<40))})
+	first.restore(from.disk, ledger.Restore{Rank: pick(s.Sim, 0, uint64(s.Sim.Now()), s.rand.Uint64N(1<<40))})
 	site.lost = nil
-	for _, m := range s.outposts[home] {
-		m.start()
+	for _, m := range s.Outposts[home] {
+		m.Start()
 	}
 	if s.rand.IntN(2) == 0 {
-		s.blackout(home, false)
+		s.Blackout(home, false)
 	}
 }
 
 // ghosts brings back what earlier lives sent.
-func (s *lossStorm) ghosts(m *machine) []fault {
+func (s *lossStorm) ghosts(m *Machine) []Fault {
 	replay := func() {
-		for _, l := range s.net.Links {
+		for _, l := range s.Net.Links {
 			sent := s.recorded[l.ID()]
-			if l.To != m.home || len(sent) == 0 {
+			if l.To != m.Home || len(sent) == 0 {
 				continue
 			}
 			sent = sent[s.rand.IntN(len(sent)):]
@@ -499,28 +499,28 @@ func (s *lossStorm) ghosts(m *machine) []fault {
 			}
 		}
 	}
-	return []fault{
+	return []Fault{
 		{"replay old datagrams", replay},
-		{"replay old datagrams to new processes", func() { m.everywhere(func(m *machine) { m.kill(); m.start() })(); replay() }},
+		{"replay old datagrams to new processes", func() { m.everywhere(func(m *Machine) { m.Kill(); m.Start() })(); replay() }},
 		{"wake the frozen leaders", func() {
 			for _, site := range s.sites {
 				if site.frozen != nil {
-					site.frozen.pause(false)
+					site.frozen.Pause(false)
 				}
 			}
 		}},
-		{"replace its frozen leader", func() { s.thaw(m.home) }},
+		{"replace its frozen leader", func() { s.thaw(m.Home) }},
 	}
 }
 
 // recover keeps everything healed until every outpost serves and makes entries final again.
 func (s *lossStorm) recover() {
 	// A restored replica that has lost power waits for the operator while an old one is about.
-	thawAt := s.sim.Now() + s.upTo(5*time.Second)
+	thawAt := s.Sim.Now() + s.upTo(5*time.Second)
 	// On a lossy link, word of what a peer holds can come well before the entries.
-	lossy, loss := s.anyOutpost(), pick(s.sim, 0, 0.5)
-	s.await(2*time.Minute, "every outpost to recover", func() bool {
-		if s.heal(); s.sim.Now() > thawAt {
+	lossy, loss := s.anyOutpost(), pick(s.Sim, 0, 0.5)
+	s.Await(2*time.Minute, "every outpost to recover", func() bool {
+		if s.Heal(); s.Sim.Now() > thawAt {
 			s.thawAll()
 		} else {
 			s.weather(lossy, func(w *emulator.Weather) { w.Loss = loss })
@@ -533,11 +533,11 @@ func (s *lossStorm) recover() {
 // chooseABranch is the operator's part once an alarm says that backups have been through different restores. A running
 // outpost's branch stands, or else any. The outposts on other branches are restored again, without the backups of those.
 func (s *lossStorm) chooseABranch() {
-	stopped := slices.ContainsFunc(s.machines(), func(m *machine) bool { return s.ledgers[m] != nil && m.process != nil && m.alarmSays(diverged) })
+	stopped := slices.ContainsFunc(s.Machines(), func(m *Machine) bool { return s.ledgers[m] != nil && m.process != nil && m.alarmSays(diverged) })
 	if !stopped || slices.ContainsFunc(s.sites, func(site *site) bool { return site.known == nil }) {
 		return
 	}
-	chosen := pick(s.sim, s.sites...).known
+	chosen := pick(s.Sim, s.sites...).known
 	for _, site := range s.sites {
 		if _, extends := site.known.Lineage.Since(chosen.Lineage.ID()); chosen.Recovering && (extends || !site.known.Recovering) {
 			chosen = site.known
@@ -551,7 +551,7 @@ func (s *lossStorm) chooseABranch() {
 		if site.known != nil && contradicts(site.known) {
 			site.backups = slices.DeleteFunc(site.backups, func(b *backup) bool { return b.has == nil || contradicts(b.has) })
 			site.source = nil
-			s.strike(s.outposts[home][0], []fault{{"give up its branch", func() { s.lose(s.outposts[home][0]) }}})
+			s.strike(s.Outposts[home][0], []Fault{{"give up its branch", func() { s.lose(s.Outposts[home][0]) }}})
 		}
 	}
 }
@@ -561,30 +561,30 @@ func (s *lossStorm) judge() check.Outcome {
 	s.supervised = true
 	s.recover()
 	s.thawAll()
-	s.sim.Run(10 * time.Second) // planned blackouts end
-	s.heal()
+	s.Sim.Run(10 * time.Second) // planned blackouts end
+	s.Heal()
 	s.users.repeatAll()
-	s.await(time.Minute, "every call to be answered", func() bool { return s.unsettled == 0 })
-	s.sim.Run(time.Second)
+	s.Await(time.Minute, "every call to be answered", func() bool { return s.unsettled == 0 })
+	s.Sim.Run(time.Second)
 	for home, site := range s.sites {
 		s.count[home] = site.known.Watermark.Count
 	}
-	s.converge()
+	s.Converge()
 	lineage := s.sites[0].known.Lineage
 	for _, lost := range s.lostOutposts {
 		if _, stands := lineage.Since(lost.lineage.ID()); lost.open && !stands {
 			lost.life.Overruled()
 		}
 	}
-	s.checker.Lineage = lineage
-	outcome, err := s.users.evidence.Settle(s.export(s.outposts[0][0]), lineage.Name)
-	s.must(err)
-	s.finish()
+	s.Checker.Lineage = lineage
+	outcome, err := s.users.evidence.Settle(s.export(s.Outposts[0][0]), lineage.Name)
+	s.Must(err)
+	s.Finish()
 	owed := outcome.Covered
 	for _, site := range s.sites {
 		owed -= site.known.Owed
 	}
-	s.require(owed == 0, "the alarms miss %d of the covers", owed)
+	s.Require(owed == 0, "the alarms miss %d of the covers", owed)
 	s.requireSettled()
 	return outcome
 }

@@ -9,105 +9,105 @@ import (
 )
 
 // elect kills other leaders until m leads.
-func (w *world) elect(m *machine) {
-	w.await(2*time.Minute, "the replica to be elected", func() bool {
-		if leader := w.leader(m.home); leader != nil && leader != m {
-			leader.kill()
-			w.sim.Run(time.Second)
-			leader.start()
-			w.sim.Run(time.Second)
+func (w *World) elect(m *Machine) {
+	w.Await(2*time.Minute, "the replica to be elected", func() bool {
+		if leader := w.Leader(m.Home); leader != nil && leader != m {
+			leader.Kill()
+			w.Sim.Run(time.Second)
+			leader.Start()
+			w.Sim.Run(time.Second)
 		}
-		return w.leader(m.home) == m
+		return w.Leader(m.Home) == m
 	})
 }
 
 // requireDatedNow requires that far dates a payment at the true time.
-func (w *world) requireDatedNow() {
+func (w *World) requireDatedNow() {
 	w.t.Helper()
-	off := w.payLocally(far).AcceptedAt.Sub(w.missionTime())
-	w.require(off.Abs() < 3*time.Minute, "a payment is dated %v from the true time", off)
+	off := w.payLocally(Far).AcceptedAt.Sub(w.missionTime())
+	w.Require(off.Abs() < 3*time.Minute, "a payment is dated %v from the true time", off)
 }
 
 func TestOneReplicasClockNeverMovesTheOutposts(t *testing.T) {
 	t.Parallel()
-	for name, mislead := range map[string]func(w *world, m *machine){
-		"its uptime jumps by a year":        func(_ *world, m *machine) { m.uptimeOffset = decade / 10 },
-		"its uptime jumps by half an hour":  func(_ *world, m *machine) { m.uptimeOffset = 30 * time.Minute },
-		"its uptime jumps while it leads":   func(w *world, m *machine) { w.elect(m); m.uptimeOffset = decade / 10 },
-		"it restarts with a year of uptime": func(_ *world, m *machine) { m.kill(); m.uptimeOffset = decade / 10; m.start() },
-		"it sleeps through a leap, and reads of it in two steps": func(w *world, m *machine) {
-			m.pause(true)
-			m.everywhere(func(m *machine) { m.clockOffset = 70 * time.Minute })()
-			w.sim.Run(w.net.Wall(20 * time.Minute))
-			m.pause(false)
-			w.sim.Run(time.Second)
-			m.everywhere(func(m *machine) { m.clockOffset = 0 })()
+	for name, mislead := range map[string]func(w *World, m *Machine){
+		"its uptime jumps by a year":        func(_ *World, m *Machine) { m.uptimeOffset = decade / 10 },
+		"its uptime jumps by half an hour":  func(_ *World, m *Machine) { m.uptimeOffset = 30 * time.Minute },
+		"its uptime jumps while it leads":   func(w *World, m *Machine) { w.elect(m); m.uptimeOffset = decade / 10 },
+		"it restarts with a year of uptime": func(_ *World, m *Machine) { m.Kill(); m.uptimeOffset = decade / 10; m.Start() },
+		"it sleeps through a leap, and reads of it in two steps": func(w *World, m *Machine) {
+			m.Pause(true)
+			m.everywhere(func(m *Machine) { m.clockOffset = 70 * time.Minute })()
+			w.Sim.Run(w.Net.Wall(20 * time.Minute))
+			m.Pause(false)
+			w.Sim.Run(time.Second)
+			m.everywhere(func(m *Machine) { m.clockOffset = 0 })()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			w.sim.Run(2 * time.Second)
-			_, second, _ := w.roles(far)
+			w := CalmWorld(t)
+			w.Sim.Run(2 * time.Second)
+			_, second, _ := w.Roles(Far)
 			mislead(w, second)
-			w.sim.Run(time.Second)
+			w.Sim.Run(time.Second)
 			w.elect(second)
 			w.requireDatedNow()
-			w.finish()
+			w.Finish()
 		})
 	}
 }
 
 func TestALoneReplicaTrustsNoUptimeThatItsWallClockContradicts(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(2, 1, func() time.Duration { return lightTime }))
-	for _, m := range w.machines() {
-		m.start()
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(2, 1, func() time.Duration { return lightTime }))
+	for _, m := range w.Machines() {
+		m.Start()
 	}
-	w.sim.Run(5 * time.Second)
-	m := w.outposts[far][0]
-	m.kill()
+	w.Sim.Run(5 * time.Second)
+	m := w.Outposts[Far][0]
+	m.Kill()
 	m.uptimeOffset = decade / 10
-	m.start()
+	m.Start()
 	w.requireDatedNow()
 }
 
 func TestASurvivorsClockOutlastsAPowerCut(t *testing.T) {
-	w := calmWorld(t)
-	w.blackout(far, true)
-	survivor, second, last := w.roles(far)
-	second.cutPower()
-	last.cutPower()
-	w.sim.Run(w.net.Wall(90 * time.Minute))
-	second.start() // it can't vote yet, so no reading is committed
-	w.await(5*time.Second, "the clocks to agree", func() bool {
-		w.sim.Run(time.Second)
-		return second.replica.Now().Sub(survivor.replica.Now()).Abs() < time.Minute
+	w := CalmWorld(t)
+	w.Blackout(Far, true)
+	survivor, second, last := w.Roles(Far)
+	second.CutPower()
+	last.CutPower()
+	w.Sim.Run(w.Net.Wall(90 * time.Minute))
+	second.Start() // it can't vote yet, so no reading is committed
+	w.Await(5*time.Second, "the clocks to agree", func() bool {
+		w.Sim.Run(time.Second)
+		return second.Replica.Now().Sub(survivor.Replica.Now()).Abs() < time.Minute
 	})
-	last.start()
+	last.Start()
 	w.elect(second)
 	w.requireDatedNow()
 }
 
 func TestAReplicaWithAnEmptyDiskRaisesNoClockAlarm(t *testing.T) {
 	w := startWithClocks(t, quarter, quarter)
-	w.sim.Run(3 * time.Second)
-	_, second, last := w.roles(far)
-	second.kill()
-	last.kill()
-	second.wipe()
-	second.start()
-	w.sim.Run(2 * time.Second)
-	w.require(!second.alarmed(replica.AlarmClock), "the alarms are %v", second.own().Alarms)
+	w.Sim.Run(3 * time.Second)
+	_, second, last := w.Roles(Far)
+	second.Kill()
+	last.Kill()
+	second.Wipe()
+	second.Start()
+	w.Sim.Run(2 * time.Second)
+	w.Require(!second.Alarmed(replica.AlarmClock), "the alarms are %v", second.Own().Alarms)
 }
 
 func TestOneSlowClockOfTwoMovesNothing(t *testing.T) {
-	w := calmWorld(t)
-	w.blackout(far, true)
-	slow, _, last := w.roles(far)
-	last.kill()
+	w := CalmWorld(t)
+	w.Blackout(Far, true)
+	slow, _, last := w.Roles(Far)
+	last.Kill()
 	slow.clockOffset = -240 * time.Hour
-	w.sim.Run(10 * time.Second)
-	tokens, clock := slow.replica.Wall().Sub(w.missionTime()), slow.replica.Now().Sub(w.missionTime())
-	w.require(tokens.Abs() < time.Second && clock.Abs() < time.Second, "the time of tokens is off by %v, and the clock by %v", tokens, clock)
-	w.require(!slow.alarmed(replica.AlarmClock), "the alarms are %v", slow.own().Alarms)
+	w.Sim.Run(10 * time.Second)
+	tokens, clock := slow.Replica.Wall().Sub(w.missionTime()), slow.Replica.Now().Sub(w.missionTime())
+	w.Require(tokens.Abs() < time.Second && clock.Abs() < time.Second, "the time of tokens is off by %v, and the clock by %v", tokens, clock)
+	w.Require(!slow.Alarmed(replica.AlarmClock), "the alarms are %v", slow.Own().Alarms)
 }

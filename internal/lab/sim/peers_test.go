@@ -10,66 +10,15 @@ import (
 	"meridian.example/meridian/internal/base/loop"
 	"meridian.example/meridian/internal/base/network"
 	"meridian.example/meridian/internal/ledger"
-	"meridian.example/meridian/internal/replica/health"
-	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
-// wiring is what is wrong between a machine and its outpost's other replicas.
-type wiring struct {
-	// rate, if set, is the bytes a second of each of its connections for entries or snapshots, both ways.
-	rate int
-	// apart is a peer that it can't reach, and that can't reach it.
-	apart *machine
-	// from has the connections to it, by slot and lane.
-	from [9][raftgroup.Lanes]connection
-}
-
-// connection says until when it is busy, and until when with a message of several packets.
-type connection struct{ busy, long time.Duration }
-
-// queue gives how long a message takes to get through a narrow connection, behind those before it.
-func (m *machine) queue(peer *machine, lane raftgroup.Lane, size int) time.Duration {
-	const packet = 1400
-	rate, now := max(m.wiring.rate, peer.wiring.rate), m.w.sim.Now()
-	if rate == 0 || lane == raftgroup.LaneControl {
-		return 0
-	}
-	c := &peer.wiring.from[m.slot][lane]
-	if c.busy = max(c.busy, now) + time.Duration(size)*time.Second/time.Duration(rate); size > packet {
-		c.long = c.busy
-	}
-	return c.busy - now
-}
-
-// Arriving implements raftgroup.ArrivalCounter.
-func (p port) Arriving(from int, lane raftgroup.Lane) uint64 {
-	return uint64(min(p.from.w.sim.Now(), p.from.wiring.from[from][lane].long))
-}
-
-// measuredPort tells what a real transport learns from the kernel.
-type measuredPort struct{ port }
-
-func (measuredPort) Packets(int) health.Packets { return health.Packets{} }
-
-func (p measuredPort) Backlog(to int) health.Backlog {
-	m := p.from
-	return health.Backlog{Wait: max(m.w.outposts[m.home][to].wiring.from[m.slot][raftgroup.LaneLog].busy-m.w.sim.Now(), 0)}
-}
-
-func (p port) transport() raftgroup.Transport {
-	if p.from.w.measured {
-		return measuredPort{p}
-	}
-	return p
-}
-
 // peerFaults each leave a majority of m's outpost well.
-func (s *storm) peerFaults(m *machine) []fault {
-	longest, rate, delay := pick(s.sim, 600, 1400, 9000), pick(s.sim, 10<<10, 100<<10, 1<<20), pick(s.sim, 20*ms, 150*ms, 700*ms)
-	followers := slices.DeleteFunc(slices.Clone(s.outposts[m.home]), func(o *machine) bool { return o == s.leader(m.home) })
+func (s *Storm) peerFaults(m *Machine) []Fault {
+	longest, rate, delay := pick(s.Sim, 600, 1400, 9000), pick(s.Sim, 10<<10, 100<<10, 1<<20), pick(s.Sim, 20*ms, 150*ms, 700*ms)
+	followers := slices.DeleteFunc(slices.Clone(s.Outposts[m.Home]), func(o *Machine) bool { return o == s.Leader(m.Home) })
 	first := s.rand.IntN(len(followers))
 	a, b := followers[first], followers[(first+1)%len(followers)]
-	return []fault{
+	return []Fault{
 		{fmt.Sprint("its messages of over ", longest, " bytes are lost"), func() { m.longest = longest }},
 		{fmt.Sprint("its connections carry ", rate, " bytes a second"), func() { m.wiring.rate = rate }},
 		{fmt.Sprint("it sends ", delay, " late"), func() { m.sendDelay = delay }},
@@ -78,29 +27,29 @@ func (s *storm) peerFaults(m *machine) []fault {
 }
 
 // rebootUnreadable cuts the power of m or of its whole outpost. One of m's files then has a bad sector.
-func (s *storm) rebootUnreadable(m *machine) fault {
-	rebooted := pick(s.sim, []*machine{m}, s.outposts[m.home])
-	return fault{fmt.Sprint("a bad sector, and power loss at ", rebooted), func() {
+func (s *Storm) rebootUnreadable(m *Machine) Fault {
+	rebooted := pick(s.Sim, []*Machine{m}, s.Outposts[m.Home])
+	return Fault{fmt.Sprint("a bad sector, and power loss at ", rebooted), func() {
 		s.noteHarm(m, true)
 		for _, each := range rebooted {
-			each.cutPower()
+			each.CutPower()
 		}
 		if files := m.files(dataDir); len(files) > 0 {
-			m.badSector(pick(s.sim, pick(s.sim, files...), dataDir+"/snapshot"))
+			m.badSector(pick(s.Sim, pick(s.Sim, files...), dataDir+"/snapshot"))
 		}
 		for _, each := range rebooted {
-			each.start()
+			each.Start()
 		}
 	}}
 }
 
 // eachPeerSeed runs a tenth as many seeds as the other storms, and none of theirs.
-func eachPeerSeed(t *testing.T, run func(*testing.T, variant)) {
+func eachPeerSeed(t *testing.T, run func(*testing.T, Variant)) {
 	const own = 1 << 32
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			run(t, variant{own + seed, network.DefaultSpeed})
+			run(t, Variant{own + seed, network.DefaultSpeed})
 		})
 	}
 }
@@ -108,10 +57,10 @@ func eachPeerSeed(t *testing.T, run func(*testing.T, variant)) {
 // TestFaultsBetweenReplicas adds to the storm messages that are lost by size, narrow and slow connections, cuts between
 // followers, and files that can't be read after a reboot.
 func TestFaultsBetweenReplicas(t *testing.T) {
-	eachPeerSeed(t, func(t *testing.T, v variant) {
-		var w *world
-		runStorm(t, v, func(s *storm, m *machine) []fault {
-			w, s.measured = s.world, true
+	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		var w *World
+		RunStorm(t, v, func(s *Storm, m *Machine) []Fault {
+			w, s.measured = s.World, true
 			if !s.mayHarm(m) {
 				return s.peerFaults(m)
 			}
@@ -123,29 +72,29 @@ func TestFaultsBetweenReplicas(t *testing.T) {
 
 // TestAWellMajorityServes leaves each of the faults in place, under load, until the outpost has taken payments in spite of it.
 func TestAWellMajorityServes(t *testing.T) {
-	eachPeerSeed(t, func(t *testing.T, v variant) {
-		sim := loop.NewSim(v.seed)
-		w := newWorld(t, sim, smallNetwork(3, pick(sim, 3, 3, 5), func() time.Duration { return lightTime }))
-		s := &storm{world: w}
+	eachPeerSeed(t, func(t *testing.T, v Variant) {
+		sim := loop.NewSim(v.Seed)
+		w := NewWorld(t, sim, SmallNetwork(3, pick(sim, 3, 3, 5), func() time.Duration { return lightTime }))
+		s := &Storm{World: w}
 		w.measured = true
-		w.heal()
-		w.watch()
+		w.Heal()
+		w.Watch()
 		for i := range 4 {
 			w.requireEveryReplicaReady()
-			leader, follower, _ := w.roles(far)
+			leader, follower, _ := w.Roles(Far)
 			m := pick(sim, leader, leader, follower)
-			stop := w.load(100)
-			w.sim.Run(w.upTo(300 * ms))
+			stop := w.Load(100)
+			w.Sim.Run(w.upTo(300 * ms))
 			s.strike(m, s.peerFaults(m)[i:i+1])
-			w.sim.Run(w.upTo(2 * time.Second))
+			w.Sim.Run(w.upTo(2 * time.Second))
 			for range 3 {
-				c := w.submit(w.bulk(far, 500))
-				w.await(15*time.Second, "a batch to be answered", func() bool { return c.answers != nil })
+				c := w.Submit(w.Bulk(Far, 500))
+				w.Await(15*time.Second, "a batch to be answered", func() bool { return c.Answers != nil })
 			}
 			stop()
-			w.heal()
+			w.Heal()
 		}
-		w.finish()
+		w.Finish()
 		w.requireEveryReplicaReady()
 	})
 }
@@ -153,36 +102,36 @@ func TestAWellMajorityServes(t *testing.T) {
 // No follower gets the whole log in the second that a hand-over has, and more is appended whenever one is given up.
 func TestALeaderThatCannotSendItsLogInTimeIsReplaced(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), smallNetwork(3, 3, func() time.Duration { return lightTime }))
+	w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
 	w.measured = true
-	w.heal()
+	w.Heal()
 	w.payEverywhere()
-	narrow, _, _ := w.roles(far)
+	narrow, _, _ := w.Roles(Far)
 	narrow.wiring.rate = 10 << 10
-	stop := w.load(100)
+	stop := w.Load(100)
 	for range 4 {
-		w.submit(w.bulk(far, 500))
+		w.Submit(w.Bulk(Far, 500))
 	}
-	w.await(8*time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != narrow })
-	w.settle(far)
+	w.Await(8*time.Second, "another leader", func() bool { return w.Leader(Far) != nil && w.Leader(Far) != narrow })
+	w.Settle(Far)
 	stop()
-	w.finish()
+	w.Finish()
 }
 
 // requireEveryReplicaReady waits for a moment at which all replicas vote, follow one leader, and have applied all that it had committed.
-func (w *world) requireEveryReplicaReady() {
+func (w *World) requireEveryReplicaReady() {
 	w.t.Helper()
-	for _, all := range w.outposts {
-		leader, _, _ := w.roles(all[0].home)
-		commit := leader.replica.Group().Status().Commit
-		w.await(30*time.Second, "every replica to vote and catch up", func() bool {
-			leader := w.leader(all[0].home)
-			return leader != nil && !slices.ContainsFunc(all, func(m *machine) bool {
+	for _, all := range w.Outposts {
+		leader, _, _ := w.Roles(all[0].Home)
+		commit := leader.Replica.Group().Status().Commit
+		w.Await(30*time.Second, "every replica to vote and catch up", func() bool {
+			leader := w.Leader(all[0].Home)
+			return leader != nil && !slices.ContainsFunc(all, func(m *Machine) bool {
 				if !m.votes() {
 					return true
 				}
-				s := m.replica.Group().Status()
-				return s.Leader != leader.slot || !s.HasMajority || s.Applied < commit
+				s := m.Replica.Group().Status()
+				return s.Leader != leader.Slot || !s.HasMajority || s.Applied < commit
 			})
 		})
 	}
@@ -191,14 +140,14 @@ func (w *world) requireEveryReplicaReady() {
 // A starved outpost answers later than its callers wait, so they send their batches again. It keeps every copy, and
 // journal/bugs/n6-starved-outpost-collapses.md shows what that does on real processes.
 func TestKnownIssueRetriesOfOneBatchFillAStarvedLeadersQueue(t *testing.T) {
-	w := calmWorld(t)
-	leader, _, _ := w.roles(far)
-	for _, m := range w.outposts[far] {
+	w := CalmWorld(t)
+	leader, _, _ := w.Roles(Far)
+	for _, m := range w.Outposts[Far] {
 		m.hang("apply")
 	}
-	batch := w.bulk(far, 4000)
+	batch := w.Bulk(Far, 4000)
 	for range 60 {
-		leader.replica.SubmitAsync(batch, func(ledger.Receipt, error) {})
+		leader.Replica.SubmitAsync(batch, func(ledger.Receipt, error) {})
 	}
-	knowntest.ExpectFailure(t, !leader.replica.Overloaded(), "copies of one batch leave no room for any other payment")
+	knowntest.ExpectFailure(t, !leader.Replica.Overloaded(), "copies of one batch leave no room for any other payment")
 }

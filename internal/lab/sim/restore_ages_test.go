@@ -8,16 +8,16 @@ import (
 )
 
 func TestTheOutageBeforeARestoreFromPeersAgesNoPayment(t *testing.T) {
-	w := calmWorld(t)
-	paid := w.payLocally(far).AcceptedAt
-	w.converge()
-	w.destroy(far)
+	w := CalmWorld(t)
+	paid := w.payLocally(Far).AcceptedAt
+	w.Converge()
+	w.destroy(Far)
 	w.pass(30 * time.Minute)
 	w.rebuildFar(nil)
-	w.converge()
+	w.Converge()
 	var search ledger.Search
-	l := w.ledgerOf(w.leader(far))
+	l := w.ledgerOf(w.Leader(Far))
 	l.Recent(&search, w.missionTime(), 10*time.Minute)
-	w.require(search.Since <= paid, "the last ten minutes of service begin %v after the last payment", search.Since.Sub(paid))
-	w.require(paid.Sub(search.Since) < 10*time.Minute, "the last ten minutes of service begin %v before the last payment", paid.Sub(search.Since))
+	w.Require(search.Since <= paid, "the last ten minutes of service begin %v after the last payment", search.Since.Sub(paid))
+	w.Require(paid.Sub(search.Since) < 10*time.Minute, "the last ten minutes of service begin %v before the last payment", paid.Sub(search.Since))
 }

@@ -13,7 +13,7 @@ import (
 
 // dateAfterLosing has far show a quiet period as final after every backup, loses some outposts, and restores them
 // on machines whose clocks are behind. It gives how long after that period far dates its next payment.
-func (w *world) dateAfterLosing(lost ...entry.Outpost) time.Duration {
+func (w *World) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 	w.opened = nil
 	backups := map[entry.Outpost]*vfs.MemFS{}
 	for _, home := range lost {
@@ -21,31 +21,31 @@ func (w *world) dateAfterLosing(lost ...entry.Outpost) time.Duration {
 	}
 	w.pass(20 * time.Minute)
 	closed := w.missionTime().Add(-3 * lightTime)
-	coverage, err := w.ledgerOf(w.leader(far)).Coverage(closed, nil)
-	w.require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
+	coverage, err := w.ledgerOf(w.Leader(Far)).Coverage(closed, nil)
+	w.Require(err == nil && coverage.Final, "the period is not final: %+v, %v", coverage, err)
 	for _, home := range lost {
 		w.destroy(home)
-		for _, m := range w.outposts[home] {
+		for _, m := range w.Outposts[home] {
 			m.clockOffset = -2 * time.Hour
 		}
 	}
 	for _, home := range lost {
 		w.restore(home, backups[home], ledger.Restore{})
 	}
-	l := w.inspect(w.leader(far))
-	w.require(w.sim.RunUntil(time.Minute, l.Serves), "far doesn't serve")
-	paid, err := l.Payment(far, w.payUnchecked(far, w.bulk(far, 1)).Number)
-	w.must(err)
+	l := w.inspect(w.Leader(Far))
+	w.Require(w.Sim.RunUntil(time.Minute, l.Serves), "far doesn't serve")
+	paid, err := l.Payment(Far, w.payUnchecked(Far, w.Bulk(Far, 1)).Number)
+	w.Must(err)
 	return paid.Row.AcceptedAt.Sub(closed)
 }
 
 func TestOneSurvivorKeepsNewPaymentsOutOfFinalPeriods(t *testing.T) {
-	if after := calmWorld(t).dateAfterLosing(near, far); after <= 0 {
+	if after := CalmWorld(t).dateAfterLosing(Near, Far); after <= 0 {
 		t.Errorf("the payment is dated %v before the period's end", -after)
 	}
 }
 
 func TestKnownIssueAPaymentEntersAPeriodThatOnlyLostOutpostsKnewAsFinal(t *testing.T) {
-	after := calmWorld(t).dateAfterLosing(near, far, third)
+	after := CalmWorld(t).dateAfterLosing(Near, Far, Third)
 	knowntest.ExpectFailure(t, after > 0, "the payment is dated %v before the period's end", -after)
 }

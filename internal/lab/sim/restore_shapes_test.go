@@ -25,38 +25,38 @@ func shortened(outposts int, delay time.Duration) *network.Network {
 }
 
 // busyWorld is a network in which every outpost has settled some payments, past the checker.
-func busyWorld(t *testing.T, net *network.Network, rows int) *world {
+func busyWorld(t *testing.T, net *network.Network, rows int) *World {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), net)
-	w.heal()
+	w := NewWorld(t, loop.NewSim(1), net)
+	w.Heal()
 	w.opened = nil
-	w.sim.Run(time.Second)
+	w.Sim.Run(time.Second)
 	w.payUncheckedEverywhere(rows)
 	return w
 }
 
-func (w *world) payUncheckedEverywhere(rows int) {
-	for home := range entry.Outpost(len(w.outposts)) {
-		w.payUnchecked(home, w.bulk(home, rows))
+func (w *World) payUncheckedEverywhere(rows int) {
+	for home := range entry.Outpost(len(w.Outposts)) {
+		w.payUnchecked(home, w.Bulk(home, rows))
 	}
-	w.converge()
+	w.Converge()
 }
 
 // roundTrips restores an outpost, and gives how many round trips to its farthest peer that took.
-func (w *world) roundTrips(home entry.Outpost, backup *vfs.MemFS) float64 {
+func (w *World) roundTrips(home entry.Outpost, backup *vfs.MemFS) float64 {
 	var farthest time.Duration
-	for peer := range entry.Outpost(len(w.outposts)) {
-		farthest = max(farthest, w.net.LightTime(home, peer)+w.net.LightTime(peer, home))
+	for peer := range entry.Outpost(len(w.Outposts)) {
+		farthest = max(farthest, w.Net.LightTime(home, peer)+w.Net.LightTime(peer, home))
 	}
 	w.destroy(home)
-	w.sim.Run(5 * time.Second)
-	began := w.sim.Now()
+	w.Sim.Run(5 * time.Second)
+	began := w.Sim.Now()
 	w.restore(home, backup, ledger.Restore{})
-	w.await(10*w.net.Wall(farthest), "the restore", func() bool {
-		w.sim.Run(200 * ms)
-		return w.leader(home) != nil && len(w.leader(home).own().Alarms) == 0
+	w.Await(10*w.Net.Wall(farthest), "the restore", func() bool {
+		w.Sim.Run(200 * ms)
+		return w.Leader(home) != nil && len(w.Leader(home).Own().Alarms) == 0
 	})
-	return float64(w.net.Mission(w.sim.Now()-began)) / float64(farthest)
+	return float64(w.Net.Mission(w.Sim.Now()-began)) / float64(farthest)
 }
 
 // Whatever a restored outpost refuses comes again a round trip later, so nothing that it needs may be refused.
@@ -69,16 +69,16 @@ func TestARestoreTakesTwoRoundTrips(t *testing.T) {
 			var backup *vfs.MemFS
 			if from == "a backup" {
 				var err error
-				backup, _, err = w.outposts[network.Mars][0].backUp(raftgroup.Export)
-				w.must(err)
+				backup, _, err = w.Outposts[network.Mars][0].backUp(raftgroup.Export)
+				w.Must(err)
 			}
 			if from == "peers again" {
 				w.roundTrips(network.Mars, nil)
-				w.sim.Run(w.net.Wall(10 * time.Minute))
+				w.Sim.Run(w.Net.Wall(10 * time.Minute))
 			}
 			w.payUncheckedEverywhere(5000)
 			trips := w.roundTrips(network.Mars, backup)
-			w.require(trips < most, "it took %.2f round trips", trips)
+			w.Require(trips < most, "it took %.2f round trips", trips)
 			w.requireOneLedger()
 		})
 	}
@@ -121,7 +121,7 @@ func restoreOneAndThenTwo(t *testing.T, net *network.Network) {
 			w.restore(home, nil, ledger.Restore{})
 		}
 		for _, home := range lost {
-			w.require(w.recovered(home).Recovered == w.count[home], "entries were lost")
+			w.Require(w.recovered(home).Recovered == w.count[home], "entries were lost")
 		}
 		w.payUncheckedEverywhere(5)
 	}
@@ -138,29 +138,29 @@ func TestAClosingOutlivesAPowerCutInEachPhase(t *testing.T) {
 		"decided":  func(s *ledger.Summary) bool { return len(s.Lineage) > 0 },
 	}
 	for phase, reached := range phases {
-		for role, home := range map[string]entry.Outpost{"the closer": far, "a survivor": near} {
+		for role, home := range map[string]entry.Outpost{"the closer": Far, "a survivor": Near} {
 			t.Run(role+" has "+phase, func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(t, loop.NewSim(1), smallNetwork(3, 3, func() time.Duration { return lightTime }))
-				w.options.Ledger.SnapshotWork = 1 // so that what a snapshot lacks can't come back from the log
-				w.heal()
-				w.watch()
-				w.wait(w.submit(w.bulk(far, 5000)))
+				w := NewWorld(t, loop.NewSim(1), SmallNetwork(3, 3, func() time.Duration { return lightTime }))
+				w.Options.Ledger.SnapshotWork = 1 // so that what a snapshot lacks can't come back from the log
+				w.Heal()
+				w.Watch()
+				w.Wait(w.Submit(w.Bulk(Far, 5000)))
 				w.payEverywhere()
-				w.converge()
-				w.destroy(far)
-				w.restore(far, nil, ledger.Restore{})
-				l := w.inspect(w.leader(home))
-				w.await(time.Minute, "the phase", func() bool { return reached(l.Summary()) })
-				w.sim.Run(100 * ms)
-				for _, m := range w.outposts[home] {
-					m.cutPower()
+				w.Converge()
+				w.destroy(Far)
+				w.restore(Far, nil, ledger.Restore{})
+				l := w.inspect(w.Leader(home))
+				w.Await(time.Minute, "the phase", func() bool { return reached(l.Summary()) })
+				w.Sim.Run(100 * ms)
+				for _, m := range w.Outposts[home] {
+					m.CutPower()
 				}
-				w.revive(home)
-				w.sim.Run(time.Second)
-				w.require(w.recovered(far).Recovered == w.count[far], "entries were lost")
-				w.wait(w.pay(w.richAccount(far), w.richAccount(near), 4321)) // unlike any payment whose key was lost
-				w.finish()
+				w.Revive(home)
+				w.Sim.Run(time.Second)
+				w.Require(w.recovered(Far).Recovered == w.count[Far], "entries were lost")
+				w.Wait(w.Pay(w.RichAccount(Far), w.RichAccount(Near), 4321)) // unlike any payment whose key was lost
+				w.Finish()
 			})
 		}
 	}
@@ -171,53 +171,53 @@ func TestDisksThatMissedAnotherOutpostsRestoreHalt(t *testing.T) {
 	t.Parallel()
 	for _, when := range []string{"before it", "before its end"} {
 		t.Run(when, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			w.opened = nil
-			w.destroy(third)
-			w.restore(third, nil, ledger.Restore{})
+			w.destroy(Third)
+			w.restore(Third, nil, ledger.Restore{})
 			if when == "before its end" {
-				l := w.inspect(w.leader(far))
-				w.await(time.Minute, "far to accept", func() bool { return l.Summary().Answer.Accepted != nil })
+				l := w.inspect(w.Leader(Far))
+				w.Await(time.Minute, "far to accept", func() bool { return l.Summary().Answer.Accepted != nil })
 			}
 			var images []*vfs.MemFS
-			for _, m := range w.outposts[far] {
+			for _, m := range w.Outposts[Far] {
 				images = append(images, m.copyDisk())
 			}
-			w.recovered(third)
+			w.recovered(Third)
 			if when == "before its end" { // it might have accepted the closing, so only its stream gives it away
-				w.payUnchecked(far, w.fromFar(5))
+				w.payUnchecked(Far, w.fromFar(5))
 			}
-			w.converge()
-			w.sim.Run(20 * time.Second)
-			for slot, m := range w.outposts[far] {
-				m.cutPower()
+			w.Converge()
+			w.Sim.Run(20 * time.Second)
+			for slot, m := range w.Outposts[Far] {
+				m.CutPower()
 				m.disk = images[slot]
-				m.start()
+				m.Start()
 			}
-			w.await(5*time.Second, "it to halt", func() bool { return w.leader(far) != nil && w.leader(far).alarmed(replica.AlarmFork) })
-			_, err := w.offer(far, w.fromFar(6))
-			w.require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
+			w.Await(5*time.Second, "it to halt", func() bool { return w.Leader(Far) != nil && w.Leader(Far).Alarmed(replica.AlarmFork) })
+			_, err := w.offer(Far, w.fromFar(6))
+			w.Require(errors.Is(err, replica.ErrHalted), "it answered: %v", err)
 
-			w.destroy(far)
-			w.restore(far, nil, ledger.Restore{})
-			for _, m := range w.machines() { // its watermarks may have raised the alarm at its peers too
-				w.await(time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.own().Alarms) == 0 })
+			w.destroy(Far)
+			w.restore(Far, nil, ledger.Restore{})
+			for _, m := range w.Machines() { // its watermarks may have raised the alarm at its peers too
+				w.Await(time.Minute, m.String()+" to be rid of its alarms", func() bool { return m.votes() && len(m.Own().Alarms) == 0 })
 			}
-			w.require(w.recovered(far).Recovered == w.count[far], "entries were lost")
+			w.Require(w.recovered(Far).Recovered == w.count[Far], "entries were lost")
 			w.requireOneLedger()
 		})
 	}
 }
 
 func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
-	w := calmWorld(t)
-	for _, m := range w.outposts[near] {
+	w := CalmWorld(t)
+	for _, m := range w.Outposts[Near] {
 		m.diskFree = full
 	}
-	w.await(10*time.Second, "the alarm", func() bool { return w.leader(near) != nil && w.leader(near).alarmed(replica.AlarmDisk) })
-	issued := w.count[far]
-	w.require(w.rebuildFar(nil).Recovered == issued, "entries were lost")
-	for _, m := range w.outposts[near] {
+	w.Await(10*time.Second, "the alarm", func() bool { return w.Leader(Near) != nil && w.Leader(Near).Alarmed(replica.AlarmDisk) })
+	issued := w.count[Far]
+	w.Require(w.rebuildFar(nil).Recovered == issued, "entries were lost")
+	for _, m := range w.Outposts[Near] {
 		m.diskFree = roomy
 	}
 	w.requireOneLedger()
@@ -226,37 +226,37 @@ func TestASurvivorWithFullDisksTakesPartInAClosing(t *testing.T) {
 // A leader that has never heard from one of its followers can't tell which release that follower runs.
 // The outpost's replicated format shows it.
 func TestARestoreDoesNotWaitForASurvivorsDeadReplica(t *testing.T) {
-	w := calmWorld(t)
-	for _, m := range w.outposts[near] {
-		m.kill()
+	w := CalmWorld(t)
+	for _, m := range w.Outposts[Near] {
+		m.Kill()
 	}
-	for _, m := range w.outposts[near][1:] {
-		m.start()
+	for _, m := range w.Outposts[Near][1:] {
+		m.Start()
 	}
-	w.sim.Run(5 * time.Second)
-	w.destroy(far)
-	w.restore(far, nil, ledger.Restore{})
-	w.await(10*time.Second, "the restore", func() bool { return !w.leader(far).alarmed(replica.AlarmRecovering) })
+	w.Sim.Run(5 * time.Second)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{})
+	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmRecovering) })
 	w.requireOneLedger()
 }
 
 // After a restart, a peer knows the last life's rank only from its links' cursor, and must still tell the next life of it.
 func TestRestoreWithAClockThatWentBackAfterThePeersRestart(t *testing.T) {
-	w := calmWorld(t)
-	w.destroy(far)
-	w.restore(far, nil, ledger.Restore{Rank: 1 << 40})
-	w.recovered(far)
-	w.sim.Run(2 * time.Second)
-	w.destroy(far)
-	w.sim.Run(2 * time.Second)
-	for _, m := range w.machines() {
-		m.kill()
+	w := CalmWorld(t)
+	w.destroy(Far)
+	w.restore(Far, nil, ledger.Restore{Rank: 1 << 40})
+	w.recovered(Far)
+	w.Sim.Run(2 * time.Second)
+	w.destroy(Far)
+	w.Sim.Run(2 * time.Second)
+	for _, m := range w.Machines() {
+		m.Kill()
 	}
-	w.sim.Run(2 * time.Second)
-	w.revive(near)
-	w.revive(third)
-	w.sim.Run(2 * time.Second)
-	w.restore(far, nil, ledger.Restore{Rank: 5})
-	w.await(10*time.Second, "the restore", func() bool { return !w.leader(far).alarmed(replica.AlarmRecovering) })
+	w.Sim.Run(2 * time.Second)
+	w.Revive(Near)
+	w.Revive(Third)
+	w.Sim.Run(2 * time.Second)
+	w.restore(Far, nil, ledger.Restore{Rank: 5})
+	w.Await(10*time.Second, "the restore", func() bool { return !w.Leader(Far).Alarmed(replica.AlarmRecovering) })
 	w.requireOneLedger()
 }

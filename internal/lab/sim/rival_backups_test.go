@@ -19,117 +19,117 @@ import (
 
 // rivalBackups gives the backups of a calm network, and two that differ: far's last
 // disk, with a tail that was never committed, and near's backup, with what far committed in its place.
-func (w *world) rivalBackups(tail, committed int) (before []*vfs.MemFS, lastDisk, reference *vfs.MemFS) {
+func (w *World) rivalBackups(tail, committed int) (before []*vfs.MemFS, lastDisk, reference *vfs.MemFS) {
 	w.opened = nil
-	w.converge()
+	w.Converge()
 	before = w.backUpAll()
-	deposed := w.depose(w.bulk(far, tail))
-	w.payUnchecked(far, w.bulk(far, committed))
-	w.await(10*time.Second, "near to hold them", func() bool { return w.heldAt(near, far) == w.count[far] })
-	reference = w.backUp(near)
+	deposed := w.depose(w.Bulk(Far, tail))
+	w.payUnchecked(Far, w.Bulk(Far, committed))
+	w.Await(10*time.Second, "near to hold them", func() bool { return w.heldAt(Near, Far) == w.count[Far] })
+	reference = w.backUp(Near)
 	return before, w.salvageLastDisk(deposed), reference
 }
 
 // farChain is the chain of far's stream at a count, as an outpost holds it.
-func (w *world) farChain(at entry.Outpost, count entry.Number) [16]byte {
-	view := w.ledgerOf(w.leader(at)).Summary().View
-	w.require(view.Count(far) >= count, "only %d of %d entries are held", view.Count(far), count)
-	chain, err := view.Chain(far, count)
-	w.must(err)
+func (w *World) farChain(at entry.Outpost, count entry.Number) [16]byte {
+	view := w.ledgerOf(w.Leader(at)).Summary().View
+	w.Require(view.Count(Far) >= count, "only %d of %d entries are held", view.Count(Far), count)
+	chain, err := view.Chain(Far, count)
+	w.Must(err)
 	return chain
 }
 
-func eachRivalry(t *testing.T, test func(w *world, tail, committed int)) {
+func eachRivalry(t *testing.T, test func(w *World, tail, committed int)) {
 	t.Parallel()
 	for _, c := range []struct{ tail, committed int }{{5, 5}, {40, 3}, {5, 40}} {
-		t.Run(fmt.Sprintf("a tail of %d against %d", c.tail, c.committed), func(t *testing.T) { test(calmWorld(t), c.tail, c.committed) })
+		t.Run(fmt.Sprintf("a tail of %d against %d", c.tail, c.committed), func(t *testing.T) { test(CalmWorld(t), c.tail, c.committed) })
 	}
 }
 
 func TestAnotherOutpostsBackupBeatsAnUncommittedTail(t *testing.T) {
-	eachRivalry(t, func(w *world, tail, committed int) {
+	eachRivalry(t, func(w *World, tail, committed int) {
 		backups, lastDisk, reference := w.rivalBackups(tail, committed)
-		count := w.count[far]
-		acknowledged := w.farChain(near, count)
-		backups[far], backups[near] = lastDisk, reference
+		count := w.count[Far]
+		acknowledged := w.farChain(Near, count)
+		backups[Far], backups[Near] = lastDisk, reference
 		w.rebuildAll(backups)
-		w.require(w.farChain(far, count) == acknowledged, "acknowledged payments gave way to the tail")
+		w.Require(w.farChain(Far, count) == acknowledged, "acknowledged payments gave way to the tail")
 	})
 }
 
 // Once a closing has kept the tail, acknowledged payments follow it.
 func TestATailThatAClosingKeptBeatsAnOlderBackup(t *testing.T) {
-	eachRivalry(t, func(w *world, tail, committed int) {
+	eachRivalry(t, func(w *World, tail, committed int) {
 		before, lastDisk, reference := w.rivalBackups(tail, committed)
 		backups := slices.Clone(before)
-		backups[far] = lastDisk
+		backups[Far] = lastDisk
 		w.rebuildAll(backups)
-		count := w.count[far]
-		acknowledged := w.farChain(far, count)
-		backups[far], backups[near] = w.backUp(far), reference
+		count := w.count[Far]
+		acknowledged := w.farChain(Far, count)
+		backups[Far], backups[Near] = w.backUp(Far), reference
 		w.rebuildAll(backups)
-		w.require(w.farChain(near, count) == acknowledged, "acknowledged payments gave way to the older backup")
+		w.Require(w.farChain(Near, count) == acknowledged, "acknowledged payments gave way to the older backup")
 	})
 }
 
 func TestABackupMadeInMidClosingDisplacesNoPayment(t *testing.T) {
-	w := calmWorld(t)
+	w := CalmWorld(t)
 	backups, lastDisk, reference := w.rivalBackups(40, 3)
-	count := w.count[far]
-	acknowledged := w.farChain(near, count)
-	w.restoreAll([]*vfs.MemFS{near: backups[near], far: lastDisk, third: backups[third]})
-	l := w.inspect(w.leader(third))
-	w.await(time.Minute, "third to accept", func() bool { return l.Summary().Answer.Accepted != nil })
+	count := w.count[Far]
+	acknowledged := w.farChain(Near, count)
+	w.restoreAll([]*vfs.MemFS{Near: backups[Near], Far: lastDisk, Third: backups[Third]})
+	l := w.inspect(w.Leader(Third))
+	w.Await(time.Minute, "third to accept", func() bool { return l.Summary().Answer.Accepted != nil })
 	var err error
-	backups[third], _, err = w.leader(third).backUp(raftgroup.Salvage)
-	w.must(err)
+	backups[Third], _, err = w.Leader(Third).backUp(raftgroup.Salvage)
+	w.Must(err)
 
-	backups[near] = reference
+	backups[Near] = reference
 	w.rebuildAll(backups)
-	w.require(w.farChain(far, count) == acknowledged, "acknowledged payments gave way to the tail")
+	w.Require(w.farChain(Far, count) == acknowledged, "acknowledged payments gave way to the tail")
 }
 
 // passedOffAsCommitted gives what the release of format 2 made of a last disk: a backup that claims to be committed to its end.
-func (w *world) passedOffAsCommitted(lastDisk *vfs.MemFS) *vfs.MemFS {
-	w.must(lastDisk.Rename(backupDir, dataDir))
-	w.must(raftgroup.Restore(lastDisk, backupDir, raftgroup.Restoration{From: dataDir, Replicas: 1, Lineage: 1}))
-	w.must(errors.Join(lastDisk.RemoveAll(dataDir), disk.SyncDir(lastDisk, "/")))
+func (w *World) passedOffAsCommitted(lastDisk *vfs.MemFS) *vfs.MemFS {
+	w.Must(lastDisk.Rename(backupDir, dataDir))
+	w.Must(raftgroup.Restore(lastDisk, backupDir, raftgroup.Restoration{From: dataDir, Replicas: 1, Lineage: 1}))
+	w.Must(errors.Join(lastDisk.RemoveAll(dataDir), disk.SyncDir(lastDisk, "/")))
 	return lastDisk
 }
 
-func (w *world) restoreAgain(home entry.Outpost, backup *vfs.MemFS) {
+func (w *World) restoreAgain(home entry.Outpost, backup *vfs.MemFS) {
 	w.destroy(home)
 	w.restore(home, backup, ledger.Restore{})
 }
 
-func (m *machine) alarmSays(text string) bool {
-	return slices.ContainsFunc(m.own().Alarms, func(a replica.Alarm) bool { return strings.Contains(a.Detail, text) })
+func (m *Machine) alarmSays(text string) bool {
+	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool { return strings.Contains(a.Detail, text) })
 }
 
 // requireStopped requires that a restore comes to a halt, and stays there, with an alarm that has some text.
-func (w *world) requireStopped(home entry.Outpost, text string) {
+func (w *World) requireStopped(home entry.Outpost, text string) {
 	w.t.Helper()
-	w.await(10*time.Second, "the alarm to say "+text, func() bool { return w.leader(home).alarmSays(text) })
-	w.sim.Run(3 * time.Second)
-	w.require(w.leader(home).alarmSays(text) && w.leader(home).alarmed(replica.AlarmRecovering), "the restore went on")
+	w.Await(10*time.Second, "the alarm to say "+text, func() bool { return w.Leader(home).alarmSays(text) })
+	w.Sim.Run(3 * time.Second)
+	w.Require(w.Leader(home).alarmSays(text) && w.Leader(home).Alarmed(replica.AlarmRecovering), "the restore went on")
 }
 
 func TestBackupsThatContradictEachOtherStopUntilTheOperatorChooses(t *testing.T) {
-	eachRivalry(t, func(w *world, tail, committed int) {
+	eachRivalry(t, func(w *World, tail, committed int) {
 		backups, lastDisk, reference := w.rivalBackups(tail, committed)
-		count := w.count[far]
-		acknowledged := w.farChain(near, count)
-		backups[far], backups[near] = w.passedOffAsCommitted(lastDisk), reference
+		count := w.count[Far]
+		acknowledged := w.farChain(Near, count)
+		backups[Far], backups[Near] = w.passedOffAsCommitted(lastDisk), reference
 		w.restoreAll(backups)
-		longer, shorter := near, far
+		longer, shorter := Near, Far
 		if tail > committed {
-			longer, shorter = far, near
+			longer, shorter = Far, Near
 		}
-		w.requireStopped(longer, "the one at "+w.net.Name(shorter)+" hold different entries of earth-2's stream")
-		w.requireStopped(third, "to compare its backup with the other copies")
-		w.restoreAgain(far, nil)
+		w.requireStopped(longer, "the one at "+w.Net.Name(shorter)+" hold different entries of earth-2's stream")
+		w.requireStopped(Third, "to compare its backup with the other copies")
+		w.restoreAgain(Far, nil)
 		w.carryOn()
-		w.require(w.farChain(far, count) == acknowledged, "acknowledged payments gave way")
+		w.Require(w.farChain(Far, count) == acknowledged, "acknowledged payments gave way")
 	})
 }
 
@@ -138,10 +138,10 @@ func TestABackupThatSurvivorsContradictStopsHoweverSoonItIsRestored(t *testing.T
 	t.Parallel()
 	for name, more := range map[string]int{"they hold as much": 0, "they hold more": 5} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			lastDisk, _, acknowledged, id := w.replacedPayment(more)
-			w.restoreAgain(far, w.passedOffAsCommitted(lastDisk))
-			w.requireStopped(far, "the one at earth-1, luna hold different entries of earth-2's stream")
+			w.restoreAgain(Far, w.passedOffAsCommitted(lastDisk))
+			w.requireStopped(Far, "the one at earth-1, luna hold different entries of earth-2's stream")
 			w.rebuildFar(nil)
 			w.requireOneLedger()
 			w.requireNames(id, &acknowledged.Requests[0])

@@ -19,7 +19,7 @@ func TestScrubFindsDamageInEveryKindOfFile(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"identity", "snapshot", ".log", "streams/", "keys/", "history/points", "history/balances"} {
 		t.Run(kind, func(t *testing.T) {
-			requireScrubFinds(t, kind, func(victim *machine, paths []string) { victim.flipBit(paths[0], 0) })
+			requireScrubFinds(t, kind, func(victim *Machine, paths []string) { victim.flipBit(paths[0], 0) })
 		})
 	}
 }
@@ -28,15 +28,15 @@ func TestScrubFindsDamageInEveryKindOfFile(t *testing.T) {
 func TestScrubFindsARecordInAnothersPlace(t *testing.T) {
 	t.Parallel()
 	t.Run("streams", func(t *testing.T) {
-		requireScrubFinds(t, "streams/", func(victim *machine, paths []string) {
-			other := &machine{w: victim.w, disk: vfs.NewMem()}
+		requireScrubFinds(t, "streams/", func(victim *Machine, paths []string) {
+			other := &Machine{w: victim.w, disk: vfs.NewMem()}
 			_, err := record.Create(other.disk, "", "other")
-			victim.w.must(err)
+			victim.w.Must(err)
 			victim.overwriteStart(paths[0], other.contents("other"))
 		})
 	})
 	t.Run("points", func(t *testing.T) {
-		requireScrubFinds(t, "history/points", func(victim *machine, paths []string) {
+		requireScrubFinds(t, "history/points", func(victim *Machine, paths []string) {
 			data, size := victim.contents(paths[0]), disk.SumSize+1
 			for disk.Sum(data[:size]) != disk.SealedSum {
 				size++
@@ -46,42 +46,42 @@ func TestScrubFindsARecordInAnothersPlace(t *testing.T) {
 	})
 }
 
-func (m *machine) contents(path string) []byte {
+func (m *Machine) contents(path string) []byte {
 	f, err := m.disk.Open(path)
-	m.w.must(err)
+	m.w.Must(err)
 	defer f.Close()
 	data, err := io.ReadAll(f)
-	m.w.must(err)
+	m.w.Must(err)
 	return data
 }
 
-func (m *machine) overwriteStart(path string, data []byte) {
+func (m *Machine) overwriteStart(path string, data []byte) {
 	f, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	m.w.must(err)
+	m.w.Must(err)
 	_, err = f.WriteAt(data, 0)
-	m.w.must(errors.Join(err, f.Close()))
+	m.w.Must(errors.Join(err, f.Close()))
 }
 
 // requireScrubFinds harms a follower's files of one kind, and requires it to be rebuilt.
-func requireScrubFinds(t *testing.T, kind string, harm func(victim *machine, paths []string)) {
-	w := calmWorld(t)
-	w.watch()
+func requireScrubFinds(t *testing.T, kind string, harm func(victim *Machine, paths []string)) {
+	w := CalmWorld(t)
+	w.Watch()
 	for range 8 {
-		w.wait(w.submit(w.bulk(far, 600)))
+		w.Wait(w.Submit(w.Bulk(Far, 600)))
 	}
-	w.converge()
-	w.sim.Run(2 * time.Second)
-	_, victim, _ := w.roles(far)
-	victim.kill()
-	w.options.Ledger.SnapshotWork = 1 << 30 // a new snapshot would replace some of the damage
-	victim.start()
-	w.converge()
-	id := victim.replica.Group().Status().ID
+	w.Converge()
+	w.Sim.Run(2 * time.Second)
+	_, victim, _ := w.Roles(Far)
+	victim.Kill()
+	w.Options.Ledger.SnapshotWork = 1 << 30 // a new snapshot would replace some of the damage
+	victim.Start()
+	w.Converge()
+	id := victim.Replica.Group().Status().ID
 	sizes := victim.sizes("")
 	paths := slices.DeleteFunc(victim.files(dataDir), func(path string) bool { return !strings.Contains(path, kind) || sizes[path] == 0 })
-	w.require(len(paths) > 0, "there is no such file among %v", victim.files(dataDir))
+	w.Require(len(paths) > 0, "there is no such file among %v", victim.files(dataDir))
 	harm(victim, paths)
-	w.await(5*time.Second, "the rebuild", func() bool { return victim.replica.Group().Status().ID > id })
+	w.Await(5*time.Second, "the rebuild", func() bool { return victim.Replica.Group().Status().ID > id })
 	w.payEverywhere()
-	w.finish()
+	w.Finish()
 }

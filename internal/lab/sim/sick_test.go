@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,32 +19,32 @@ type sickness struct {
 	name string
 	// says is part of what the alarm says of it.
 	says string
-	do   func(*machine)
+	do   func(*Machine)
 }
 
 func stuck(kind string) sickness {
-	return sickness{"its " + kind + " loop is stuck", kind + " loop has been stuck", func(m *machine) { m.hang(kind) }}
+	return sickness{"its " + kind + " loop is stuck", kind + " loop has been stuck", func(m *Machine) { m.hang(kind) }}
 }
 
 var sicknesses = []sickness{
 	stuck("raft-log"), stuck("apply"), stuck("propose"), stuck("ingest"), stuck("final"), stuck("chores"), stuck("link"), stuck("link-build"),
-	{"its disk is slow", "slow to write the log", func(m *machine) { m.diskDelay = 60 * ms }},
-	{"it applies slowly", "slow to apply", func(m *machine) { m.w.slowLoops[m.loopName("apply")] = 200 * ms }},
-	{"it sends 50 ms late", "round trips", func(m *machine) { m.sendDelay = 50 * ms }},
-	{"it sends 250 ms late", "round trips", func(m *machine) { m.sendDelay = 250 * ms }},
-	{"it is paused for 300 ms in each second", "paused", (*machine).stutter},
-	{"it hears no link", "doesn't hear", func(m *machine) { m.missesUntil = m.w.sim.Now() + time.Hour }},
-	{"no link hears it", "isn't heard by", func(m *machine) { m.unheard = true }},
+	{"its disk is slow", "slow to write the log", func(m *Machine) { m.diskDelay = 60 * ms }},
+	{"it applies slowly", "slow to apply", func(m *Machine) { m.w.slowLoops[m.loopName("apply")] = 200 * ms }},
+	{"it sends 50 ms late", "round trips", func(m *Machine) { m.sendDelay = 50 * ms }},
+	{"it sends 250 ms late", "round trips", func(m *Machine) { m.sendDelay = 250 * ms }},
+	{"it is paused for 300 ms in each second", "paused", (*Machine).stutter},
+	{"it hears no link", "doesn't hear", func(m *Machine) { m.missesUntil = m.w.Sim.Now() + time.Hour }},
+	{"no link hears it", "isn't heard by", func(m *Machine) { m.unheard = true }},
 }
 
 // hang stops one of the replica's loops, as a read that never returns would.
-func (m *machine) hang(kind string) {
+func (m *Machine) hang(kind string) {
 	if m.process != nil {
 		m.process.Hold(m.loopName(kind))
 	}
 }
 
-func (m *machine) stutter() {
+func (m *Machine) stutter() {
 	if m.stutters {
 		return
 	}
@@ -56,71 +53,62 @@ func (m *machine) stutter() {
 	var again func()
 	again = func() {
 		if m.stutters && m.process == process {
-			m.pause(true)
-			m.w.sim.After(300*ms, func() { m.pause(false) })
-			m.w.sim.After(time.Second, again)
+			m.Pause(true)
+			m.w.Sim.After(300*ms, func() { m.Pause(false) })
+			m.w.Sim.After(time.Second, again)
 		}
 	}
 	again()
 }
 
-// cure undoes the sicknesses that revive and heal don't.
-func (m *machine) cure() {
-	m.sendDelay, m.stutters, m.missesUntil, m.unheard = 0, false, 0, false
-	m.longest, m.wiring.rate, m.wiring.apart = 0, 0, nil
-	if m.process != nil {
-		m.process.Release()
-	}
-}
-
 // TestSickMachines adds replicas that are stuck, slow or out of touch.
-func TestSickMachines(t *testing.T) { runSeeds(t, (*storm).sickFaults) }
+func TestSickMachines(t *testing.T) { runSeeds(t, (*Storm).sickFaults) }
 
-func (s *storm) sickFaults(m *machine) (faults []fault) {
+func (s *Storm) sickFaults(m *Machine) (faults []Fault) {
 	for _, sick := range append(slices.Clone(sicknesses), stuck("raft"), stuck("raft-files"), stuck("keys"), stuck("streams"), stuck("monitor")) {
-		faults = append(faults, fault{sick.name, func() {
+		faults = append(faults, Fault{sick.name, func() {
 			sick.do(m)
-			s.sim.Run(s.upTo(pick(s.sim, ms, ms, ms, ms, 4*time.Second))) // now and then for long enough to be noticed
+			s.Sim.Run(s.upTo(pick(s.Sim, ms, ms, ms, ms, 4*time.Second))) // now and then for long enough to be noticed
 		}})
 	}
 	return faults
 }
 
 // payingAt keeps one payment at a time under way at home's leader. It gives the longest time without an answer since its last call.
-func (w *world) payingAt(home entry.Outpost) (gap func() time.Duration, stop func()) {
+func (w *World) payingAt(home entry.Outpost) (gap func() time.Duration, stop func()) {
 	var longest time.Duration
-	last, stopped := w.sim.Now(), false
+	last, stopped := w.Sim.Now(), false
 	var next func()
 	next = func() {
 		if stopped {
 			return
 		}
-		w.sim.After(20*ms, next)
-		m := w.leader(home)
+		w.Sim.After(20*ms, next)
+		m := w.Leader(home)
 		if m == nil {
 			return
 		}
-		b := &ledger.Batch{Requests: []ledger.Request{w.payment(w.richAccount(home), w.richAccount(near), 1)}}
+		b := &ledger.Batch{Requests: []ledger.Request{w.Payment(w.RichAccount(home), w.RichAccount(Near), 1)}}
 		c := w.newCall(b)
 		w.send(m, c, func() {
 			if c.lastErr == nil {
-				longest, last = max(longest, w.sim.Now()-last), w.sim.Now()
+				longest, last = max(longest, w.Sim.Now()-last), w.Sim.Now()
 			}
 		})
-		w.sim.After(500*ms, func() {
-			if c.answers == nil {
-				w.submit(b)
+		w.Sim.After(500*ms, func() {
+			if c.Answers == nil {
+				w.Submit(b)
 			}
 		})
 	}
 	next()
-	return func() time.Duration { return max(longest, w.sim.Now()-last) }, func() { stopped = true }
+	return func() time.Duration { return max(longest, w.Sim.Now()-last) }, func() { stopped = true }
 }
 
-func (m *machine) term() uint64 { return m.replica.Group().Status().Term }
+func (m *Machine) term() uint64 { return m.Replica.Group().Status().Term }
 
-func (m *machine) namesAsSick(sick *machine, says string) bool {
-	return slices.ContainsFunc(m.own().Alarms, func(a replica.Alarm) bool {
+func (m *Machine) namesAsSick(sick *Machine, says string) bool {
+	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool {
 		return a.Kind == replica.AlarmSlowReplica && strings.HasPrefix(a.Detail, sick.String()+" ") && strings.Contains(a.Detail, says)
 	})
 }
@@ -129,152 +117,147 @@ func TestOneSickMachineIsNamedAndDoesNotLead(t *testing.T) {
 	t.Parallel()
 	for _, sick := range sicknesses {
 		t.Run(sick.name, func(t *testing.T) {
-			w := calmWorld(t)
+			w := CalmWorld(t)
 			// Far's leader is sick, and at third the follower that would be next.
-			leader, _, witness := w.roles(far)
-			thirdLeader, follower, _ := w.roles(third)
+			leader, _, witness := w.Roles(Far)
+			thirdLeader, follower, _ := w.Roles(Third)
 			term, thirdTerm := leader.term(), thirdLeader.term()
-			gap, stop := w.payingAt(far)
+			gap, stop := w.payingAt(Far)
 			sick.do(leader)
 			sick.do(follower)
-			w.await(7*time.Second, "the alarms", func() bool {
+			w.Await(7*time.Second, "the alarms", func() bool {
 				return witness.namesAsSick(leader, sick.says) && thirdLeader.namesAsSick(follower, sick.says)
 			})
-			w.await(time.Second, "another leader", func() bool { return w.leader(far) != nil && w.leader(far) != leader })
-			thirdLeader.replica.Group().HandOver(func() {})
-			final := w.leader(near).own().FinalPosition
-			w.sim.Run(2 * time.Second)
-			w.require(gap() < 1500*ms, "no payment was answered for %v", gap())
-			w.require(w.leader(near).own().FinalPosition > final+20, "finality has stopped")
-			w.require(witness.term() == term+1, "the lead moved %d times", witness.term()-term)
-			w.require(w.leader(third) != follower && thirdLeader.term() == thirdTerm+1, "the sick follower was given the lead")
+			w.Await(time.Second, "another leader", func() bool { return w.Leader(Far) != nil && w.Leader(Far) != leader })
+			thirdLeader.Replica.Group().HandOver(func() {})
+			final := w.Leader(Near).Own().FinalPosition
+			w.Sim.Run(2 * time.Second)
+			w.Require(gap() < 1500*ms, "no payment was answered for %v", gap())
+			w.Require(w.Leader(Near).Own().FinalPosition > final+20, "finality has stopped")
+			w.Require(witness.term() == term+1, "the lead moved %d times", witness.term()-term)
+			w.Require(w.Leader(Third) != follower && thirdLeader.term() == thirdTerm+1, "the sick follower was given the lead")
 			stop()
-			w.heal()
-			w.await(5*time.Second, "the alarm to clear", func() bool { return !witness.alarmed(replica.AlarmSlowReplica) })
-			w.finish()
+			w.Heal()
+			w.Await(5*time.Second, "the alarm to clear", func() bool { return !witness.Alarmed(replica.AlarmSlowReplica) })
+			w.Finish()
 		})
 	}
 }
 
 func TestLeadersThatNoLinkHearsHandOverThoughNoReportCrosses(t *testing.T) {
-	w := calmWorld(t)
-	_, stop := w.payingAt(far)
-	all := []entry.Outpost{near, far, third}
+	w := CalmWorld(t)
+	_, stop := w.payingAt(Far)
+	all := []entry.Outpost{Near, Far, Third}
 	for _, home := range all {
-		w.leader(home).unheard = true
+		w.Leader(home).unheard = true
 	}
-	w.await(8*time.Second, "other leaders", func() bool {
-		return !slices.ContainsFunc(all, func(home entry.Outpost) bool { return w.leader(home) == nil || w.leader(home).unheard })
+	w.Await(8*time.Second, "other leaders", func() bool {
+		return !slices.ContainsFunc(all, func(home entry.Outpost) bool { return w.Leader(home) == nil || w.Leader(home).unheard })
 	})
-	final := w.leader(far).own().FinalPosition
-	w.sim.Run(2 * time.Second)
-	w.require(w.leader(far).own().FinalPosition > final+20, "finality has stopped")
+	final := w.Leader(Far).Own().FinalPosition
+	w.Sim.Run(2 * time.Second)
+	w.Require(w.Leader(Far).Own().FinalPosition > final+20, "finality has stopped")
 	stop()
-	w.heal()
-	w.finish()
+	w.Heal()
+	w.Finish()
 }
 
 // Senders then reach it directly, so it may go on leading, if finality keeps its pace.
 func TestALeaderThatMissesTheReceiversCopiesHoldsNothingUp(t *testing.T) {
-	w := calmWorld(t)
-	leader, _, _ := w.roles(far)
-	gap, stop := w.payingAt(far)
+	w := CalmWorld(t)
+	leader, _, _ := w.Roles(Far)
+	gap, stop := w.payingAt(Far)
 	leader.missesCopies = true
-	w.sim.Run(8 * time.Second) // as long as a sick leader may take to be named and replaced
+	w.Sim.Run(8 * time.Second) // as long as a sick leader may take to be named and replaced
 	for range 15 {
-		here, there := w.leader(far).own().FinalPosition, w.leader(near).own().FinalPosition
-		w.sim.Run(2 * time.Second)
-		w.require(w.leader(far).own().FinalPosition > here+20 && w.leader(near).own().FinalPosition > there+20, "finality has stopped")
+		here, there := w.Leader(Far).Own().FinalPosition, w.Leader(Near).Own().FinalPosition
+		w.Sim.Run(2 * time.Second)
+		w.Require(w.Leader(Far).Own().FinalPosition > here+20 && w.Leader(Near).Own().FinalPosition > there+20, "finality has stopped")
 	}
-	w.require(gap() < 1500*ms, "no payment was answered for %v", gap())
+	w.Require(gap() < 1500*ms, "no payment was answered for %v", gap())
 	stop()
 	leader.missesCopies = false
-	w.finish()
+	w.Finish()
 }
 
 func TestAStuckFollowerCampaignsLastButCanWin(t *testing.T) {
-	w := calmWorld(t)
-	leader, next, last := w.roles(far)
+	w := CalmWorld(t)
+	leader, next, last := w.Roles(Far)
 	next.hang("propose")
-	w.sim.Run(1500 * ms)
-	leader.kill()
-	w.await(200*ms, "the healthy follower to lead", func() bool { return w.leader(far) == last })
+	w.Sim.Run(1500 * ms)
+	leader.Kill()
+	w.Await(200*ms, "the healthy follower to lead", func() bool { return w.Leader(Far) == last })
 
 	// Now only the sick one has the longest log.
-	leader.start()
-	w.await(time.Second, "a follower", leader.votes)
-	leader.isolate(true)
-	w.sim.Run(100 * ms)
-	last.kill()
-	leader.isolate(false)
-	w.await(3*time.Second, "the sick one to hand on its log and the lead", func() bool { return w.leader(far) == leader })
-	w.finish()
+	leader.Start()
+	w.Await(time.Second, "a follower", leader.votes)
+	leader.Isolate(true)
+	w.Sim.Run(100 * ms)
+	last.Kill()
+	leader.Isolate(false)
+	w.Await(3*time.Second, "the sick one to hand on its log and the lead", func() bool { return w.Leader(Far) == leader })
+	w.Finish()
 }
 
 func TestTheLeadStaysWhenNoMachineIsSick(t *testing.T) {
 	t.Parallel()
-	everywhere := func(w *world, do func(*machine)) { w.outposts[far][0].everywhere(do)() }
-	for name, disturb := range map[string]func(w *world, leader, follower *machine){
-		"a blackout, whose last datagram only the leader misses": func(w *world, leader, _ *machine) {
-			leader.missesUntil = w.sim.Now() + time.Hour
-			w.blackout(far, true)
+	everywhere := func(w *World, do func(*Machine)) { w.Outposts[Far][0].everywhere(do)() }
+	for name, disturb := range map[string]func(w *World, leader, follower *Machine){
+		"a blackout, whose last datagram only the leader misses": func(w *World, leader, _ *Machine) {
+			leader.missesUntil = w.Sim.Now() + time.Hour
+			w.Blackout(Far, true)
 		},
-		"a follower restarts in a blackout": func(w *world, _, follower *machine) {
-			w.blackout(far, true)
-			w.sim.After(3*time.Second, func() { follower.kill(); follower.start() })
+		"a follower restarts in a blackout": func(w *World, _, follower *Machine) {
+			w.Blackout(Far, true)
+			w.Sim.After(3*time.Second, func() { follower.Kill(); follower.Start() })
 		},
-		"all are far apart": func(w *world, _, _ *machine) { everywhere(w, func(m *machine) { m.sendDelay = 50 * ms }) },
-		"all are stuck":     func(w *world, _, _ *machine) { everywhere(w, func(m *machine) { m.hang("apply") }) },
-		"the leader is overloaded": func(w *world, leader, _ *machine) {
+		"all are far apart": func(w *World, _, _ *Machine) { everywhere(w, func(m *Machine) { m.sendDelay = 50 * ms }) },
+		"all are stuck":     func(w *World, _, _ *Machine) { everywhere(w, func(m *Machine) { m.hang("apply") }) },
+		"the leader is overloaded": func(w *World, leader, _ *Machine) {
 			leader.cpu.Wanted, leader.sendDelay, w.slowLoops[leader.loopName("apply")] = 100, 30*ms, 1400*ms
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := calmWorld(t)
-			leader, follower, _ := w.roles(far)
+			w := CalmWorld(t)
+			leader, follower, _ := w.Roles(Far)
 			term := leader.term()
 			disturb(w, leader, follower)
-			w.sim.Run(9 * time.Second)
-			w.require(w.leader(far) == leader && leader.term() == term, "the lead has moved")
+			w.Sim.Run(9 * time.Second)
+			w.Require(w.Leader(Far) == leader && leader.term() == term, "the lead has moved")
 		})
 	}
 }
 
 func TestAReplicaWithNoMajorityRefusesReadsAtOnce(t *testing.T) {
-	w := calmWorld(t)
-	_, alone, _ := w.roles(far)
-	alone.isolate(true)
-	w.sim.Run(2 * time.Second)
-	began, changed := w.sim.Now(), alone.replica.Changed()
-	w.require(w.readOnce(alone) != nil && w.sim.Now()-began < 20*ms, "a read was held for %v", w.sim.Now()-began)
-	w.sim.Run(200 * ms)
+	w := CalmWorld(t)
+	_, alone, _ := w.Roles(Far)
+	alone.Isolate(true)
+	w.Sim.Run(2 * time.Second)
+	began, changed := w.Sim.Now(), alone.Replica.Changed()
+	w.Require(w.readOnce(alone) != nil && w.Sim.Now()-began < 20*ms, "a read was held for %v", w.Sim.Now()-began)
+	w.Sim.Run(200 * ms)
 	select {
 	case <-changed:
 	default:
-		w.require(false, "feeds are still held")
+		w.Require(false, "feeds are still held")
 	}
-	w.finish()
+	w.Finish()
 }
 
 func TestStatusNamesAWrongClock(t *testing.T) {
-	w := calmWorld(t)
-	_, wrong, _ := w.roles(far)
+	w := CalmWorld(t)
+	_, wrong, _ := w.Roles(Far)
 	wrong.clockOffset = -time.Hour
-	w.sim.Run(time.Second)
-	for _, m := range w.outposts[far] {
-		for slot, r := range m.replica.Status().Replicas {
-			w.require((r.WrongClock.AsDuration()+time.Hour).Abs() < time.Second == (slot == wrong.slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
+	w.Sim.Run(time.Second)
+	for _, m := range w.Outposts[Far] {
+		for slot, r := range m.Replica.Status().Replicas {
+			w.Require((r.WrongClock.AsDuration()+time.Hour).Abs() < time.Second == (slot == wrong.Slot), "%v finds the clock of slot %d off by %v", m, slot, r.WrongClock)
 		}
 	}
 }
 
-// readError is what the operating system gives for a bad sector.
-func readError(path string) error {
-	return fmt.Errorf("%w: %w", errorfs.ErrInjected, &fs.PathError{Op: "read", Path: path, Err: syscall.EIO})
-}
-
 // badSector makes a file unreadable, wherever it is moved to. Another file that takes its place is sound.
-func (m *machine) badSector(path string) {
+func (m *Machine) badSector(path string) {
 	name := strings.TrimPrefix(path, m.disk.PathDir(path))
 	m.onRead = func(op errorfs.Op) error {
 		if name == "" || !strings.HasSuffix(op.Path, name) || op.Kind != errorfs.OpFileRead && op.Kind != errorfs.OpFileReadAt {
@@ -291,16 +274,16 @@ func (m *machine) badSector(path string) {
 }
 
 // storedWorld has snapshots, and gives one of far's files of each kind.
-func storedWorld(t *testing.T) (*world, func(m *machine, kind string) string) {
-	w := calmWorld(t)
+func storedWorld(t *testing.T) (*World, func(m *Machine, kind string) string) {
+	w := CalmWorld(t)
 	for range 12 {
-		w.wait(w.submit(w.bulk(far, 600)))
+		w.Wait(w.Submit(w.Bulk(Far, 600)))
 	}
-	w.converge()
-	return w, func(m *machine, kind string) string {
+	w.Converge()
+	return w, func(m *Machine, kind string) string {
 		files := m.files(dataDir)
 		i := slices.IndexFunc(files, func(path string) bool { return strings.Contains(path, kind) })
-		w.require(i >= 0, "no %s among %v", kind, files)
+		w.Require(i >= 0, "no %s among %v", kind, files)
 		return files[i]
 	}
 }
@@ -310,32 +293,32 @@ func TestABadSectorIsRebuilt(t *testing.T) {
 	for _, kind := range []string{"identity", "/snapshot", ".log", ".keys", "/streams/"} {
 		t.Run(strings.Trim(kind, "./"), func(t *testing.T) {
 			w, find := storedWorld(t)
-			m, _, _ := w.roles(far)
+			m, _, _ := w.Roles(Far)
 			id := m.raftID()
-			m.kill()
+			m.Kill()
 			m.badSector(find(m, kind))
-			m.start()
-			w.await(20*time.Second, "the rebuild", func() bool { return m.votes() && m.raftID() != id })
-			w.require(len(m.sizes("/unreadable")) == 1, "the file was not set aside")
-			w.finish()
+			m.Start()
+			w.Await(20*time.Second, "the rebuild", func() bool { return m.votes() && m.raftID() != id })
+			w.Require(len(m.sizes("/unreadable")) == 1, "the file was not set aside")
+			w.Finish()
 		})
 	}
 }
 
 func TestReadErrorsAtEveryReplicaDestroyNothing(t *testing.T) {
 	w, find := storedWorld(t)
-	w.sim.Run(5 * time.Second) // for a snapshot to list the key files, since opening deletes any other
-	ids, before := map[*machine]uint64{}, map[*machine]map[string]int64{}
-	for _, m := range w.outposts[far] {
+	w.Sim.Run(5 * time.Second) // for a snapshot to list the key files, since opening deletes any other
+	ids, before := map[*Machine]uint64{}, map[*Machine]map[string]int64{}
+	for _, m := range w.Outposts[Far] {
 		ids[m], before[m] = m.raftID(), m.sizes(".keys")
 		m.badSector(find(m, ".keys"))
 	}
-	w.sim.Run(15 * time.Second)
-	for _, m := range w.outposts[far] {
-		w.require(strings.Contains(m.replica.Standing().Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files: %v became %v", m, before[m], m.sizes(".keys"))
+	w.Sim.Run(15 * time.Second)
+	for _, m := range w.Outposts[Far] {
+		w.Require(strings.Contains(m.Replica.Standing().Why, "can't be read") && maps.Equal(m.sizes(".keys"), before[m]), "%v has not waited with its files: %v became %v", m, before[m], m.sizes(".keys"))
 	}
-	w.finish()
+	w.Finish()
 	for m, id := range ids {
-		w.require(m.raftID() == id, "%v was rebuilt", m)
+		w.Require(m.raftID() == id, "%v was rebuilt", m)
 	}
 }

@@ -16,34 +16,34 @@ import (
 
 func TestOnlyAnOverrunRaisesTheAlarmInAPlannedSilence(t *testing.T) {
 	const silence = 3 * time.Hour
-	gap := func(favor contacts.Favor) func(*world, entry.Time) {
-		return func(w *world, start entry.Time) {
+	gap := func(favor contacts.Favor) func(*World, entry.Time) {
+		return func(w *World, start entry.Time) {
 			end := start.Add(silence)
 			var list []contacts.Contact
-			for _, peer := range []entry.Outpost{near, third} {
-				list = slices.Concat(list, channel(peer, far, w.missionTime(), start), channel(peer, far, end, end.Add(30*time.Hour)))
+			for _, peer := range []entry.Outpost{Near, Third} {
+				list = slices.Concat(list, channel(peer, Far, w.missionTime(), start), channel(peer, Far, end, end.Add(30*time.Hour)))
 			}
 			w.loadContacts(list, favor)
 		}
 	}
-	for name, plan := range map[string]func(*world, entry.Time){
+	for name, plan := range map[string]func(*World, entry.Time){
 		"a gap":              gap(contacts.Favor{}),
-		"a gap with a favor": gap(contacts.Favor{Outpost: near, Notice: 10 * time.Minute, Drain: drainFor}),
-		"a conjunction": func(w *world, start entry.Time) {
-			w.must(w.command(far, ledger.Control{Plan: new(ledger.NewPlan(start, silence, 10*time.Minute, drainFor))}))
+		"a gap with a favor": gap(contacts.Favor{Outpost: Near, Notice: 10 * time.Minute, Drain: drainFor}),
+		"a conjunction": func(w *World, start entry.Time) {
+			w.Must(w.command(Far, ledger.Control{Plan: new(ledger.NewPlan(start, silence, 10*time.Minute, drainFor))}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := hastyWorld(t, 1, fastLink)
 			start := w.missionTime().Add(30 * time.Minute)
 			plan(w, start)
-			w.darken(far, start, start.Add(silence+100*time.Minute))
+			w.darken(Far, start, start.Add(silence+100*time.Minute))
 			w.passUnalarmed(start.Sub(w.missionTime()) + silence + 50*time.Minute)
 			w.pass(40 * time.Minute)
-			w.require(w.leader(near).alarmed(replica.AlarmStalled) && w.leader(far).alarmed(replica.AlarmStalled), "the overrun raised no alarm")
+			w.Require(w.Leader(Near).Alarmed(replica.AlarmStalled) && w.Leader(Far).Alarmed(replica.AlarmStalled), "the overrun raised no alarm")
 			w.pass(40 * time.Minute)
 			w.passUnalarmed(time.Minute)
-			w.finish()
+			w.Finish()
 		})
 	}
 }
@@ -53,35 +53,35 @@ func TestTheAlarmOfAMissedPassStaysThroughTheNextGap(t *testing.T) {
 	start := w.missionTime().Add(30 * time.Minute)
 	next := start.Add(4 * time.Hour)
 	var list []contacts.Contact
-	for _, peer := range []entry.Outpost{near, third} {
-		list = slices.Concat(list, channel(peer, far, w.missionTime(), start.Add(2*time.Hour)), channel(peer, far, next, next.Add(30*time.Hour)))
+	for _, peer := range []entry.Outpost{Near, Third} {
+		list = slices.Concat(list, channel(peer, Far, w.missionTime(), start.Add(2*time.Hour)), channel(peer, Far, next, next.Add(30*time.Hour)))
 	}
 	w.loadContacts(list, contacts.Favor{})
-	w.darken(far, start, next)
+	w.darken(Far, start, next)
 	w.passUntil(start.Add(3 * time.Hour))
-	w.require(w.leader(near).alarmed(replica.AlarmStalled), "there is no alarm in the gap")
+	w.Require(w.Leader(Near).Alarmed(replica.AlarmStalled), "there is no alarm in the gap")
 	w.passUntil(next.Add(30 * time.Minute))
 	w.passUnalarmed(time.Minute)
-	w.finish()
+	w.Finish()
 }
 
 // Nothing of a group is final until all of it has come, and on this link that takes over an hour.
 func TestALongCatchUpRaisesNoAlarm(t *testing.T) {
 	w := hastyWorld(t, 1, 1000)
 	start := w.missionTime().Add(30 * time.Minute)
-	w.must(w.command(far, ledger.Control{Plan: new(ledger.NewPlan(start, 2*time.Hour, 10*time.Minute, drainFor))}))
-	w.darken(far, start, start.Add(2*time.Hour))
+	w.Must(w.command(Far, ledger.Control{Plan: new(ledger.NewPlan(start, 2*time.Hour, 10*time.Minute, drainFor))}))
+	w.darken(Far, start, start.Add(2*time.Hour))
 	w.passUntil(start)
 	for range 5 {
-		b := w.bulk(near, 10_000)
+		b := w.Bulk(Near, 10_000)
 		for i := range b.Requests {
 			b.Requests[i].Memo = fmt.Sprintf("%x%x%x%x", w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64(), w.rand.Uint64())
 		}
-		w.wait(w.submit(b))
+		w.Wait(w.Submit(b))
 	}
-	for w.leader(far).own().FinalPosition < 50_000 {
-		w.require(w.missionTime() < start.Add(12*time.Hour), "the backlog never came")
+	for w.Leader(Far).Own().FinalPosition < 50_000 {
+		w.Require(w.missionTime() < start.Add(12*time.Hour), "the backlog never came")
 		w.passUnalarmed(time.Minute)
 	}
-	w.require(w.missionTime() > start.Add(4*time.Hour), "the catch-up took under two hours")
+	w.Require(w.missionTime() > start.Add(4*time.Hour), "the catch-up took under two hours")
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // hastyWorld has a clock so fast that hours are cheap.
-func hastyWorld(t *testing.T, replicas int, rate int64) *world {
-	net := smallNetwork(3, replicas, func() time.Duration { return 2 * farAway })
+func hastyWorld(t *testing.T, replicas int, rate int64) *World {
+	net := SmallNetwork(3, replicas, func() time.Duration { return 2 * farAway })
 	net.Speed = 1200
 	for i := range net.Links {
 		net.Links[i].Rate = rate
@@ -22,8 +22,8 @@ func hastyWorld(t *testing.T, replicas int, rate int64) *world {
 }
 
 // stalledAlarm is the alarm of an outpost in a replica's status, or nil.
-func (m *machine) stalledAlarm(of entry.Outpost) *api.OutpostStatus_Alarm {
-	alarms := m.replica.Status().Outposts[of].Alarms
+func (m *Machine) stalledAlarm(of entry.Outpost) *api.OutpostStatus_Alarm {
+	alarms := m.Replica.Status().Outposts[of].Alarms
 	if i := slices.IndexFunc(alarms, func(a *api.OutpostStatus_Alarm) bool { return a.Kind == string(replica.AlarmStalled) }); i >= 0 {
 		return alarms[i]
 	}
@@ -31,12 +31,12 @@ func (m *machine) stalledAlarm(of entry.Outpost) *api.OutpostStatus_Alarm {
 }
 
 // passUnalarmed lets time pass, in which no replica may call finality stalled.
-func (w *world) passUnalarmed(mission time.Duration) {
+func (w *World) passUnalarmed(mission time.Duration) {
 	w.t.Helper()
 	for range mission / time.Minute {
 		w.pass(time.Minute)
-		for _, m := range w.machines() {
-			w.require(!m.alarmed(replica.AlarmStalled), "%v has the alarm", m)
+		for _, m := range w.Machines() {
+			w.Require(!m.Alarmed(replica.AlarmStalled), "%v has the alarm", m)
 		}
 	}
 }
@@ -48,21 +48,21 @@ func TestEveryReplicaRaisesTheAlarmWhileABacklogNeverArrives(t *testing.T) {
 	w.passUnalarmed(55 * time.Minute)
 	w.pass(20 * time.Minute)
 	requireAlarm := func() {
-		for _, m := range w.outposts[far] {
-			w.require(strings.Contains(m.stalledAlarm(far).GetDetail(), "it waits for "), "%v has the alarms %v", m, m.own().Alarms)
+		for _, m := range w.Outposts[Far] {
+			w.Require(strings.Contains(m.stalledAlarm(Far).GetDetail(), "it waits for "), "%v has the alarms %v", m, m.Own().Alarms)
 		}
 	}
 	requireAlarm()
-	w.require(w.leader(near).stalledAlarm(far) != nil && w.leader(near).stalledAlarm(near) == nil, "near doesn't show it as far's alone")
-	for _, m := range w.outposts[far] {
-		m.kill()
-		m.start()
-		w.await(5*time.Second, "a leader", func() bool { return m.votes() && w.leader(far) != nil })
-		w.sim.Run(500 * ms)
+	w.Require(w.Leader(Near).stalledAlarm(Far) != nil && w.Leader(Near).stalledAlarm(Near) == nil, "near doesn't show it as far's alone")
+	for _, m := range w.Outposts[Far] {
+		m.Kill()
+		m.Start()
+		w.Await(5*time.Second, "a leader", func() bool { return m.votes() && w.Leader(Far) != nil })
+		w.Sim.Run(500 * ms)
 		requireAlarm()
 	}
 	clear(w.stalled)
 	w.pass(30 * time.Minute)
 	w.passUnalarmed(time.Minute)
-	w.finish()
+	w.Finish()
 }

@@ -8,15 +8,15 @@ import (
 )
 
 func TestAStartingReplicaShowsNoHashUntilItHasOne(t *testing.T) {
-	w := calmWorld(t)
-	_, m, _ := w.roles(near)
-	m.kill()
-	m.start()
-	s := m.replica.Status()
-	w.require(s.FinalHash == "" && s.Outposts[near].FinalHash == "" && s.Outposts[near].HeldBackBy == "", "before it has read its disk it shows {%v}", s)
-	w.await(w.net.Wall(lightTime), "a history", func() bool {
-		s = m.replica.Status()
-		w.require(s.FinalPosition > 0 || s.FinalHash == "" || s.FinalHash == entry.Hash(sha256.Sum256(nil)).String(), "it shows {%v}", s)
+	w := CalmWorld(t)
+	_, m, _ := w.Roles(Near)
+	m.Kill()
+	m.Start()
+	s := m.Replica.Status()
+	w.Require(s.FinalHash == "" && s.Outposts[Near].FinalHash == "" && s.Outposts[Near].HeldBackBy == "", "before it has read its disk it shows {%v}", s)
+	w.Await(w.Net.Wall(lightTime), "a history", func() bool {
+		s = m.Replica.Status()
+		w.Require(s.FinalPosition > 0 || s.FinalHash == "" || s.FinalHash == entry.Hash(sha256.Sum256(nil)).String(), "it shows {%v}", s)
 		return s.FinalPosition > 0 && s.FinalHash != ""
 	})
 }

@@ -21,10 +21,10 @@ const (
 )
 
 // distantWorld has near and third side by side, and far a long way from both.
-func distantWorld(t *testing.T, farRate int64) *world {
-	net := smallNetwork(3, 3, func() time.Duration { return farAway })
+func distantWorld(t *testing.T, farRate int64) *World {
+	net := SmallNetwork(3, 3, func() time.Duration { return farAway })
 	for i := range net.Links {
-		if l := &net.Links[i]; l.From == far || l.To == far {
+		if l := &net.Links[i]; l.From == Far || l.To == Far {
 			l.Rate = farRate
 		} else {
 			l.Delay, l.Jitter = time.Second, 0
@@ -34,38 +34,38 @@ func distantWorld(t *testing.T, farRate int64) *world {
 }
 
 // settledWorld has run for long enough that announcements are flowing, and is being watched.
-func settledWorld(t *testing.T, net *network.Network) *world {
+func settledWorld(t *testing.T, net *network.Network) *World {
 	t.Parallel()
-	w := newWorld(t, loop.NewSim(1), net)
-	w.heal()
+	w := NewWorld(t, loop.NewSim(1), net)
+	w.Heal()
 	w.payEverywhere()
-	w.converge()
+	w.Converge()
 	w.pass(farAway)
-	w.watch()
+	w.Watch()
 	return w
 }
 
-func (w *world) pass(mission time.Duration) { w.sim.Run(w.net.Wall(mission)) }
+func (w *World) pass(mission time.Duration) { w.Sim.Run(w.Net.Wall(mission)) }
 
-func (w *world) passUntil(t entry.Time) { w.pass(max(t.Sub(w.missionTime()), 0)) }
+func (w *World) passUntil(t entry.Time) { w.pass(max(t.Sub(w.missionTime()), 0)) }
 
 // command gives an operator's command to an outpost's leader, and returns its answer.
-func (w *world) command(home entry.Outpost, c ledger.Control) (err error) {
+func (w *World) command(home entry.Outpost, c ledger.Control) (err error) {
 	w.t.Helper()
-	leader, _, _ := w.roles(home)
+	leader, _, _ := w.Roles(home)
 	answered := false
-	leader.replica.ControlAsync(c, func(e error) { answered, err = true, e })
-	w.await(2*time.Second, "an answer to the operator", func() bool { return answered })
+	leader.Replica.ControlAsync(c, func(e error) { answered, err = true, e })
+	w.Await(2*time.Second, "an answer to the operator", func() bool { return answered })
 	return err
 }
 
 // look runs f on an outpost's current ledger.
-func (w *world) look(at entry.Outpost, f func(*replica.Replica, *ledger.Ledger)) {
+func (w *World) look(at entry.Outpost, f func(*replica.Replica, *ledger.Ledger)) {
 	w.t.Helper()
 	done := false
-	w.await(10*time.Second, "a read at "+w.net.Name(at), func() bool {
-		if leader := w.leader(at); leader != nil && !done {
-			r := leader.replica
+	w.Await(10*time.Second, "a read at "+w.Net.Name(at), func() bool {
+		if leader := w.Leader(at); leader != nil && !done {
+			r := leader.Replica
 			r.ReadAsync(func(l *ledger.Ledger, err error) {
 				if err == nil && !done {
 					done = true
@@ -79,7 +79,7 @@ func (w *world) look(at entry.Outpost, f func(*replica.Replica, *ledger.Ledger))
 
 // trip follows one payment to finality everywhere. Its slices are by outpost.
 type trip struct {
-	w   *world
+	w   *World
 	row ledger.Row
 	// estimates are those that its home gave on accepting it.
 	estimates []replica.Estimate
@@ -87,22 +87,22 @@ type trip struct {
 }
 
 // follow makes a payment at home, and records from then on where it is final.
-func (w *world) follow(home entry.Outpost) *trip {
+func (w *World) follow(home entry.Outpost) *trip {
 	w.t.Helper()
 	sent := w.missionTime()
-	number := w.settle(home)
-	tr := &trip{w: w, final: make([]entry.Time, len(w.outposts))}
+	number := w.Settle(home)
+	tr := &trip{w: w, final: make([]entry.Time, len(w.Outposts))}
 	w.look(home, func(r *replica.Replica, l *ledger.Ledger) {
 		found, err := l.Payment(home, number)
-		w.must(err)
+		w.Must(err)
 		tr.row = found.Row
-		for at := range entry.Outpost(len(w.outposts)) {
+		for at := range entry.Outpost(len(w.Outposts)) {
 			tr.estimates = append(tr.estimates, r.Estimate(tr.row, at))
 		}
 	})
-	w.require(tr.row.AcceptedAt > sent.Add(-time.Second) && tr.row.AcceptedAt <= w.missionTime(),
+	w.Require(tr.row.AcceptedAt > sent.Add(-time.Second) && tr.row.AcceptedAt <= w.missionTime(),
 		"a payment sent at %v shows as accepted at %v", sent.UTC(), tr.row.AcceptedAt.UTC())
-	for at := range entry.Outpost(len(w.outposts)) {
+	for at := range entry.Outpost(len(w.Outposts)) {
 		tr.poll(at)
 	}
 	return tr
@@ -113,14 +113,14 @@ func (tr *trip) poll(at entry.Outpost) {
 	if tr.final[at] != 0 {
 		return
 	}
-	w.sim.After(w.net.Wall(time.Second), func() { tr.poll(at) })
-	if leader := w.leader(at); leader != nil {
-		leader.replica.ReadAsync(func(l *ledger.Ledger, err error) {
+	w.Sim.After(w.Net.Wall(time.Second), func() { tr.poll(at) })
+	if leader := w.Leader(at); leader != nil {
+		leader.Replica.ReadAsync(func(l *ledger.Ledger, err error) {
 			if err != nil {
 				return
 			}
 			if found, err := l.Payment(tr.row.Outpost, tr.row.Number); err == nil && found.Row.State == ledger.StateFinal && tr.final[at] == 0 {
-				w.require(found.Row.Entry == tr.row.Entry, "%+v became %+v", tr.row.Entry, found.Row.Entry)
+				w.Require(found.Row.Entry == tr.row.Entry, "%+v became %+v", tr.row.Entry, found.Row.Entry)
 				tr.final[at] = w.missionTime()
 			}
 		})
@@ -130,7 +130,7 @@ func (tr *trip) poll(at entry.Outpost) {
 // finalAt lets time pass until the payment is final at an outpost, and says when that was.
 func (tr *trip) finalAt(at entry.Outpost) entry.Time {
 	tr.w.t.Helper()
-	tr.w.await(time.Minute, "finality at "+tr.w.net.Name(at), func() bool { return tr.final[at] != 0 })
+	tr.w.Await(time.Minute, "finality at "+tr.w.Net.Name(at), func() bool { return tr.final[at] != 0 })
 	return tr.final[at]
 }
 
@@ -139,8 +139,8 @@ func (tr *trip) isFinal(from entry.Time, slack time.Duration, outposts ...entry.
 	tr.w.t.Helper()
 	for _, at := range outposts {
 		late := tr.finalAt(at).Sub(from)
-		tr.w.require(late > -time.Second && late <= slack, "a payment from %s was final at %s %v after it was due",
-			tr.w.net.Name(tr.row.Outpost), tr.w.net.Name(at), late)
+		tr.w.Require(late > -time.Second && late <= slack, "a payment from %s was final at %s %v after it was due",
+			tr.w.Net.Name(tr.row.Outpost), tr.w.Net.Name(at), late)
 	}
 	return tr
 }
@@ -156,8 +156,8 @@ func (tr *trip) asEstimated(slack time.Duration) {
 	tr.w.t.Helper()
 	for at, e := range tr.estimates {
 		off := tr.finalAt(entry.Outpost(at)).Sub(e.At)
-		tr.w.require(off.Abs() <= slack && len(e.Silent) == 0, "a payment from %s was final at %s %v after the estimate, which had %v silent",
-			tr.w.net.Name(tr.row.Outpost), tr.w.net.Name(entry.Outpost(at)), off, e.Silent)
+		tr.w.Require(off.Abs() <= slack && len(e.Silent) == 0, "a payment from %s was final at %s %v after the estimate, which had %v silent",
+			tr.w.Net.Name(tr.row.Outpost), tr.w.Net.Name(entry.Outpost(at)), off, e.Silent)
 	}
 }
 
@@ -165,5 +165,5 @@ func (tr *trip) asEstimated(slack time.Duration) {
 func (tr *trip) blames(silent, at entry.Outpost) {
 	tr.w.t.Helper()
 	e := tr.estimates[at]
-	tr.w.require(slices.Contains(e.Silent, silent) && e.At == 0, "the estimate was %+v, and it was final at %v", e, tr.finalAt(at))
+	tr.w.Require(slices.Contains(e.Silent, silent) && e.At == 0, "the estimate was %+v, and it was final at %v", e, tr.finalAt(at))
 }

@@ -13,7 +13,7 @@ import (
 
 // port is one process's end of the networks.
 type port struct {
-	from    *machine
+	from    *Machine
 	process *loop.Process
 }
 
@@ -23,30 +23,30 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		return
 	}
 	if w.tamper != nil {
-		msg = w.tamper(w.outposts[p.from.home][to], msg)
+		msg = w.tamper(w.Outposts[p.from.Home][to], msg)
 	}
 	send := func() {
-		p.from.tell(w.outposts[p.from.home][to], lane, len(msg), func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) })
+		p.from.tell(w.Outposts[p.from.Home][to], lane, len(msg), func(g *raftgroup.Group) { g.Deliver(p.from.Slot, msg) })
 	}
 	if w.rand.Float64() >= w.peerLoss {
 		send()
 	}
 	if w.peerEcho > 0 && w.rand.Float64() < w.peerEcho {
-		w.sim.After(w.upTo(pick(w.sim, 5*ms, 100*ms, 3*time.Second)), send)
+		w.Sim.After(w.upTo(pick(w.Sim, 5*ms, 100*ms, 3*time.Second)), send)
 	}
 }
 
-func (m *machine) tell(peer *machine, lane raftgroup.Lane, size int, arrive func(*raftgroup.Group)) {
+func (m *Machine) tell(peer *Machine, lane raftgroup.Lane, size int, arrive func(*raftgroup.Group)) {
 	if m.mute || peer.deaf || m.wiring.apart == peer || peer.wiring.apart == m {
 		return
 	}
-	now := m.w.sim.Now()
+	now := m.w.Sim.Now()
 	at := now + m.sendDelay + m.queue(peer, lane, size) + 100*time.Microsecond + m.w.upTo(20*time.Microsecond)
 	if last := m.w.lastEntries; last != nil && lane == raftgroup.LaneLog {
 		at = max(at, last[peer])
 		last[peer] = at
 	}
-	peer.receive(at-now, func(r *replica.Replica) { arrive(r.Group()) })
+	peer.Receive(at-now, func(r *replica.Replica) { arrive(r.Group()) })
 }
 
 // sendDatagram models the documented set-up, in which every outpost has a receiver.
@@ -66,15 +66,15 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 	if lost := w.stalled[id]; lost != nil && lost(datagram) {
 		return
 	}
-	now := w.net.Mission(w.sim.Now())
+	now := w.Net.Mission(w.Sim.Now())
 	for _, arrival := range w.links[id].Send(nil, now, len(datagram)) {
-		delay, arrived := w.net.Wall(arrival.At-now), arrival.Copy(datagram)
+		delay, arrived := w.Net.Wall(arrival.At-now), arrival.Copy(datagram)
 		if to == network.ToReceiver {
 			w.inject(id.To, delay, arrived)
 			continue
 		}
-		w.outposts[id.To][to].receive(delay, func(r *replica.Replica) {
-			if m := w.outposts[id.To][to]; !m.unheard && w.sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
+		w.Outposts[id.To][to].Receive(delay, func(r *replica.Replica) {
+			if m := w.Outposts[id.To][to]; !m.unheard && w.Sim.Now() >= m.missesUntil && r.DeliverDatagram(arrived) { // a replica copies to the others what came straight from a link
 				w.inject(id.To, 0, arrived)
 			}
 		})
@@ -82,10 +82,10 @@ func (p port) carry(id network.LinkID, to network.Destination, datagram []byte) 
 }
 
 // inject hands a datagram to every replica of an outpost, as its receiver does.
-func (w *world) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
-	for _, m := range w.outposts[to] {
-		m.receive(delay, func(r *replica.Replica) {
-			if w.sim.Now() >= m.missesUntil && !m.missesCopies {
+func (w *World) inject(to entry.Outpost, delay time.Duration, datagram []byte) {
+	for _, m := range w.Outposts[to] {
+		m.Receive(delay, func(r *replica.Replica) {
+			if w.Sim.Now() >= m.missesUntil && !m.missesCopies {
 				r.DeliverDatagram(datagram)
 			}
 		})

@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -26,20 +28,20 @@ const (
 	full  = 100 << 20
 )
 
-// kill ends the process, whose connections then close.
-func (m *machine) kill() {
+// Kill ends the process, whose connections then close.
+func (m *Machine) Kill() {
 	if m.process == nil {
 		return
 	}
 	m.process.Kill()
 	m.process = nil
-	for _, peer := range m.w.outposts[m.home] {
-		m.tell(peer, raftgroup.LaneControl, 0, func(g *raftgroup.Group) { g.PeerDown(m.slot) })
+	for _, peer := range m.w.Outposts[m.Home] {
+		m.tell(peer, raftgroup.LaneControl, 0, func(g *raftgroup.Group) { g.PeerDown(m.Slot) })
 	}
 }
 
-// cutPower loses the process, the witness and all that was not synced, without a word to the peers.
-func (m *machine) cutPower() {
+// CutPower loses the process, the witness and all that was not synced, without a word to the peers.
+func (m *Machine) CutPower() {
 	if m.process != nil {
 		m.process.Kill()
 	}
@@ -47,17 +49,20 @@ func (m *machine) cutPower() {
 	m.reboot()
 }
 
-func (m *machine) reboot() { m.witness, m.boots = &witness.Memory{}, m.boots+1 }
+func (m *Machine) reboot() { m.witness, m.boots = &witness.Memory{}, m.boots+1 }
 
-func (m *machine) wipe() { m.disk = vfs.NewCrashableMem() }
+// Wipe gives a stopped machine an empty disk.
+func (m *Machine) Wipe() { m.disk = vfs.NewCrashableMem() }
 
-func (m *machine) copyDisk() *vfs.MemFS {
+func (m *Machine) copyDisk() *vfs.MemFS {
 	return m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
-func (m *machine) isolate(on bool) { m.deaf, m.mute = on, on }
+// Isolate cuts the machine off from its outpost's other replicas, or joins it again.
+func (m *Machine) Isolate(on bool) { m.deaf, m.mute = on, on }
 
-func (m *machine) pause(on bool) {
+// Pause freezes the process, or lets it go on.
+func (m *Machine) Pause(on bool) {
 	switch m.paused = on && m.process != nil; {
 	case m.paused:
 		m.process.Pause()
@@ -67,7 +72,7 @@ func (m *machine) pause(on bool) {
 }
 
 // failWrite fails one of the machine's next few writes or syncs, and calls also at that moment.
-func (m *machine) failWrite(also func()) {
+func (m *Machine) failWrite(also func()) {
 	left := m.w.rand.IntN(150)
 	m.onWrite = func(errorfs.Op) error {
 		if left--; left >= 0 {
@@ -81,7 +86,7 @@ func (m *machine) failWrite(also func()) {
 
 // failing fails a share of the operations on paths that contain part. They fail
 // with errno, which a replica may treat unlike other errors.
-func (w *world) failing(part string, share float64, errno syscall.Errno) func(errorfs.Op) error {
+func (w *World) failing(part string, share float64, errno syscall.Errno) func(errorfs.Op) error {
 	return func(op errorfs.Op) error {
 		if !strings.Contains(op.Path, part) || w.rand.Float64() >= share {
 			return nil
@@ -94,13 +99,13 @@ func (w *world) failing(part string, share float64, errno syscall.Errno) func(er
 }
 
 // files lists the files under dir that hold anything.
-func (m *machine) files(dir string) (paths []string) {
+func (m *Machine) files(dir string) (paths []string) {
 	names, _ := m.disk.List(dir)
 	slices.Sort(names)
 	for _, name := range names {
 		path := m.disk.PathJoin(dir, name)
 		info, err := m.disk.Stat(path)
-		m.w.must(err)
+		m.w.Must(err)
 		if info.IsDir() {
 			paths = append(paths, m.files(path)...)
 		} else if info.Size() > 0 {
@@ -111,69 +116,84 @@ func (m *machine) files(dir string) (paths []string) {
 }
 
 // spoil flips a bit in one of a stopped replica's files, or cuts it short, and names it.
-func (m *machine) spoil(truncate bool) string {
+func (m *Machine) spoil(truncate bool) string {
 	w, paths := m.w, m.files(dataDir)
 	if len(paths) == 0 {
 		return ""
 	}
 	path := paths[w.rand.IntN(len(paths))]
 	f, err := m.disk.Open(path)
-	w.must(err)
+	w.Must(err)
 	data, err := io.ReadAll(f)
-	w.must(err)
-	w.must(f.Close())
+	w.Must(err)
+	w.Must(f.Close())
 	if at := w.rand.IntN(max(1, len(bytes.TrimRight(data, "\x00")))); truncate {
 		data = data[:at]
 	} else {
 		data[at] ^= 1 << w.rand.IntN(8)
 	}
-	w.must(m.disk.Remove(path))
+	w.Must(m.disk.Remove(path))
 	f, err = m.disk.Create(path, vfs.WriteCategoryUnspecified)
-	w.must(err)
+	w.Must(err)
 	_, err = f.Write(data)
-	w.must(err)
-	w.must(f.Sync())
-	w.must(f.Close())
+	w.Must(err)
+	w.Must(f.Sync())
+	w.Must(f.Close())
 	m.disk = m.copyDisk() // makes the new name durable
 	return path
 }
 
 // weather changes every link into or out of an outpost.
-func (w *world) weather(home entry.Outpost, change func(*emulator.Weather)) {
-	for _, l := range w.net.Links {
+func (w *World) weather(home entry.Outpost, change func(*emulator.Weather)) {
+	for _, l := range w.Net.Links {
 		if l.From == home || l.To == home {
 			change(&w.links[l.ID()].Weather)
 		}
 	}
 }
 
-func (w *world) blackout(home entry.Outpost, dark bool) {
+// Blackout darkens every link into and out of an outpost, or lights them again.
+func (w *World) Blackout(home entry.Outpost, dark bool) {
 	w.weather(home, func(weather *emulator.Weather) { weather.Dark = dark })
 }
 
-// revive undoes the faults of an outpost's machines, but for their clocks.
-func (w *world) revive(home entry.Outpost) {
-	for _, m := range w.outposts[home] {
+// Revive undoes the faults of an outpost's machines, but for their clocks.
+func (w *World) Revive(home entry.Outpost) {
+	for _, m := range w.Outposts[home] {
 		m.onWrite, m.onRead, m.diskDelay, m.diskFree = nil, nil, 0, roomy
 		m.cure()
-		m.isolate(false)
-		m.pause(false)
-		m.start()
+		m.Isolate(false)
+		m.Pause(false)
+		m.Start()
 	}
 }
 
-// heal undoes every fault.
-func (w *world) heal() {
+// Heal undoes every fault.
+func (w *World) Heal() {
 	w.peerLoss, w.peerEcho, w.slowLoops = 0, 0, map[string]time.Duration{}
-	for _, m := range w.machines() {
+	for _, m := range w.Machines() {
 		m.clockOffset, m.frozenAt = 0, 0
 	}
-	for home := range w.outposts {
-		w.revive(entry.Outpost(home))
+	for home := range w.Outposts {
+		w.Revive(entry.Outpost(home))
 	}
-	for _, l := range w.net.Links {
+	for _, l := range w.Net.Links {
 		w.links[l.ID()].Weather = emulator.Usual(l)
 	}
 	clear(w.stalled)
 	w.keepTo(nil)
+}
+
+// readError is what the operating system gives for a bad sector.
+func readError(path string) error {
+	return fmt.Errorf("%w: %w", errorfs.ErrInjected, &fs.PathError{Op: "read", Path: path, Err: syscall.EIO})
+}
+
+// cure undoes the sicknesses that revive and heal don't.
+func (m *Machine) cure() {
+	m.sendDelay, m.stutters, m.missesUntil, m.unheard = 0, false, 0, false
+	m.longest, m.wiring.rate, m.wiring.apart = 0, 0, nil
+	if m.process != nil {
+		m.process.Release()
+	}
 }

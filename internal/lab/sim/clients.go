@@ -13,7 +13,7 @@ import (
 
 // clients is the world's users. All that they send and get back goes to the checker.
 type clients struct {
-	checker  *check.Checker
+	Checker  *check.Checker
 	attempts *check.Attempts
 	// clock orders calls and answers, even those at the same simulated instant.
 	clock int64
@@ -35,28 +35,28 @@ const (
 	giveUpAfter = 700 * ms
 )
 
-func (w *world) startClients() {
+func (w *World) startClients() {
 	var err error
-	w.attempts, err = w.checker.NewAttempts(w.t.TempDir(), 0)
-	w.must(err)
+	w.attempts, err = w.Checker.NewAttempts(w.t.TempDir(), 0)
+	w.Must(err)
 	// A finished test keeps its cleanups, so this one lets go of the world, or a long run would fill memory.
 	held := w
 	w.t.Cleanup(func() {
-		held.must(held.attempts.Close())
+		held.Must(held.attempts.Close())
 		held = nil
 	})
-	w.accepted, w.count = make([]check.Receipt, len(w.outposts)), make([]entry.Number, len(w.outposts))
+	w.accepted, w.count = make([]check.Receipt, len(w.Outposts)), make([]entry.Number, len(w.Outposts))
 	for home := range w.count {
 		w.count[home] = accountsEach
 	}
 }
 
-func (w *world) tick() int64 {
+func (w *World) tick() int64 {
 	w.clock++
 	return w.clock
 }
 
-func (w *world) newKey() string {
+func (w *World) newKey() string {
 	w.keys++
 	if w.keys%3 == 0 {
 		return fmt.Sprintf("key %x", w.rand.Uint64())
@@ -65,27 +65,27 @@ func (w *world) newKey() string {
 }
 
 // anyReplica favours replicas that believe they are the leader, even if they have been deposed.
-func (w *world) anyReplica(home entry.Outpost) *machine {
-	machines := w.outposts[home]
+func (w *World) anyReplica(home entry.Outpost) *Machine {
+	machines := w.Outposts[home]
 	for range 4 {
-		if m := machines[w.rand.IntN(len(machines))]; m.process != nil && m.replica.Leader() == m.slot {
+		if m := machines[w.rand.IntN(len(machines))]; m.process != nil && m.Replica.Leader() == m.Slot {
 			return m
 		}
 	}
 	return machines[w.rand.IntN(len(machines))]
 }
 
-// call is one batch, from its first sending to its first answer.
-type call struct {
+// Call is one batch, from its first sending to its first answer.
+type Call struct {
 	batch   *ledger.Batch
 	called  int64
 	floor   entry.Position
-	answers []ledger.Answer
+	Answers []ledger.Answer
 	lastErr error
 }
 
-func (w *world) newCall(b *ledger.Batch) *call {
-	return &call{batch: b, called: w.tick(), floor: w.checker.Floor(homeOf(b))}
+func (w *World) newCall(b *ledger.Batch) *Call {
+	return &Call{batch: b, called: w.tick(), floor: w.Checker.Floor(homeOf(b))}
 }
 
 func homeOf(b *ledger.Batch) entry.Outpost {
@@ -96,28 +96,28 @@ func homeOf(b *ledger.Batch) entry.Outpost {
 }
 
 // send makes one attempt at a call, and records any answer.
-func (w *world) send(m *machine, c *call, done func()) {
-	floor := w.checker.Floor(m.home)
-	m.receive(w.upTo(ms), func(r *replica.Replica) {
+func (w *World) send(m *Machine, c *Call, done func()) {
+	floor := w.Checker.Floor(m.Home)
+	m.Receive(w.upTo(ms), func(r *replica.Replica) {
 		process := m.process
 		r.SubmitAsync(c.batch, func(receipt ledger.Receipt, err error) {
 			if m.process != process {
 				return
 			}
 			if c.lastErr = err; err == nil {
-				w.checker.Reflected(m.home, floor, receipt.FinalPosition)
-				w.noteCleared(m.home, receipt.Cleared, &w.spentAhead)
-				w.record(m.home, c, receipt)
+				w.Checker.Reflected(m.Home, floor, receipt.FinalPosition)
+				w.noteCleared(m.Home, receipt.Cleared, &w.spentAhead)
+				w.record(m.Home, c, receipt)
 			}
-			w.require(!errors.Is(err, replica.ErrHalted) && !errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
+			w.Require(!errors.Is(err, replica.ErrHalted) && !errors.Is(err, ledger.ErrBadBatch), "%v answered: %v", m, err)
 			done()
 		})
 	})
 }
 
-func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
-	returned, first := w.tick(), c.answers == nil
-	c.answers = receipt.Answers
+func (w *World) record(home entry.Outpost, c *Call, receipt ledger.Receipt) {
+	returned, first := w.tick(), c.Answers == nil
+	c.Answers = receipt.Answers
 	for i, a := range receipt.Answers {
 		r := &c.batch.Requests[i]
 		fields := check.Fields{Kind: r.Kind, From: r.From, To: r.To, Amount: r.Amount, Memo: r.Memo}
@@ -130,23 +130,23 @@ func (w *world) record(home entry.Outpost, c *call, receipt ledger.Receipt) {
 			w.accepted[home], w.count[home] = check.Receipt{Number: a.Number, Fields: fields}, max(w.count[home], a.Number)
 		}
 		if r.Kind == entry.Payment {
-			w.must(w.attempts.Add(&check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}))
+			w.Must(w.attempts.Add(&check.Attempt{Key: r.Key, Fields: fields, Answer: answer, Called: c.called, Returned: returned, Floor: c.floor}))
 		} else if first {
-			w.checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared}, w.accepted[home])
+			w.Checker.Acknowledged(home, check.Reach{Final: receipt.FinalPosition, Cleared: receipt.Cleared}, w.accepted[home])
 			w.opened = append(w.opened, a.Account)
 		}
 	}
 }
 
-// submit sends a batch until it is settled.
-func (w *world) submit(b *ledger.Batch) *call {
+// Submit sends a batch until it is settled.
+func (w *World) Submit(b *ledger.Batch) *Call {
 	c := w.newCall(b)
-	w.persist(homeOf(b), func() bool { return c.answers != nil }, func(m *machine, done func()) { w.send(m, c, done) })
+	w.persist(homeOf(b), func() bool { return c.Answers != nil }, func(m *Machine, done func()) { w.send(m, c, done) })
 	return c
 }
 
 // persist makes attempts at an outpost until one is answered. An attempt that it gives up on may still race the next.
-func (w *world) persist(home entry.Outpost, answered func() bool, attempt func(m *machine, done func())) {
+func (w *World) persist(home entry.Outpost, answered func() bool, attempt func(m *Machine, done func())) {
 	w.unsettled++
 	w.waiting[home]++
 	var try func()
@@ -158,7 +158,7 @@ func (w *world) persist(home entry.Outpost, answered func() bool, attempt func(m
 		}
 		moved := false
 		next := func(after time.Duration) {
-			w.sim.After(after, func() {
+			w.Sim.After(after, func() {
 				if !moved {
 					moved = true
 					try()
@@ -175,7 +175,8 @@ func (w *world) persist(home entry.Outpost, answered func() bool, attempt func(m
 	try()
 }
 
-func (w *world) payment(from, to entry.Account, amount entry.Amount) ledger.Request {
+// Payment makes a request with a new key, and now and then a memo.
+func (w *World) Payment(from, to entry.Account, amount entry.Amount) ledger.Request {
 	r := ledger.Request{From: from, To: to, Amount: amount, Key: w.newKey()}
 	if w.rand.IntN(8) == 0 {
 		r.Memo = fmt.Sprint("Rechnung № ", w.rand.IntN(1000))
@@ -183,66 +184,68 @@ func (w *world) payment(from, to entry.Account, amount entry.Amount) ledger.Requ
 	return r
 }
 
-// pay starts one payment.
-func (w *world) pay(from, to entry.Account, amount entry.Amount) *call {
-	return w.submit(&ledger.Batch{Requests: []ledger.Request{w.payment(from, to, amount)}})
+// Pay starts one payment.
+func (w *World) Pay(from, to entry.Account, amount entry.Amount) *Call {
+	return w.Submit(&ledger.Batch{Requests: []ledger.Request{w.Payment(from, to, amount)}})
 }
 
-func (w *world) anyOutpost() entry.Outpost { return entry.Outpost(w.rand.IntN(len(w.outposts))) }
+func (w *World) anyOutpost() entry.Outpost { return entry.Outpost(w.rand.IntN(len(w.Outposts))) }
 
-func (w *world) poorAccount(home entry.Outpost) entry.Account {
+// PoorAccount draws one of the accounts whose payments race for their money.
+func (w *World) PoorAccount(home entry.Outpost) entry.Account {
 	return entry.NewAccount(home, 1+w.rand.Uint32N(watchedAccounts))
 }
 
-func (w *world) richAccount(home entry.Outpost) entry.Account {
+// RichAccount draws one of the accounts that can afford bulk traffic.
+func (w *World) RichAccount(home entry.Outpost) entry.Account {
 	return entry.NewAccount(home, 1+watchedAccounts+w.rand.Uint32N(accountsEach-watchedAccounts))
 }
 
-// bulk is a batch between rich accounts, and to those that were opened on the way.
-func (w *world) bulk(home entry.Outpost, rows int) *ledger.Batch {
+// Bulk is a batch between rich accounts, and to those that were opened on the way.
+func (w *World) Bulk(home entry.Outpost, rows int) *ledger.Batch {
 	b := &ledger.Batch{}
 	for range rows {
-		to := w.richAccount(w.anyOutpost())
+		to := w.RichAccount(w.anyOutpost())
 		if len(w.opened) > 0 && w.rand.IntN(8) == 0 {
 			to = w.opened[w.rand.IntN(len(w.opened))]
 		}
-		b.Requests = append(b.Requests, w.payment(w.richAccount(home), to, 1+entry.Amount(w.rand.IntN(50))))
+		b.Requests = append(b.Requests, w.Payment(w.RichAccount(home), to, 1+entry.Amount(w.rand.IntN(50))))
 	}
 	return b
 }
 
 // read asks one replica once, and checks what it shows. done gets its error.
-func (w *world) read(m *machine, done func(error)) {
-	called, floor, receipt := w.tick(), w.checker.Floor(m.home), w.accepted[m.home]
-	own, other := w.poorAccount(m.home), w.richAccount(w.anyOutpost())
+func (w *World) read(m *Machine, done func(error)) {
+	called, floor, receipt := w.tick(), w.Checker.Floor(m.Home), w.accepted[m.Home]
+	own, other := w.PoorAccount(m.Home), w.RichAccount(w.anyOutpost())
 	look := func(l *ledger.Ledger) error {
 		b, err := l.Balance(own)
 		if err != nil {
 			return err
 		}
-		w.checker.Reflected(m.home, floor, b.FinalPosition)
-		w.noteCleared(m.home, b.Ahead.Through, &w.readAhead)
-		w.checker.ReadBalance(own, balanceRead(&b, called, w.tick()))
-		w.checker.SawBalance(m.home, b.FinalPosition, own, b.Final)
+		w.Checker.Reflected(m.Home, floor, b.FinalPosition)
+		w.noteCleared(m.Home, b.Ahead.Through, &w.readAhead)
+		w.Checker.ReadBalance(own, balanceRead(&b, called, w.tick()))
+		w.Checker.SawBalance(m.Home, b.FinalPosition, own, b.Final)
 		if w.reads++; w.reads%8 == 0 {
 			past, err := l.BalanceAt(other, ledger.Bound{Position: 1 + entry.Position(w.rand.Uint64N(uint64(b.FinalPosition)))})
 			if err != nil {
 				return err
 			}
-			w.checker.SawBalance(m.home, past.Position, other, past.Final)
+			w.Checker.SawBalance(m.Home, past.Position, other, past.Final)
 		}
 		if receipt.Number == 0 {
 			return nil
 		}
-		found, err := l.Payment(m.home, receipt.Number)
+		found, err := l.Payment(m.Home, receipt.Number)
 		if row := found.Row; err == nil {
-			w.checker.Read(m.home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo})
+			w.Checker.Read(m.Home, receipt, &check.Fields{Kind: row.Kind, From: row.From, To: row.To, Amount: row.Amount, Memo: row.Memo})
 		} else if errors.Is(err, ledger.ErrNotFound) {
-			w.checker.Read(m.home, receipt, nil)
+			w.Checker.Read(m.Home, receipt, nil)
 		}
 		return err
 	}
-	m.receive(w.upTo(ms), func(r *replica.Replica) {
+	m.Receive(w.upTo(ms), func(r *replica.Replica) {
 		process := m.process
 		r.ReadAsync(func(l *ledger.Ledger, err error) {
 			if m.process != process {
@@ -263,14 +266,14 @@ func balanceRead(b *ledger.Balance, called, returned int64) check.BalanceRead {
 	}
 }
 
-func (w *world) noteCleared(home entry.Outpost, through entry.Stamp, count *int) {
-	if w.checker.Cleared(home, through); through != 0 {
+func (w *World) noteCleared(home entry.Outpost, through entry.Stamp, count *int) {
+	if w.Checker.Cleared(home, through); through != 0 {
 		*count++
 	}
 }
 
-// load makes calls of every kind until stop is called. bulkRows bounds the size of batches.
-func (w *world) load(bulkRows int) (stop func()) {
+// Load makes calls of every kind until stop is called. bulkRows bounds the size of batches.
+func (w *World) Load(bulkRows int) (stop func()) {
 	stopped := false
 	var next func()
 	next = func() {
@@ -280,24 +283,24 @@ func (w *world) load(bulkRows int) (stop func()) {
 		home := w.anyOutpost()
 		switch dice := w.rand.IntN(100); {
 		case dice < 45 || w.unsettled > 24:
-			machines := w.outposts[home]
+			machines := w.Outposts[home]
 			w.read(machines[w.rand.IntN(len(machines))], func(error) {})
 		case dice < 80:
-			c := w.pay(w.poorAccount(home), w.poorAccount(w.anyOutpost()), 1+entry.Amount(w.rand.IntN(poor)))
+			c := w.Pay(w.PoorAccount(home), w.PoorAccount(w.anyOutpost()), 1+entry.Amount(w.rand.IntN(poor)))
 			if w.rand.IntN(5) == 0 {
 				w.send(w.anyReplica(home), c, func() {}) // a retry that races its original
 			}
 		case dice < 94:
-			w.submit(w.bulk(home, 1+w.rand.IntN(bulkRows)))
+			w.Submit(w.Bulk(home, 1+w.rand.IntN(bulkRows)))
 		case dice < 98:
-			b := w.bulk(home, 1+w.rand.IntN(5))
+			b := w.Bulk(home, 1+w.rand.IntN(5))
 			b.Atomic, b.Key = true, w.newKey()
 			b.Requests[0].Amount += entry.Amount(w.rand.IntN(2)) * 100 * rich
-			w.submit(b)
+			w.Submit(b)
 		default:
-			w.submit(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
+			w.Submit(&ledger.Batch{Requests: []ledger.Request{{Kind: entry.Open, To: entry.NewAccount(home, 0), Amount: 9, Memo: "Newcomer", Key: w.newKey()}}})
 		}
-		w.sim.After(w.upTo(20*ms), next)
+		w.Sim.After(w.upTo(20*ms), next)
 	}
 	next()
 	return func() { stopped = true }

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/network"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of the tests of random faults")
+	seeds       = flag.Uint64("seeds", defaultSeeds, "how many seeds each of them runs at 60x")
+	speed1Seeds = flag.Uint64("speed1-seeds", min(defaultSeeds, 10), "how many seeds each of them runs at speed 1")
+)
+
+// EachSeed runs the seeds at 60x, and the first of them at speed 1 too.
+func EachSeed(t *testing.T, run func(*testing.T, Variant)) {
+	start := func(count uint64, speed float64, name string) {
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+			t.Run(fmt.Sprintf(name, seed), func(t *testing.T) {
+				t.Parallel()
+				run(t, Variant{seed, speed})
+			})
+		}
+	}
+	if testing.Short() {
+		start(1, network.DefaultSpeed, "%d")
+		return
+	}
+	start(*seeds, network.DefaultSpeed, "%d")
+	start(*speed1Seeds, 1, "%d-speed1")
+}
+
+// Variant chooses one run of a random test.
+type Variant struct {
+	Seed  uint64
+	Speed float64 // at 1, every timer is production's
+}
+
+// paced turns a mission time that was chosen for the default speed into one that takes as much wall
+// time at n's speed. Limits on waiting are in wall time, so whatever holds up finality is paced.
+func paced(n *network.Network, d time.Duration) time.Duration {
+	return time.Duration(float64(d) * n.Speed / network.DefaultSpeed)
+}

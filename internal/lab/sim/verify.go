@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/lab/check"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica"
+	"meridian.example/meridian/internal/replica/raftgroup"
+)
+
+// Own is what a running replica says of its outpost.
+func (m *Machine) Own() replica.OutpostStatus { return m.Replica.Outposts()[m.Home] }
+
+// Alarmed reports whether a running replica shows that alarm for its outpost.
+func (m *Machine) Alarmed(kind replica.AlarmKind) bool {
+	return slices.ContainsFunc(m.Own().Alarms, func(a replica.Alarm) bool { return a.Kind == kind })
+}
+
+func (m *Machine) votes() bool {
+	if m.process == nil {
+		return false
+	}
+	role := m.Replica.Group().Status().Role
+	return role == raftgroup.RoleLeader || role == raftgroup.RoleFollower
+}
+
+// Watch looks at every replica again and again, however cut off it is. No fault
+// may make one see a fork, and every hash that one shows must be of the one history.
+func (w *World) Watch() {
+	for _, m := range w.Machines() {
+		if m.process == nil {
+			continue
+		}
+		own := m.Own()
+		if own.FinalPosition > 0 {
+			w.Checker.SawHash(m.String(), own.FinalPosition, own.FinalHash)
+		}
+		for _, alarm := range own.Alarms {
+			w.Require(alarm.Kind != replica.AlarmFork, "%v sees a fork: %s", m, alarm.Detail)
+		}
+	}
+	w.requireNoFindings()
+	w.Sim.After(150*ms, w.Watch)
+}
+
+func (w *World) requireNoFindings() {
+	w.t.Helper()
+	findings := w.Checker.Findings()
+	w.Require(len(findings) == 0, "broken promises: %v", findings)
+}
+
+// total is the length of a history that holds all that was acknowledged.
+func (w *World) total() (total entry.Position) {
+	for _, count := range w.count {
+		total += entry.Position(count)
+	}
+	return total
+}
+
+// Converge waits until every call is settled, and every replica votes and has it all final.
+func (w *World) Converge() {
+	w.t.Helper()
+	w.Await(time.Minute, "every call to be settled", func() bool { return w.unsettled == 0 })
+	var farthest time.Duration
+	for _, l := range w.Net.Links {
+		farthest = max(farthest, w.Net.Wall(l.Delay))
+	}
+	for _, m := range w.Machines() {
+		w.Await(time.Minute+10*farthest, m.String()+" to converge", func() bool {
+			w.Sim.Run(20 * ms)
+			return m.votes() && m.Own().FinalPosition >= w.total()
+		})
+	}
+}
+
+// export reads a replica's whole history. It may find damage, and is then tried again.
+func (w *World) export(m *Machine) []byte {
+	var packed []byte
+	for end := w.Sim.Now() + time.Minute; packed == nil; w.Sim.Run(20 * ms) {
+		w.Require(w.Sim.Now() < end, "%v gives no history", m)
+		m.Receive(0, func(r *replica.Replica) {
+			r.ReadAsync(func(l *ledger.Ledger, err error) {
+				if err != nil {
+					return
+				}
+				reader, err := l.History(ledger.Period{})
+				if r.Check(err) != nil {
+					return
+				}
+				var pages []byte
+				for read := entry.Position(0); read < w.total(); {
+					page, err := reader.Packed(1 << 30)
+					if r.Check(err) != nil {
+						return
+					}
+					w.Require(page.FinalPosition == w.total(), "%v has %d final entries, and %d were acknowledged", m, page.FinalPosition, w.total())
+					pages, read = append(pages, page.Packed...), read+entry.Position(page.Count)
+				}
+				packed = pages
+			})
+		})
+	}
+	return packed
+}
+
+// Finish heals everything, requires convergence, and checks every promise.
+func (w *World) Finish() entry.Hash {
+	w.t.Helper()
+	w.Heal()
+	w.supervised = true
+	w.Sim.After(time.Second, func() { w.supervised = false })
+	w.Converge()
+	var first []byte
+	for _, m := range w.Machines() {
+		packed := w.export(m)
+		if first == nil {
+			first = packed
+		}
+		w.Require(bytes.Equal(packed, first), "the history at %v differs from the first replica's", m)
+	}
+	var histories []check.History
+	for home := range w.Outposts {
+		histories = append(histories, check.History{Outpost: entry.Outpost(home), Length: w.total(), Open: func(context.Context) (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader(first)), nil
+		}})
+	}
+	w.Must(w.attempts.Settle())
+	summaries, err := w.Checker.Histories(context.Background(), histories)
+	w.Must(err)
+	w.Checker.Linearizable(check.SearchSteps)
+	w.requireNoFindings()
+	if w.readAhead > 0 {
+		w.t.Logf("%d reads showed an advice, and %d answers followed spending on one", w.readAhead, w.spentAhead)
+	}
+	return summaries[0].Hash
+}
