@@ -40,11 +40,6 @@ func (s *state) format() ledger.Format {
 	return l.Format()
 }
 
-func (s *state) inFormat4() bool {
-	l := s.ledger.Load()
-	return l != nil && l.Format() >= ledger.Format4
-}
-
 // proposeFunc is raftgroup.Group.Propose.
 type proposeFunc func(command []byte, tag any, failed func(error))
 

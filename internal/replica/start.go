@@ -107,7 +107,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	}
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: c.Runtime, FS: c.FS, Dir: c.Dir, Slot: c.Slot, Replicas: here.replicas(),
-		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, InFormat4: state.inFormat4, Space: r.space.ofReplica,
+		Transport: c.Transport, Witness: c.Witness, ApplyLoop: apply, Machine: machine, Space: r.space.ofReplica,
 		Monitor: r.monitor, About: r.gossip.tell, OnAbout: r.gossip.hear, OnDeposed: func() { r.links.SetLeading(false) },
 		OnForward: r.links.AcceptForwarded, OnDigest: r.digests.hear, OnFatal: c.OnFatal,
 		Log: c.Log, Options: c.Options.Group,

@@ -46,8 +46,6 @@ type cluster struct {
 	intercept func(from, to *node, arrive func()) (taken bool)
 	// probed has the replicas take the network for a real one.
 	probed bool
-	// format4At is the length of the history at which the format rises to 4.
-	format4At int
 	// drop, if set, picks messages to lose.
 	drop func(from, to *node, msg []byte) bool
 
@@ -77,8 +75,6 @@ type node struct {
 	// card, if set, is the bytes a second that it can send in all. It is busy until cardBusy.
 	card     int
 	cardBusy time.Duration
-	// third says that its process acts as the third release.
-	third bool
 	// badSector is a file that can't be read, until it is moved or replaced.
 	badSector string
 
@@ -193,7 +189,7 @@ func (c *cluster) tryStart(n *node) error {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime{process, n.slot}, FS: n.fs, Dir: dataDir, Slot: n.slot, Replicas: len(c.nodes),
 		Transport: transport, Witness: n.witness, Machine: m, ApplyLoop: runtime{process, n.slot}.NewLoop("apply"), Monitor: n.monitor,
-		Log: c.logger(n), Options: c.options, InFormat4: func() bool { return m.open && !n.third && len(m.values) >= c.format4At },
+		Log: c.logger(n), Options: c.options,
 		OnFatal: func(err error) {
 			c.require(errors.Is(err, errorfs.ErrInjected), "slot %d halted: %v", n.slot, err)
 			n.fatal = err
@@ -234,9 +230,6 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 	if p.from.losesLong && len(msg) > longMessage {
 		return
 	}
-	if p.from.third {
-		msg = raftgroup.OfThirdRelease(msg)
-	}
 	var queued time.Duration
 	if n, now := c.nodes[to], c.sim.Now(); n.rate > 0 && lane != raftgroup.LaneControl {
 		conn := &n.from[p.from.slot][lane]
@@ -250,9 +243,6 @@ func (p port) Send(to int, lane raftgroup.Lane, msg []byte) {
 		queued += n.cardBusy - now
 	}
 	deliver := func(g *raftgroup.Group) { g.Deliver(p.from.slot, msg) }
-	if c.nodes[to].third {
-		deliver = func(g *raftgroup.Group) { g.DeliverToThirdRelease(p.from.slot, msg) }
-	}
 	c.carry(p.from, c.nodes[to], queued+100*time.Microsecond+c.upTo(50*time.Microsecond), deliver)
 	if c.rand.Float64() < c.loss {
 		c.carry(p.from, c.nodes[to], c.upTo(time.Second), deliver)

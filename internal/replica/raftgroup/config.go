@@ -114,9 +114,6 @@ type Config struct {
 	// Neither may block.
 	About   func() []byte
 	OnAbout func(slot int, data []byte)
-	// InFormat4, if set, reports whether the open machine has applied what no earlier release reads. Until it has, every start
-	// counts as a reboot. It must not block.
-	InFormat4 func() bool
 	// OnDeposed, if set, is called as soon as this replica is no longer the leader, even if ApplyLoop is stuck. It must not block.
 	OnDeposed func()
 	// OnForward, if set, gets what another replica of the group passed to ForwardToLeader. It must not block.

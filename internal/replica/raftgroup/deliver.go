@@ -1,5 +1,7 @@
 package raftgroup
 
+import "errors"
+
 // Deliver takes a message from the replica in slot from. It keeps msg, and never changes it. If the
 // Raft loop is idle the message is handled within the call, so the caller must hold no lock.
 func (g *Group) Deliver(from int, msg []byte) {
@@ -27,9 +29,19 @@ func (g *Group) Deliver(from int, msg []byte) {
 			err = g.receive(from, e)
 		}
 		if err != nil {
-			g.peers[from].refusal = err.Error()
+			g.noteRefusal(from, err)
 		}
 	})
+}
+
+// noteRefusal keeps for the status why a peer's message was refused. An outdated peer is logged too, since the
+// status may be out of reach while the outpost has no majority.
+func (g *Group) noteRefusal(from int, err error) {
+	p := &g.peers[from]
+	if errors.Is(err, errOutdated) && p.refusal != err.Error() {
+		g.log.Warn("a replica is ignored", "replica", from+1, "cause", err)
+	}
+	p.refusal = err.Error()
 }
 
 func (g *Group) receive(from int, e envelope) error {
@@ -38,16 +50,15 @@ func (g *Group) receive(from int, e envelope) error {
 	case e.kind == kindHeartbeat:
 		return g.onHeartbeat(from, e)
 	case e.kind == kindAbout:
-		if !g.answers(from) || !g.peers[from].readsHeartbeats() { // or else it is a rival's
+		if !g.answers(from) { // or else it is a rival's
 			g.onAbout(from, e.body)
 		}
 	case e.kind == kindHello:
 		return g.onHello(from, e)
 	case r == nil || r.node == nil || e.lineage != r.identity.lineage:
 		return nil
+	case e.kind == kindUnplacedRaft:
 	case e.kind == kindRaft:
-		return r.onMessage(from, e.body, false)
-	case e.kind == kindPlacedRaft:
 		return r.onPlacedMessage(from, e.body)
 	case e.kind == kindSynced:
 		return r.onSynced(e.body)

@@ -50,7 +50,7 @@ func (r *replica) announceSynced() {
 	}
 	msg := wire.Uint(wire.Uint(newEnvelope(kindSynced, r.identity.lineage, 16), last.Term), last.Index)
 	for slot := range ms {
-		if r.g.isPeer(slot) && r.g.peers[slot].readsHeartbeats() && !r.trails(slot) && c.told[slot] != last {
+		if r.g.isPeer(slot) && r.g.peers[slot].hello.run != 0 && !r.trails(slot) && c.told[slot] != last {
 			if r.trail.held[slot] != nil { // it has just become the quickest, and will get no other news of this entry
 				r.endTrailing()
 			}

@@ -17,7 +17,7 @@ func FuzzMessage(f *testing.F) {
 	f.Add(encodeRaft(7, 0, &pb.Message{Type: pb.MsgApp.Enum(), Index: new(uint64(4)), Entries: []*pb.Entry{{Data: []byte("entry")}, {}}}))
 	f.Add(encodeRaft(7, 9, &pb.Message{Type: pb.MsgVote.Enum(), Term: new(uint64(3))}))
 	placed := &hello{run: 4, members: founders(3), informed: true, placements: witness.Placements{5, 6}, hears: 6, writing: true}
-	f.Add(placed.appendFormat4(placed.append(newEnvelope(kindHello, 0, 0))))
+	f.Add(placed.append(newEnvelope(kindHello, 0, 0)))
 	f.Add((&hello{run: 1, term: 2, members: founders(3)}).append(newEnvelope(kindHello, 0, 0)))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		e, err := openEnvelope(msg)
@@ -33,13 +33,8 @@ func FuzzMessage(f *testing.F) {
 			}
 		}
 		if h, err := decodeHello(e.body); err == nil {
-			// An earlier release is sent only the fields that it knows.
-			short := h
-			short.placements, short.informed, short.hears, short.arriving, short.writing, short.stalled, short.faults = witness.Placements{}, false, 0, 0, false, false, 0
-			for want, encoded := range map[*hello][]byte{&h: h.appendFormat4(h.append(nil)), &short: h.append(nil)} {
-				if again, err := decodeHello(encoded); err != nil || !reflect.DeepEqual(*want, again) {
-					t.Fatalf("%v became %v, %v", *want, again, err)
-				}
+			if again, err := decodeHello(h.append(nil)); err != nil || !reflect.DeepEqual(h, again) {
+				t.Fatalf("%v became %v, %v", h, again, err)
 			}
 		}
 	})
@@ -47,7 +42,7 @@ func FuzzMessage(f *testing.F) {
 
 func splitPlacement(e envelope) (placement uint64, body []byte) {
 	in := wire.Reader{Rest: e.body}
-	if e.kind == kindPlacedRaft {
+	if e.kind == kindRaft {
 		placement = in.Uint()
 	}
 	return placement, in.Rest

@@ -140,10 +140,8 @@ func (g *Group) onTick() {
 	if g.ticks%heartbeatTicks == 1 {
 		g.beat()
 	}
-	if r := g.replica; r != nil {
-		if r.noteFormat(); r.node != nil {
-			r.onTick()
-		}
+	if r := g.replica; r != nil && r.node != nil {
+		r.onTick()
 	}
 	g.publish()
 }

@@ -1,15 +1,15 @@
 package raftgroup
 
 import (
+	"errors"
+
 	"meridian.example/meridian/internal/base/wire"
 	"meridian.example/meridian/internal/replica/health"
 )
 
 // A replica sends each peer one heartbeat a round, outside Raft. It alone says who is up. It has three
 // parts: what the caller has to say (Config.About), a hello, and the replica's health.
-//
-// Releases up to format 2 take the first two as separate messages, and refuse a heartbeat. Their runs are odd, so
-// a process shows by an even run that it reads heartbeats. Those of format 3 leave 2 when divided by 4, and later ones 0.
+// Until it has heard a peer, it sends that peer the first two as separate messages.
 const (
 	heartbeatTicks = int(health.Round / tick)
 	// aboutTicks is how often heartbeats carry the caller's part.
@@ -18,24 +18,14 @@ const (
 	AboutEvery = 2 * health.Round
 )
 
+// newRun draws a multiple of 4, by which a process shows that it keeps placements.
 func newRun(random uint64) uint64 { return random&^3 | 4 }
 
-func readsFormat4(run uint64) bool { return run != 0 && run%4 == 0 }
+// isOutdated reports whether a run is of a release before format 4. Such a process may be an old copy that nothing can expose, so it is ignored.
+func isOutdated(run uint64) bool { return run == 0 || run%4 != 0 }
 
-// leastFormat is a format that the process of a run reads, or 0 for no run.
-func leastFormat(run uint64) int {
-	switch {
-	case run == 0:
-		return 0
-	case readsFormat4(run):
-		return 4
-	case run%2 == 0:
-		return 3
-	}
-	return 1
-}
-
-func (p *peer) readsHeartbeats() bool { return p.hello.run != 0 && p.hello.run%2 == 0 }
+var errOutdated = errors.New("it runs a release from before format 4, which can't run beside this one; " +
+	"restart it on this release, or stop it if it is a machine that was left behind")
 
 // beat runs once a round.
 func (g *Group) beat() {
@@ -89,13 +79,9 @@ func (g *Group) sendHeartbeat(slot int, about []byte) {
 	p := &g.peers[slot]
 	send := func(msg []byte) { g.config.Transport.Send(slot, LaneControl, msg) }
 	h, lineage, ok := g.helloTo(slot)
-	if ok && p.readsHeartbeats() {
+	if ok && p.hello.run != 0 {
 		msg := wire.Bytes(newEnvelope(kindHeartbeat, lineage, size+len(about)), about)
-		msg = h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg)))
-		if readsFormat4(p.hello.run) {
-			msg = h.appendFormat4(msg)
-		}
-		send(msg)
+		send(h.append(p.path.Timing(g.config.Runtime.Now()).Append(g.figures.Append(msg))))
 		return
 	}
 	if about != nil {
@@ -125,9 +111,7 @@ func (g *Group) onHeartbeat(from int, e envelope) error {
 	if err := g.onHello(from, e); err != nil || p.hello.run == was.run && p.hello.serial == was.serial {
 		return err
 	}
-	if figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying; !readsFormat4(p.hello.run) && figures.Stuck != "" {
-		figures.Faults = health.Blocking // it doesn't say who waits for that loop
-	}
+	figures.Faults, figures.Carrying = p.hello.faults, p.hello.carrying
 	if p.figures = figures; p.hello.echo == g.run {
 		p.path.Hear(g.config.Runtime.Now(), timing)
 	}

@@ -78,11 +78,7 @@ func (h *hello) append(dst []byte) []byte {
 	for _, v := range h.numbers() {
 		dst = wire.Uint(dst, *v)
 	}
-	return h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
-}
-
-// appendFormat4 follows append, for a receiver that reads it.
-func (h *hello) appendFormat4(dst []byte) []byte {
+	dst = h.members.append(wire.Bool(wire.Uint(dst, h.standing), h.leading))
 	dst = wire.Uint(wire.Uint(appendPlacements(wire.Bool(dst, h.informed), h.placements), h.hears), h.arriving)
 	return wire.Int(wire.Int(wire.Uint(wire.Bool(wire.Bool(dst, h.writing), h.stalled), h.faults), h.probeTook), h.carrying)
 }
@@ -94,7 +90,7 @@ func decodeHello(body []byte) (hello, error) {
 		*v = in.Uint()
 	}
 	h.standing, h.leading, h.members = standing(in.Below(uint64(standings))), in.Bool(), readMembers(&in)
-	if len(in.Rest) > 0 {
+	if len(in.Rest) > 0 { // the previous release leaves the rest out until it has heard the receiver
 		h.informed, h.placements = in.Bool(), readPlacements(&in)
 		h.hears, h.arriving, h.writing, h.stalled, h.faults = in.Uint(), in.Uint(), in.Bool(), in.Bool(), health.Faults(in.Uint())
 		h.probeTook, h.carrying = time.Duration(in.Int()), time.Duration(in.Int())
@@ -110,8 +106,7 @@ type peer struct {
 	// upUntil.
 	since, upUntil int
 	// echo is the run to repeat in hellos to the peer. See replica.echo.
-	echo  uint64
-	check check
+	echo uint64
 	// refusal is why the peer's last message was refused.
 	refusal string
 	// figures is nil if its current run has sent none.
@@ -181,9 +176,8 @@ func (g *Group) onHello(from int, e envelope) error {
 	case h.run != p.hello.run && h.echo != g.run && g.answers(from):
 		g.noteRival(from, h.run)
 		return nil
-	case g.inFormat4() && !readsFormat4(h.run):
-		r.answerEarlier(from, &h)
-		return errEarlierRelease
+	case isOutdated(h.run):
+		return errOutdated
 	case h.standing == standingEmpty:
 		h.members = nil
 	case len(h.members) != len(g.peers):
@@ -202,7 +196,6 @@ func (g *Group) onHello(from int, e envelope) error {
 		p.since = g.ticks
 	}
 	p.hello, p.lineage, p.upUntil, p.refusal = h, e.lineage, g.ticks+upTicks, ""
-	g.checkEarlier(from, &h)
 	switch {
 	case g.rejoin != nil:
 		if isNew {

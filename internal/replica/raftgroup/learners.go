@@ -65,7 +65,7 @@ func (r *replica) promote(slot int, progress tracker.Progress) {
 	took := now - at.began
 	near := took <= lagTicks || at.last > 0 && 2*took > at.last
 	*at = round{id: m.id, target: r.commits[0], began: now, last: took}
-	if near && (!readsFormat4(p.hello.run) || p.hello.placements.Merge(r.placements.kept) == p.hello.placements) {
+	if near && p.hello.placements.Merge(r.placements.kept) == p.hello.placements {
 		m.learner = false
 		r.proposeMember(m)
 	}

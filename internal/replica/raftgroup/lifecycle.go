@@ -35,7 +35,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		err = g.folder.checkLogEnd(recorded, log)
 	}
 	if err == nil {
-		r.placements.storedPlacements, err = g.folder.readPlacements(id.lineage)
+		r.placements.kept, err = g.folder.readPlacements(id.lineage)
 	}
 	if err == nil {
 		err = g.folder.tidy(stored.generation)
@@ -54,7 +54,7 @@ func (g *Group) load() (*replica, *Snapshot, error) {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	r.resume()
-	r.saw, r.format4 = saw, saw.Format4 || r.placements.format4
+	r.saw = saw
 	g.held.Store(r)
 	return r, stored.forMachine(), nil
 }

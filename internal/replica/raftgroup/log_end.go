@@ -104,8 +104,8 @@ func (g *Group) recall() {
 			known = known.Merge(saw.Placements)
 		}
 		stored, err := g.folder.readPlacements(end.Lineage)
-		if known = known.Merge(stored.kept); err == nil && known != stored.kept {
-			err = g.folder.writePlacements(end.Lineage, storedPlacements{known, stored.format4})
+		if known = known.Merge(stored); err == nil && known != stored {
+			err = g.folder.writePlacements(end.Lineage, known)
 		}
 		g.post(func() {
 			if err == nil && g.unreadable != nil {

@@ -24,9 +24,6 @@ const (
 
 func slotOf(id uint64) int { return int(id%idStep) - 1 }
 
-// IsOfSlot reports whether a Raft id is one of a slot's.
-func IsOfSlot(id uint64, slot int) bool { return slotOf(id) == slot }
-
 func checkSlot(slot, replicas int) error {
 	if replicas < 1 || replicas > maxReplicas || slot < 0 || slot >= replicas {
 		return fmt.Errorf("no slot %d in a group of %d; a group has 1 to %d replicas", slot, replicas, maxReplicas)

@@ -12,7 +12,8 @@ const wireVersion = 1
 type kind byte
 
 const (
-	kindRaft kind = iota
+	// kindUnplacedRaft is dropped. The previous release sends it in place of kindRaft until it has heard the receiver.
+	kindUnplacedRaft kind = iota
 	kindHello
 	kindAbout
 	kindAsk
@@ -21,7 +22,7 @@ const (
 	kindDigest
 	kindHeartbeat
 	kindSynced
-	kindPlacedRaft
+	kindRaft
 	kindProbe
 	kinds
 )
@@ -54,7 +55,7 @@ func LaneOfLong(begun []byte) Lane {
 		return LaneControl
 	}
 	switch kind(begun[1]) {
-	case kindRaft, kindPlacedRaft:
+	case kindRaft:
 		return LaneLog
 	case kindChunk, kindForward:
 		return LaneBulk
@@ -64,19 +65,12 @@ func LaneOfLong(begun []byte) Lane {
 
 // encodeRaft leaves out the fields that never cross the network. Unlike
 // protobuf, this encoding lets the receiver use entries without copying them.
-// The sender's placement is 0 for a receiver that can't read one.
 func encodeRaft(lineage, placement uint64, m *pb.Message) []byte {
 	size := 64 + len(m.Context)
 	for _, e := range m.Entries {
 		size += 16 + len(e.Data)
 	}
-	var msg []byte
-	if placement == 0 {
-		msg = newEnvelope(kindRaft, lineage, size)
-	} else {
-		msg = wire.Uint(newEnvelope(kindPlacedRaft, lineage, size), placement)
-	}
-	msg = append(msg, byte(m.GetType()))
+	msg := append(wire.Uint(newEnvelope(kindRaft, lineage, size), placement), byte(m.GetType()))
 	for _, v := range [...]uint64{m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint()} {
 		msg = wire.Uint(msg, v)
 	}

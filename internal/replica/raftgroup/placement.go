@@ -38,13 +38,6 @@ func (g *Group) drawPlacement(leap uint64) {
 	p.known[slot] = p.own
 }
 
-// storedPlacements is what a disk keeps.
-type storedPlacements struct {
-	kept witness.Placements
-	// format4 is replica.format4, for the time before the machine is open.
-	format4 bool
-}
-
 // resumePlacement begins a replica from what its disk and witness know, and what the process knew before it was opened.
 func (r *replica) resumePlacement() {
 	g, p, slot := r.g, &r.g.placement, r.g.config.Slot
@@ -52,7 +45,7 @@ func (r *replica) resumePlacement() {
 	p.known = p.known.Merge(r.placements.kept).Merge(r.saw.Placements)
 	r.keepPlacements()
 	reopened := p.settled && p.own == r.saw.Placements[slot]
-	r.witnessed = r.witnessed && (r.saw.Format4 || reopened) && p.known[slot] == r.saw.Placements[slot]
+	r.witnessed = r.witnessed && (r.saw.Placed || reopened) && p.known[slot] == r.saw.Placements[slot]
 	switch {
 	case r.witnessed:
 		p.own = r.saw.Placements[slot]
@@ -93,10 +86,9 @@ func (r *replica) settlePlacement() bool {
 	case p.settled:
 	case r.witnessed:
 		p.settled = g.witnessStands()
-	case p.own != 0 || g.heardEnough(&g.trust.shown):
+	case p.own != 0 || g.heardEnough():
 		if p.own == 0 {
 			g.drawPlacement(0)
-			r.format4 = r.format4 || r.foundsInFormat4()
 		}
 		p.settled = g.placementIsKept()
 	}
@@ -114,7 +106,7 @@ func (g *Group) witnessStands() bool {
 			backers++
 		}
 	}
-	return backers >= len(g.peers)/2 || len(g.unheard(&g.trust.shown)) == 0
+	return backers >= len(g.peers)/2 || len(g.unheard()) == 0
 }
 
 // placementIsKept reports whether the new placement is on the disk of every peer that can keep it, or of a majority
@@ -123,7 +115,7 @@ func (g *Group) placementIsKept() bool {
 	all, current := 0, 0
 	for slot := range g.peers {
 		h := &g.peers[slot].hello
-		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && readsFormat4(h.run) && h.standing != standingEmpty {
+		if !g.trust.shown[slot].heard || h.placements[g.config.Slot] != g.placement.own && h.standing != standingEmpty {
 			continue
 		}
 		if all++; h.standing == standingCurrent {
@@ -162,7 +154,7 @@ func (r *replica) onPlacedMessage(from int, body []byte) error {
 	if sender[from] > r.g.placement.known[from] {
 		r.learnPlacements(sender)
 	}
-	return r.onMessage(from, in.Rest, true)
+	return r.onMessage(from, in.Rest)
 }
 
 func appendPlacements(dst []byte, p witness.Placements) []byte {
@@ -181,14 +173,15 @@ func readPlacements(in *wire.Reader) (p witness.Placements) {
 
 // readPlacements gives none if the file is missing or damaged. The witness has them too, and a replica with no witness
 // learns them from its peers before it backs one. The file is for when all the machines have rebooted.
-func (f folder) readPlacements(lineage uint64) (storedPlacements, error) {
+func (f folder) readPlacements(lineage uint64) (witness.Placements, error) {
 	in, err := f.read(f.path(placementsName))
 	if errors.Is(err, disk.ErrCorrupt) || UnreadableFile(err) != "" || err == nil && in.Uint() != lineage {
-		return storedPlacements{}, nil
+		return witness.Placements{}, nil
 	}
-	return storedPlacements{readPlacements(&in), in.Bool()}, err
+	return readPlacements(&in), err
 }
 
-func (f folder) writePlacements(lineage uint64, s storedPlacements) error {
-	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Bool(appendPlacements(wire.Uint(nil, lineage), s.kept), s.format4))
+// writePlacements ends with a flag that has the previous release, after a step back, go on ignoring those before it.
+func (f folder) writePlacements(lineage uint64, kept witness.Placements) error {
+	return disk.WriteFile(f.fs, f.path(placementsName), folderVersion, wire.Bool(appendPlacements(wire.Uint(nil, lineage), kept), true))
 }

@@ -17,7 +17,7 @@ const (
 
 // probe gives each peer its own round, so that no two probes share the card.
 func (g *Group) probe(slot int) {
-	if g.ticks%probeTicks/heartbeatTicks != slot || !g.isUp(slot) || !readsFormat4(g.peers[slot].hello.run) {
+	if g.ticks%probeTicks/heartbeatTicks != slot || !g.isUp(slot) {
 		return
 	}
 	for _, padding := range []int{0, probeBytes} {

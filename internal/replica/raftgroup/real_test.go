@@ -74,7 +74,7 @@ func startCounters(tb testing.TB) *counters {
 		listeners = append(listeners, tcptest.Listen(tb))
 		cs.addresses, cs.dirs = append(cs.addresses, listeners[slot].Addr().String()), append(cs.dirs, tb.TempDir())
 		cs.must(raftgroup.Format(vfs.Default, cs.dirs[slot], 0, slot, size))
-		tb.Cleanup(func() { cs.must(witness.Forget(witness.Name{Network: cs.dirs[slot]}, cs.dirs[slot])) })
+		tb.Cleanup(func() { cs.must(witness.Forget(witness.Name{Network: cs.dirs[slot]})) })
 	}
 	for slot, listener := range listeners {
 		cs.start(slot, listener)
@@ -96,7 +96,6 @@ func (cs *counters) start(slot int, listener net.Listener) {
 	g, err := raftgroup.Start(raftgroup.Config{
 		Runtime: runtime, FS: vfs.Default, Dir: cs.dirs[slot], Slot: slot, Replicas: len(cs.dirs), Transport: transport,
 		Witness: w, Machine: c, ApplyLoop: runtime.NewLoop("apply"), OnFatal: func(err error) { cs.tb.Error(err) },
-		InFormat4: func() bool { return true },
 	})
 	cs.must(err)
 	c.group.Store(g)

@@ -54,15 +54,12 @@ type replica struct {
 
 	// placements has those that the disk and the witness keep, and those that they will after the queued write.
 	placements struct {
-		storedPlacements
-		queued witness.Placements
+		kept, queued witness.Placements
 		// unwritten says that the disk had no room for them.
 		unwritten bool
 	}
 	// saw is what the witness had when the folder was opened.
 	saw witness.Record
-	// format4 says that the outpost is known to be in that format or a later one.
-	format4 bool
 
 	queued   write
 	writing  bool
@@ -241,23 +238,19 @@ func (r *replica) send(m *pb.Message) {
 			m.Commit = nil
 		}
 	}
-	to, placement := slotOf(m.GetTo()), uint64(0)
-	if readsFormat4(r.g.peers[to].hello.run) {
-		placement = r.g.placement.own
-	}
-	r.g.config.Transport.Send(to, lane, encodeRaft(r.identity.lineage, placement, m))
+	r.g.config.Transport.Send(slotOf(m.GetTo()), lane, encodeRaft(r.identity.lineage, r.g.placement.own, m))
 }
 
 // step gives Raft a message. It ignores the error, since Raft refuses only messages from removed
 // members.
 func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 
-func (r *replica) onMessage(from int, body []byte, placed bool) error {
+func (r *replica) onMessage(from int, body []byte) error {
 	m, err := decodeRaft(body)
 	if err != nil || slotOf(m.GetFrom()) != from {
 		return wire.ErrMalformed
 	}
-	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id || !placed && !r.heeds(from, m) {
+	if m.GetTo() != r.identity.id || m.GetFrom() < r.members()[from].id {
 		return nil
 	}
 	if !r.dropsWhilePaused(m) && r.passesToRaft(m) {

@@ -41,8 +41,6 @@ type Status struct {
 	CutOff bool
 	// Up says, by slot, whose heartbeats are heard.
 	Up [maxReplicas]bool
-	// Reads has, by slot, a format that the peer's last hello shows it to read, or 0. It is known before the peer can have backed an election.
-	Reads [maxReplicas]int
 	// Apart has, by slot, a bit for each replica that this slot doesn't hear although another does.
 	Apart [maxReplicas]uint64
 	// Health is by slot, and read-only. It is empty until the replica has started.
@@ -77,7 +75,7 @@ func (g *Group) hasMajority() bool {
 	}
 	up := 0
 	for slot, m := range r.members() {
-		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && !g.isUnchecked(slot) && g.peers[slot].hello.standing != standingEmpty) {
+		if !m.learner && (!g.isPeer(slot) || g.isUp(slot) && g.peers[slot].hello.standing != standingEmpty) {
 			up++
 		}
 	}
@@ -104,12 +102,7 @@ func (g *Group) publish() {
 	s.Why = g.why(s)
 	for slot := range g.peers {
 		s.Up[slot], s.Apart[slot] = !g.isPeer(slot) || g.isUp(slot), g.apart(slot)
-		s.Reads[slot] = leastFormat(g.peers[slot].hello.run)
-		refusal := g.peers[slot].refusal
-		if refusal == "" && g.isUnchecked(slot) && g.ticks-g.peers[slot].since > upTicks {
-			refusal = errUnchecked.Error()
-		}
-		if refusal != "" {
+		if refusal := g.peers[slot].refusal; refusal != "" {
 			s.Why = strings.TrimPrefix(fmt.Sprintf("%s; replica %d is ignored: %s", s.Why, slot+1, refusal), "; ")
 		}
 	}
@@ -149,10 +142,10 @@ func (g *Group) why(s *Status) string {
 		return noMajority
 	case r.node == nil:
 		var awaited []string
-		for _, slot := range g.unheard(&g.trust.shown) {
+		for _, slot := range g.unheard() {
 			awaited = append(awaited, fmt.Sprint("replica ", slot+1)) // operators count from 1
 		}
-		return fmt.Sprintf("this disk is not known to be current, as after a reboot, a move or any start in mid-upgrade, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
+		return fmt.Sprintf("this disk is not known to be current, as after a reboot or a move, so it waits to hear from %s; %s", cmp.Or(strings.Join(awaited, " and "), "its peers"), vouch)
 	case s.LogPaused:
 		return "its disk is nearly full, so it takes no more entries; add space, and it catches up by itself"
 	case r.fetching:

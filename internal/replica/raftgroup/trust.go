@@ -11,8 +11,8 @@ import (
 
 // trust is what a replica knows about whether its disk is current (R10).
 //
-// A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go), which
-// can be known only from format 4 on (earlier.go). Any other, as after a reboot, may be an old copy that
+// A disk is current if it is as the witness last saw it, and the replica has run nowhere else since (placement.go).
+// Any other, as after a reboot, may be an old copy that
 // has forgotten votes and acknowledgements. The replica then stays out of Raft until it has heard
 // from every peer, or until oldCampaignsLost holds, and has a new placement. From then on it casts no vote in a term that
 // the peers had already reached, nor for a log that is behind theirs. Once its own log has caught
@@ -82,9 +82,9 @@ func (g *Group) doubt() {
 }
 
 // unheard lists the peers that have shown nothing yet.
-func (g *Group) unheard(shown *showing) (slots []int) {
+func (g *Group) unheard() (slots []int) {
 	for slot := range g.peers {
-		if g.isPeer(slot) && !shown[slot].heard {
+		if g.isPeer(slot) && !g.trust.shown[slot].heard {
 			slots = append(slots, slot)
 		}
 	}
@@ -92,8 +92,8 @@ func (g *Group) unheard(shown *showing) (slots []int) {
 }
 
 // heardEnough reports whether what the peers have shown covers all that an old copy of a disk may have forgotten.
-func (g *Group) heardEnough(shown *showing) bool {
-	return len(g.unheard(shown)) == 0 || g.oldCampaignsLost(shown)
+func (g *Group) heardEnough() bool {
+	return len(g.unheard()) == 0 || g.oldCampaignsLost()
 }
 
 // oldCampaignsLost reports whether no campaign from before this process can still be won,
@@ -102,26 +102,20 @@ func (g *Group) heardEnough(shown *showing) bool {
 // That holds once a majority of current voters, all in one term, have an entry that their leader
 // made after this process first saw the leader's log. Any earlier candidate lacks that entry.
 // Those voters have not voted in a later term, and will now refuse that candidate for its log.
-func (g *Group) oldCampaignsLost(shown *showing) bool {
+func (g *Group) oldCampaignsLost() bool {
+	shown := &g.trust.shown
 	term, _ := shown.floor()
-	own := g.ownHello() // it counts only in the check of another process
-	helloOf := func(slot int) *hello {
-		if g.isPeer(slot) {
-			return &g.peers[slot].hello
-		}
-		return &own
-	}
 	backs := func(slot int) bool {
-		h := helloOf(slot)
+		h := &g.peers[slot].hello
 		return h.echo == g.run && h.standing == standingCurrent && h.term == term && shown[slot].heard && h.votes(slot)
 	}
 	for leader := range g.peers {
-		if !backs(leader) || !helloOf(leader).leading {
+		if !backs(leader) || !g.peers[leader].hello.leading {
 			continue
 		}
 		holders := 0
 		for slot := range g.peers {
-			if last := helloOf(slot).last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
+			if last := g.peers[slot].hello.last; backs(slot) && last.Term == term && shown[leader].last.Less(last) {
 				holders++
 			}
 		}

@@ -104,7 +104,7 @@ func (r *replica) followersStarve() bool {
 	g, starving := r.g, 0
 	for slot, m := range r.members() {
 		h := &g.peers[slot].hello
-		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent && readsFormat4(h.run) &&
+		if g.isUp(slot) && !m.learner && h.id == m.id && h.standing == standingCurrent &&
 			!h.writing && !r.logPaused(slot) && h.last.Index >= r.log.Base().Index {
 			starving++
 		}

@@ -58,17 +58,16 @@ func (r *replica) nextRecord(w *write) (*raftlog.Record, witness.DiskState) {
 }
 
 func (r *replica) startWrite() {
-	r.noteFormat()
 	w, slot := r.queued, r.g.config.Slot
 	r.queued = write{}
 	record, after := r.nextRecord(&w)
-	placements, unwritten := storedPlacements{r.placements.queued, r.format4}, r.placements.unwritten
-	newPlacements := placements != r.placements.storedPlacements || unwritten && record != nil
+	placements, unwritten := r.placements.queued, r.placements.unwritten
+	newPlacements := placements != r.placements.kept || unwritten && record != nil
 	if record == nil && !newPlacements {
 		r.finishWrite(&w)
 		return
 	}
-	seen := witness.Record{DiskState: after, Placements: placements.kept, Format4: r.format4}
+	seen := witness.Record{DiskState: after, Placements: placements, Placed: true}
 	seen.Placements[slot] = r.g.placement.own
 	witnessed, began := r.g.trust.current || r.witnessed, r.g.config.Runtime.Now()
 	r.writing = true
@@ -99,7 +98,7 @@ func (r *replica) startWrite() {
 				r.log.Publish(record)
 				r.announceSynced()
 			}
-			r.writing, r.placements.storedPlacements, r.placements.unwritten = false, placements, unwritten
+			r.writing, r.placements.kept, r.placements.unwritten = false, placements, unwritten
 			r.finishWrite(&w)
 			if !r.g.trust.current {
 				r.g.updateTrust()

@@ -22,15 +22,13 @@ type Name struct {
 	Slot             int
 }
 
-func (n Name) path() string { return pathOf(fmt.Sprintf("%q %q %d", n.Network, n.Outpost, n.Slot)) }
-
-// pathOf includes the user, since one user can't write another's file. To a replica, another user is another machine.
-func pathOf(name string) string {
+// path includes the user, since one user can't write another's file. To a replica, another user is another machine.
+func (n Name) path() string {
 	home := "/dev/shm"
 	if _, err := os.Stat(home); err != nil {
 		home = "/tmp"
 	}
-	sum := sha256.Sum256([]byte(name))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d", n.Network, n.Outpost, n.Slot))
 	return filepath.Join(home, fmt.Sprintf("meridian-witness-%d-%x", os.Geteuid(), sum[:12]))
 }
 
@@ -47,22 +45,19 @@ var ErrInUse = errors.New("another process on this machine is running this repli
 
 // Open opens a replica's witness. It fails while another process has it open, or if there is no room for it.
 func Open(name Name) (*File, error) {
-	return open(name.path(), os.O_CREATE, version, name.Network)
-}
-
-func open(path string, flags int, version byte, network string) (*File, error) {
+	path := name.path()
 	boot, err := BootID()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|flags, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the witness: %w", err)
 	}
 	if err := claim(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the witness: %w", err), file.Close())
 	}
-	tag := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", boot, network, path))
+	tag := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", boot, name.Network, path))
 	return &File{file: file, tag: append([]byte{version}, tag[:]...)}, nil
 }
 
@@ -84,41 +79,28 @@ func claim(file *os.File) error {
 	return err
 }
 
-// Forget removes the witness of a stopped replica whose data is in dir, as a reboot would.
-func Forget(name Name, dir string) error {
-	old, err := pathByFolder(dir)
-	if err != nil {
+// Forget removes the witness of a stopped replica, as a reboot would.
+func Forget(name Name) error {
+	if err := os.Remove(name.path()); !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	for _, path := range []string{name.path(), old} {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
 	}
 	return nil
 }
 
-// Last gives the last record since the machine booted, if there is one.
+// Last gives the last record since the machine booted, if there is one. It takes anything unreadable
+// for no record, which only makes the replica more careful.
 func (f *File) Last() (r Record, ok bool) {
-	ok = f.read(&r)
-	return r, ok
-}
-
-// read takes anything unreadable for no record, which only makes the replica more careful.
-func (f *File) read(record any) bool {
-	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+binary.Size(record)+disk.SumSize), 0)
+	content, err := disk.ReadSealed(f.file, "the witness", make([]byte, len(f.tag)+binary.Size(r)+disk.SumSize), 0)
 	if err != nil || !bytes.HasPrefix(content, f.tag) {
-		return false
+		return Record{}, false
 	}
-	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, record)
-	return err == nil
+	_, err = binary.Decode(content[len(f.tag):], binary.LittleEndian, &r)
+	return r, err == nil
 }
 
 // Record remembers the disk's state.
-func (f *File) Record(r Record) error { return f.write(&r) }
-
-func (f *File) write(record any) error {
-	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, record)
+func (f *File) Record(r Record) error {
+	content, err := binary.Append(append(f.buf[:0], f.tag...), binary.LittleEndian, &r)
 	if err != nil {
 		return err
 	}

@@ -43,8 +43,9 @@ func (p Placements) Merge(other Placements) Placements {
 type Record struct {
 	DiskState
 	Placements Placements
-	// Format4 says that the outpost had left the earlier releases behind, which keep no placements.
-	Format4 bool
+	// Placed says that any later start of the replica elsewhere has drawn a placement. The previous release
+	// left it unset while its outpost was below format 4, and such a record only exposes an old disk.
+	Placed bool
 }
 
 // Memory is the witness of a simulated machine, or of one process. Its zero value has seen
