@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/json"
 	"log/slog"
 	"slices"
@@ -144,11 +143,15 @@ func (g *gossip) readFormat() ledger.Format {
 	return g.formatOf(func(int) int { return int(ledger.Format1) })
 }
 
-// heardFormat is like readFormat, but goes by the hello of a replica that has not said, and leaves it out if there was none.
-// A new outpost's first leader has had one from every replica (R10), though their descriptions may come later.
+// heardFormat is like readFormat, but leaves out a replica that has not been heard.
 func (g *gossip) heardFormat() ledger.Format {
-	reads := g.groupStatus().Reads
-	return g.formatOf(func(slot int) int { return cmp.Or(reads[slot], int(ledger.NewestFormat)) })
+	up := g.groupStatus().Up
+	return g.formatOf(func(slot int) int {
+		if up[slot] {
+			return int(ledger.Format4)
+		}
+		return int(ledger.NewestFormat)
+	})
 }
 
 // formatOf is the newest format that all replicas read, given that of one which has not described itself.

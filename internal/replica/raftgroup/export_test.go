@@ -1,10 +1,7 @@
 package raftgroup
 
-// ActAsOutdated has a group that has just started show itself as a release before format 4, and trust its disk at once.
-func (g *Group) ActAsOutdated() {
-	g.run |= 2
-	g.placement.own, g.placement.settled = 1, true
-}
+// ActAsOutdated has a group that has just started show itself as a release before format 4.
+func (g *Group) ActAsOutdated() { g.run |= 2 }
 
 // IsRaftMessage tells Raft's own messages from heartbeats and the rest.
 func IsRaftMessage(msg []byte) bool {

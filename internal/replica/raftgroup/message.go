@@ -55,7 +55,7 @@ func LaneOfLong(begun []byte) Lane {
 		return LaneControl
 	}
 	switch kind(begun[1]) {
-	case kindRaft:
+	case kindUnplacedRaft, kindRaft:
 		return LaneLog
 	case kindChunk, kindForward:
 		return LaneBulk
