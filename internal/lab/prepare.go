@@ -119,7 +119,7 @@ func resume(admin *folder.Admin, o Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.ID, n.Genesis = was.ID, was.Genesis
+	n.ID, n.Genesis, n.Format = was.ID, was.Genesis, was.Format
 	if old := was.Endpoints(); o.BasePort == 0 && len(old) == len(n.Endpoints()) {
 		for i, e := range n.Endpoints() {
 			*e.Address = *old[i].Address

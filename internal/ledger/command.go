@@ -210,6 +210,9 @@ func (ps Proposals) Command(format Format, reading entry.Time) []byte {
 
 // Command encodes c. Its tag is a func(error), which gets the answer.
 func (c *Control) Command(format Format, reading entry.Time) ([]byte, error) {
+	if format < Format5 && c.Part != nil {
+		return nil, ErrOldFormat
+	}
 	if format < Format4 {
 		if hasLongFavor(c.LoadContacts) || hasLongFavor(c.AdoptContacts) {
 			return nil, ErrOldFormat

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/ledger/closing"
+	"meridian.example/meridian/internal/ledger/part"
 )
 
 // ErrControl is the error of an operator's command that the ledger turned down.
@@ -39,6 +40,11 @@ type Control struct {
 	Move    *closing.Move `json:",omitempty"`
 	// V1Update is found only in logs of format 1.
 	V1Update *V1RestoreUpdate `json:"Era,omitempty"`
+	// Part is a command of one of the ledger's parts, from Format5 on.
+	Part *part.Command `json:",omitempty"`
+
+	// applyPart is Part, decoded.
+	applyPart func(part.Env) error
 }
 
 // Fork is evidence of a fork (R5).
@@ -59,7 +65,17 @@ type Fork struct {
 func (l *Ledger) applyControl(index uint64, c *Control) (answer, err error) {
 	switch {
 	case c.Restore != nil:
-		return nil, l.betweenSteps(index, func() error { return l.recoverer.restore(c.Restore) })
+		return nil, l.betweenSteps(index, func() error {
+			if err := l.recoverer.restore(c.Restore); err != nil {
+				return err
+			}
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.format.get() >= Format5 {
+				l.parts.Restore(l.partEnv(index))
+			}
+			return nil
+		})
 	case c.Move != nil:
 		return nil, l.betweenSteps(index, func() error {
 			defer l.recordRise(l.order.Reading) // a closing may pull the clock
@@ -99,6 +115,8 @@ func (l *Ledger) control(c *Control) error {
 		return ErrRevoked
 	case l.recovery.tokensInDoubt() && (c.IssueToken != nil || l.recoverer.keeps(c.By)):
 		refusal = errTokensInDoubt
+	case c.Part != nil:
+		refusal = c.applyPart(l.partEnv(l.applying.Load()))
 	case c.IssueToken != nil:
 		refusal = l.issueToken(c.IssueToken)
 	case c.RevokeToken != 0:
@@ -135,6 +153,9 @@ func (l *Ledger) tokenEnded(c *Control) bool {
 
 // logControl logs a command as it was committed, but a contact plan only by its version, since it can take megabytes.
 func (l *Ledger) logControl(c *command, refusal error) {
+	if c.control.Part != nil && c.control.By == 0 { // a replica's own, which may come every second
+		return
+	}
 	if c.control.LoadContacts == nil && c.control.AdoptContacts == nil {
 		l.log.Info("operator command", "command", string(c.body), "refusal", refusal)
 		return

@@ -71,7 +71,13 @@ func readControl(body []byte, format Format) (*Control, error) {
 		return nil, err
 	}
 	c := new(Control)
-	return c, decodeStrictly(body, c)
+	if err := decodeStrictly(body, c); err != nil {
+		return nil, err
+	}
+	if c.Part != nil && format < Format5 {
+		return nil, unknown("a part's command in version %d", format)
+	}
+	return c, nil
 }
 
 func decodeStrictly(body []byte, into any) error {

@@ -11,7 +11,7 @@ import (
 )
 
 // From Format2 on, each command ends in a digest that replicas compare (R13).
-// New state is covered if it is in an account, in the key store or in smallState.
+// New state is covered if it is in an account, in the key store, in smallState or in a part.
 // What a digest covers is part of the format.
 
 // Digest is a hash of the state after the last command, and of every digest
@@ -93,6 +93,7 @@ func (l *Ledger) appendState(dst []byte) ([]byte, error) {
 	if l.format.get() >= Format3 {
 		dst = appendWords(dst, l.accounts.CreditsHash())
 	}
+	dst = l.parts.AppendHashes(dst)
 	small := l.smallState()
 	if small.Fork != "" {
 		small.Fork = "fork" // releases may word the reason differently

@@ -5,7 +5,11 @@ import (
 	"meridian.example/meridian/internal/ledger/closing"
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/part"
 )
+
+// AddPart lists one more part in every ledger of this package's tests.
+func AddPart(k part.Kind) { parts = append(parts, k) }
 
 // Rewind is rewind after the command at index, with its caller's duties: it
 // forgets the watermarks of the streams that it cuts, and any fork.

@@ -16,14 +16,16 @@ import (
 // wait for the format that brings the change.
 type Format uint8
 
-// The formats. A ledger begins at Format1, since its first commands may come from any release.
+// The formats. A ledger begins at Config.Founded. If an earlier release founded the network
+// that is Format1, since its first commands may come from any release.
 const (
 	Format1 Format = iota + 1
 	Format2
 	Format3
 	Format4
+	Format5
 	// NewestFormat is the newest that this release reads.
-	NewestFormat = Format4
+	NewestFormat = Format5
 )
 
 // ErrOldFormat is the error of a command that the outpost's format doesn't have yet.
@@ -31,6 +33,9 @@ var ErrOldFormat = fmt.Errorf("%w: this needs a newer format, which begins once 
 
 // Format is the outpost's format as of the last command applied. It takes no lock.
 func (qs *Queries) Format() Format { return qs.format.get() }
+
+// EveryOutpostReads reports whether what f adds to entries and datagrams may be used. Once true, it stays so.
+func (s *Summary) EveryOutpostReads(f Format) bool { return s.CommonFormat >= f }
 
 // readFormat checks the version byte of a command or a snapshot.
 func readFormat(what string, version byte) (Format, error) {
@@ -60,6 +65,16 @@ func (l *Ledger) raiseFormat(to Format) error {
 	l.format.set(to)
 	l.log.Info("the outpost's format has risen", "format", to)
 	return nil
+}
+
+// followFormat tells the stores which formats they may read and write. No background work may be running.
+func (l *Ledger) followFormat() {
+	l.streams.store.SetReadable(l.format.get().readable())
+	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
+	if l.format.get() >= Format4 {
+		l.streams.store.LiftCaps()
+		l.keys.PlaceSeals()
+	}
 }
 
 // currentFormat is the outpost's format, which the parts share. It is atomic so that reading it never waits for Apply.

@@ -35,6 +35,14 @@ func (l *Ledger) applyGenesis() error {
 		more = final.More
 	}
 	l.ingester.arrivals.Begin(l.accounts.FinalBalances)
+	if founded := l.config.Founded; founded != 0 {
+		if _, err := readFormat("the network", byte(founded)); err != nil {
+			return err
+		}
+		l.format.set(founded)
+		l.streams.commonFormat = founded
+		l.followFormat()
+	}
 	l.publish(0)
 	return nil
 }

@@ -45,6 +45,7 @@ type outpost struct {
 	snapshot *ledger.Snapshot
 	process  *loop.Process
 	keys     int
+	founded  ledger.Format
 }
 
 func newOutposts(t testing.TB) []*outpost {
@@ -66,7 +67,7 @@ func (o *outpost) open() {
 	}
 	o.process = o.sim.NewProcess()
 	l, err := ledger.Open(ledger.Config{
-		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: network.Listed(openings),
+		FS: o.fs, Dir: "/ledger", Names: []string{"earth", "mars", "ceres"}, Home: o.home, Genesis: genesis, Openings: network.Listed(openings), Founded: o.founded,
 		Loops: ledger.NewLoops(o.process), Runtime: o.process, Log: slog.New(slog.DiscardHandler),
 		Options: ledger.Options{
 			SnapshotWork: 3000, BacklogSpan: 20,

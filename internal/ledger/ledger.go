@@ -20,6 +20,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/keys"
 	"meridian.example/meridian/internal/storage/streamstore"
@@ -43,6 +44,8 @@ type Config struct {
 	// Genesis and Openings make the first entries, if there is no snapshot. Openings must be in order of account.
 	Genesis  entry.Time
 	Openings network.Openings
+	// Founded is the network's Format: every outpost has read that format since the genesis. It is 0 before Format5.
+	Founded Format
 	// Speed is the mission seconds in a wall second, by which tokens earn their shares. It is 1 by default.
 	Speed float64
 
@@ -95,6 +98,7 @@ type Ledger struct {
 	tokens   *tokens.Table
 	recovery *recoveryState
 	contacts *contacts.Plan
+	parts    *part.Set
 	keys     *keyIndex
 	streams  *streams
 
@@ -125,7 +129,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	m, format := membership{c.Home, len(c.Names), c.Names, c.Genesis}, new(currentFormat)
 	l := &Ledger{
 		membership: m, config: c, log: c.Log, fs: disk.Record(c.FS), format: format,
-		order: new(order.State), accounts: money.New(c.Home), tokens: table,
+		order: new(order.State), accounts: money.New(c.Home), tokens: table, parts: part.NewSet(parts),
 		recovery: &recoveryState{membership: m, format: format},
 		streams:  &streams{membership: m},
 		ingester: &ingester{membership: m, format: format},
@@ -151,7 +155,7 @@ func newLedger(c Config, table *tokens.Table) *Ledger {
 	}
 	l.Queries = &Queries{
 		membership: m, mu: &l.mu, format: format, summary: &l.summary, closed: &l.upkeep.stopped,
-		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, streams: l.streams, recovery: l.recovery,
+		order: l.order, accounts: l.accounts, tokens: table, keys: l.keys, streams: l.streams, recovery: l.recovery, parts: l.parts,
 	}
 	return l
 }
@@ -252,6 +256,11 @@ func (l *Ledger) apply(index uint64, data []byte, proposals Proposals) (answer, 
 	c, err := l.reader.read(index, data)
 	if err != nil {
 		return nil, err
+	}
+	if c.control != nil && c.control.Part != nil {
+		if c.control.applyPart, err = l.parts.Decode(c.control.Part); err != nil {
+			return nil, err
+		}
 	}
 	if max(c.format, l.format.get()) >= Format2 {
 		l.applying.Store(index)

@@ -10,6 +10,7 @@ import (
 	"meridian.example/meridian/internal/ledger/history"
 	"meridian.example/meridian/internal/ledger/money"
 	"meridian.example/meridian/internal/ledger/order"
+	"meridian.example/meridian/internal/ledger/part"
 	"meridian.example/meridian/internal/ledger/tokens"
 	"meridian.example/meridian/internal/storage/streamstore"
 )
@@ -29,6 +30,7 @@ type Queries struct {
 	keys     *keyIndex
 	streams  *streams
 	recovery *recoveryState
+	parts    *part.Set
 	caller   streamstore.Caller // or nil
 }
 

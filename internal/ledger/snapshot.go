@@ -52,6 +52,8 @@ type savedState struct {
 	Debts map[TokenID]entry.Time `json:",omitempty"`
 	// Step is the Step command whose work was about to begin. Streams and Keys are manifests.
 	Step, Streams, Keys []byte `json:"-"`
+	// parts has a section for each part that isn't empty, from Format5 on.
+	parts []byte
 }
 
 // snapshotIfDue cuts a snapshot at a Step, between installing the last step's
@@ -69,6 +71,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 	drafts := l.adviser.author.Copy()
 	l.mu.Lock()
 	accounts, streams, keys := l.accounts.Copy(l.mu.RLocker()), l.streams.store.Checkpoint(), l.keys.Checkpoint()
+	encodeParts := l.parts.Freeze()
 	var credits money.CreditsCopy
 	if format >= Format3 {
 		credits = l.accounts.CopyCredits(l.mu.RLocker())
@@ -97,6 +100,7 @@ func (l *Ledger) snapshotIfDue(index uint64, step *Step) {
 				snapshot.Files = append(snapshot.Files, disk.File{Name: path.Join(dir, f.Name), Size: f.Size})
 			}
 		}
+		saved.parts = encodeParts()
 		snapshot.Verify = func() error { return l.verify(snapshot.Files) }
 		if snapshot.State, err = saved.encode(format, accounts, credits, table, drafts); err != nil {
 			return err
@@ -136,9 +140,12 @@ func (s *savedState) encode(format Format, accounts money.Copy, credits money.Cr
 	if err != nil {
 		return nil, err
 	}
-	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+table.Bytes()+accounts.EncodedSize()+64), byte(format))
+	buf := append(make([]byte, 0, len(small)+len(s.Step)+len(s.Streams)+len(s.Keys)+len(s.parts)+table.Bytes()+accounts.EncodedSize()+64), byte(format))
 	for _, part := range [][]byte{small, s.Step, s.Streams, s.Keys} {
 		buf = wire.Bytes(buf, part)
+	}
+	if format >= Format5 {
+		buf = wire.Bytes(buf, s.parts)
 	}
 	if format >= Format2 {
 		buf = table.Append(buf)
@@ -162,6 +169,9 @@ func readSaved(r *wire.Reader) (Format, *savedState, error) {
 		return 0, nil, disk.Corruptf("the ledger's snapshot: %v", err)
 	}
 	saved.Step, saved.Streams, saved.Keys = r.Bytes(), r.Bytes(), r.Bytes()
+	if format >= Format5 {
+		saved.parts = r.Bytes()
+	}
 	return format, saved, nil
 }
 
@@ -202,6 +212,9 @@ func load(c Config, data []byte) (*Ledger, *savedState, error) {
 	}
 	if err := r.Err(); err != nil {
 		return nil, nil, disk.Corruptf("the ledger's snapshot: %v", err)
+	}
+	if err := l.parts.Load(saved.parts); err != nil {
+		return nil, nil, err
 	}
 	l.setSmallState(saved.State)
 	l.debts.paidAt = saved.Debts

@@ -96,12 +96,7 @@ func (l *Ledger) begin(index uint64, next *Step) {
 		l.upkeep.backlog.wake()
 	}
 	l.screen(next)
-	l.streams.store.SetReadable(l.format.get().readable())
-	l.streams.store.SetWritable(l.streams.commonFormat.blocks())
-	if l.format.get() >= Format4 {
-		l.streams.store.LiftCaps()
-		l.keys.PlaceSeals()
-	}
+	l.followFormat()
 	s := &step{guarding: l.keys.guardsDue()}
 	s.running.Store(2)
 	done := func() {

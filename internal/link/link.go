@@ -19,7 +19,7 @@ import (
 // Format is the newest format that this release reads on links. The one number covers every record
 // and datagram that crosses them. docs/formats/README.md says when a sender may move on to a new
 // format.
-const Format = 4
+const Format = 5
 
 // oldestFormat is what is sent until every outpost is known to read more. A far end that reads less gets reports bare, and no plan.
 const oldestFormat = 2

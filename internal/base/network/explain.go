@@ -18,6 +18,7 @@ const (
 // forms says how each key of the network file is written.
 var forms = map[string]string{
 	"version":  "a whole number without quotes",
+	"format":   "a whole number without quotes",
 	"id":       "text in quotes",
 	"speed":    "a number without quotes, such as 60",
 	"genesis":  "a time such as 2027-01-01T00:00:00Z",

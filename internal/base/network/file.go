@@ -18,6 +18,7 @@ type networkFile struct {
 	ID       string        `toml:"id,omitempty"`
 	Speed    *float64      `toml:"speed"`
 	Genesis  *time.Time    `toml:"genesis,omitempty"`
+	Format   int           `toml:"format,omitempty"`
 	Emulator *emulatorFile `toml:"emulator,omitempty"`
 	Outposts []outpostFile `toml:"outpost"`
 	Links    []linkFile    `toml:"link,omitempty"`
@@ -97,7 +98,7 @@ func Parse(data []byte) (*Network, error) {
 }
 
 func (f *networkFile) network() (*Network, error) {
-	n := &Network{ID: f.ID, Speed: f.speed()}
+	n := &Network{ID: f.ID, Speed: f.speed(), Format: f.Format}
 	if f.Genesis != nil {
 		n.Genesis = f.Genesis.UTC()
 	}
@@ -184,7 +185,7 @@ func (f linkFile) links(n *Network) ([]Link, error) {
 
 // Marshal writes the text that Parse reads.
 func (n *Network) Marshal() ([]byte, error) {
-	f := networkFile{Version: fileVersion, ID: n.ID, Speed: &n.Speed}
+	f := networkFile{Version: fileVersion, ID: n.ID, Speed: &n.Speed, Format: n.Format}
 	if !n.Genesis.IsZero() {
 		f.Genesis = &n.Genesis
 	}

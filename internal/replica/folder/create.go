@@ -17,6 +17,7 @@ import (
 	"meridian.example/meridian/internal/base/disk"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/ledger"
 	"meridian.example/meridian/internal/replica/raftgroup"
 )
 
@@ -62,6 +63,7 @@ func Create(root string, n *network.Network, accounts iter.Seq2[network.Opening,
 	// Founding twice from one file must give two networks that can't be mixed up.
 	n.ID = strings.ToLower(rand.Text()[:16])
 	n.Genesis = time.Now().UTC().Truncate(time.Second)
+	n.Format = int(ledger.NewestFormat)
 	a := &Admin{Dir: AdminDir(root), Network: n}
 	rand.Read(a.seed[:])
 	if err := a.found(openings); err != nil {

@@ -162,6 +162,9 @@ func readOptional(path string, v any) error {
 // secrets.
 func identity(n *network.Network) string {
 	id := bytes.NewBufferString(fmt.Sprintf("%s %d", n.ID, n.Genesis.UnixNano()))
+	if n.Format != 0 {
+		fmt.Fprintf(id, " format=%d", n.Format)
+	}
 	if n.Emulator != nil {
 		id.WriteString(" emulated")
 	}
@@ -180,7 +183,7 @@ func loadNetwork(dir, madeFor string) (*network.Network, error) {
 		return nil, err
 	}
 	if identity(n) != madeFor {
-		return nil, fmt.Errorf("%s is the wrong network file: the folder was made for [%s] and the file describes [%s]; the id, the genesis, the outposts and their order never change", path, madeFor, identity(n))
+		return nil, fmt.Errorf("%s is the wrong network file: the folder was made for [%s] and the file describes [%s]; the id, the genesis, the format, the outposts and their order never change", path, madeFor, identity(n))
 	}
 	if err := checkRunnable(n); err != nil {
 		return nil, fmt.Errorf("network file %s: %w", path, err)

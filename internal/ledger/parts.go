@@ -1,0 +1,20 @@
+package ledger
+
+import (
+	"meridian.example/meridian/internal/ledger/part"
+)
+
+// parts lists the packages that add state and commands to the ledger, one a line.
+var parts = []part.Kind{}
+
+// ReadParts implements part.Reader.
+func (qs *Queries) ReadParts(read func(*part.Set)) {
+	qs.mu.RLock()
+	defer qs.mu.RUnlock()
+	read(qs.parts)
+}
+
+// partEnv is what a part knows while the command at index is applied.
+func (l *Ledger) partEnv(index uint64) part.Env {
+	return part.Env{Index: index, Reading: l.order.Reading, Home: l.home, Outposts: l.outposts, Own: l.streams.ownCount()}
+}
