@@ -684,8 +684,8 @@ func (x *LookUpKeysResponse) GetKeysLostUntil() *timestamppb.Timestamp {
 type GetBalanceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// Give the final balance after this position, or after all stamps at or before this time. It must be final.
-	// With `accepted_at`, give the balance after all entries held here that were accepted by then, final or not.
+	// Give the closing balance of a period that has this bound as its `until`. A position or a stamp's time must be final.
+	// With `accepted_at`, the balance counts all entries held here that were accepted before then, final or not.
 	AsOf          *Bound `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

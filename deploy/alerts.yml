@@ -36,15 +36,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not voting, so one more failure may stop its outpost"
 
-      # The second half is for an outpost on the third release, which has no such alarm.
       - alert: MeridianFinalityStalled
-        expr: |
-          max by (outpost) (meridian_alarm{kind="stalled"}) == 1
-          or (
-            max by (outpost) (min by (outpost, stream) (meridian_watermark_overdue_seconds)) > 3600
-            unless max by (outpost) (delta(meridian_finality_lag_seconds[15m])) < -900
-            unless max by (outpost) (meridian_alarm{kind="stalled"})
-          )
+        expr: max by (outpost) (meridian_alarm{kind="stalled"}) == 1
         for: 5m
         labels: {severity: page}
         annotations:
@@ -157,9 +150,12 @@ groups:
           summary: "A disk at {{ $labels.outpost }} is nearly full; payments stop if no majority has room"
 
       # Each replica judges by the growth since it started, so one that is new may have
-      # no estimate, which is +Inf, or a wild one.
+      # no estimate, which is +Inf, or a wild one. The alert fires if at least half of the
+      # estimates are short, and shows the longest of the short ones.
       - alert: MeridianDiskFilling
-        expr: quantile by (outpost) (0.5, meridian_disk_days < +Inf) < 30
+        expr: |
+          max by (outpost) (meridian_disk_days < 30)
+          and 2 * count by (outpost) (meridian_disk_days < 30) >= count by (outpost) (meridian_disk_days < +Inf)
         for: 1h
         labels: {severity: ticket}
         annotations:

@@ -106,10 +106,15 @@ tests:
       - {series: 'meridian_disk_days{instance="e1", outpost="earth"}', values: 400x90}
       - {series: 'meridian_disk_days{instance="e2", outpost="earth"}', values: 400x90}
       - {series: 'meridian_disk_days{instance="e3", outpost="earth"}', values: 1x90}
+      # Two estimates that disagree are not averaged into silence.
+      - {series: 'meridian_disk_days{instance="c1", outpost="ceres"}', values: 2x90}
+      - {series: 'meridian_disk_days{instance="c2", outpost="ceres"}', values: 900x90}
     alert_rule_test:
       - eval_time: 80m
         alertname: MeridianDiskFilling
         exp_alerts:
+          - exp_labels: {severity: ticket, outpost: ceres}
+            exp_annotations: {summary: "A disk at ceres fills in 2 days"}
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "A disk at mars fills in 20 days"}
 
@@ -124,9 +129,10 @@ tests:
           - exp_labels: {severity: ticket, outpost: mars}
             exp_annotations: {summary: "The contact plan at mars needs replacing; `meridian status` says why"}
 
-  - name: a pass of two hours never comes to an outpost on the third release, and the next one does
+  - name: a pass of two hours never comes, and the next one does
     interval: 1m
     input_series:
+      - {series: 'meridian_alarm{instance="e1", outpost="earth", kind="stalled"}', values: 0x60 1x119 0x10}
       - {series: 'meridian_watermark_overdue_seconds{instance="e1", outpost="earth", stream="mars"}', values: 0+60x120 7200x60 0x10}
       - {series: 'meridian_contact_missed_seconds{instance="e1", outpost="earth", from="mars"}', values: 0+60x120 7200x60 0x10}
       # Only one replica gets the datagrams of this link.

@@ -13,7 +13,7 @@ import (
 type balanceCommand struct {
 	Account string `arg:"" help:"Such as mars:42."`
 	At      string `placeholder:"OUTPOST" help:"Ask this outpost, in place of the account's home."`
-	AsOf    point  `placeholder:"POSITION|TIME" help:"The balance at this time, or after this position of the history. A time is UTC unless it has an offset, and a date means its first moment."`
+	AsOf    point  `placeholder:"POSITION|TIME" help:"The balance just before this time, or after this position of the history. A time is UTC unless it has an offset, and a date means its first moment."`
 	byFlag
 	timeoutFlag
 }
@@ -21,7 +21,7 @@ type balanceCommand struct {
 func (*balanceCommand) Help() string {
 	return `"Available" is what can be spent now, and only the account's home knows it. A credit from the same outpost is available at once, and one from elsewhere when it is final. After a blackout it is available sooner, and shows as "cleared ahead" until it is final.
 
---as-of a time counts every entry accepted by then, final or not, and says if more may still arrive. With --by stamp it counts those stamped by then, and needs that time to be final.
+--as-of a time counts every entry accepted before then, final or not, and says if more may still arrive. So it is the closing balance of a statement --until that time. With --by stamp it counts the entries stamped before then, and needs them to be final.
 
 Examples:
 
@@ -81,7 +81,7 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	line := func(label, amount string) { fmt.Fprintf(w, "%-12s%16s\n", label, amount) }
 	if r.Complete != nil {
 		line("Balance", words.Amount(r.Final))
-		fmt.Fprintf(w, "\nAfter all that was accepted by %s, as %s sees it.\n%s", words.Time(c.AsOf.bound.GetTime().AsTime()), r.At, r.caveat(r.At))
+		fmt.Fprintf(w, "\nAfter all that was accepted before %s, as %s sees it.\n%s", c.AsOf.exactTime(), r.At, r.caveat(r.At))
 		return
 	}
 	if r.Available != nil {
@@ -90,8 +90,8 @@ func (c *balanceCommand) write(w io.Writer, r *balanceReport) {
 	line("Final", words.Amount(r.Final))
 	if r.AsOfPosition != nil {
 		fmt.Fprintf(w, "\nAs of position %d", *r.AsOfPosition)
-		if t := c.AsOf.bound.GetTime(); t != nil {
-			fmt.Fprintf(w, ", the last by %s", words.Time(t.AsTime()))
+		if c.AsOf.bound.GetTime() != nil {
+			fmt.Fprintf(w, ", the last before %s", c.AsOf.exactTime())
 		}
 		fmt.Fprintln(w, ".")
 		return

@@ -24,33 +24,45 @@ func (o *output) Write(p []byte) (n int, _ error) {
 	return n, o.err
 }
 
-// endLine ends a row that a full disk or a power cut has left unfinished in the output's file.
-// If it can't read the file it ends the line anyway, since a blank line costs less than a row that is lost.
-func (o *output) endLine() error {
+// size is how much the output's file holds, or 0 if the output is no file.
+func (o *output) size() (int64, error) {
 	file, ok := o.to.(*os.File)
 	if !ok {
-		return nil
+		return 0, nil
 	}
 	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return err
+	if err != nil || !info.Mode().IsRegular() {
+		return 0, err
 	}
-	if endsWithLineEnd(file.Name(), info.Size()) {
-		return nil
-	}
-	_, err = io.WriteString(o, "\n")
-	return err
+	return info.Size(), nil
 }
 
-func endsWithLineEnd(path string, size int64) bool {
-	file, err := os.Open(path) // a shell opens standard output only for writing
+// holds reports whether the output's file is known to have text at an offset. Its size must be above 0.
+func (o *output) holds(text string, offset int64) bool {
+	file, err := os.Open(o.to.(*os.File).Name()) // a shell opens standard output only for writing
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	var last [1]byte
-	_, err = file.ReadAt(last[:], size-1)
-	return err == nil && last[0] == '\n'
+	found := make([]byte, len(text))
+	_, err = file.ReadAt(found, offset)
+	return err == nil && string(found) == text
+}
+
+// beginsWith reports whether the output is added to a file that begins with text.
+func (o *output) beginsWith(text string) bool {
+	size, _ := o.size()
+	return size > 0 && o.holds(text, 0)
+}
+
+// endLine ends a row that a full disk or a power cut has left unfinished in the output's file.
+// If it can't read the file it ends the line anyway, since a blank line costs less than a row that is lost.
+func (o *output) endLine() error {
+	size, err := o.size()
+	if size > 0 && !o.holds("\n", size-1) {
+		_, err = io.WriteString(o, "\n")
+	}
+	return err
 }
 
 // sync puts what has been written on disk, if it went to a file.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"meridian.example/meridian/api"
 	"meridian.example/meridian/internal/base/words"
 )
@@ -27,6 +29,17 @@ func (p *point) UnmarshalText(text []byte) error {
 	p.bound = api.AtTime(t)
 	return nil
 }
+
+// AfterApply is kong's hook. A number of four digits or more may have been meant as a year or a date,
+// such as 2027 or 20270301, so the command says how it was read.
+func (p *point) AfterApply(k *kong.Kong, at *kong.Path) error {
+	if position := p.bound.GetPosition(); position >= 1000 {
+		fmt.Fprintf(k.Stderr, "--%s %d is a position in the history. A date is written like 2027-03-01.\n", at.Flag.Name, position)
+	}
+	return nil
+}
+
+func (p point) exactTime() string { return p.bound.GetTime().AsTime().Format(time.RFC3339Nano) }
 
 type periodFlags struct {
 	Since point `placeholder:"POSITION|TIME" help:"Start at this position or time. A time is UTC unless it has an offset."`

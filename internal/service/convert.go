@@ -57,6 +57,18 @@ func endBound(field string, b *api.Bound) (ledger.Bound, error) {
 	return end, nil
 }
 
+// lastIncluded turns an end into the last point that it includes. A position is included. A time is
+// not, since the entries that bear that time belong to the period that starts there.
+func lastIncluded(end ledger.Bound) ledger.Bound {
+	if end.Stamp > 1 {
+		end.Stamp--
+	}
+	if end.Accepted > 1 {
+		end.Accepted--
+	}
+	return end
+}
+
 func period(since, until *api.Bound) (ledger.Period, error) {
 	end, err := endBound("until", until)
 	return ledger.Period{Since: bound(since), Until: end}, err

@@ -83,7 +83,7 @@ func TestFinalHistory(t *testing.T) {
 			want int64
 		}{
 			{api.AtPosition(openings + 3), rig.Balance + 30},
-			{api.AtTime(last.Entry.Stamp.AsTime().Add(-1)), rig.Balance + 10*(payments-1)},
+			{api.AtTime(last.Entry.Stamp.AsTime()), rig.Balance + 10*(payments-1)},
 			{api.AtTime(time.Unix(0, 0)), 0},
 		} {
 			equal(t, c.at.String(), rig.Must(far.GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-2:1", AsOf: c.at}))(t).FinalMinor, c.want)

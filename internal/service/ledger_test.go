@@ -227,7 +227,7 @@ func TestWhileAnOutpostIsDown(t *testing.T) {
 	if b = rig.Must(home.GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-2:1"}))(t); b.AvailableMinor != nil {
 		t.Error("an outpost other than the home says what is available")
 	}
-	_, err := home.GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-1:1", AsOf: api.AtTime(seen.Entry.Stamp.AsTime())})
+	_, err := home.GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-1:1", AsOf: api.AtTime(seen.Entry.Stamp.AsTime().Add(1))})
 	wantReason(t, err, api.ReasonNotFinal)
 	never := api.AtTime(time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))
 	equal(t, "the settlement is final", rig.Must(home.GetSettlement(ctx, &api.GetSettlementRequest{Until: never}))(t).Final, false)

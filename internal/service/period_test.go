@@ -100,3 +100,31 @@ func TestAStatementByStampNamesWhoIsAwaited(t *testing.T) {
 	equal(t, "until later", coverage(nil, api.AtTime(later)), "false false [earth-2]")
 	equal(t, "with no end", coverage(api.AtTime(later), nil), "false false [earth-1 earth-2]")
 }
+
+// Dates are rounded to a tick, so many entries bear the very time at which one period ends and the next starts.
+func TestBooksTieOutAtEveryEntrysTime(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Start(t, rig.Options{Replicas: 1, Node: rig.Real}).Client(0, 0, client.Config{}), rig.Context(t)
+	paid := threePayments(t, c)
+	for _, bound := range []func(*api.Entry) *api.Bound{
+		func(e *api.Entry) *api.Bound { return api.AtTime(e.Stamp.AsTime()) },
+		func(e *api.Entry) *api.Bound { return api.AtAcceptance(e.AcceptedAt.AsTime()) },
+	} {
+		balance := func(at *api.Bound) int64 {
+			return rig.Must(c.GetBalance(ctx, &api.GetBalanceRequest{Account: "earth-1:2", AsOf: at}))(t).FinalMinor
+		}
+		if got := balance(bound(paid[0])); got > rig.Balance {
+			t.Errorf("the balance as of the first payment's time is %d, so it counts that payment", got)
+		}
+		for i, first := range paid {
+			for _, next := range paid[i:] {
+				since, until := bound(first), bound(next)
+				sum := balance(since)
+				for _, e := range rig.Must(c.GetStatement(ctx, &api.GetStatementRequest{Account: "earth-1:2", Since: since, Until: until}))(t).Entries {
+					sum += e.AmountMinor
+				}
+				equal(t, fmt.Sprint("the opening balance plus the statement from ", since, " to ", until), sum, balance(until))
+			}
+		}
+	}
+}

@@ -58,6 +58,7 @@ func (s *service) pastBalance(ctx context.Context, in *api.GetBalanceRequest, ac
 	if err != nil {
 		return nil, err
 	}
+	at = lastIncluded(at)
 	out := &api.Balance{Account: in.Account, PendingInMinor: "0", PendingOutMinor: "0"}
 	b, err := scan(ctx, s, func(l *ledger.Queries) (none ledger.PastBalance, err error) {
 		if at.Accepted != 0 {

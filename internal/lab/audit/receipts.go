@@ -141,6 +141,9 @@ func csvReceipts(source io.Reader) func() (receiptText, error) {
 			}
 		}
 		row, err := rows.Read()
+		for err == nil && slices.Equal(row, header) { // a feed that resumes into a pipe can't know that its header is there
+			row, err = rows.Read()
+		}
 		if err != nil {
 			return nil, err
 		}
