@@ -1,0 +1,208 @@
+package raftgroup
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// This file takes a replica's folder apart for storage elsewhere, and puts such parts together again.
+
+// LineageOf gives the lineage of a replica's folder. A copy that Export or a Layer made has none.
+func LineageOf(fs vfs.FS, dir string) (uint64, error) {
+	f := folder{fs, dir}
+	in, err := f.read(f.path(identityName))
+	if err != nil {
+		return 0, err
+	}
+	return in.Uint(), nil
+}
+
+// HeldSnapshot is a folder's newest snapshot. Its files stay readable until Close, even if the replica deletes them.
+type HeldSnapshot struct {
+	Point raftlog.Point
+	// Description has all of the snapshot but its Files. It has no name.
+	Description HeldFile
+	Files       []HeldFile
+	// Origin names the copy of the files. Snapshots of one origin agree on every byte that both list under one name.
+	// It is empty if the folder is not a replica's.
+	Origin string
+}
+
+// HeldFile is an open file of a snapshot. The reader must compare it with its checksum.
+type HeldFile struct {
+	transfer.File
+	Content vfs.File
+}
+
+// HoldSnapshot opens the newest snapshot in dir. If a running replica replaces it meanwhile, the
+// error wraps disk.ErrCorrupt or os.ErrNotExist, and another try will do.
+func HoldSnapshot(fs vfs.FS, dir string) (_ *HeldSnapshot, err error) {
+	f, h := folder{fs, dir}, new(HeldSnapshot)
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, h.Close())
+		}
+	}()
+	before, _ := f.read(f.path(identityName))
+	if h.Description.Content, err = fs.Open(f.path(snapshotName)); err != nil {
+		return nil, err
+	}
+	s, err := h.describe()
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range s.files {
+		content, err := fs.Open(fs.PathJoin(f.state(s.generation), file.Name))
+		if errors.Is(err, os.ErrNotExist) {
+			err = disk.Corruptf("%s of the snapshot in %s is missing", file.Name, dir)
+		}
+		if err != nil {
+			return nil, err
+		}
+		h.Files = append(h.Files, HeldFile{file, content})
+	}
+	if after, _ := f.read(f.path(identityName)); len(after.Rest) > 0 && string(after.Rest) == string(before.Rest) {
+		h.Origin = string(wire.Uint(after.Rest, s.generation))
+	}
+	return h, nil
+}
+
+// describe reads only the start of the description, since the machine's state can be large.
+func (h *HeldSnapshot) describe() (*stored, error) {
+	d := &h.Description
+	info, err := d.Content.Stat()
+	if err != nil {
+		return nil, err
+	}
+	d.Size, d.Sum = info.Size(), disk.SealedSum
+	for size := int64(64 << 10); ; size *= 4 {
+		start := make([]byte, min(size, d.Size))
+		if _, err := io.ReadFull(io.NewSectionReader(d.Content, 0, d.Size), start); err != nil {
+			return nil, err
+		}
+		in := wire.Reader{Rest: start}
+		in.Byte() // the version, which the replica has checked
+		if s, err := decodeSnapshot(&in); err == nil {
+			h.Point = s.point
+			return s, nil
+		}
+		if size >= d.Size {
+			return nil, disk.Corruptf("the snapshot is malformed")
+		}
+	}
+}
+
+// Close lets go of the files.
+func (h *HeldSnapshot) Close() (err error) {
+	for _, f := range append(h.Files, h.Description) {
+		if f.Content != nil {
+			err = errors.Join(err, f.Content.Close())
+		}
+	}
+	h.Files, h.Description.Content = nil, nil
+	return err
+}
+
+// ReadLog calls read with the log that follows a snapshot of dir, the last index that it knows to be
+// committed, and the last that it holds. The replica may be running, as for HoldSnapshot.
+func ReadLog(fs vfs.FS, dir string, snapshot raftlog.Point, read func(log *raftlog.Log, commit, end uint64) error) error {
+	f := folder{fs, dir}
+	recorded, _ := f.readLogEnd() // first, since the replica may be writing; a backup has none
+	log, err := raftlog.Inspect(fs, f.path(logName))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if err := f.checkLogEnd(recorded, log); err != nil {
+		return err
+	}
+	commit, end, err := logEnds(log, snapshot)
+	if err != nil {
+		return err
+	}
+	return read(log, commit, end)
+}
+
+// Layer builds a folder like the one that Export or Salvage writes. The folder counts as a copy only after Finish.
+type Layer struct {
+	to  folder
+	log *raftlog.Log
+}
+
+// NewLayer begins a copy, in a folder that holds none, of the snapshot at a point.
+func NewLayer(fs vfs.FS, dir string, snapshot raftlog.Point) (*Layer, error) {
+	l := &Layer{to: folder{fs, dir}}
+	if err := l.to.checkVacant(); err != nil {
+		return nil, err
+	}
+	var err error
+	l.log, err = raftlog.Create(fs, l.to.path(logName), snapshot)
+	return l, err
+}
+
+// Create makes one of the snapshot's files, which is durable once it is closed. Calls may overlap.
+func (l *Layer) Create(name string) (io.WriteCloser, error) {
+	if !transfer.Valid(disk.File{Name: name}) {
+		return nil, disk.Corruptf("a snapshot can't list %q", name)
+	}
+	fs := l.to.fs
+	path := fs.PathJoin(l.to.state(0), name)
+	if err := disk.MakeDir(fs, fs.PathDir(path)); err != nil {
+		return nil, err
+	}
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	return laidFile{file, fs, path}, err
+}
+
+type laidFile struct {
+	vfs.File
+	fs   vfs.FS
+	path string
+}
+
+func (f laidFile) Close() error {
+	return errors.Join(f.Sync(), f.File.Close(), disk.SyncDir(f.fs, f.fs.PathDir(f.path)))
+}
+
+// Append adds the next entries. The committed ones must come first.
+func (l *Layer) Append(entries []*pb.Entry, committed bool) error {
+	record := &raftlog.Record{Prev: l.log.Last(), Entries: entries, State: l.log.State()}
+	if record.State.Term = entries[len(entries)-1].GetTerm(); committed {
+		record.State.Commit = record.Prev.Index + uint64(len(entries))
+	}
+	return l.log.Append(record)
+}
+
+// Finish ends the copy with the content of a HeldSnapshot's Description.
+func (l *Layer) Finish(description []byte) error {
+	content, err := disk.Unseal("the snapshot", description)
+	if err == nil {
+		err = disk.CheckVersion("the snapshot", content[0], folderVersion)
+	}
+	if err != nil {
+		return errors.Join(err, l.Abandon())
+	}
+	s, err := decodeSnapshot(&wire.Reader{Rest: content[1:]})
+	if err != nil || s.point != l.log.Base() {
+		return errors.Join(disk.Corruptf("the snapshot is malformed"), l.Abandon())
+	}
+	s.generation = 0
+	if err := errors.Join(l.log.Close(), disk.MakeDir(l.to.fs, l.to.state(0))); err != nil {
+		return err
+	}
+	return l.to.writeSnapshot(s)
+}
+
+// Abandon removes what has been written.
+func (l *Layer) Abandon() error {
+	return errors.Join(l.log.Close(), l.to.fs.RemoveAll(l.to.path(logName)), l.to.fs.RemoveAll(l.to.state(0)))
+}

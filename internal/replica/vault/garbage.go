@@ -1,0 +1,63 @@
+package vault
+
+import "slices"
+
+// garbage lists a lineage's objects that the kept snapshots make needless, in the order in which to delete them.
+// It spares what was written by the given upload or a later one, and what other lineages' snapshots use.
+func (v *Vault) garbage(lineage uint64, kept []SnapshotName, upload uint64) (names []string, err error) {
+	snapshots, err := list(v, snapshotShelf, "", "", parseSnapshotName)
+	if err != nil {
+		return nil, err
+	}
+	needed, oldest := slices.Clone(kept), kept[0].Index
+	for _, s := range snapshots {
+		switch {
+		case slices.Contains(kept, s):
+		case s.Lineage != lineage:
+			needed = append(needed, s)
+		case s.Upload < upload:
+			names = append(names, s.String())
+		}
+	}
+	used := map[string]bool{}
+	for _, s := range needed {
+		m, err := v.getManifest(s)
+		if damaged(err) && s.Lineage != lineage {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, e := range m.extents() {
+			used[e.Name] = true
+		}
+		if s.Lineage == lineage {
+			oldest = min(oldest, s.Index)
+		}
+	}
+	extents, err := list(v, extentShelf, join(lineage), "", parseExtentName)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range extents {
+		if e.upload < upload && !used[e.text] {
+			names = append(names, extentShelf+e.text)
+		}
+	}
+	log, err := v.listLog(lineage, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range log {
+		// The object that reaches the snapshot stays, so that the log always has a head.
+		if object.last < oldest {
+			names = append(names, object.String())
+		}
+	}
+	tails, err := list(v, tailShelf, join(lineage), "", parseTailName)
+	for _, tail := range tails {
+		if tail.last.Index < oldest {
+			names = append(names, tail.String())
+		}
+	}
+	return names, err
+}

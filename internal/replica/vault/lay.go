@@ -1,0 +1,224 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/replica/raftgroup"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+	"meridian.example/meridian/internal/replica/raftgroup/transfer"
+)
+
+// ErrNoSnapshot means that a lineage's first snapshot never reached the vault, so nothing of it can be restored.
+var ErrNoSnapshot = errors.New("no snapshot")
+
+// Head is how far a lineage goes, by its listings alone.
+type Head struct {
+	// Restorable says that it has a snapshot. Snapshot is the newest one's index, and the log runs unbroken from there to Index.
+	Restorable      bool
+	Snapshot, Index uint64
+	// Shown is the last index that anything in the vault shows to have been committed.
+	Shown uint64
+}
+
+// Head reads no object, so it doesn't see damage.
+func (v *Vault) Head(lineage uint64) (Head, error) {
+	snapshots, log, err := v.survey(lineage)
+	h := Head{Shown: shown(snapshots, log)}
+	if len(snapshots) > 0 {
+		h.Restorable, h.Snapshot, h.Index = true, snapshots[0].Index, reach(log, snapshots[0].Index)
+	}
+	return h, err
+}
+
+func (v *Vault) survey(lineage uint64) (snapshots []SnapshotName, log []logName, err error) {
+	if snapshots, err = v.listSnapshots(lineage); err == nil {
+		log, err = v.listLog(lineage, 0)
+	}
+	return snapshots, log, err
+}
+
+func shown(snapshots []SnapshotName, log []logName) (index uint64) {
+	if len(snapshots) > 0 {
+		index = snapshots[0].Index
+	}
+	for _, n := range log {
+		index = max(index, n.last)
+	}
+	return index
+}
+
+// Laid describes a copy that was read from a vault.
+type Laid struct {
+	// Commit is the copy's last entry that is known to be committed, and Last its last entry of all.
+	Commit uint64
+	Last   raftlog.Point
+	// Shown is as in Head. If it is above Commit, the vault has a gap, and the copy ends before it.
+	Shown uint64
+	// Damage describes the objects that were passed over. Other objects may have made up for them.
+	Damage []error
+}
+
+// Lay writes all that can be restored of a lineage to dir, as raftgroup.Salvage would have written it.
+// It falls back on an older snapshot if the newest is damaged. If none is whole, the error wraps disk.ErrCorrupt.
+func (v *Vault) Lay(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+	return v.read(ctx, lineage, true, layerIn(fs, dir))
+}
+
+// LayLog is Lay without the snapshot's files. That is quick, and enough for raftgroup.Scan.
+func (v *Vault) LayLog(ctx context.Context, lineage uint64, fs vfs.FS, dir string) (Laid, error) {
+	return v.read(ctx, lineage, false, layerIn(fs, dir))
+}
+
+// Verify reads all that Lay would, and writes nothing.
+func (v *Vault) Verify(ctx context.Context, lineage uint64) (Laid, error) {
+	return v.read(ctx, lineage, true, func(raftlog.Point) (layer, error) { return discard{}, nil })
+}
+
+// layer is where a copy goes: a raftgroup.Layer.
+type layer interface {
+	Create(name string) (io.WriteCloser, error)
+	Append(entries []*pb.Entry, committed bool) error
+	Finish(description []byte) error
+	Abandon() error
+}
+
+func layerIn(fs vfs.FS, dir string) func(raftlog.Point) (layer, error) {
+	return func(p raftlog.Point) (layer, error) { return raftgroup.NewLayer(fs, dir, p) }
+}
+
+type discard struct{}
+
+func (discard) Create(string) (io.WriteCloser, error) { return discard{}, nil }
+func (discard) Write(data []byte) (int, error)        { return len(data), nil }
+func (discard) Close() error                          { return nil }
+func (discard) Append([]*pb.Entry, bool) error        { return nil }
+func (discard) Finish([]byte) error                   { return nil }
+func (discard) Abandon() error                        { return nil }
+
+func (v *Vault) read(ctx context.Context, lineage uint64, withFiles bool, begin func(raftlog.Point) (layer, error)) (Laid, error) {
+	snapshots, log, err := v.survey(lineage)
+	if err != nil {
+		return Laid{}, err
+	}
+	laid := Laid{Shown: shown(snapshots, log)}
+	if len(snapshots) == 0 {
+		return laid, fmt.Errorf("%w of the lineage %x has reached %s", ErrNoSnapshot, lineage, v)
+	}
+	for _, name := range snapshots {
+		r := &reading{ctx: ctx, vault: v, name: name, withFiles: withFiles}
+		switch err := r.run(log, begin); {
+		case err == nil:
+			return Laid{r.commit, r.last, laid.Shown, append(laid.Damage, r.damage...)}, nil
+		case !damaged(err):
+			return laid, err
+		default:
+			laid.Damage = append(laid.Damage, err)
+		}
+	}
+	return laid, fmt.Errorf("no snapshot in %s is whole: %w", v, laid.Damage[0])
+}
+
+// reading reads one snapshot and the log after it.
+type reading struct {
+	ctx       context.Context
+	vault     *Vault
+	name      SnapshotName
+	withFiles bool
+	to        layer
+
+	last   raftlog.Point
+	commit uint64
+	damage []error
+}
+
+func (r *reading) run(log []logName, begin func(raftlog.Point) (layer, error)) error {
+	m, err := r.vault.getManifest(r.name)
+	if err != nil {
+		return err
+	}
+	var description bytes.Buffer
+	if err := r.copyFile(&description, m.Files[0]); err != nil {
+		return err
+	}
+	r.last = raftlog.Point{Term: m.Term, Index: r.name.Index}
+	if r.to, err = begin(r.last); err != nil {
+		return err
+	}
+	if r.withFiles {
+		err = r.layFiles(m.Files[1:])
+	}
+	if err == nil {
+		err = r.layLog(log)
+	}
+	if r.commit = r.last.Index; err == nil {
+		err = r.layTail()
+	}
+	if err != nil {
+		return errors.Join(err, r.to.Abandon())
+	}
+	return r.to.Finish(description.Bytes())
+}
+
+func (r *reading) layFiles(files []file) error {
+	errs := make([]error, len(files))
+	r.vault.parallel(len(files), func(i int) {
+		out, err := r.to.Create(files[i].Name)
+		if errs[i] = err; err == nil {
+			errs[i] = errors.Join(r.copyFile(out, files[i]), out.Close())
+		}
+	})
+	return cmp.Or(errs...)
+}
+
+func (r *reading) copyFile(to io.Writer, f file) error {
+	var seen transfer.File
+	for _, e := range f.Extents {
+		data, err := r.vault.getExtent(e)
+		if err = cmp.Or(err, r.ctx.Err()); err == nil {
+			_, err = io.MultiWriter(&seen, to).Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if seen.Sum != f.Sum {
+		return disk.Corruptf("the file %q of %s in %s fails its checksum", f.Name, r.name, r.vault)
+	}
+	return nil
+}
+
+// layTail adds the best tail that continues the committed log: the one whose last entry has the highest term, and then the longest.
+func (r *reading) layTail() error {
+	tails, err := list(r.vault, tailShelf, join(r.name.Lineage), "", parseTailName)
+	if err != nil {
+		return err
+	}
+	for _, tail := range slices.Backward(tails) {
+		if tail.after.Index > r.commit || tail.last.Index <= r.commit {
+			continue
+		}
+		entries, err := r.vault.getEntries(tail.String(), tail.after.Index+1, tail.last.Index)
+		if err != nil {
+			return err
+		}
+		at, skip := tail.after, r.commit-tail.after.Index
+		if skip > 0 {
+			at = pointOf(entries[skip-1])
+		}
+		if at == r.last {
+			r.last = tail.last
+			return r.to.Append(entries[skip:], false)
+		}
+	}
+	return nil
+}

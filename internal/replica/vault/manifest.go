@@ -1,0 +1,98 @@
+package vault
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+// SnapshotName names the manifest of the snapshot at Index. Upload numbers the uploads of a lineage.
+type SnapshotName struct{ Lineage, Upload, Index uint64 }
+
+func (n SnapshotName) String() string { return snapshotShelf + join(n.Lineage, n.Upload, n.Index) }
+
+func parseSnapshotName(text string) (n SnapshotName, ok bool) {
+	ok = split(text, &n.Lineage, &n.Upload, &n.Index)
+	return n, ok
+}
+
+// listSnapshots lists a lineage's manifests, the newest first.
+func (v *Vault) listSnapshots(lineage uint64) ([]SnapshotName, error) {
+	names, err := list(v, snapshotShelf, join(lineage), "", parseSnapshotName)
+	slices.SortFunc(names, func(a, b SnapshotName) int {
+		return cmp.Or(cmp.Compare(b.Index, a.Index), cmp.Compare(b.Upload, a.Upload))
+	})
+	return names, err
+}
+
+// manifest lists the objects that make up a snapshot.
+type manifest struct {
+	Term uint64 `json:"term"`
+	// Origin is raftgroup.HeldSnapshot's.
+	Origin []byte `json:"origin"`
+	// Files begins with the snapshot's description, which has no name.
+	Files []file `json:"files"`
+}
+
+type file struct {
+	Name string `json:"name"`
+	// Sum is the CRC-32C that the snapshot has for the file. It shows damage, but doesn't tell two files
+	// apart: in a file of checksummed records it depends only on their lengths.
+	Sum     uint32   `json:"sum"`
+	Extents []extent `json:"extents"`
+}
+
+func (f *file) size() (size int64) {
+	for _, e := range f.Extents {
+		size += e.Size
+	}
+	return size
+}
+
+// extent is an object with the next bytes of a file. Its name has the lineage, the upload and the hash of those bytes.
+type extent struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+}
+
+func (e extent) hash() string { return e.Name[max(len(e.Name)-33, 0):] }
+
+// extentName is what a listing says of an extent.
+type extentName struct {
+	text            string
+	lineage, upload uint64
+}
+
+func parseExtentName(text string) (n extentName, ok bool) {
+	n.text = text
+	ok = split(text, &n.lineage, &n.upload, new(uint64), new(uint64))
+	return n, ok
+}
+
+func (v *Vault) getManifest(name SnapshotName) (*manifest, error) {
+	m := new(manifest)
+	if err := v.getJSON(name.String(), m); err != nil {
+		return nil, err
+	}
+	if len(m.Files) == 0 || slices.ContainsFunc(m.extents(), func(e extent) bool { return strings.Contains(e.Name, "/") }) {
+		return nil, disk.Corruptf("%s in %s is malformed", name, v)
+	}
+	return m, nil
+}
+
+func (m *manifest) extents() (all []extent) {
+	for _, f := range m.Files {
+		all = append(all, f.Extents...)
+	}
+	return all
+}
+
+func (v *Vault) getExtent(e extent) ([]byte, error) {
+	data, err := v.get(extentShelf + e.Name)
+	if err == nil && (int64(len(data)) != e.Size || hash(data) != e.hash()) {
+		return nil, disk.Corruptf("%s in %s fails its checksum", extentShelf+e.Name, v)
+	}
+	return data, err
+}

@@ -1,0 +1,135 @@
+package vault
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/wire"
+)
+
+// The shelves, each of which holds one kind of object. A name is the vault's root, a shelf, and
+// numbers in hex, of which the first is the lineage.
+const (
+	lineageShelf  = "lineages/"
+	logShelf      = "log/"
+	tailShelf     = "tails/"
+	snapshotShelf = "snapshots/"
+	extentShelf   = "files/"
+)
+
+// join writes numbers so that names sort as the numbers do.
+func join(numbers ...uint64) string {
+	parts := make([]string, len(numbers))
+	for i, n := range numbers {
+		parts[i] = fmt.Sprintf("%016x", n)
+	}
+	return strings.Join(parts, "-")
+}
+
+// split reads what join wrote, if that was as many numbers as are wanted.
+func split(text string, into ...*uint64) bool {
+	parts := strings.Split(text, "-")
+	if len(parts) != len(into) {
+		return false
+	}
+	for i, part := range parts {
+		var err error
+		if *into[i], err = strconv.ParseUint(part, 16, 64); err != nil || len(part) != 16 {
+			return false
+		}
+	}
+	return true
+}
+
+// list parses the names on a shelf that begin with prefix and sort after the given one.
+// It skips other files, such as those that a share's server leaves.
+func list[T any](v *Vault, shelf, prefix, after string, parse func(string) (T, bool)) (found []T, err error) {
+	shelf = v.root + shelf
+	names, err := v.store.List(shelf+prefix, shelf+after)
+	if err != nil {
+		return nil, fmt.Errorf("list the vault: %w", err)
+	}
+	for _, name := range names {
+		if parsed, ok := parse(strings.TrimPrefix(name, shelf)); ok {
+			found = append(found, parsed)
+		}
+	}
+	return found, nil
+}
+
+// begin starts the content of an object. It has the object's name, so that one in another's place is damage.
+func (v *Vault) begin(buf []byte, name string) []byte {
+	return wire.Bytes(append(buf, version), v.root+name)
+}
+
+func (v *Vault) put(name string, data []byte) error {
+	if len(data) > maxObject {
+		return fmt.Errorf("%s would have %d bytes, which is more than an object may", name, len(data))
+	}
+	return v.store.Put(v.root+name, data)
+}
+
+// get takes an object that is missing for damage, since a listing or another object has named it.
+func (v *Vault) get(name string) ([]byte, error) {
+	data, err := v.store.Get(v.root + name)
+	if errors.Is(err, os.ErrNotExist) {
+		if _, err := Open(v.store, v.Owner); err != nil {
+			return nil, err
+		}
+		return nil, disk.Corruptf("%s is missing from %s", name, v)
+	}
+	return data, err
+}
+
+// getSealed gives what follows begin, in an object that disk.Seal ended.
+func (v *Vault) getSealed(name string) (wire.Reader, error) {
+	data, err := v.get(name)
+	if err == nil {
+		data, err = disk.Unseal(name+" in "+v.String(), data)
+	}
+	if err == nil {
+		err = disk.CheckVersion(name, data[0], version)
+	}
+	if err != nil {
+		return wire.Reader{}, err
+	}
+	in := wire.Reader{Rest: data[1:]}
+	if string(in.Bytes()) != v.root+name {
+		return in, disk.Corruptf("%s in %s has another object's content", name, v)
+	}
+	return in, nil
+}
+
+func (v *Vault) putJSON(name string, value any) (size int, err error) {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return 0, err
+	}
+	data := disk.Seal(append(v.begin(nil, name), text...), 0)
+	return len(data), v.put(name, data)
+}
+
+func (v *Vault) getJSON(name string, value any) error {
+	in, err := v.getSealed(name)
+	if err == nil && json.Unmarshal(in.Rest, value) != nil {
+		return disk.Corruptf("%s in %s is malformed", name, v)
+	}
+	return err
+}
+
+func (v *Vault) remove(name string) error { return v.store.Delete(v.root + name) }
+
+// hash is the first half of the data's SHA-256, in the form of two numbers of a name.
+func hash(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:8]) + "-" + hex.EncodeToString(sum[8:16])
+}
+
+func damaged(err error) bool { return errors.Is(err, disk.ErrCorrupt) }

@@ -1,0 +1,26 @@
+package vault
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Store holds named objects. A name is a path with slashes. Its methods block, and are safe for concurrent use.
+type Store interface {
+	// Put stores an object whole or not at all, and durably if it returns nil. It doesn't keep data.
+	// If the name exists, it may keep that object or replace it. Most objects are under 8 MiB, and none is over 128 MiB.
+	Put(name string, data []byte) error
+	// Get gives an object, or an error that wraps os.ErrNotExist.
+	Get(name string) ([]byte, error)
+	// List gives, in order, the whole names that begin with prefix and sort after the given name.
+	// It leaves out those with another slash after the prefix. A listing may be out of date.
+	List(prefix, after string) ([]string, error)
+	// Delete removes an object, if it exists.
+	Delete(name string) error
+	// String says where the store is, for messages. It has no secret.
+	String() string
+}
+
+// At gives the store at a location, as a network file or an operator names it. It doesn't look whether the store is there.
+func At(location string) (Store, error) {
+	return Folder(vfs.Default, location), nil
+}

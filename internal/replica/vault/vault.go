@@ -1,0 +1,141 @@
+package vault
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+
+	"meridian.example/meridian/internal/base/disk"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+const (
+	// version begins every object but an extent.
+	version = 1
+	// markerName is the object that makes a store a vault.
+	markerName = "meridian-vault.json"
+	maxObject  = 128 << 20
+)
+
+// The ways in which a store is not the vault that was wanted. Damage wraps disk.ErrCorrupt.
+var (
+	ErrMissing = errors.New("no vault")
+	ErrForeign = errors.New("the wrong vault")
+)
+
+func missing(s Store) error {
+	return fmt.Errorf("%w is at %s: it is not mounted, or was never made", ErrMissing, s)
+}
+
+// Owner is the outpost whose data a vault holds.
+type Owner struct {
+	// Network is the network's id, and Genesis its time of founding in Unix nanoseconds.
+	Network string `json:"network"`
+	Genesis int64  `json:"genesis,string"`
+	Outpost string `json:"outpost"`
+}
+
+// OwnerOf names an outpost of a network.
+func OwnerOf(n *network.Network, home entry.Outpost) Owner {
+	return Owner{n.ID, n.Genesis.UnixNano(), n.Name(home)}
+}
+
+func (o Owner) String() string { return fmt.Sprintf("%s of the network %s", o.Outpost, o.Network) }
+
+// Kind says who writes to a vault.
+type Kind string
+
+// An outpost's replicas write only to a KindVault, and Add only to a KindBackup.
+const (
+	KindVault  Kind = "vault"
+	KindBackup Kind = "backup"
+)
+
+type marker struct {
+	Version byte `json:"version"`
+	Kind    Kind `json:"kind"`
+	Owner
+}
+
+// Vault is a store that has been found to be an outpost's vault or backup.
+type Vault struct {
+	Owner Owner
+	Kind  Kind
+	// Parallel, if set, lets Lay and Verify read several objects at once. It is loop.Runtime's Parallel.
+	Parallel func(n int, f func(i int))
+
+	store Store
+	// root begins the name of every object but the marker.
+	root string
+}
+
+func newVault(s Store, owner Owner, kind Kind) *Vault {
+	return &Vault{Owner: owner, Kind: kind, store: s, root: url.QueryEscape(owner.Outpost+"."+owner.Network) + "/"}
+}
+
+func (v *Vault) String() string { return v.store.String() }
+
+// Identify says whose vault or backup a store is.
+func Identify(s Store) (Owner, Kind, error) {
+	data, err := s.Get(markerName)
+	if errors.Is(err, os.ErrNotExist) {
+		err = missing(s)
+	}
+	if err != nil {
+		return Owner{}, "", err
+	}
+	var m marker
+	if json.Unmarshal(data, &m) != nil || m.Version == 0 || m.Outpost == "" || m.Kind == "" {
+		return Owner{}, "", disk.Corruptf("%s in %s is malformed; delete it and make the vault again, which keeps its content", markerName, s)
+	}
+	return m.Owner, m.Kind, disk.CheckVersion("the vault at "+s.String(), m.Version, version)
+}
+
+// Open opens an outpost's vault or backup.
+func Open(s Store, owner Owner) (*Vault, error) {
+	found, kind, err := Identify(s)
+	switch {
+	case err != nil:
+		return nil, err
+	case found != owner:
+		return nil, fmt.Errorf("%w: %s holds the data of %s, and this is %s", ErrForeign, s, found, owner)
+	}
+	return newVault(s, owner, kind), nil
+}
+
+// openAs is Open for a writer.
+func openAs(s Store, owner Owner, kind Kind) (*Vault, error) {
+	v, err := Open(s, owner)
+	if err == nil && v.Kind != kind {
+		return nil, fmt.Errorf("%w: %s is a %s, and not a %s", ErrForeign, s, v.Kind, kind)
+	}
+	return v, err
+}
+
+// Create makes a store an outpost's vault or backup, unless it is that already. It refuses another's.
+func Create(s Store, owner Owner, kind Kind) (*Vault, error) {
+	if v, err := openAs(s, owner, kind); !errors.Is(err, ErrMissing) {
+		return v, err
+	}
+	data, err := json.Marshal(marker{version, kind, owner})
+	if err == nil {
+		err = s.Put(markerName, append(data, '\n'))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("make a %s at %s: %w", kind, s, err)
+	}
+	return openAs(s, owner, kind)
+}
+
+func (v *Vault) parallel(n int, f func(i int)) {
+	if v.Parallel != nil {
+		v.Parallel(n, f)
+		return
+	}
+	for i := range n {
+		f(i)
+	}
+}
