@@ -553,7 +553,8 @@ type Problem struct {
 	RetryAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// With "possible_duplicate": the id of the newest of `matches`. It is not this request's receipt.
 	DuplicateOf string `protobuf:"bytes,3,opt,name=duplicate_of,json=duplicateOf,proto3" json:"duplicate_of,omitempty"`
-	// With "not_found" for a key: the outpost has lost keys in a restore, so the request may have been paid.
+	// With "not_found" for a key: the outpost has been restored, so the key may have had an answer that is lost.
+	// The request may have been paid too if LookUpKeys gives keys_lost_until.
 	KeyMayBeLost bool `protobuf:"varint,4,opt,name=key_may_be_lost,json=keyMayBeLost,proto3" json:"key_may_be_lost,omitempty"`
 	// With "possible_duplicate".
 	Matches *Matches `protobuf:"bytes,5,opt,name=matches,proto3" json:"matches,omitempty"`

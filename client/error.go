@@ -24,7 +24,7 @@ type Error struct {
 	DuplicateOf string
 	// FirstAnswer comes with api.ReasonKeyReused, unless it is not known.
 	FirstAnswer *api.FirstAnswer
-	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has lost keys, so the request may have been paid.
+	// KeyMayBeLost can come with api.ReasonNotFound: the outpost has been restored, so the key may have had an answer, and may even have been paid.
 	KeyMayBeLost bool
 	cause        error // the context's error, if that ended the call
 }

@@ -45,6 +45,8 @@ type lifeState struct {
 	Closing closing.State `json:",omitzero"`
 	// Rank orders this outpost's lives for its peers. It decides nothing but whose reports they read.
 	Rank uint64 `json:",omitempty"`
+	// From is that of the Restore.
+	From *Standing `json:",omitempty"`
 	// Pinned is the frontier at which finality stopped, while Closing is frozen.
 	Pinned entry.Stamp `json:",omitempty"`
 	// HeldAtPromise is the length of each stream at a recovering outpost's last promise, from Format4 on.

@@ -28,6 +28,8 @@ type Restore struct {
 	Revoke []TokenID `json:",omitempty"`
 	// Operator, from Format4 on, is the record of the token that is written with the restore.
 	Operator *Token `json:",omitempty"`
+	// From is the standing of the copy that the restore begins with.
+	From *Standing `json:",omitempty"`
 	// V1ID is set in place of Life by format 1.
 	V1ID uint64 `json:"Era,omitempty"`
 }
@@ -98,6 +100,7 @@ func (rc *recoverer) restore(r *Restore) error {
 		return nil
 	}
 	rc.beginLife(r.Life, r.Rank)
+	s.From = r.From
 	rc.restoreTokens(r)
 	rc.countKept()
 	return nil
@@ -106,14 +109,17 @@ func (rc *recoverer) restore(r *Restore) error {
 // beginLife forgets every promise, watermark and advice of the life that the state comes from. It needs the lock.
 func (rc *recoverer) beginLife(life entry.Incarnation, rank uint64) {
 	s := rc.state
-	// Two restores at one instant must not have one rank.
-	rank = max(rank, rc.state.rank()+1) + uint64(life)%(1<<20)
-	s.lifeState = lifeState{Closing: closing.State{Life: life, Recovering: true}, Rank: rank}
+	s.lifeState = lifeState{Closing: closing.State{Life: life, Recovering: true}, Rank: rankAfter(s.rank(), life, rank)}
 	for stream := range entry.Outpost(rc.outposts) {
 		s.Unchecked = append(s.Unchecked, rc.streams.view.Count(stream))
 	}
 	rc.accounts.ForgetAdvices()
 	rc.order.Heard, s.Halted, s.Fork = make([]order.Heard, rc.outposts), false, ""
+}
+
+// rankAfter gives a life at least the rank that it asks for, and more than the last life's. Two restores at one instant must not have one rank.
+func rankAfter(last uint64, life entry.Incarnation, asked uint64) uint64 {
+	return max(asked, last+1) + uint64(life)%(1<<20)
 }
 
 // putBack extends the own stream with entries that have their stamps, and that no client's key leads to. It needs the lock.

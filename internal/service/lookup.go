@@ -51,13 +51,21 @@ func (s *service) GetPayment(ctx context.Context, in *api.GetPaymentRequest) (*a
 
 // keyNotFound is the error for a key with no answer, which settles nothing: a paused replica may still hold a request.
 func (s *service) keyNotFound(ctx context.Context) error {
-	lostUntil, err := scan(ctx, s, (*ledger.Queries).KeysLostUntil)
+	var restores []ledger.Restoration
+	paidUntil, err := scan(ctx, s, func(l *ledger.Queries) (entry.Time, error) {
+		restores = l.Summary().Restorations
+		return l.KeysLostUntil()
+	})
 	if err != nil {
 		return err
 	}
 	problem := rpc.Problemf(api.ReasonNotFound, "%s has no answer under that key so far. A request that was sent with it may still be paid, and only sending it again with the same key settles it", s.net.Name(s.home))
-	if problem.KeyMayBeLost = lostUntil != 0; problem.KeyMayBeLost {
-		problem.Message += fmt.Sprintf(". %s also lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", s.net.Name(s.home), lostUntil.UTC().Format(time.RFC3339Nano))
+	// No restore can know that its copies had the outpost's last answers.
+	switch problem.KeyMayBeLost = paidUntil != 0 || len(restores) > 0; {
+	case paidUntil != 0:
+		problem.Message += fmt.Sprintf(". %s also lost keys in a restore, so a request sent up to %s may have been paid; look in the payer's statement", s.net.Name(s.home), paidUntil.UTC().Format(time.RFC3339Nano))
+	case problem.KeyMayBeLost:
+		problem.Message += fmt.Sprintf(". %s was also restored, so an answer that it gave up to %s may be lost; such a request has moved no money", s.net.Name(s.home), restores[len(restores)-1].Ended.UTC().Format(time.RFC3339Nano))
 	}
 	return problem
 }

@@ -118,9 +118,13 @@ func (r *Replica) AdoptData() error { return r.claim(func() error { return nil }
 
 // claim calls unproven for unmarked data, unless its content shows that it is another's.
 func (r *Replica) claim(unproven func() error) error {
+	if err := r.CheckMounted(); err != nil {
+		return err
+	}
 	if err := r.FinishReplacing(); err != nil {
 		return err
 	}
+	defer r.notePlace()
 	marks, err := r.checkMark(r.DataDir)
 	if err == nil && marks == 0 {
 		if err = r.checkGenesis(r.DataDir); err == nil || errors.Is(err, disk.ErrCorrupt) {

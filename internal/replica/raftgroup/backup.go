@@ -63,6 +63,8 @@ type Restoration struct {
 	Mark []byte
 	// Doubt, unless it is 0, is the first entry that may not have been committed, whatever From says.
 	Doubt uint64
+	// Take moves the snapshot's files out of From, unread, where they would be checked and copied. It is for a copy that was just made on the same disk.
+	Take bool
 }
 
 // Restore makes dir the only voter of a new group. The other replicas must be started with empty
@@ -80,7 +82,7 @@ func Restore(fs vfs.FS, dir string, r Restoration) error {
 	for slot := range ms {
 		ms[slot].learner = slot != r.Slot
 	}
-	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry}
+	c := copying{wholeLog: true, members: ms, doubt: r.Doubt, mark: r.Mark, extra: r.Entry, take: r.Take}
 	if r.From == "" {
 		if err := c.fromGenesis(target); err != nil {
 			return err
@@ -105,6 +107,7 @@ type copying struct {
 	wholeLog bool
 	// asItIs takes a log that lacks its end, for a copy that is only read.
 	asItIs bool
+	take   bool
 	// members is nil to keep those of the source. Otherwise the copy begins a new group, for which all of it is committed.
 	members     members
 	doubt       uint64
@@ -140,7 +143,12 @@ func (c copying) copy(from, to folder) (index uint64, err error) {
 	if index, err = c.copyLog(from, to, s.point); err != nil {
 		return 0, err
 	}
-	if err := files.CopyTo(to.fs, to.state(0)); err != nil {
+	if c.take && len(s.files) > 0 {
+		err = to.fs.Rename(from.state(s.generation), to.state(0))
+	} else {
+		err = files.CopyTo(to.fs, to.state(0))
+	}
+	if err != nil {
 		return 0, err
 	}
 	if s.generation = 0; c.members != nil {
@@ -167,7 +175,7 @@ func (c copying) copyLog(from, to folder, snapshot raftlog.Point) (index uint64,
 		end = commit
 	}
 	if c.doubt > snapshot.Index {
-		commit = min(commit, c.doubt-1)
+		commit = min(end, c.doubt-1)
 	}
 	out, err := raftlog.Create(to.fs, to.path(logName), snapshot)
 	if err != nil {
@@ -214,4 +222,23 @@ func (c copying) append(log *raftlog.Log, entries []*pb.Entry, commit uint64) er
 		record.State.Commit = min(record.State.Commit, commit)
 	}
 	return log.Append(record)
+}
+
+// Outline gives open the snapshot in dir, which is nil at genesis, and the term of its last entry. It then gives each every
+// later entry, whose command is empty if the entry is the group's own. It returns the last index that dir knows to be
+// committed. It reads none of the snapshot's files, and fails wherever Salvage would on the rest.
+func Outline(fs vfs.FS, dir string, open func(term uint64, s *Snapshot) error, each func(term uint64, command []byte) error) (committed uint64, err error) {
+	f := folder{fs, dir}
+	recorded, _ := f.readLogEnd() // a backup has none
+	err = f.inspect(func(s *stored, log *raftlog.Log, commit, end uint64) error {
+		if err := f.checkLogEnd(recorded, log); err != nil {
+			return err
+		}
+		if err := open(s.point.Term, s.forMachine()); err != nil {
+			return err
+		}
+		committed = commit
+		return eachEntry(log, s.point.Index, end, func(_ uint64, term uint64, command []byte) error { return each(term, command) })
+	})
+	return committed, err
 }

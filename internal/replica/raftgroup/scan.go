@@ -119,19 +119,31 @@ func Scan(fs vfs.FS, dir string, open func(dir string, s *Snapshot) error, apply
 		if err := open(f.state(s.generation), s.forMachine()); err != nil {
 			return err
 		}
-		for index := s.point.Index; index < end; {
-			entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
-			if err != nil {
+		return eachEntry(log, s.point.Index, end, func(index, _ uint64, command []byte) error {
+			if len(command) == 0 {
+				return nil
+			}
+			return apply(index, command)
+		})
+	})
+}
+
+// eachEntry visits the entries after an index, up to end. The group's own have no command.
+func eachEntry(log *raftlog.Log, index, end uint64, visit func(index, term uint64, command []byte) error) error {
+	for index < end {
+		entries, err := log.Entries(index+1, end+1, maxApplyingBytes)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			var command []byte
+			if index++; e.GetType() == pb.EntryNormal {
+				command = e.Data
+			}
+			if err := visit(index, e.GetTerm(), command); err != nil {
 				return err
 			}
-			for _, e := range entries {
-				if index++; e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
-					if err := apply(index, e.Data); err != nil {
-						return err
-					}
-				}
-			}
 		}
-		return nil
-	})
+	}
+	return nil
 }

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/ledger/closing"
+)
+
+// Standing places a copy of an outpost's data among that outpost's restores (R20).
+type Standing struct {
+	// Closings has the ids of the closings that have cut the outpost's stream, oldest first.
+	Closings []uint64 `json:",omitempty"`
+	// Tentative means that the last of those was accepted, and is not known to be decided.
+	Tentative bool `json:",omitempty"`
+	// Life names the restore that began the copy's log, or is 0 if the genesis did. Later lives have a higher Rank.
+	Life entry.Incarnation `json:",omitempty"`
+	Rank uint64            `json:",omitempty"`
+	// Term and Index are those of the last entry of that life's log.
+	Term  uint64 `json:",omitempty"`
+	Index uint64 `json:",omitempty"`
+}
+
+// Descent is what stored data shows of its outpost's restores.
+type Descent struct {
+	// Own is the standing of the data's own log. The ledger knows no terms, so it leaves Term and Index to the caller.
+	Own Standing
+	// Waiting means that the data ends in a restore whose closing can't have been decided.
+	// Its log then grows whether or not it gains payments, so From, which the restore began with, counts in place of Own.
+	// From is nil if a release before format 5 made the restore.
+	Waiting bool
+	From    *Standing
+	// Restoring means that the data shows a restore that may not have ended. Only applying the log tells.
+	Restoring bool
+	// Halted means that the outpost had found that its own stream can't be trusted.
+	Halted bool
+}
+
+// Survey follows stored data through its restores and closings, without opening a ledger on it.
+// It is given the snapshot, which is nil at genesis, and then the commands that follow it.
+type Survey struct {
+	Home entry.Outpost
+	// Reading is the outpost's clock at the last command.
+	Reading entry.Time
+
+	life              entry.Incarnation
+	rank              uint64
+	from              *Standing
+	closing           closing.State
+	lineage           closing.Lineage
+	restoring, halted bool
+}
+
+// Snapshot takes in the state that the commands follow.
+func (s *Survey) Snapshot(snapshot *Snapshot) error {
+	if snapshot == nil {
+		return nil
+	}
+	_, saved, err := readSaved(&wire.Reader{Rest: snapshot.State})
+	if err != nil {
+		return err
+	}
+	state, format1 := &saved.State, saved.State.v1Restore(s.Home).ID
+	s.Reading = max(s.Reading, state.Reading)
+	s.life, s.rank, s.from = cmp.Or(state.TokenLife, entry.Incarnation(format1)), max(state.Rank, format1), state.From
+	s.closing, s.lineage = state.Closing, state.Lineage
+	s.restoring, s.halted = state.Closing.Recovering || state.catchingUp(), state.Halted
+	return nil
+}
+
+// Command takes in a command. It reports whether a client or an operator asked for it, since the outpost makes all others again by itself.
+func (s *Survey) Command(data []byte) (requested bool, _ error) {
+	c, err := readHeader(data)
+	s.Reading = max(s.Reading, c.reading)
+	if err != nil || c.kind != controlCommand {
+		return c.kind == batchesCommand, err
+	}
+	control, err := readControl(c.body, c.format)
+	if err != nil {
+		return false, err
+	}
+	switch r := control.Restore; {
+	case r != nil:
+		s.life, s.rank, s.from = cmp.Or(r.Life, entry.Incarnation(r.V1ID)), rankAfter(s.rank, r.Life, max(r.Rank, r.V1ID)), r.From
+		s.closing, s.restoring, s.halted = closing.State{Life: r.Life, Recovering: r.Life != 0}, true, false
+	case control.Move != nil:
+		s.move(control.Move)
+	case control.Fork != nil:
+		s.halted = s.halted || control.Fork.Own && control.Fork.Lineage == s.lineage.ID() && !s.closing.Recovering
+	}
+	return control.By != 0 || control.IssueToken != nil || control.RevokeToken != 0, nil
+}
+
+// move keeps the part of recoverer.move that a Descent depends on.
+func (s *Survey) move(m *closing.Move) {
+	switch {
+	case s.halted || !s.closing.Allows(m, s.lineage):
+		return
+	case m.Learn != nil:
+		s.closing.Learn(m.Learn, s.Home)
+		s.lineage = append(slices.Clip(s.lineage), *m.Learn)
+	case m.Forget != 0:
+		s.closing, s.lineage = closing.State{Life: m.Forget, Recovering: true}, s.lineage[:m.Shared]
+	case m.Promise != nil:
+		s.closing.Promised = *m.Promise
+	case m.Accept != nil:
+		s.closing.Accepted = m.Accept
+	case m.Superseded || m.Missed != 0:
+		s.halted = true
+	}
+	s.rank = max(s.rank, m.Rank)
+}
+
+// Descent describes the data as of the last command.
+func (s *Survey) Descent() Descent {
+	d := Descent{Own: Standing{Life: s.life, Rank: s.rank}, Waiting: s.closing.Recovering, Restoring: s.restoring, Halted: s.halted}
+	var last closing.Cut
+	for _, c := range s.lineage {
+		if cut, ok := c.Cut(s.Home); ok {
+			d.Own.Closings, last = append(d.Own.Closings, c.ID), cut
+		}
+	}
+	// No closing is decided before the restored outpost has accepted it.
+	if p := s.closing.Accepted; d.Waiting && p != nil {
+		if cut, ok := p.Cut(s.Home); ok && (cut.Opens == s.closing.Life || cut.Vacant()) {
+			d.Own.Closings, d.Own.Tentative, last = append(d.Own.Closings, p.ID), true, cut
+			d.Waiting = cut.Vacant()
+		}
+	}
+	if !d.Waiting || s.from == nil {
+		return d
+	}
+	// A cut that only holds the stream for the next closing ends the old log all the same.
+	if d.From = new(*s.from); last.Vacant() {
+		d.From.Closings, d.From.Tentative = d.Own.Closings, d.Own.Tentative
+	}
+	return d
+}

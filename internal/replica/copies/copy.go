@@ -1,0 +1,83 @@
+package copies
+
+import (
+	"slices"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/ledger"
+	"meridian.example/meridian/internal/replica/raftgroup/raftlog"
+)
+
+// Copy is all that a choice needs to know of one copy of an outpost's data.
+type Copy struct {
+	// Name is the one by which the operator can discard it.
+	Name string
+	ledger.Descent
+	// Log begins with the last entry that the copy's snapshot covers, whose index is Base.
+	Base uint64
+	Log  []Mark
+	// Commit is the last index that the copy knows to be committed. Its tail is the entries after that.
+	Commit uint64
+	// Held counts the entries of each stream. That takes a replay, so it is nil until Choose has asked for it.
+	Held []entry.Number
+}
+
+// Mark stands for one entry of a log.
+type Mark struct {
+	Term uint64
+	// Sum is a checksum of its command, or 0 if only the snapshot has that.
+	Sum uint64
+	// Reading is the outpost's clock after it. Like the term, it never falls along a log.
+	Reading entry.Time
+	// Requested means that a client or an operator asked for the command.
+	Requested bool
+}
+
+// Last is the end of the copy's log.
+func (c *Copy) Last() raftlog.Point {
+	return raftlog.Point{Term: c.Log[len(c.Log)-1].Term, Index: c.Base + uint64(len(c.Log)) - 1}
+}
+
+// Reading is the outpost's clock at the copy's last command.
+func (c *Copy) Reading() entry.Time { return c.Log[len(c.Log)-1].Reading }
+
+// standing is what counts against copies of other lives. It is nil if that is not known.
+func (c *Copy) standing() *ledger.Standing {
+	if c.Waiting {
+		return c.From
+	}
+	s, last := c.Own, c.Last()
+	s.Term, s.Index = last.Term, last.Index
+	return &s
+}
+
+// requestedFrom reports whether the copy may have a request at or after an index.
+func (c *Copy) requestedFrom(index uint64) bool {
+	return index <= c.Base || slices.ContainsFunc(c.Log[index-c.Base:], func(m Mark) bool { return m.Requested })
+}
+
+// parting gives the first index at which the logs of two copies of one life are seen to differ.
+func parting(a, b *Copy) (index uint64, differ bool) {
+	if a.Base > b.Base {
+		a, b = b, a
+	}
+	for index = a.Base; index <= min(a.Last().Index, b.Last().Index); index++ {
+		m := a.Log[index-a.Base]
+		if index < b.Base { // all that is known of b's entry is that it came before b's snapshot
+			differ = m.Term > b.Log[0].Term || m.Reading > b.Log[0].Reading
+		} else {
+			other := b.Log[index-b.Base]
+			differ = m.Term != other.Term || m.Sum != 0 && other.Sum != 0 && m.Sum != other.Sum
+		}
+		if differ {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// extends reports whether c's log has all that other knows to be committed.
+func (c *Copy) extends(other *Copy) bool {
+	at, differ := parting(c, other)
+	return c.Last().Index >= other.Commit && (!differ || at > other.Commit)
+}

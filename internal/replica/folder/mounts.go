@@ -1,0 +1,92 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A disk or a share that is not mounted looks like an empty folder on the disk beneath it.
+
+// dataPlaceFile records the place of the data folder at the replica's last start.
+const dataPlaceFile = "data-place.toml"
+
+// place is where a folder really is.
+type place struct {
+	// Path has no links in it, and Mount is the top of its file system.
+	Path  string `toml:"path"`
+	Mount string `toml:"mount"`
+	Inode int64  `toml:"inode"`
+}
+
+func placeOf(dir string) (p place, err error) {
+	if dir, err = filepath.Abs(dir); err == nil {
+		p.Path, err = filepath.EvalSymlinks(dir)
+	}
+	var info, above syscall.Stat_t
+	if err == nil {
+		err = syscall.Stat(p.Path, &info)
+	}
+	p.Mount, p.Inode = p.Path, int64(info.Ino)
+	for err == nil && p.Mount != "/" && syscall.Stat(filepath.Dir(p.Mount), &above) == nil && above.Dev == info.Dev {
+		p.Mount = filepath.Dir(p.Mount)
+	}
+	return p, err
+}
+
+// lacks reports whether the folder would be on the file system of a mount point, if that were mounted.
+func (p place) lacks(mount string) bool {
+	return len(mount) > len(p.Mount) && strings.HasPrefix(p.Path+"/", mount+"/")
+}
+
+// CheckMounted fails if the data folder is empty only because its disk is not there. The replica would
+// otherwise fill the disk beneath, and the real one would hide that data whenever it came back.
+func (r *Replica) CheckMounted() error {
+	target, _ := os.Readlink(r.DataDir)
+	now, err := placeOf(r.DataDir)
+	if target != "" && errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s is a link to %s, which is not there; mount its disk, or make that folder on a new one", r.DataDir, target)
+	}
+	record := filepath.Join(r.Dir, dataPlaceFile)
+	var was place
+	if known := err == nil && ReadTOML(record, &was) == nil; !known || hasData(vfs.Default, r.DataDir) {
+		return nil
+	}
+	// A mount of a folder from the same disk can be told only by the folder that the link leads to.
+	own, _ := placeOf(r.Dir)
+	if now.lacks(was.Mount) || target != "" && now.Path == was.Path && now.Mount == own.Mount && now.Inode != was.Inode {
+		return fmt.Errorf("%s is empty, and the disk that it was on is not mounted at %s; mount it or a new one, or else remove %s to use the disk beneath", r.DataDir, now.Path, record)
+	}
+	return nil
+}
+
+// notePlace keeps the record for CheckMounted. A full disk must not stop a start, so it does without.
+func (r *Replica) notePlace() {
+	record := filepath.Join(r.Dir, dataPlaceFile)
+	var was place
+	if now, err := placeOf(r.DataDir); err == nil && (ReadTOML(record, &was) != nil || was != now) {
+		_ = WriteTOML(record, now)
+	}
+}
+
+// missingMount gives the mount point in a table of file systems, as /etc/fstab has it, that should hold a folder and doesn't.
+func (p place) missingMount(table string) string {
+	for line := range strings.Lines(table) {
+		fields := strings.Fields(line)
+		if len(fields) < 4 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		// A bound folder may be of the same file system as the one above it, mounted or not.
+		bound := slices.ContainsFunc(strings.Split(fields[3], ","), func(option string) bool { return option == "bind" || option == "rbind" })
+		if mount := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")); !bound && p.lacks(mount) {
+			return mount
+		}
+	}
+	return ""
+}
