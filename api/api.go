@@ -63,6 +63,15 @@ const (
 	NewsDark        = "dark"
 )
 
+// What is known of a link. LinkState.State says what each means.
+const (
+	LinkUp      = "up"
+	LinkBehind  = "behind"
+	LinkDark    = "dark"
+	LinkGap     = "gap"
+	LinkUnknown = "unknown"
+)
+
 // Roles of a token.
 const (
 	RoleHolder   = "holder"

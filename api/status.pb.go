@@ -237,7 +237,9 @@ type Status struct {
 	// Empty while the replica is starting, and has yet to read its history. final_position then means nothing.
 	FinalHash string `protobuf:"bytes,9,opt,name=final_hash,json=finalHash,proto3" json:"final_hash,omitempty"`
 	// Every link of the network that the contact plan speaks for now.
-	PlannedLinks  []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
+	PlannedLinks []*PlannedLinkStatus `protobuf:"bytes,20,rep,name=planned_links,json=plannedLinks,proto3" json:"planned_links,omitempty"`
+	// Every link of the network, as far as this replica can tell. It is empty while the replica is starting.
+	LinkStates    []*LinkState `protobuf:"bytes,24,rep,name=link_states,json=linkStates,proto3" json:"link_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,97 @@ func (x *Status) GetPlannedLinks() []*PlannedLinkStatus {
 	return nil
 }
 
+func (x *Status) GetLinkStates() []*LinkState {
+	if x != nil {
+		return x.LinkStates
+	}
+	return nil
+}
+
+// LinkState goes by what a link's receiver has seen. Its sender learns that a round trip later.
+type LinkState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// "up": the receiver hears it.
+	// "behind": the receiver hears it, and there is a backlog.
+	// "dark": the receiver doesn't hear it. After a missed contact that lasts through the planned gap.
+	// "gap": it rests in a planned gap.
+	// "unknown": the receiver is silent, or its last word is from before this contact or from before the opposite link changed.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The receiver's last word is about what was sent at this time. Unset if there has been none.
+	AsOf *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The booked time in which a planned link has gone unheard, if that is over five minutes.
+	Missed        *durationpb.Duration `protobuf:"bytes,5,opt,name=missed,proto3" json:"missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkState) Reset() {
+	*x = LinkState{}
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkState) ProtoMessage() {}
+
+func (x *LinkState) ProtoReflect() protoreflect.Message {
+	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
+func (*LinkState) Descriptor() ([]byte, []int) {
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LinkState) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *LinkState) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LinkState) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *LinkState) GetAsOf() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *LinkState) GetMissed() *durationpb.Duration {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
 type PlannedLinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -377,7 +470,7 @@ type PlannedLinkStatus struct {
 
 func (x *PlannedLinkStatus) Reset() {
 	*x = PlannedLinkStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +482,7 @@ func (x *PlannedLinkStatus) String() string {
 func (*PlannedLinkStatus) ProtoMessage() {}
 
 func (x *PlannedLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[4]
+	mi := &file_meridian_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +495,7 @@ func (x *PlannedLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedLinkStatus.ProtoReflect.Descriptor instead.
 func (*PlannedLinkStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlannedLinkStatus) GetFrom() string {
@@ -476,7 +569,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +581,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[5]
+	mi := &file_meridian_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +594,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetNumber() uint32 {
@@ -726,7 +819,7 @@ type OutpostStatus struct {
 
 func (x *OutpostStatus) Reset() {
 	*x = OutpostStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +831,7 @@ func (x *OutpostStatus) String() string {
 func (*OutpostStatus) ProtoMessage() {}
 
 func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[6]
+	mi := &file_meridian_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +844,7 @@ func (x *OutpostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus.ProtoReflect.Descriptor instead.
 func (*OutpostStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutpostStatus) GetName() string {
@@ -993,7 +1086,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1098,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[7]
+	mi := &file_meridian_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1111,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restoration) GetEndedAt() *timestamppb.Timestamp {
@@ -1081,17 +1174,21 @@ type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Nothing has lately been heard to get through.
+	// As in LinkState.
+	State string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
+	// Nothing has lately been heard to get through: the link is dark or in a gap, or no news of the far end comes by any way.
 	Dark bool `protobuf:"varint,3,opt,name=dark,proto3" json:"dark,omitempty"`
-	// Entries that have yet to be sent. While the link is dark, or the far end says
-	// that it is behind, all entries that the far end has yet to confirm.
+	// Entries that have yet to be sent. Unless the state is "up", all entries that the far end has yet to confirm.
 	BacklogEntries uint64 `protobuf:"varint,4,opt,name=backlog_entries,json=backlogEntries,proto3" json:"backlog_entries,omitempty"`
 	BacklogBytes   uint64 `protobuf:"varint,5,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// Fractions of the link's rate, and of its datagrams.
 	Use  float64 `protobuf:"fixed64,6,opt,name=use,proto3" json:"use,omitempty"`
 	Loss float64 `protobuf:"fixed64,7,opt,name=loss,proto3" json:"loss,omitempty"`
-	// How long the backlog needs once the link is up.
+	// How long the backlog needs to arrive once the link is up, beside new entries and through planned gaps.
+	// Unset if it would never end at the present load, or would outlast the contact plan.
 	CatchUp *durationpb.Duration `protobuf:"bytes,8,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// With the alarm "overload": how much more the link must carry to keep up, as a fraction of what it carries.
+	Shortfall float64 `protobuf:"fixed64,12,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	// With IP and UDP headers, and without the datagrams that could not be sent.
 	SentBytes uint64 `protobuf:"varint,9,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	// How many datagrams the leader's machine could not send, and why, if that has happened lately.
@@ -1112,7 +1209,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1221,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[8]
+	mi := &file_meridian_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1234,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -1150,6 +1247,13 @@ func (x *LinkStatus) GetFrom() string {
 func (x *LinkStatus) GetTo() string {
 	if x != nil {
 		return x.To
+	}
+	return ""
+}
+
+func (x *LinkStatus) GetState() string {
+	if x != nil {
+		return x.State
 	}
 	return ""
 }
@@ -1194,6 +1298,13 @@ func (x *LinkStatus) GetCatchUp() *durationpb.Duration {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *LinkStatus) GetShortfall() float64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
 }
 
 func (x *LinkStatus) GetSentBytes() uint64 {
@@ -1263,7 +1374,7 @@ type Location_Site struct {
 
 func (x *Location_Site) Reset() {
 	*x = Location_Site{}
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1386,7 @@ func (x *Location_Site) String() string {
 func (*Location_Site) ProtoMessage() {}
 
 func (x *Location_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[9]
+	mi := &file_meridian_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1433,7 @@ type OutpostStatus_Stream struct {
 
 func (x *OutpostStatus_Stream) Reset() {
 	*x = OutpostStatus_Stream{}
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1445,7 @@ func (x *OutpostStatus_Stream) String() string {
 func (*OutpostStatus_Stream) ProtoMessage() {}
 
 func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[11]
+	mi := &file_meridian_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1458,7 @@ func (x *OutpostStatus_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Stream.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Stream) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 0}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *OutpostStatus_Stream) GetName() string {
@@ -1387,7 +1498,7 @@ func (x *OutpostStatus_Stream) GetOverdue() *durationpb.Duration {
 
 type OutpostStatus_Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "covered", "receiver", "slow_replica", "contact_plan" or "stalled".
+	// "fork", "clock", "disk", "no_majority", "certificates", "recovering", "awaiting_restore", "diverged", "upgrade_needed", "unclaimed", "covered", "receiver", "slow_replica", "contact_plan", "overload" or "stalled".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Known only at the outpost itself.
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1397,7 +1508,7 @@ type OutpostStatus_Alarm struct {
 
 func (x *OutpostStatus_Alarm) Reset() {
 	*x = OutpostStatus_Alarm{}
-	mi := &file_meridian_v1_status_proto_msgTypes[12]
+	mi := &file_meridian_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1520,7 @@ func (x *OutpostStatus_Alarm) String() string {
 func (*OutpostStatus_Alarm) ProtoMessage() {}
 
 func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[12]
+	mi := &file_meridian_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1533,7 @@ func (x *OutpostStatus_Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Alarm.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Alarm) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 1}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *OutpostStatus_Alarm) GetKind() string {
@@ -1452,7 +1563,7 @@ type OutpostStatus_Advice struct {
 
 func (x *OutpostStatus_Advice) Reset() {
 	*x = OutpostStatus_Advice{}
-	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	mi := &file_meridian_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1575,7 @@ func (x *OutpostStatus_Advice) String() string {
 func (*OutpostStatus_Advice) ProtoMessage() {}
 
 func (x *OutpostStatus_Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_meridian_v1_status_proto_msgTypes[13]
+	mi := &file_meridian_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1588,7 @@ func (x *OutpostStatus_Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutpostStatus_Advice.ProtoReflect.Descriptor instead.
 func (*OutpostStatus_Advice) Descriptor() ([]byte, []int) {
-	return file_meridian_v1_status_proto_rawDescGZIP(), []int{6, 2}
+	return file_meridian_v1_status_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *OutpostStatus_Advice) GetTo() string {
@@ -1520,7 +1631,7 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\x97\x05\n" +
+	"\x10GetStatusRequest\"\xd0\x05\n" +
 	"\x06Status\x121\n" +
 	"\blocation\x18\x01 \x01(\v2\x15.meridian.v1.LocationR\blocation\x124\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.meridian.v1.ReplicaStatusR\areplica\x126\n" +
@@ -1535,7 +1646,15 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\x0efinal_position\x18\b \x01(\x04R\rfinalPosition\x12\x1d\n" +
 	"\n" +
 	"final_hash\x18\t \x01(\tR\tfinalHash\x12C\n" +
-	"\rplanned_links\x18\x14 \x03(\v2\x1e.meridian.v1.PlannedLinkStatusR\fplannedLinks\"\xa3\x01\n" +
+	"\rplanned_links\x18\x14 \x03(\v2\x1e.meridian.v1.PlannedLinkStatusR\fplannedLinks\x127\n" +
+	"\vlink_states\x18\x18 \x03(\v2\x16.meridian.v1.LinkStateR\n" +
+	"linkStates\"\xa9\x01\n" +
+	"\tLinkState\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12/\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x121\n" +
+	"\x06missed\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06missed\"\xa3\x01\n" +
 	"\x11PlannedLinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x127\n" +
@@ -1629,17 +1748,19 @@ const file_meridian_v1_status_proto_rawDesc = "" +
 	"\tlost_from\x18\x05 \x01(\x04R\blostFrom\x12\"\n" +
 	"\rlost_at_least\x18\x06 \x01(\x04R\vlostAtLeast\x12\x16\n" +
 	"\x06remade\x18\a \x01(\x04R\x06remade\x12!\n" +
-	"\fkeys_unknown\x18\b \x01(\bR\vkeysUnknown\"\x9a\x04\n" +
+	"\fkeys_unknown\x18\b \x01(\bR\vkeysUnknown\"\xce\x04\n" +
 	"\n" +
 	"LinkStatus\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
+	"\x05state\x18\v \x01(\tR\x05state\x12\x12\n" +
 	"\x04dark\x18\x03 \x01(\bR\x04dark\x12'\n" +
 	"\x0fbacklog_entries\x18\x04 \x01(\x04R\x0ebacklogEntries\x12#\n" +
 	"\rbacklog_bytes\x18\x05 \x01(\x04R\fbacklogBytes\x12\x10\n" +
 	"\x03use\x18\x06 \x01(\x01R\x03use\x12\x12\n" +
 	"\x04loss\x18\a \x01(\x01R\x04loss\x124\n" +
-	"\bcatch_up\x18\b \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x1d\n" +
+	"\bcatch_up\x18\b \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x1c\n" +
+	"\tshortfall\x18\f \x01(\x01R\tshortfall\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\t \x01(\x04R\tsentBytes\x12\x1f\n" +
 	"\vsend_errors\x18( \x01(\x04R\n" +
@@ -1666,76 +1787,80 @@ func file_meridian_v1_status_proto_rawDescGZIP() []byte {
 	return file_meridian_v1_status_proto_rawDescData
 }
 
-var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_meridian_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_meridian_v1_status_proto_goTypes = []any{
 	(*LocateRequest)(nil),         // 0: meridian.v1.LocateRequest
 	(*Location)(nil),              // 1: meridian.v1.Location
 	(*GetStatusRequest)(nil),      // 2: meridian.v1.GetStatusRequest
 	(*Status)(nil),                // 3: meridian.v1.Status
-	(*PlannedLinkStatus)(nil),     // 4: meridian.v1.PlannedLinkStatus
-	(*ReplicaStatus)(nil),         // 5: meridian.v1.ReplicaStatus
-	(*OutpostStatus)(nil),         // 6: meridian.v1.OutpostStatus
-	(*Restoration)(nil),           // 7: meridian.v1.Restoration
-	(*LinkStatus)(nil),            // 8: meridian.v1.LinkStatus
-	(*Location_Site)(nil),         // 9: meridian.v1.Location.Site
-	nil,                           // 10: meridian.v1.ReplicaStatus.WaitsEntry
-	(*OutpostStatus_Stream)(nil),  // 11: meridian.v1.OutpostStatus.Stream
-	(*OutpostStatus_Alarm)(nil),   // 12: meridian.v1.OutpostStatus.Alarm
-	(*OutpostStatus_Advice)(nil),  // 13: meridian.v1.OutpostStatus.Advice
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
-	(*Plan)(nil),                  // 16: meridian.v1.Plan
+	(*LinkState)(nil),             // 4: meridian.v1.LinkState
+	(*PlannedLinkStatus)(nil),     // 5: meridian.v1.PlannedLinkStatus
+	(*ReplicaStatus)(nil),         // 6: meridian.v1.ReplicaStatus
+	(*OutpostStatus)(nil),         // 7: meridian.v1.OutpostStatus
+	(*Restoration)(nil),           // 8: meridian.v1.Restoration
+	(*LinkStatus)(nil),            // 9: meridian.v1.LinkStatus
+	(*Location_Site)(nil),         // 10: meridian.v1.Location.Site
+	nil,                           // 11: meridian.v1.ReplicaStatus.WaitsEntry
+	(*OutpostStatus_Stream)(nil),  // 12: meridian.v1.OutpostStatus.Stream
+	(*OutpostStatus_Alarm)(nil),   // 13: meridian.v1.OutpostStatus.Alarm
+	(*OutpostStatus_Advice)(nil),  // 14: meridian.v1.OutpostStatus.Advice
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*Plan)(nil),                  // 17: meridian.v1.Plan
 }
 var file_meridian_v1_status_proto_depIdxs = []int32{
-	9,  // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
-	14, // 1: meridian.v1.Location.genesis:type_name -> google.protobuf.Timestamp
+	10, // 0: meridian.v1.Location.outposts:type_name -> meridian.v1.Location.Site
+	15, // 1: meridian.v1.Location.genesis:type_name -> google.protobuf.Timestamp
 	1,  // 2: meridian.v1.Status.location:type_name -> meridian.v1.Location
-	5,  // 3: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
-	5,  // 4: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
-	6,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
-	8,  // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
-	14, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
-	14, // 8: meridian.v1.Status.clock_committed:type_name -> google.protobuf.Timestamp
-	15, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
-	4,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
-	14, // 11: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
-	15, // 12: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
-	14, // 13: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	14, // 14: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
-	14, // 15: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
-	10, // 16: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
-	15, // 17: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
-	15, // 18: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
-	14, // 19: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
-	15, // 20: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
-	14, // 21: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
-	14, // 22: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
-	11, // 23: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
-	15, // 24: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
-	16, // 25: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
-	12, // 26: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
-	14, // 27: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
-	7,  // 28: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
-	15, // 29: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
-	14, // 30: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
-	14, // 31: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
-	15, // 32: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
-	14, // 33: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
-	14, // 34: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
-	13, // 35: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
-	14, // 36: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
-	15, // 37: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
-	15, // 38: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
-	15, // 39: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
-	15, // 40: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
-	14, // 41: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
-	15, // 42: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
-	14, // 43: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	6,  // 3: meridian.v1.Status.replica:type_name -> meridian.v1.ReplicaStatus
+	6,  // 4: meridian.v1.Status.replicas:type_name -> meridian.v1.ReplicaStatus
+	7,  // 5: meridian.v1.Status.outposts:type_name -> meridian.v1.OutpostStatus
+	9,  // 6: meridian.v1.Status.links:type_name -> meridian.v1.LinkStatus
+	15, // 7: meridian.v1.Status.clock:type_name -> google.protobuf.Timestamp
+	15, // 8: meridian.v1.Status.clock_committed:type_name -> google.protobuf.Timestamp
+	16, // 9: meridian.v1.Status.clock_skipped:type_name -> google.protobuf.Duration
+	5,  // 10: meridian.v1.Status.planned_links:type_name -> meridian.v1.PlannedLinkStatus
+	4,  // 11: meridian.v1.Status.link_states:type_name -> meridian.v1.LinkState
+	15, // 12: meridian.v1.LinkState.as_of:type_name -> google.protobuf.Timestamp
+	16, // 13: meridian.v1.LinkState.missed:type_name -> google.protobuf.Duration
+	15, // 14: meridian.v1.PlannedLinkStatus.gap_until:type_name -> google.protobuf.Timestamp
+	16, // 15: meridian.v1.PlannedLinkStatus.missed:type_name -> google.protobuf.Duration
+	15, // 16: meridian.v1.ReplicaStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	15, // 17: meridian.v1.ReplicaStatus.clock:type_name -> google.protobuf.Timestamp
+	15, // 18: meridian.v1.ReplicaStatus.applied_at:type_name -> google.protobuf.Timestamp
+	11, // 19: meridian.v1.ReplicaStatus.waits:type_name -> meridian.v1.ReplicaStatus.WaitsEntry
+	16, // 20: meridian.v1.ReplicaStatus.wrong_clock:type_name -> google.protobuf.Duration
+	16, // 21: meridian.v1.ReplicaStatus.stalled:type_name -> google.protobuf.Duration
+	15, // 22: meridian.v1.OutpostStatus.clock:type_name -> google.protobuf.Timestamp
+	16, // 23: meridian.v1.OutpostStatus.age:type_name -> google.protobuf.Duration
+	15, // 24: meridian.v1.OutpostStatus.frontier:type_name -> google.protobuf.Timestamp
+	15, // 25: meridian.v1.OutpostStatus.final_through:type_name -> google.protobuf.Timestamp
+	12, // 26: meridian.v1.OutpostStatus.streams:type_name -> meridian.v1.OutpostStatus.Stream
+	16, // 27: meridian.v1.OutpostStatus.lead:type_name -> google.protobuf.Duration
+	17, // 28: meridian.v1.OutpostStatus.plans:type_name -> meridian.v1.Plan
+	13, // 29: meridian.v1.OutpostStatus.alarms:type_name -> meridian.v1.OutpostStatus.Alarm
+	15, // 30: meridian.v1.OutpostStatus.certificates_expire_at:type_name -> google.protobuf.Timestamp
+	8,  // 31: meridian.v1.OutpostStatus.restorations:type_name -> meridian.v1.Restoration
+	16, // 32: meridian.v1.OutpostStatus.overdue:type_name -> google.protobuf.Duration
+	15, // 33: meridian.v1.OutpostStatus.gap_until:type_name -> google.protobuf.Timestamp
+	15, // 34: meridian.v1.OutpostStatus.due_at:type_name -> google.protobuf.Timestamp
+	16, // 35: meridian.v1.OutpostStatus.light_time:type_name -> google.protobuf.Duration
+	15, // 36: meridian.v1.OutpostStatus.promised_until:type_name -> google.protobuf.Timestamp
+	15, // 37: meridian.v1.OutpostStatus.cleared_through:type_name -> google.protobuf.Timestamp
+	14, // 38: meridian.v1.OutpostStatus.advices:type_name -> meridian.v1.OutpostStatus.Advice
+	15, // 39: meridian.v1.Restoration.ended_at:type_name -> google.protobuf.Timestamp
+	16, // 40: meridian.v1.LinkStatus.catch_up:type_name -> google.protobuf.Duration
+	16, // 41: meridian.v1.LinkStatus.delay:type_name -> google.protobuf.Duration
+	16, // 42: meridian.v1.LinkStatus.file_delay:type_name -> google.protobuf.Duration
+	16, // 43: meridian.v1.ReplicaStatus.WaitsEntry.value:type_name -> google.protobuf.Duration
+	15, // 44: meridian.v1.OutpostStatus.Stream.watermark:type_name -> google.protobuf.Timestamp
+	16, // 45: meridian.v1.OutpostStatus.Stream.overdue:type_name -> google.protobuf.Duration
+	15, // 46: meridian.v1.OutpostStatus.Advice.through:type_name -> google.protobuf.Timestamp
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_meridian_v1_status_proto_init() }
@@ -1744,14 +1869,14 @@ func file_meridian_v1_status_proto_init() {
 		return
 	}
 	file_meridian_v1_operations_proto_init()
-	file_meridian_v1_status_proto_msgTypes[6].OneofWrappers = []any{}
+	file_meridian_v1_status_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meridian_v1_status_proto_rawDesc), len(file_meridian_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,9 +9,6 @@ import (
 	"meridian.example/meridian/internal/base/words"
 )
 
-// missedAfter is how many booked mission seconds a link must go unheard to be reported. It is as in deploy/alerts.yml.
-const missedAfter = 900
-
 // plannedLinkState is what the contact plan says of a link now.
 type plannedLinkState struct {
 	From string `json:"from"`
@@ -51,24 +48,8 @@ func (r *statusReport) plannedLink(from, to string) *plannedLinkState {
 	return nil
 }
 
-// linkState is a link's state in words.
-func (r *statusReport) linkState(l linkReport) string {
-	switch planned := r.plannedLink(l.From, l.To); {
-	case planned != nil && !planned.GapUntil.IsZero():
-		return "planned gap until " + words.Time(planned.GapUntil)
-	case l.Dark:
-		return "dark"
-	}
-	return "up"
-}
-
-// gapNotes names the contacts that did not come, and the promises that are out.
+// gapNotes names the promises that are out.
 func (r *statusReport) gapNotes() (notes []string) {
-	for _, l := range r.PlannedLinks {
-		if l.Missed > missedAfter {
-			notes = append(notes, fmt.Sprintf("MISSED CONTACT: %s has heard nothing from %s in %s of booked time.", l.To, l.From, roughSeconds(l.Missed)))
-		}
-	}
 	for _, o := range r.Outposts {
 		if !o.PromisedUntil.IsZero() {
 			notes = append(notes, fmt.Sprintf("%s has promised to stamp nothing before %s, so its new payments are not final until then.", o.Name, words.Time(o.PromisedUntil)))

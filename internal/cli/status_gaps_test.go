@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -20,8 +19,7 @@ func TestAContactIsMissedOnlyIfNoReplicaHeardIt(t *testing.T) {
 	answers := []*api.Status{answer(2*time.Hour, time.Hour), answer(2*time.Hour, time.Second)}
 	var r statusReport
 	r.takePlannedLinks(answers[0], answers)
-	want := []string{"MISSED CONTACT: earth has heard nothing from mars in 2h00m of booked time."}
-	if got := r.gapNotes(); !slices.Equal(got, want) {
-		t.Errorf("status says %q, want %q", got, want)
+	if mars, ceres := r.plannedLink("mars", "earth"), r.plannedLink("ceres", "earth"); mars.Missed != 7200 || ceres.Missed != 1 {
+		t.Errorf("status has %+v", r.PlannedLinks)
 	}
 }

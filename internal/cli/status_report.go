@@ -29,6 +29,7 @@ type statusReport struct {
 	Speed        float64            `json:"speed"`
 	Outposts     []outpostReport    `json:"outposts"`
 	Links        []linkReport       `json:"links"`
+	LinkStates   []linkStateReport  `json:"link_states"`
 	PlannedLinks []plannedLinkState `json:"planned_links,omitempty"`
 	Emulator     *emulatorReport    `json:"emulator,omitempty"`
 }
@@ -139,24 +140,6 @@ type replicaReport struct {
 	reach string
 }
 
-// linkReport is a link as its sender sees it.
-type linkReport struct {
-	From           string  `json:"from"`
-	To             string  `json:"to"`
-	Dark           bool    `json:"dark"`
-	BacklogEntries uint64  `json:"backlog_entries"`
-	BacklogBytes   uint64  `json:"backlog_bytes"`
-	Use            float64 `json:"use"`
-	Loss           float64 `json:"loss"`
-	CatchUp        float64 `json:"catch_up_s"`
-	SendErrors     uint64  `json:"send_errors"`
-	SendError      string  `json:"send_error,omitempty"`
-	Delay          float64 `json:"delay_s"`
-	FileDelay      float64 `json:"file_delay_s"`
-	Rate           int64   `json:"rate"`
-	FileRate       int64   `json:"file_rate"`
-}
-
 type emulatorReport struct {
 	PID   int                  `json:"pid"`
 	Error string               `json:"error,omitempty"`
@@ -175,7 +158,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 			all = append(all, a.status)
 		}
 	}
-	report := &statusReport{Network: n.ID, Speed: n.Speed, Links: []linkReport{}}
+	report := &statusReport{Network: n.ID, Speed: n.Speed, Links: []linkReport{}, LinkStates: []linkStateReport{}}
 	for i, o := range n.Outposts {
 		out := outpostReport{Name: o.Name, Reached: len(said[o.Name]) > 0, Alarms: []alarmReport{}}
 		for home, slot := range n.Slots() {
@@ -201,6 +184,7 @@ func newStatusReport(n *network.Network, answers map[string]*replicaAnswer) *sta
 		}
 		report.Outposts = append(report.Outposts, out)
 	}
+	report.settleLinks()
 	return report
 }
 
@@ -297,16 +281,6 @@ func freshestAbout(answers []*api.Status, i int) *api.Status {
 	return slices.MaxFunc(answers, func(a, b *api.Status) int {
 		return a.Outposts[i].Clock.AsTime().Compare(b.Outposts[i].Clock.AsTime())
 	})
-}
-
-func (r *statusReport) takeLinks(s *api.Status) {
-	for _, l := range s.Links {
-		r.Links = append(r.Links, linkReport{
-			From: l.From, To: l.To, Dark: l.Dark, BacklogEntries: l.BacklogEntries, BacklogBytes: l.BacklogBytes,
-			Use: l.Use, Loss: l.Loss, CatchUp: l.CatchUp.AsDuration().Seconds(), SendErrors: l.SendErrors, SendError: l.SendError,
-			Delay: l.Delay.AsDuration().Seconds(), FileDelay: l.FileDelay.AsDuration().Seconds(), Rate: l.Rate, FileRate: l.FileRate,
-		})
-	}
 }
 
 // addLocal adds what the network's folder and its emulator can tell.

@@ -18,7 +18,7 @@ func (r *statusReport) write(w io.Writer) {
 	r.writeOutposts(w)
 	r.writeReplicas(w)
 	r.writeLinks(w)
-	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.gapNotes(), r.adviceNotes()); len(warnings) > 0 {
+	if warnings := slices.Concat(r.warnings(), r.newsNotes(), r.linkNotes(), r.gapNotes(), r.adviceNotes()); len(warnings) > 0 {
 		fmt.Fprintf(w, "\n%s\n", strings.Join(warnings, "\n"))
 	}
 }
@@ -74,10 +74,10 @@ func (r *statusReport) writeLinks(w io.Writer) {
 	}
 	rows := newTable(w)
 	defer rows.Flush()
-	fmt.Fprintln(rows, "\nLINK\tSENDER SEES\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE")
+	fmt.Fprintln(rows, "\nLINK\tSTATE\tBACKLOG\tSIZE\tUSE\tLOSS\tTO CATCH UP\tDELAY\tRATE")
 	for _, l := range r.Links {
-		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, r.linkState(l), l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, roughSeconds(l.CatchUp),
-			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(roughRate(l.Rate), roughRate(l.FileRate)))
+		fmt.Fprintf(rows, "%s>%s\t%s\t%d\t%s\t%.1f%%\t%.1f%%\t%s\t%s\t%s\n", l.From, l.To, r.linkWords(l), l.BacklogEntries, roughBytes(l.BacklogBytes), 100*l.Use, 100*l.Loss, l.catchUpWords(),
+			besideFile(roughSeconds(l.Delay), roughSeconds(l.FileDelay)), besideFile(network.RoughRate(l.Rate), network.RoughRate(l.FileRate)))
 	}
 }
 
@@ -87,18 +87,6 @@ func besideFile(learned, file string) string {
 		return learned
 	}
 	return fmt.Sprintf("%s (file: %s)", learned, file)
-}
-
-// roughRate keeps three digits of a rate. A replica of an earlier release reports none.
-func roughRate(rate int64) string {
-	if rate == 0 {
-		return "-"
-	}
-	unit := int64(1)
-	for rate/unit >= 1000 {
-		unit *= 10
-	}
-	return network.FormatRate(rate / unit * unit)
 }
 
 // warnings lists what needs an operator's attention.

@@ -16,6 +16,8 @@ type Status struct {
 	Links    []OutboundStatus
 	Outposts []OutpostStatus // those that have been heard of
 	Refused  Refused
+	// Sightings has every link of the network, in its order.
+	Sightings []Sighting
 	// Network is the network file with each link's delay and rate as they are now known. It must not
 	// be changed.
 	Network *network.Network
@@ -24,15 +26,20 @@ type Status struct {
 // OutboundStatus describes one link out of this outpost.
 type OutboundStatus struct {
 	ID   network.LinkID
-	Dark bool // as of a light time ago
+	Dark bool // the sender acts as if it were
 	// The backlog is what the far end has not reported and is not on its way.
 	// Its bytes are an estimate.
 	BacklogEntries uint64
 	BacklogBytes   uint64
 	BytesPerEntry  float64
 	CatchUp        time.Duration // for the backlog to arrive, while the link is lit
-	Use            float64       // the fraction of the rate in use lately
-	Loss           float64       // as the far end measures it
+	// The far end has reported ConfirmedEntries of the streams that it takes, and lacks UnconfirmedEntries.
+	ConfirmedEntries, UnconfirmedEntries uint64
+	// BitsPerEntry is how much of StatedRate an entry of a backlog takes, headers and repair included.
+	BitsPerEntry float64
+	StatedRate   int64
+	Use          float64 // the fraction of the rate in use lately
+	Loss         float64 // as the far end measures it
 	// Delay and Rate are as they are now known, and the other two are the network file's.
 	Delay, FileDelay time.Duration
 	Rate, FileRate   int64 // bits a second
@@ -91,6 +98,9 @@ func (l *Links) publishStatus(now time.Duration) {
 	for _, s := range l.out {
 		status.Links = append(status.Links, s.describe(now))
 	}
+	for _, link := range l.Network.Links {
+		status.Sightings = append(status.Sightings, l.sighting(link.ID(), now))
+	}
 	for _, r := range l.announcer.reports {
 		if r == nil || r.from == l.Home {
 			continue
@@ -118,6 +128,8 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	d.Use = u.fraction
 	for i := range s.aged {
 		if stream := entry.Outpost(i); s.wanted(stream) {
+			d.ConfirmedEntries += uint64(s.farHolds(stream).Size())
+			d.UnconfirmedEntries += uint64(s.held[stream].Minus(s.farHolds(stream)).Size())
 			lacking := s.due(stream).Minus(s.farHolds(stream))
 			if !d.Dark {
 				lacking = lacking.Minus(s.inFlight(stream, -pending).all())
@@ -130,9 +142,10 @@ func (s *sender) describe(now time.Duration) OutboundStatus {
 	}
 	d.BytesPerEntry = u.bytesPerEntry()
 	d.BacklogBytes = uint64(float64(d.BacklogEntries) * d.BytesPerEntry)
+	perEntry := s.airtime(1).Seconds() * d.BytesPerEntry / float64(s.Size) / (1 - s.loss().Clamp().Rate)
+	d.StatedRate, d.BitsPerEntry = s.current.rate, perEntry*float64(s.current.rate)
 	if d.BacklogEntries > 0 {
-		k := s.ShardsFor(int(d.BacklogBytes))
-		d.CatchUp = s.delay() + s.airtime(int(float64(k)/(1-s.loss().Clamp().Rate)))
+		d.CatchUp = s.delay() + time.Duration(perEntry*float64(d.BacklogEntries)*float64(time.Second))
 	}
 	return d
 }

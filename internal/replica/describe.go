@@ -63,11 +63,7 @@ func (r *Replica) Status() *api.Status {
 			From: r.net.Name(l.ID.From), To: r.net.Name(l.ID.To), GapUntil: entry.Timestamp(l.GapUntil), Missed: durationpb.New(l.Missed),
 		})
 	}
-	if r.leading.Load() && g.Role == raftgroup.RoleLeader {
-		for _, l := range links.Links {
-			s.Links = append(s.Links, describeLink(links.Network, outposts, l))
-		}
-	}
+	r.describeLinks(s, r.outlook(outposts), links, gaps.Outposts, r.leading.Load() && g.Role == raftgroup.RoleLeader)
 	return s
 }
 

@@ -43,7 +43,8 @@ func (r *Replica) Gaps(outposts []OutpostStatus) Gaps {
 			planned.GapUntil = next
 		}
 		if l.To == r.home {
-			planned.Missed = o.missed(l, r.heard(o.Now).unheard(l.From, o.Now))
+			asOf := o.Now.Add(-l.Delay)
+			planned.Missed = o.missedBy(l, asOf.Add(-r.heard(o.Now).unheard(l.From, o.Now)), asOf)
 		}
 		g.Links = append(g.Links, planned)
 	}
@@ -57,20 +58,6 @@ func (r *Replica) forecast(now entry.Time) contacts.Forecast {
 		f.Plan = s.Contacts
 	}
 	return f
-}
-
-// missed is the booked time in which a link to this outpost has gone unheard. A planned conjunction
-// at either end excuses it.
-func (o *outlook) missed(l network.Link, unheard time.Duration) time.Duration {
-	begins, _ := o.Plan.Period()
-	sent := max(o.Now.Add(-unheard-l.Delay), begins)
-	for p := range o.blackouts(l.From, l.To) {
-		if p.Start <= o.Now {
-			sent = max(sent, p.End)
-		}
-	}
-	alone := contacts.Forecast{Plan: o.Plan, Links: []network.Link{l}, Now: o.Now}
-	return alone.Silence(l.From, l.To, sent).Missed
 }
 
 // silence judges the time since s sent something. There is no gap while s is heard against the plan.

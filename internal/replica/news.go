@@ -56,9 +56,12 @@ func (o *outlook) ownNews(others []News) News {
 	return own
 }
 
+// margin is how late news may be before that means anything.
+func (o *outlook) margin() time.Duration { return max(overdueAfter, o.net.Mission(failoverAllowance)) }
+
 // news judges another outpost.
 func (o *outlook) news(s entry.Outpost) News {
-	margin := max(overdueAfter, o.net.Mission(failoverAllowance))
+	margin := o.margin()
 	n := News{State: api.NewsCurrent, Silence: o.silence(s, o.lastHeard(s)), Light: o.unplanned(s, o.home, o.Now).Delay}
 	if n.Until == 0 && n.Missed <= margin {
 		return n

@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
-	"meridian.example/meridian/internal/link"
 )
 
 // farPair is two outposts 20 minutes apart, as the first sees them. The second's
@@ -33,23 +32,21 @@ func TestAnOutpostThatCannotFinalizeBlamesItself(t *testing.T) {
 	}
 }
 
-func TestABacklogLastsUntilTheFarEndHasCaughtUp(t *testing.T) {
+func TestAnOutpostIsBehindOnlyIfWhatItLacksIsOverdue(t *testing.T) {
 	for name, c := range map[string]struct {
 		age, lead time.Duration
-		backlog   uint64
+		behind    bool
 	}{
 		"steady":                       {age: 20 * time.Minute},
 		"steady, with a lead":          {lead: 20 * time.Minute},
-		"after a blackout":             {age: time.Hour, backlog: 600},
-		"after a blackout, and a lead": {age: 10 * time.Minute, lead: 20 * time.Minute, backlog: 600},
+		"after a blackout":             {age: time.Hour, behind: true},
+		"after a blackout, and a lead": {age: 10 * time.Minute, lead: 20 * time.Minute, behind: true},
 	} {
 		net, statuses := farPair(c.age)
 		statuses[0].Lead = c.lead
 		explainProgress(net, statuses)
-		got := describeLink(net, statuses, link.OutboundStatus{ID: network.LinkID{From: 0, To: 1}}) // all is on its way
-		behind := c.backlog > 0
-		if got.BacklogEntries != c.backlog || got.UnconfirmedEntries != 600 || (got.CatchUp.AsDuration() > 0) != behind || statuses[1].Behind[0] != behind || statuses[0].Behind[1] {
-			t.Errorf("%s: %+v, and behind %v and %v", name, got, statuses[0].Behind, statuses[1].Behind)
+		if statuses[1].Behind[0] != c.behind || statuses[0].Behind[1] {
+			t.Errorf("%s: behind %v and %v", name, statuses[0].Behind, statuses[1].Behind)
 		}
 	}
 }

@@ -40,6 +40,7 @@ type Replica struct {
 	hearing    hearing
 	favor      favorWatch
 	standstill standstill
+	loads      loads
 	time       *timekeeper
 	space      *diskSpace
 }

@@ -112,6 +112,7 @@ func (r *Replica) ownStatus(s *ledger.Summary) OutpostStatus {
 	if !g.HasMajority {
 		alarm(AlarmNoMajority, "this replica is in touch with no majority")
 	}
+	o.Alarms = append(o.Alarms, r.loads.alarms(r.net)...)
 	if detail := r.stalled(&o); detail != "" {
 		alarm(AlarmStalled, "%s", detail)
 	}

@@ -128,6 +128,7 @@ func start(c Config, givingUp *latch) (*Replica, error) {
 	loop.Every(c.Runtime.NewLoop("release"), health.Round, r.releaseCallers)
 	loop.Every(proposing, compareEvery, r.digests.compare)
 	loop.Every(chores, c.Network.Wall(backlogsEvery), backlogs.look)
+	loop.Every(chores, c.Network.Wall(loadsEvery), r.watchLoads)
 	loop.Every(chores, scrubEvery, func() {
 		g.Scrub()
 		r.time.remember()

@@ -121,11 +121,12 @@ const (
 	AlarmReceiver     AlarmKind = "receiver"
 	AlarmSlowReplica  AlarmKind = "slow_replica"
 	AlarmContacts     AlarmKind = "contact_plan"
+	AlarmOverload     AlarmKind = "overload"
 	AlarmStalled      AlarmKind = "stalled"
 )
 
 // AlarmKinds lists every kind. Links carry a kind as its index here, so new ones go last.
-var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled}
+var AlarmKinds = []AlarmKind{AlarmFork, AlarmClock, AlarmDisk, AlarmNoMajority, AlarmCertificates, AlarmRecovering, AlarmClosing, AlarmDiverged, AlarmUpgrade, AlarmUnclaimed, AlarmReceiver, AlarmSlowReplica, AlarmCovered, AlarmContacts, AlarmStalled, AlarmOverload}
 
 // Alarm is something that needs an operator. Only the kind crosses links.
 type Alarm struct {

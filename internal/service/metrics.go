@@ -131,7 +131,12 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 		g.flag("link_dark", "Whether nothing has lately been heard to get through.", l.Dark, "to", l.To)
 		g.set("link_backlog_entries", "Entries that the far end lacks.", float64(l.BacklogEntries), "to", l.To)
 		g.set("link_backlog_bytes", "The size of those entries.", float64(l.BacklogBytes), "to", l.To)
-		g.seconds("link_catch_up_seconds", "Mission time that the backlog needs once the link is up.", l.CatchUp, "to", l.To)
+		catchUp := math.Inf(1)
+		if l.CatchUp != nil {
+			catchUp = l.CatchUp.AsDuration().Seconds()
+		}
+		g.set("link_catch_up_seconds", "Mission time that the backlog needs once the link is up, or +Inf if it would not end.", catchUp, "to", l.To)
+		g.set("link_shortfall_ratio", "How much more the link must carry to keep up, as a share of what it carries.", l.Shortfall, "to", l.To)
 		g.set("link_use_ratio", "The share of the link's rate in use.", l.Use, "to", l.To)
 		g.set("link_loss_ratio", "The share of datagrams lost.", l.Loss, "to", l.To)
 		g.seconds("link_delay_seconds", "The link's light time, as measured.", l.Delay, "to", l.To)

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link"
+	"meridian.example/meridian/internal/storage/streamstore"
+)
+
+// In mission time. journal/link-states.md has the runs that these were chosen by.
+const (
+	loadsEvery = time.Minute
+	// shortestTrial is the least time over which a link's load is compared with what it delivered. A link with
+	// passes is tried over a whole cycle, and a long one over a round trip, in which it may only be repairing.
+	shortestTrial = 30 * time.Minute
+	// recentLoad is the time over which the load on a link with no passes is taken, for its time to catch up.
+	recentLoad = 5 * time.Minute
+	// bookingsAhead is how far ahead a plan's passes are averaged. A week takes in a weekend's different bookings.
+	bookingsAhead = 7 * 24 * time.Hour
+)
+
+const (
+	// trials is how many in a row a link must fail. One may be a payroll, or a relay's catch-up.
+	trials = 2
+	// A smaller shortfall than leastShortfall, or than leastShortEntries in a trial, may be a few lost stripes.
+	leastShortfall, leastShortEntries = 0.02, 200
+)
+
+// linkLoad is how a link that starts here copes with new entries.
+type linkLoad struct {
+	// demand is the entries a second that its far end has lately had to be sent.
+	demand float64
+	// shortfall is how much more than now it would have to carry to keep up, as a fraction. It is 0 if it does keep up.
+	shortfall float64
+	// rate is the bits a second that it has on average, gaps included.
+	rate float64
+}
+
+// loads finds the links whose backlogs grow for lack of rate. It compares the entries that were made with those that the far end
+// confirmed, so it needs no model of parity or compression. Followers do so too, so a failover doesn't clear the alarm.
+type loads struct {
+	gauges map[entry.Outpost]*loadGauge
+	latest atomic.Pointer[map[entry.Outpost]linkLoad]
+}
+
+func (w *loads) of(to entry.Outpost) linkLoad {
+	if latest := w.latest.Load(); latest != nil {
+		return (*latest)[to]
+	}
+	return linkLoad{}
+}
+
+// watchLoads may read entries from disk.
+func (r *Replica) watchLoads() {
+	l, links := r.ledger.Load(), r.links.Status()
+	if l == nil || len(links.Sightings) == 0 {
+		return
+	}
+	o, view, all := r.outlook(r.outposts()), l.Summary().View, map[entry.Outpost]linkLoad{}
+	if r.loads.gauges == nil {
+		r.loads.gauges = map[entry.Outpost]*loadGauge{}
+	}
+	for _, sender := range links.Links {
+		i := slices.IndexFunc(o.Links, func(l network.Link) bool { return l.ID() == sender.ID })
+		if r.loads.gauges[sender.ID.To] == nil {
+			r.loads.gauges[sender.ID.To] = &loadGauge{link: r.net.Links[i]}
+		}
+		load, err := r.loads.gauges[sender.ID.To].look(o, view, sender, links.Sightings[i])
+		if r.Check(err) != nil {
+			return
+		}
+		all[sender.ID.To] = load
+	}
+	r.loads.latest.Store(&all)
+}
+
+// alarms has one for each link that can't keep up.
+func (w *loads) alarms(net *network.Network) (alarms []Alarm) {
+	for to := range entry.Outpost(len(net.Outposts)) {
+		load := w.of(to)
+		if load.shortfall == 0 {
+			continue
+		}
+		needs := "it delivers next to nothing"
+		if load.shortfall < nextToNothing {
+			needs = fmt.Sprintf("to keep up it needs to carry about %.0f%% more, which is %s on average in place of %s",
+				100*load.shortfall, network.RoughRate(load.rate*(1+load.shortfall)), network.RoughRate(load.rate))
+		}
+		alarms = append(alarms, Alarm{AlarmOverload, fmt.Sprintf("the link to %s carries less than is paid, so its backlog grows without end; %s", net.Name(to), needs)})
+	}
+	return alarms
+}
+
+// nextToNothing bounds a shortfall.
+const nextToNothing = 1000
+
+// trial is what was made and delivered in some time, during which the link was lit as booked and its far end was behind.
+type trial struct {
+	span            time.Duration
+	made, delivered float64
+	bits            float64 // that were booked
+}
+
+// needs is the average rate at which the link would have kept up.
+func (t trial) needs() float64 { return t.made / t.span.Seconds() * t.bits / max(t.delivered, 1) }
+
+// loadGauge follows one link from one word of its far end to the next.
+type loadGauge struct {
+	link network.Link // as the network file has it
+	// asOf and confirmed are from the last word, if a trial can go on from there.
+	asOf      entry.Time
+	confirmed uint64
+	running   trial
+	ended     []trial
+}
+
+func (g *loadGauge) look(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) (load linkLoad, err error) {
+	rate, cycle := g.bookings(o)
+	if load.demand, err = g.demand(o, view, max(cycle, recentLoad)); err != nil {
+		return load, err
+	}
+	if seen.AsOf > g.asOf.Add(loadsEvery/2) {
+		if err := g.takeWord(o, view, sender, seen); err != nil {
+			return load, err
+		}
+	}
+	if g.running.span >= max(shortestTrial, cycle, 2*sender.Delay) {
+		g.ended, g.running = append(g.ended[len(g.ended)/trials:], g.running), trial{}
+	}
+	if len(g.ended) < trials || rate == 0 {
+		return load, nil
+	}
+	shortfall := float64(nextToNothing)
+	for _, t := range g.ended {
+		if shortfall = min(shortfall, t.needs()/rate-1); shortfall < leastShortfall || t.made*shortfall/(1+shortfall) < leastShortEntries {
+			return load, nil
+		}
+	}
+	load.shortfall, load.rate = shortfall, rate*float64(sender.Rate)/float64(sender.StatedRate)
+	return load, nil
+}
+
+// takeWord adds the time since the far end's last word to the running trial, unless an outage explains it.
+func (g *loadGauge) takeWord(o *outlook, view *streamstore.View, sender link.OutboundStatus, seen link.Sighting) error {
+	last, had, far := g.asOf, g.confirmed, &o.statuses[g.link.To]
+	g.asOf, g.confirmed = seen.AsOf, sender.ConfirmedEntries
+	due, err := g.made(o, view, seen.AsOf)
+	if err != nil || len(far.Held) == 0 {
+		return err
+	}
+	behind := false
+	for s, count := range due {
+		behind = behind || far.Held[s] < count
+	}
+	if !behind {
+		g.running, g.ended = trial{}, nil
+		return nil
+	}
+	l := g.link
+	l.Delay = sender.Delay
+	silent := o.bookedSilence(l, seen)
+	if seen.Lit && seen.Since > last {
+		silent = o.unheardBetween(l, last, seen.Since)
+	}
+	stopped := slices.ContainsFunc(far.Alarms, func(a Alarm) bool { return holdsUpFinality(a) || a.Kind == AlarmDisk })
+	if last == 0 || silent > loadsEvery || stopped || g.confirmed < had {
+		return nil
+	}
+	before, err := g.made(o, view, last)
+	g.running.span += seen.AsOf.Sub(last)
+	g.running.made += float64(total(due) - total(before))
+	g.running.delivered += float64(g.confirmed - had)
+	g.running.bits += bookedBits(o.Plan, g.link, last, seen.AsOf)
+	return err
+}
+
+// made counts by stream the entries that the link should have sent by some time. They are told by their stamps, so
+// that a backlog which passes through on its way from a third outpost is not taken for new load.
+func (g *loadGauge) made(o *outlook, view *streamstore.View, by entry.Time) (counts []entry.Number, err error) {
+	counts = make([]entry.Number, len(o.statuses))
+	for s := range entry.Outpost(len(counts)) {
+		if s != g.link.To && err == nil {
+			light := min(o.net.LightTime(s, o.home), network.MaxDelay)
+			counts[s], err = view.CountAt(s, max(entry.Stamp(by.Add(-light-loadsEvery)), entry.OpeningsEnd(entry.TimeOf(o.net.Genesis))))
+		}
+	}
+	return counts, err
+}
+
+// demand is the entries a second of the last two periods, whichever had fewer, so that one burst doesn't count.
+func (g *loadGauge) demand(o *outlook, view *streamstore.View, period time.Duration) (float64, error) {
+	var totals [3]entry.Number
+	for i := range totals {
+		counts, err := g.made(o, view, o.Now.Add(-time.Duration(i)*period))
+		if err != nil {
+			return 0, err
+		}
+		totals[i] = total(counts)
+	}
+	return float64(min(totals[0]-totals[1], totals[1]-totals[2])) / period.Seconds(), nil
+}
+
+// bookings is the link's average rate in the days ahead, and the usual time from one gap to the next, or 0 if it has none.
+func (g *loadGauge) bookings(o *outlook) (rate float64, cycle time.Duration) {
+	var starts []entry.Time
+	var end entry.Time
+	for c := range o.Plan.Contacts(g.link.ID(), o.Now) {
+		if len(starts) > 1 && c.Start > starts[0].Add(bookingsAhead) {
+			break
+		}
+		if c.Start > end {
+			starts = append(starts, c.Start)
+		}
+		end = c.End
+	}
+	if len(starts) < 2 { // no cycle is left of the plan, so only the present rate is known
+		return float64(o.Plan.Window(g.link, o.Now).Rate), 0
+	}
+	first, last := starts[0], starts[len(starts)-1]
+	return bookedBits(o.Plan, g.link, first, last) / last.Sub(first).Seconds(), last.Sub(first) / time.Duration(len(starts)-1)
+}
+
+// bookedBits is what the plan, or else the network file, lets a link send between two times.
+func bookedBits(plan *contacts.Plan, l network.Link, from, until entry.Time) (bits float64) {
+	for from < until {
+		c := plan.Window(l, from)
+		if c.Start >= until {
+			break
+		}
+		bits += float64(c.Rate) * min(c.End, until).Sub(max(c.Start, from)).Seconds()
+		from = c.End
+	}
+	return bits
+}
+
+func total(counts []entry.Number) (sum entry.Number) {
+	for _, n := range counts {
+		sum += n
+	}
+	return sum
+}

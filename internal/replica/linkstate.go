@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"meridian.example/meridian/api"
+	"meridian.example/meridian/internal/base/contacts"
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/link"
+)
+
+// linkState is the one verdict on a link. Whatever shows a link takes it from here.
+type linkState struct {
+	// state is one of the api.Link constants.
+	state string
+	// asOf is when the datagrams that the verdict rests on were sent.
+	asOf entry.Time
+	// missed is the booked time in which a planned link went unheard, if that is more than a pass may be late.
+	missed time.Duration
+}
+
+// judgeLink goes by what the link's receiver has seen, and by nothing else. news has the verdict on every outpost.
+func (o *outlook) judgeLink(l network.Link, seen link.Sighting, news []News) linkState {
+	v := linkState{state: api.LinkUnknown, asOf: seen.AsOf}
+	late := o.bookedSilence(l, seen) > o.margin()
+	if late && o.Plan.Covers(l.ID(), o.Now) {
+		if missed := o.missedBy(l, seen.Since, seen.AsOf); missed > o.margin() {
+			v.missed = missed
+		}
+	}
+	heard := l.To == o.home || news[l.To].State == api.NewsCurrent || news[l.To].State == api.NewsLate
+	began := max(seen.PassBegan, entry.TimeOf(o.net.Genesis))
+	switch far := &o.statuses[l.To]; {
+	case seen.Gap && v.missed == 0:
+		v.state = api.LinkGap
+	case seen.Gap: // a gap doesn't mend a link
+		v.state = api.LinkDark
+	case !heard || seen.Doubted || seen.AsOf < began: // the receiver's word is of another time
+	case seen.Lit && len(far.Behind) > 0 && far.Behind[l.From]:
+		v.state = api.LinkBehind
+	case seen.Lit:
+		v.state = api.LinkUp
+	case seen.Since >= began || late: // it has gone silent, or is too late in starting
+		v.state = api.LinkDark
+	}
+	return v
+}
+
+// bookedSilence is the time in which a link should have been heard and was not, up to its receiver's last word.
+func (o *outlook) bookedSilence(l network.Link, seen link.Sighting) time.Duration {
+	if seen.AsOf == 0 || seen.Lit {
+		return 0
+	}
+	return o.unheardBetween(l, max(seen.Since, entry.TimeOf(o.net.Genesis)), seen.AsOf)
+}
+
+// missedBy is the booked time between two times of sending that counts against a silent link. A planned
+// conjunction at either end excuses it.
+func (o *outlook) missedBy(l network.Link, since, until entry.Time) time.Duration {
+	begins, _ := o.Plan.Period()
+	since = max(since, begins)
+	for p := range o.blackouts(l.From, l.To) {
+		if p.Start <= o.Now {
+			since = max(since, p.End)
+		}
+	}
+	return o.unheardBetween(l, since, until)
+}
+
+func (o *outlook) unheardBetween(l network.Link, since, until entry.Time) time.Duration {
+	alone := contacts.Forecast{Plan: o.Plan, Links: []network.Link{l}, Now: until.Add(l.Delay)}
+	return alone.Silence(l.From, l.To, since).Missed
+}
+
+// lostAltogether reports whether a link's far end has been silent for longer than its news would take by a detour.
+func (o *outlook) lostAltogether(l network.Link) bool {
+	detours := contacts.Forecast{Now: o.Now}
+	for _, other := range o.Links {
+		if other.From != l.To || other.To != l.From {
+			detours.Links = append(detours.Links, other)
+		}
+	}
+	due := detours.Route(l.To, l.From, o.lastHeard(l.To)).Arrival
+	if due == contacts.Forever {
+		due = o.unplanned(l.To, l.From, o.lastHeard(l.To)).Arrival
+	}
+	return due < o.Now.Add(-o.margin())
+}
+
+// describeLinks adds the verdict on every link to a status, and the figures of those that start here if sending is set.
+func (r *Replica) describeLinks(s *api.Status, o *outlook, links link.Status, news []News, sending bool) {
+	hearing := r.heard(o.Now)
+	for i, seen := range links.Sightings {
+		l := links.Network.Links[i]
+		if l.To == r.home && !seen.Lit && seen.AsOf != 0 && o.Plan.Len() > 0 { // the other replicas may have listened for longer
+			seen.Since = o.Now.Add(-hearing.unheard(l.From, o.Now) - l.Delay)
+		}
+		v := o.judgeLink(l, seen, news)
+		for _, out := range links.Links {
+			if sending && out.ID == l.ID() {
+				described := o.describeLink(l, v.state, out, r.loads.of(l.To))
+				v.state, s.Links = described.State, append(s.Links, described)
+			}
+		}
+		s.LinkStates = append(s.LinkStates, &api.LinkState{
+			From: r.net.Name(l.From), To: r.net.Name(l.To), State: v.state, AsOf: entry.Timestamp(v.asOf), Missed: durationpb.New(v.missed),
+		})
+	}
+}
+
+// behindAfter is how much of a link's time a backlog must need, for the link to count as behind.
+const behindAfter = 30 * time.Second
+
+// describeLink gives the figures of a link that starts here.
+//
+// A sender leaves out of its backlog all that is on its way. That can be the whole backlog, after a blackout and
+// as a pass begins. So unless the link is known to be up, the backlog is everything that the far end has yet to confirm.
+func (o *outlook) describeLink(l network.Link, state string, sender link.OutboundStatus, load linkLoad) *api.LinkStatus {
+	out := &api.LinkStatus{
+		From: o.net.Name(l.From), To: o.net.Name(l.To), State: state, UnconfirmedEntries: sender.UnconfirmedEntries, Use: sender.Use, Loss: sender.Loss,
+		Delay: durationpb.New(sender.Delay), Rate: sender.Rate, FileDelay: durationpb.New(sender.FileDelay), FileRate: sender.FileRate,
+		Dark:      state == api.LinkDark || state == api.LinkGap || state == api.LinkUnknown && sender.Dark && o.lostAltogether(l),
+		Shortfall: load.shortfall,
+	}
+	if state == api.LinkUp && (sender.CatchUp-sender.Delay > behindAfter || load.shortfall > 0) {
+		out.State = api.LinkBehind
+	}
+	if out.BacklogEntries = sender.BacklogEntries; out.State != api.LinkUp {
+		out.BacklogEntries = sender.UnconfirmedEntries
+	}
+	out.BacklogBytes = uint64(sender.BytesPerEntry * float64(out.BacklogEntries))
+	unsent := sender.BacklogEntries
+	if state == api.LinkDark || state == api.LinkGap {
+		unsent = out.BacklogEntries
+	}
+	if out.BacklogEntries == 0 {
+		out.CatchUp = durationpb.New(0)
+	} else if takes, ends := o.drain(l, sender, float64(unsent), load.demand); ends && load.shortfall == 0 {
+		out.CatchUp = durationpb.New(takes + sender.Delay)
+	}
+	return out
+}
+
+// longestDrain is how far ahead a backlog's end is looked for.
+const longestDrain = 365 * 24 * time.Hour
+
+// drain is how long a link takes to send some entries beside demand more a second, from the time that it is next booked.
+// It reports false if the backlog would never end.
+func (o *outlook) drain(l network.Link, sender link.OutboundStatus, entries, demand float64) (_ time.Duration, ends bool) {
+	l.Rate = sender.FileRate
+	start := max(o.Plan.Window(l, o.Now).Start, o.Now)
+	if entries == 0 {
+		return 0, true
+	}
+	for t := start; t.Sub(start) < longestDrain; {
+		c := o.Plan.Window(l, t)
+		if c.Start > t && c.End == contacts.Forever && !o.Plan.Covers(l.ID(), c.Start) {
+			return 0, false // it outlasts the plan, and the next one is not known
+		}
+		from := max(c.Start, t)
+		entries += demand * from.Sub(t).Seconds()
+		gains := float64(c.Rate)/sender.BitsPerEntry - demand
+		lasts := min(c.End.Sub(from), longestDrain)
+		if entries <= gains*lasts.Seconds() {
+			return from.Sub(start) + time.Duration(entries/gains*float64(time.Second)), true
+		}
+		entries, t = entries-gains*lasts.Seconds(), from.Add(lasts)
+	}
+	return 0, false
+}
