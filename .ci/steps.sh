@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# The steps of .ci/run.
+
+lint() {
+  go mod tidy -diff
+  golangci-lint run --allow-parallel-runners ./...
+  go vet -tags long ./...
+  shellcheck .ci/run .ci/*.sh model/check scripts/*.sh
+}
+
+other_platforms() {
+  for platform in linux/arm64 darwin/amd64 darwin/arm64; do
+    GOOS=${platform%/*} GOARCH=${platform#*/} go build -o /dev/null ./cmd/meridian
+  done
+}
+
+# long_tests gives a pattern for the tests that only the tag "long" builds in a package. The others have run already.
+long_tests() {
+  grep -l '^//go:build long' "$1"/*_test.go | xargs sed -nE 's/^func ((Test|Fuzz)\w+)\(\w+ \*testing\.[TF]\).*/^\1$/p' | paste -sd '|'
+}
+
+# The tag gives the simulator's random tests 300 seeds each, so all of that package runs.
+simulations() { run_tests simulations -tags long ./internal/lab/sim; }
+
+link_simulations() {
+  # The full-size experiments give figures for the journal, and take hours.
+  local full='^TestFull(Repair|Conjunction|Steady|Flap|Outage|Drift|Slow|Contacts|DailyPasses|Trouble)$|^TestFullHealthy$/^shrink=1$'
+  run_tests links -tags long -run "$(long_tests internal/link)" -skip "$full" ./internal/link
+}
+
+# A simulated network runs on one thread, so it can race only with another, on what a package keeps in
+# globals. A few simulations side by side show that as well as all of them.
+race_detector() {
+  local packages status=0
+  local few='^Test(RandomFaults|RandomRestores|StoredReplicasOpen|OneSeedGivesOneRun|LeaderKillsDelayLittle|ARestoredOutpostGetsItsOwnStreamBack)$'
+  mapfile -t packages < <(go list ./... | grep -vE '/internal/(lab/sim|link)$')
+  run_tests race -race -short -p 6 "${packages[@]}" || status=1
+  run_tests race-simulated -race -short -run "$few" ./internal/lab/sim ./internal/link || status=1
+  return "$status"
+}
+
+# Each package's long tests run beside the others', since they mostly wait.
+real_processes() {
+  local package jobs=() job status=0
+  for package in $(grep -rl --include='*_test.go' '^//go:build long' . | xargs -n1 dirname | sort -u | grep -vE '/internal/(lab/sim|link)$'); do
+    run_tests "long-${package//\//-}" -tags long -run "$(long_tests "$package")" "$package" &
+    jobs+=($!)
+  done
+  for job in "${jobs[@]}"; do wait "$job" || status=1; done
+  return "$status"
+}
