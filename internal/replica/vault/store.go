@@ -1,6 +1,12 @@
 package vault
 
 import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -22,5 +28,18 @@ type Store interface {
 
 // At gives the store at a location, as a network file or an operator names it. It doesn't look whether the store is there.
 func At(location string) (Store, error) {
-	return Folder(vfs.Default, location), nil
+	switch found := urlScheme.FindStringSubmatch(location); {
+	case location == "":
+		return nil, errors.New("name a folder, or a bucket as s3://bucket/prefix")
+	case found == nil:
+		return Folder(vfs.Default, location), nil
+	case strings.EqualFold(found[1], "s3:"):
+		return Bucket(location, os.Getenv)
+	default:
+		return nil, fmt.Errorf("%q names another machine or service, and only s3:// is supported; mount it and name the folder, or write a local folder as ./name", found[1])
+	}
 }
+
+// urlScheme matches the start of a URL, and of the host:path and remote:path of other programs.
+// Taken as a folder, any of those would land on the local disk. A colon before a digit is in a time of day.
+var urlScheme = regexp.MustCompile(`^([^/:]+:)(\D|$)`)

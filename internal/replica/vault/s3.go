@@ -1,0 +1,178 @@
+package vault
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"meridian.example/meridian/internal/base/disk"
+)
+
+const (
+	// A request to a bucket fails once it has taken s3Patience, plus the time that its bytes need at s3SlowestRate.
+	// A vault is on the outpost's side of the long links, so a server that is slower than that is taken to be stuck.
+	s3Patience    = 15 * time.Second
+	s3SlowestRate = 128 << 10
+	// s3Attempts gets over one dropped connection or busy answer. Longer trouble is the caller's to report.
+	s3Attempts = 3
+)
+
+// bucket is a Store under a prefix of an S3 bucket.
+type bucket struct {
+	client *minio.Client
+	name   string
+	// prefix is empty, or ends with a slash.
+	prefix   string
+	patience time.Duration
+}
+
+// Bucket is the store at s3://bucket/prefix. The server and the region come from the URL's parameters
+// endpoint and region, or else from the environment, as the keys always do. Nothing has a default
+// that could reach a server which the operator has not named.
+func Bucket(location string, getenv func(string) string) (Store, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme != "s3" || u.User != nil || u.Fragment != "" || s3utils.CheckValidBucketName(u.Host) != nil || u.Port() != "" {
+		// The location is not repeated, since it may have a password in it.
+		return nil, errors.New("write a bucket as s3://bucket/prefix, or s3://bucket/prefix?endpoint=https://host:port&region=name")
+	}
+	b := &bucket{name: u.Host, patience: s3Patience}
+	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
+		b.prefix = prefix + "/"
+	}
+	if b.client, err = s3Client(u.RawQuery, getenv); err != nil {
+		return nil, fmt.Errorf("%s: %w", b, err)
+	}
+	return b, nil
+}
+
+func s3Client(parameters string, getenv func(string) string) (*minio.Client, error) {
+	query, err := url.ParseQuery(parameters)
+	for name, values := range query {
+		if name != "endpoint" && name != "region" || len(values) > 1 {
+			err = errors.ErrUnsupported
+		}
+	}
+	if err != nil {
+		return nil, errors.New("its only parameters are endpoint and region, once each")
+	}
+	server, err := url.Parse(cmp.Or(query.Get("endpoint"), getenv("AWS_ENDPOINT_URL_S3"), getenv("AWS_ENDPOINT_URL")))
+	if err != nil || server.Scheme != "http" && server.Scheme != "https" || server.Host == "" || server.User != nil || strings.Trim(server.Path, "/") != "" {
+		return nil, errors.New("name its server as https://host:port, in the parameter endpoint or in AWS_ENDPOINT_URL")
+	}
+	id, secret := getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to its keys")
+	}
+	return minio.New(server.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(id, secret, getenv("AWS_SESSION_TOKEN")),
+		Secure:     server.Scheme == "https",
+		Region:     cmp.Or(query.Get("region"), getenv("AWS_REGION")), // with none, the client asks the server
+		MaxRetries: s3Attempts,
+	})
+}
+
+func (b *bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
+
+// request runs do until it has been stuck for too long. do calls allow before it moves bytes, and whenever it has got further.
+func (b *bucket) request(what string, do func(ctx context.Context, allow func(bytes int64)) error) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	timer := time.AfterFunc(b.patience, cancel)
+	defer timer.Stop()
+	err := do(ctx, func(bytes int64) { timer.Reset(b.patience + time.Duration(bytes)*time.Second/s3SlowestRate) })
+	switch code := minio.ToErrorResponse(err).Code; {
+	case ctx.Err() != nil: // also without an error, since a listing that is cancelled just ends
+		return fmt.Errorf("%s in %s: %s took too long to answer", what, b, b.client.EndpointURL())
+	case err == nil:
+		return nil
+	case code == minio.NoSuchBucket:
+		return fmt.Errorf("%w is at %s: %s has no such bucket", ErrMissing, b, b.client.EndpointURL())
+	case code == minio.NoSuchKey:
+		err = os.ErrNotExist
+	}
+	return fmt.Errorf("%s in %s: %w", what, b, err)
+}
+
+// Put asks the server to keep an object that it has. Some servers ignore that, and nothing rests on it.
+func (b *bucket) Put(name string, data []byte) error {
+	// A multipart upload drops the condition, and leaves its parts behind if the process dies.
+	// The server checks the MD5, so the body needs no signature in chunks, which not every server reads.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	return b.request("write "+name, func(ctx context.Context, allow func(int64)) error {
+		allow(int64(len(data)))
+		// net/http may go on reading a body after its request has failed, so it gets a copy.
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(bytes.Clone(data)), int64(len(data)), options)
+		if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+			return nil
+		}
+		return err
+	})
+}
+
+func (b *bucket) Get(name string) (data []byte, err error) {
+	err = b.request("read "+name, func(ctx context.Context, allow func(int64)) error {
+		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if info.Size < 0 || info.Size > maxObject {
+			return disk.Corruptf("its size is %d, which no object has", info.Size)
+		}
+		allow(info.Size)
+		data = make([]byte, info.Size)
+		_, err = io.ReadFull(body, data)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (b *bucket) List(prefix, after string) (names []string, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, FetchOwner: new(false)}
+	if after > prefix {
+		options.StartAfter = b.prefix + after
+	}
+	err = b.request("list "+prefix, func(ctx context.Context, allow func(int64)) error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				return object.Err
+			}
+			allow(0)
+			if name := strings.TrimPrefix(object.Key, b.prefix); name > after && !strings.HasSuffix(name, "/") {
+				names = append(names, name)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+func (b *bucket) Delete(name string) error {
+	err := b.request("delete "+name, func(ctx context.Context, _ func(int64)) error {
+		return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	})
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
