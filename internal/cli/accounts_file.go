@@ -6,27 +6,57 @@ import (
 	"iter"
 	"os"
 
+	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/network"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/sheet"
 )
 
-// accountsFile yields the rows of a sheet with the columns account, name and balance.
-func accountsFile(ctx context.Context, path string, n *network.Network) iter.Seq2[network.Opening, error] {
-	return func(yield func(network.Opening, error) bool) {
-		openings, err := whileWanted(ctx, func() ([]network.Opening, error) { return readAccounts(path, n) })
-		if err != nil {
-			yield(network.Opening{}, fmt.Errorf("accounts file %s: %w", path, err))
-			return
+// accountsFile reads a sheet with the columns account, name and balance. With no path it gives nil.
+func (c *sheetChecks) accountsFile(ctx context.Context, env *Env, path string, n *network.Network) (iter.Seq2[network.Opening, error], error) {
+	if path == "" {
+		if c.given() {
+			return nil, usagef("--total and --ignore-column are for a sheet; name it with --accounts")
 		}
-		network.Listed(openings)(yield)
+		return nil, nil
 	}
-}
-
-func readAccounts(path string, n *network.Network) ([]network.Opening, error) {
-	f, err := os.Open(path)
+	options, err := c.options(env)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	return sheet.Accounts(f, n)
+	var notes []string
+	openings, err := whileWanted(ctx, func() (openings []network.Opening, _ error) {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		openings, notes, err = sheet.Accounts(f, n, options)
+		return openings, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("accounts file %s: %w", path, err)
+	}
+	for _, note := range notes {
+		fmt.Fprintln(env.Stderr, note)
+	}
+	return network.Listed(openings), nil
+}
+
+// genesisAccounts is what a network began with, to be tied to the books that it came from.
+type genesisAccounts struct {
+	Accounts   int    `json:"opening_accounts"`
+	TotalMinor string `json:"opening_total_minor"`
+}
+
+func countOpenings(openings []network.Opening) genesisAccounts {
+	var total entry.Total
+	for _, o := range openings {
+		total.Add(o.Balance)
+	}
+	return genesisAccounts{len(openings), total.String()}
+}
+
+func (g genesisAccounts) summary() string {
+	return fmt.Sprintf("%d accounts, whose balances add up to %s", g.Accounts, words.Sum(g.TotalMinor))
 }

@@ -17,6 +17,7 @@ type initCommand struct {
 	Accounts string   `placeholder:"FILE" help:"A sheet with account,name,balance. Without one, a production network begins with no accounts, and an emulated one with 60,000."`
 	Speed    *float64 `placeholder:"60" help:"Mission seconds in a wall second, in an emulated network."`
 	BasePort int      `default:"7400" placeholder:"7400" help:"The first loopback port, if the network file gives no addresses."`
+	sheetChecks
 }
 
 func (*initCommand) Help() string {
@@ -30,6 +31,7 @@ Example:
 }
 
 type initResult struct {
+	genesisAccounts
 	Network   string         `json:"network"`
 	Admin     string         `json:"admin"`
 	Emulator  string         `json:"emulator,omitempty"`
@@ -74,18 +76,25 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	// A production network must never get the workload's generated accounts and balances.
-	accounts := network.Listed(nil)
-	if c.Accounts != "" {
-		accounts = accountsFile(ctx, c.Accounts, n)
-	} else if n.Emulator != nil {
+	accounts, err := c.accountsFile(ctx, env, c.Accounts, n)
+	switch {
+	case err != nil:
+		return err
+	case accounts != nil:
+	case n.Emulator != nil:
 		accounts = lab.DefaultOpenings(n)
+	default: // a production network must never get the workload's generated accounts and balances
+		accounts = network.Listed(nil)
 	}
 	admin, err := folder.Create(env.Dir, n, accounts)
 	if err != nil {
 		return err
 	}
-	result := initResult{Network: admin.Network.ID, Admin: admin.Dir}
+	openings, err := admin.Openings()
+	if err != nil {
+		return err
+	}
+	result := initResult{genesisAccounts: countOpenings(openings), Network: admin.Network.ID, Admin: admin.Dir}
 	if n.Emulator != nil {
 		result.Emulator = folder.EmulatorDir(admin.Root())
 	}
@@ -101,7 +110,7 @@ func (c *initCommand) Run(ctx context.Context, env *Env) error {
 		}
 	}
 	return env.Print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Made the network %s. Move each folder to its machine, and run there:\n\n", result.Network)
+		fmt.Fprintf(w, "Made the network %s, with %s.\nMove each folder to its machine, and run there:\n\n", result.Network, result.summary())
 		rows := newTable(w)
 		if n.Emulator != nil {
 			fmt.Fprintf(rows, "  %s\tmeridian emulator --dir %s\n", n.Emulator.Control, shellQuote(result.Emulator))

@@ -32,18 +32,23 @@ type sheetFlags struct {
 	AllowDuplicateRef []string `placeholder:"REF" help:"Pay the rows with these references although they repeat a payment. --allow-duplicate says so of every row."`
 	Results           string   `placeholder:"FILE" help:"Write each row's status, id and key to this CSV file, which 'verify --receipts' reads."`
 	RunsDir           string   `env:"MERIDIAN_RUNS_DIR" placeholder:"DIR" help:"Where each reference's payer is remembered (default: meridian/runs in your configuration folder). People who share runs must share it."`
+	sheetChecks
 }
 
 func (f *sheetFlags) given() bool {
-	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil
+	return f.File != "" || f.Worksheet != "" || f.RunName != "" || f.DryRun || f.Atomic || f.RetryRefused || f.Results != "" || f.AllowDuplicateRef != nil || f.sheetChecks.given()
 }
 
 func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (err error) {
 	if f.File == "" {
-		return usagef("--run, --worksheet, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
+		return usagef("--run, --worksheet, --total, --ignore-column, --dry-run, --atomic, --retry-refused, --allow-duplicate-ref and --results are for a sheet; name it with --file")
 	}
 	if sheet.Identity(f.RunName) == "" {
 		return usagef("name the run, such as --run payroll-2027-03; a sheet that is run again under the same name pays only what is left")
+	}
+	options, err := f.options(env)
+	if err != nil {
+		return err
 	}
 	bar := env.progress()
 	defer bar.clear()
@@ -51,7 +56,7 @@ func (f *sheetFlags) pay(ctx context.Context, env *Env, allowDuplicate bool) (er
 	if err := connectRun(ctx, env, run, reportRateLimits(env, bar)); err != nil {
 		return fmt.Errorf("%w\nNothing was sent; run the same command again when that is put right", err)
 	}
-	rows, err := f.read(ctx, env, run)
+	rows, err := f.read(ctx, env, run, options)
 	if err != nil {
 		return f.reject(env, err)
 	}
@@ -162,7 +167,8 @@ func reportPayersOutages(ctx context.Context, env *Env, run *payrun.Run, rows []
 	return nil
 }
 
-func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run) ([]*payrun.Row, error) {
+func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run, options sheet.Options) ([]*payrun.Row, error) {
+	options.Worksheet, options.Now = f.Worksheet, func() time.Time { return missionTime(ctx, run) }
 	var notes []string
 	payments, err := whileWanted(ctx, func() (payments []sheet.Payment, err error) {
 		source := env.Stdin
@@ -174,7 +180,7 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run) ([]*pa
 			defer file.Close()
 			source = file
 		}
-		payments, notes, err = sheet.Payments(source, f.Worksheet, run.Network)
+		payments, notes, err = sheet.Payments(source, run.Network, options)
 		return payments, err
 	})
 	if _, several := errors.AsType[*sheet.WorksheetsError](err); several {
@@ -187,6 +193,21 @@ func (f *sheetFlags) read(ctx context.Context, env *Env, run *payrun.Run) ([]*pa
 		fmt.Fprintln(env.Stderr, note)
 	}
 	return run.Prepare(payments)
+}
+
+// missionTime is the time that a sheet's dates are compared with. A network that runs faster than
+// the wall clock is asked for it. If no outpost answers, the run will fail and say so.
+func missionTime(ctx context.Context, run *payrun.Run) time.Time {
+	if run.Network.Speed != 1 {
+		for _, outpost := range run.Outposts {
+			asking, stop := context.WithTimeout(ctx, 2*time.Second)
+			status, err := outpost.GetStatus(asking, &api.GetStatusRequest{})
+			if stop(); err == nil {
+				return status.GetClock().AsTime().Local()
+			}
+		}
+	}
+	return time.Now()
 }
 
 // whileWanted reads a file, and gives up when the context ends. Neither a pipe nor the calculation

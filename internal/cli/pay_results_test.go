@@ -59,7 +59,7 @@ func TestReadingASheetEndsWithTheCommand(t *testing.T) {
 	defer feed.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
-	_, err := (&sheetFlags{File: "-"}).read(ctx, &Env{Stdin: stalled}, &payrun.Run{Network: network.Reference()})
+	_, err := (&sheetFlags{File: "-"}).read(ctx, &Env{Stdin: stalled}, &payrun.Run{Network: network.Reference()}, sheet.Options{})
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}

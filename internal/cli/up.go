@@ -26,6 +26,7 @@ type upCommand struct {
 	BasePort *int     `placeholder:"7400" help:"The first of the loopback ports to use; the reference network takes 58. With 0, a new network takes any that are free."`
 	Leads    bool     `help:"Give each outpost of a new network its light time to the first as its lead."`
 	Detach   bool     `help:"Return once it is serving, and leave it running until 'meridian down'."`
+	sheetChecks
 	contactFlags
 }
 
@@ -62,10 +63,8 @@ func (c *upCommand) options(ctx context.Context, env *Env) (o lab.Options, n *ne
 		}
 		o.Network = n
 	}
-	if c.Accounts != "" {
-		o.Openings = accountsFile(ctx, c.Accounts, n)
-	}
-	return o, n, nil
+	o.Openings, err = c.accountsFile(ctx, env, c.Accounts, n)
+	return o, n, err
 }
 
 func (c *upCommand) Run(ctx context.Context, env *Env) error {
@@ -111,11 +110,11 @@ func (c *upCommand) Run(ctx context.Context, env *Env) error {
 }
 
 type upResult struct {
+	genesisAccounts
 	Dir      string       `json:"dir"`
 	Network  string       `json:"network"`
 	Resumed  bool         `json:"resumed"`
 	Speed    float64      `json:"speed"`
-	Accounts int          `json:"opening_accounts"`
 	Outposts []outpostURL `json:"outposts"`
 	Console  string       `json:"console"`
 	Curl     string       `json:"curl,omitempty"`
@@ -144,7 +143,7 @@ func describeUp(ctx context.Context, l *lab.Lab) (*upResult, error) {
 		return nil, err
 	}
 	result := &upResult{
-		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, Accounts: len(openings),
+		Dir: l.Dir(), Network: n.ID, Resumed: l.Resumed, Speed: n.Speed, genesisAccounts: countOpenings(openings),
 		Console: console.Link(l.Replica(0, 0).API, code), Curl: curlExample(l, openings), Faults: linkFaults(n, links),
 	}
 	for i, o := range n.Outposts {
@@ -186,7 +185,7 @@ func (r *upResult) write(w io.Writer, env *Env, detached bool) {
 	if r.Resumed {
 		verb = "Resumed"
 	}
-	fmt.Fprintf(w, "%s the network in %s, at %vx. It began with %d accounts.\n\n", verb, env.Dir, r.Speed, r.Accounts)
+	fmt.Fprintf(w, "%s the network in %s, at %vx. It began with %s.\n\n", verb, env.Dir, r.Speed, r.summary())
 	rows := newTable(w)
 	for _, o := range r.Outposts {
 		fmt.Fprintf(rows, "  %s\t%s\n", o.Name, strings.Join(o.API, "\t"))

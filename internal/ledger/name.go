@@ -8,20 +8,16 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
-)
 
-// SameName compares names as people do: whatever their letter case, spacing
-// or Unicode composition. Its answer for new letters depends on the Unicode
-// tables of the build, so Apply must not call it (R13).
-func SameName(a, b string) bool {
-	return a == b || fold(singleSpaced(a)) == fold(singleSpaced(b))
-}
+	"meridian.example/meridian/internal/base/words"
+)
 
 func singleSpaced(s string) string { return strings.Join(strings.Fields(s), " ") }
 
 func fold(s string) string { return cases.Fold().String(norm.NFC.String(s)) }
 
-// sameNameInFormat1 is SameName as the release that wrote version 1 commands had it, with Unicode 15.0.
+// sameNameInFormat1 compares names as the release that wrote version 1 commands did: whatever their letter case,
+// spacing or composition, by the tables of Unicode 15.0. Later commands carry the leader's verdict (R13).
 func sameNameInFormat1(a, b string) bool {
 	return a == b || foldAsUnicode15(singleSpaced(a)) == foldAsUnicode15(singleSpaced(b))
 }
@@ -43,3 +39,6 @@ func foldAsUnicode15(s string) string {
 	}
 	return folded.String() + fold(s[start:])
 }
+
+// SameName is the leader's verdict on two names.
+func SameName(a, b string) bool { return words.SameName(a, b) }

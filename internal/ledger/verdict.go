@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/wire"
+	"meridian.example/meridian/internal/base/words"
 	"meridian.example/meridian/internal/ledger/money"
 )
 
@@ -100,7 +101,7 @@ func (qs *Queries) JudgeNames(p *Proposal) {
 		row := &p.named[i]
 		if holder, _, err := qs.about(row.payee); err != nil {
 			row.verdict = verdict{kind: payeeNotFound}
-		} else if SameName(row.name, holder) {
+		} else if words.SameName(row.name, holder) {
 			row.verdict = verdict{namesMatch, xxh3.HashString(holder)}
 		} else {
 			row.verdict = verdict{namesDiffer, xxh3.HashString(holder)}

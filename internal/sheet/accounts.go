@@ -9,18 +9,21 @@ import (
 	"meridian.example/meridian/internal/base/network"
 )
 
-var accountLayout = layout{columns: []string{"account", "name", "balance"}, required: 3, accounts: []int{0}, account: 0, amount: 2, name: 1}
+var accountLayout = layout{
+	columns: []string{"account", "name", "balance"}, required: 3,
+	accounts: []int{0}, account: 0, amount: 2, name: 1, text: []int{1}, checked: []int{0},
+}
 
-// Accounts reads a sheet with the columns account, name and balance.
-func Accounts(source io.Reader, n *network.Network) (openings []network.Opening, _ error) {
-	t, err := openTable(source, "", accountLayout)
+// Accounts reads a sheet with the columns account, name and balance. Its notes say how any other columns were taken.
+func Accounts(source io.Reader, n *network.Network, o Options) (openings []network.Opening, notes []string, err error) {
+	t, notes, err := openTable(source, accountLayout, o)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	rowOf := make(map[entry.Account]int, t.expected)
 	problems := t.each(func(row int, cells []string) (entry.Amount, error) {
 		id, badAccount := account(n, "account", cells[0])
-		balance, badBalance := amount(cells[2])
+		balance, badBalance := ParseAmount(cells[2])
 		if err := cmp.Or(badAccount, checkLength("name", cells[1]), badBalance); err != nil {
 			return 0, err
 		}
@@ -31,8 +34,11 @@ func Accounts(source io.Reader, n *network.Network) (openings []network.Opening,
 		openings = append(openings, network.Opening{Account: id, Name: cells[1], Balance: balance})
 		return balance, nil
 	})
-	if problems.Count > 0 {
-		return nil, problems
+	if err = problems.Err(); err == nil {
+		err = t.confirm()
 	}
-	return openings, nil
+	if err != nil {
+		return nil, nil, err
+	}
+	return openings, notes, nil
 }

@@ -24,8 +24,8 @@ var (
 	}
 )
 
-// amount reads money in any country's way of writing it, if it can mean only one sum.
-func amount(text string) (entry.Amount, error) {
+// ParseAmount reads money in any country's way of writing it, if it can mean only one sum.
+func ParseAmount(text string) (entry.Amount, error) {
 	if a, err := words.ParseAmount(text); err == nil {
 		return a, nil
 	}

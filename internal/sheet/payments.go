@@ -17,45 +17,32 @@ type Payment struct {
 	From, To            entry.Account
 	Amount              entry.Amount
 	Memo, PayeeName     string
+	// OriginalKey, if set, is the key that the payment was first sent with. It is paid under that one.
+	OriginalKey string
 }
 
-var paymentLayout = layout{columns: []string{"reference", "from", "to", "amount", "memo", "payee_name"}, required: 4, accounts: []int{1, 2}, account: 2, amount: 3, name: 5}
+var paymentLayout = layout{
+	columns: []string{"reference", "from", "to", "amount", "memo", "payee_name", "original_key"}, required: 4,
+	accounts: []int{1, 2}, account: 2, amount: 3, name: 5, text: []int{4, 5}, checked: []int{1, 2, 5},
+}
 
-// Payments reads a sheet with the columns reference, from, to and amount, and
-// perhaps memo and payee_name. Its notes say how any other columns and rows were taken.
-// Worksheet is needed only for a workbook in which several have these columns.
-func Payments(source io.Reader, worksheet string, n *network.Network) (payments []Payment, notes []string, err error) {
-	t, err := openTable(source, worksheet, paymentLayout)
-	if err == nil {
-		notes, err = explainColumns(t)
-	}
+// Payments reads a sheet with the columns reference, from, to and amount, and perhaps
+// memo, payee_name and original_key. Its notes say how any other columns and rows were taken.
+func Payments(source io.Reader, n *network.Network, o Options) (payments []Payment, notes []string, err error) {
+	t, notes, err := openTable(source, paymentLayout, o)
 	if err == nil {
 		payments, err = readPayments(t, n)
 	}
+	if err == nil {
+		err = t.confirm()
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	if t.worksheet != "" {
-		notes = append(notes, fmt.Sprintf("Only the worksheet %q is read.", t.worksheet))
 	}
 	if t.spare > 0 {
 		notes = append(notes, fmt.Sprintf("Rows with no payee and no amount are left out: %d.", t.spare))
 	}
 	return payments, notes, nil
-}
-
-func explainColumns(t *table) (notes []string, _ error) {
-	heading, err := t.findPayeeNames(t.name)
-	if heading != "" {
-		notes = append(notes, fmt.Sprintf("The column %q is read as payee_name, so its names are checked.", heading))
-	}
-	if ignored := t.ignored(); len(ignored) > 0 {
-		notes = append(notes, fmt.Sprintf("These columns are ignored: %q.", ignored))
-		if t.places[t.name] < 0 {
-			notes = append(notes, "No column is headed payee_name, so no names are checked.")
-		}
-	}
-	return notes, err
 }
 
 func readPayments(t *table, n *network.Network) ([]Payment, error) {
@@ -70,6 +57,7 @@ func readPayments(t *table, n *network.Network) ([]Payment, error) {
 		return p.Amount, nil
 	})
 	checkRepeats(payments, problems)
+	checkKeys(payments, problems)
 	if problems.Count == 0 {
 		checkLongNumbers(payments, problems)
 	}
@@ -84,11 +72,12 @@ func readPayments(t *table, n *network.Network) ([]Payment, error) {
 
 func readPayment(n *network.Network, cells []string) (Payment, error) {
 	p := Payment{Reference: cells[0], Identity: Identity(cells[0]), Memo: cells[4], PayeeName: cells[5]}
-	var badFrom, badTo, badAmount error
+	var badFrom, badTo, badAmount, badKey error
+	p.OriginalKey, badKey = originalKey(cells[6])
 	p.From, badFrom = account(n, "from", cells[1])
 	p.To, badTo = account(n, "to", cells[2])
-	if p.Amount, badAmount = amount(cells[3]); badAmount == nil && p.Amount == 0 {
+	if p.Amount, badAmount = ParseAmount(cells[3]); badAmount == nil && p.Amount == 0 {
 		badAmount = errors.New("the amount is zero; correct it, or delete the row")
 	}
-	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
+	return p, cmp.Or(checkReference(p.Reference, p.Identity), badFrom, badTo, badAmount, badKey, checkLength("memo", p.Memo), checkLength("payee_name", p.PayeeName))
 }

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -18,6 +19,7 @@ type Problem struct {
 type Problems struct {
 	First []Problem
 	Count int
+	what  string // is said of the rows, if they need no fixing
 }
 
 // Add records a problem.
@@ -46,5 +48,5 @@ func (p *Problems) Error() string {
 	if p.Count == 1 {
 		return lines[0]
 	}
-	return fmt.Sprintf("%d rows need fixing:\n  %s", p.Count, strings.Join(lines, "\n  "))
+	return fmt.Sprintf("%d rows %s:\n  %s", p.Count, cmp.Or(p.what, "need fixing"), strings.Join(lines, "\n  "))
 }

@@ -18,7 +18,7 @@ const (
 )
 
 func read(text string) ([]Payment, error) {
-	payments, _, err := Payments(strings.NewReader(text), "", network.Reference())
+	payments, _, err := Payments(strings.NewReader(text), network.Reference(), Options{})
 	return payments, err
 }
 
@@ -63,12 +63,12 @@ func TestAmounts(t *testing.T) {
 		"12,5": 12_50, ".5": 50, "1,250.00": 1250_00, "1.250.000": 1_250_000_00, "1,250,000": 1_250_000_00, "12,50,000.75": 1_250_000_75,
 		"1 250": 1250_00, "1250.000": 1250_00, "0.500": 50, "90,071,992,547,409.93": 1<<53 + 1,
 	} {
-		if got, err := amount(text); got != want || err != nil {
+		if got, err := ParseAmount(text); got != want || err != nil {
 			t.Errorf("%s: got %d, %v", text, got, err)
 		}
 	}
 	for _, text := range []string{"1,250", "1.250", "999,000", "1,2,3", "12,34.50", "1 25", "0.001", "1250.505", "-5", "(5)", "$5", "1.2E+06", "NaN", "", strings.Repeat("9", 20)} {
-		if got, err := amount(text); err == nil {
+		if got, err := ParseAmount(text); err == nil {
 			t.Errorf("%q was read as %d", text, got)
 		}
 	}
@@ -104,14 +104,14 @@ func TestProblemsNameTheirRow(t *testing.T) {
 		"reference;memo;from;to;amount\nb;\";mars:1;mars:2;2\nc;\";mars:1;mars:3;3\n":             `row 2: a quote (") opens here`,
 		"memo\treference\tfrom\tto\tamount\n\"\tb\tmars:1\tmars:2\t2\n\"\tc\tmars:1\tmars:3\t3\n": `row 2: a quote (") opens here`,
 		"reference,from,to,amount,memo,payee_name\nb,mars:1,mars:2,2.00,\",\"\n":                  "row 2: two lone quotes",
-		headings + good + "b,mars:1,mars:2,2.00,\nTotal,,,4.00,\n":                                "row 4: the total is 4.00, but the rows above it add up to 3.00",
+		headings + good + "b,mars:1,mars:2,2.00,\nTotal,,,4.00,\n":                                "row 4: the total is 4.00, but the rows don't add up to that",
 		headings + good + "Grand total:,mars:1,mars:2,1.00,\n":                                    "row 3: it is labelled as a total",
 		headings + "b,mars:1,mars:2,310,50 eur\n":                                                 "row 2: 310,50 eur is ambiguous",
 		headings + "b,mars:1,mars:2,1,310 dollars\n":                                              "row 2: 1,310 dollars is ambiguous",
 		headings + "b,mars:1,mars:2,1,310.-\n":                                                    "row 2: 1,310.- is ambiguous",
 		headings + "b,mars:1,mars:2,1,310/-\n":                                                    "row 2: 1,310/- is ambiguous",
 		headings + "b,mars:1,mars:2,310,50;\n":                                                    "row 2: 310,50; is ambiguous",
-		headings + "Total,,,4.00,\n" + good:                                                       "row 2: the total is 4.00, but the rows add up to 1.00",
+		headings + "Total,,,4.00,\n" + good:                                                       "row 2: the total is 4.00, but the rows don't add up to that",
 		headings + good + "b,,,1.00,\n":                                                           `row 3: "from" is empty`,
 		headings + good + "b,mars:1,Anna,1.00,Total for March\n":                                  "row 3: to:",
 		headings + good + "b,mars:1,,1.00,Total for March\n":                                      `row 3: "to" is empty`,
@@ -151,7 +151,7 @@ func TestQuotesThatCanMeanOneThingAreKept(t *testing.T) {
 }
 
 func TestRowsThatOnlyResembleSlipsAreRead(t *testing.T) {
-	got, err := read(headings + "Total fuel,mars:1,mars:2,310.00,12 pipes\nsummer,mars:1,mars:2,4.50,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
+	got, err := read(headings + "fuel,mars:1,mars:2,310.00,12 pipes\nsummer,mars:1,mars:2,4.50,3 Jan\nc,mars:1,mars:2,4.50,2 taps\n")
 	if err != nil || len(got) != 3 || got[0].Amount != 310_00 || got[0].Memo != "12 pipes" || got[1].Memo != "3 Jan" {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -196,7 +196,7 @@ func TestNamesAreCheckedUnderAnyPlainHeading(t *testing.T) {
 		"payee": "Ada", "Name": "Ada", "Payee's name": "Ada", "Name of beneficiary": "Ada", "Account holder": "Ada", "Employee": "Ada", "PAYEE NAME:": "Ada",
 		"payee id": "", "payer name": "", "payment": "", "department": "",
 	} {
-		got, notes, err := Payments(strings.NewReader("reference,from,to,amount,"+heading+"\na,mars:1,mars:2,1.00,Ada\n"), "", network.Reference())
+		got, notes, err := Payments(strings.NewReader("reference,from,to,amount,"+heading+"\na,mars:1,mars:2,1.00,Ada\n"), network.Reference(), Options{})
 		if err != nil || got[0].PayeeName != want || strings.Contains(fmt.Sprint(notes), "no names are checked") != (want == "") {
 			t.Errorf("%s: got %+v, %q, %v", heading, got, notes, err)
 		}
@@ -223,7 +223,7 @@ func TestMangledReferencesAreRefused(t *testing.T) {
 }
 
 func TestAccounts(t *testing.T) {
-	got, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\nTotal;;1250\r\n"), network.Reference())
+	got, _, err := Accounts(strings.NewReader("\ufeffOpening\r\nName;Account;Balance\r\nDepot;Luna:4;1.250,00\r\n;mars:1;0\r\nTotal;;1250\r\n"), network.Reference(), Options{})
 	want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_00}, {Account: entry.NewAccount(3, 1)}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
@@ -234,7 +234,7 @@ func TestAccounts(t *testing.T) {
 		"account,balance,name\nmars:1,310,50\n":            "row 2: 310,50 is ambiguous",
 		"account,name,balance\nmars:1,A,1\nTotal,,2\n":     "row 3: the total is 2.00",
 	} {
-		if got, err := Accounts(strings.NewReader(text), network.Reference()); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+		if got, _, err := Accounts(strings.NewReader(text), network.Reference(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
 		}
 	}

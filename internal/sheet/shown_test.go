@@ -239,7 +239,7 @@ func TestAWorkbookThatFailsItsChecksumIsRefused(t *testing.T) {
 	}
 	good.must(w.Close())
 	for payee, damaged := range map[string]bool{"luna:2": false, "luna:3": true} {
-		got, _, err := Payments(strings.NewReader(strings.Replace(stored.String(), "luna:2", payee, 1)), "", network.Reference())
+		got, _, err := Payments(strings.NewReader(strings.Replace(stored.String(), "luna:2", payee, 1)), network.Reference(), Options{})
 		if (err != nil && strings.Contains(err.Error(), "the workbook is damaged")) != damaged || (got == nil) != damaged {
 			t.Errorf("%s: got %v, %v", payee, got, err)
 		}
@@ -257,23 +257,8 @@ func TestNoWorksheetOfPaymentsIsPassedOver(t *testing.T) {
 	})
 	b := payroll(t)
 	b.fill("Notes", []any{"Ask Ada"})
-	if _, notes, err := Payments(b.saved(), "", network.Reference()); err != nil || len(notes) != 1 || !strings.Contains(notes[0], `"Sheet1"`) {
+	if _, notes, err := Payments(b.saved(), network.Reference(), Options{}); err != nil || len(notes) != 1 || !strings.Contains(notes[0], `"Sheet1"`) {
 		t.Errorf("got %q, %v", notes, err)
-	}
-}
-
-func TestAMemosCommaDoesNotShiftTheAmount(t *testing.T) {
-	for end, refused := range map[string]bool{
-		"Invoices 12, 13,1310.00,": true, "Invoices 12, 13,1310.00": true, "Fees 1.50, 2.50,1310.00,": true, "Invoices 12, 13, 14,1310.00,": true,
-		`"Invoices 12, 13",1310.00,`: false, "Invoice 12,1310.00,38.5": false, "Invoice 12,1310,,": false, `"Invoice 12",1310,2027`: false,
-	} {
-		got, err := read("reference,from,to,memo,amount,note\nb,mars:1,mars:2," + end + "\n")
-		if refused != (err != nil) || err == nil && got[0].Amount != 1310_00 {
-			t.Errorf("%s: got %v, %v", end, got, err)
-		}
-	}
-	if got, err := Accounts(strings.NewReader("account,name,balance,note\nmars:1,Dock 4, 12,5000.00,\n"), network.Reference()); err == nil {
-		t.Errorf("got %v", got)
 	}
 }
 

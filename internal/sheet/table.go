@@ -1,7 +1,8 @@
 // Package sheet reads payments and accounts from .xlsx and CSV files, as spreadsheets save them and as
-// people type them. It never guesses: anything that could mean two things is a problem that names its
-// row, and a sheet with a problem gives no rows. Its callers need only show those problems to the
-// user. Package payrun pays the rows, and package export writes entries for spreadsheets.
+// people type them. It never guesses. A cell that could mean two things is a problem that names its
+// row, and a sheet with a problem gives no rows. A row that could be read with another amount needs a
+// control total, and a column that speaks against paying needs the clerk's word. Its callers need only
+// show the errors to the user. Package payrun pays the rows, and package export writes entries for spreadsheets.
 package sheet
 
 import (
@@ -12,6 +13,7 @@ import (
 	"io"
 	"iter"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -26,7 +28,11 @@ type layout struct {
 	account  int   // a column that every row but a total fills with an account
 	amount   int   // the column of money
 	name     int   // of the account's holder
+	text     []int // the columns of free text
+	checked  []int // the columns in which another column's cell would be noticed
 }
+
+func (l layout) isText(column int) bool { return slices.Contains(l.text, column) }
 
 // record is one row as the file has it, numbered as a spreadsheet shows it.
 type record struct {
@@ -35,6 +41,8 @@ type record struct {
 	err   error
 	// unclear is a problem unless the row is a spare one.
 	unclear error
+	// doubt is a second reading of the row, which a control total can rule out.
+	doubt error
 }
 
 // table is a sheet whose header has been found.
@@ -46,6 +54,12 @@ type table struct {
 	spare    int // rows that have been passed over
 	// worksheet names the one that is read, if the workbook shows several.
 	worksheet string
+
+	options Options
+	extras  *extraColumns
+	totals  totals
+	doubts  Problems
+	settled bool // the sheet's own totals vouch for every row
 }
 
 // The first bytes of the files that are not text.
@@ -54,8 +68,42 @@ const (
 	compoundSignature = "\xd0\xcf\x11\xe0"
 )
 
-// openTable finds the table in a file. Worksheet names one of a workbook's, if several have a header.
-func openTable(source io.Reader, worksheet string, l layout) (*table, error) {
+// openTable finds the table in a file. Its notes say how other columns than the layout's are taken.
+func openTable(source io.Reader, l layout, o Options) (t *table, notes []string, err error) {
+	if t, err = findTable(source, o.Worksheet, l); err != nil {
+		return nil, nil, err
+	}
+	if t.worksheet != "" {
+		notes = append(notes, fmt.Sprintf("Only the worksheet %q is read.", t.worksheet))
+	}
+	heading, err := t.findPayeeNames(t.name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if heading != "" {
+		notes = append(notes, fmt.Sprintf("The column %q is read as payee_name, so its names are checked.", heading))
+	}
+	if ignored := t.ignored(); len(ignored) > 0 {
+		notes = append(notes, fmt.Sprintf("These columns are ignored: %q.", ignored))
+		if t.places[t.name] < 0 {
+			notes = append(notes, "No column is headed payee_name, so no names are checked.")
+		}
+	}
+	t.options = o
+	t.extras, err = watchExtraColumns(&t.header, o)
+	return t, notes, err
+}
+
+// confirm comes once the rows have no problems. It fails unless the sheet as a whole is plainly meant as it was read.
+func (t *table) confirm() error {
+	if err := t.extras.err(); err != nil {
+		return err
+	}
+	t.totals.doubt(&t.doubts)
+	return t.totals.control(t.options, &t.doubts, t.settled)
+}
+
+func findTable(source io.Reader, worksheet string, l layout) (*table, error) {
 	buffered := bufio.NewReader(source)
 	switch start, _ := buffered.Peek(len(zipSignature)); { // the next read reports any error
 	case string(start) == zipSignature:
@@ -73,11 +121,13 @@ func openTable(source io.Reader, worksheet string, l layout) (*table, error) {
 func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *Problems {
 	var problems, numbered Problems
 	taken := 0
-	var totals totals
 	cells := make([]string, len(t.columns))
 	for r := range t.records {
 		if r.err == nil && len(r.cells) == 0 {
 			continue
+		}
+		if r.doubt != nil {
+			t.doubts.Add(r.row, r.doubt)
 		}
 		err := cmp.Or(r.err, t.pick(cells, r.cells))
 		if err == nil && t.isSpare(r.cells, cells) {
@@ -87,7 +137,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 		switch err = cmp.Or(err, t.checkErrors(cells), r.unclear); {
 		case err != nil:
 		case t.isTotal(r.cells, cells):
-			err = totals.claim(r.row, cells[t.amount])
+			err = t.totals.claim(r.row, cells[t.amount])
 		case saysOnlyTotal(cells[0]) && accountShape.MatchString(cells[t.account]):
 			err = errFilledTotal
 		case strings.HasPrefix(r.cells[0], "#") && !numberSign.MatchString(r.cells[0]):
@@ -98,8 +148,12 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 			}
 			var sum entry.Amount
 			if sum, err = take(r.row, cells); err == nil {
-				totals.add(&t.header, r, cells, sum)
+				t.totals.add(r, cells[0], sum)
+				t.extras.see(r)
 			}
+		}
+		if err != nil && r.doubt != nil && !errors.Is(err, r.doubt) { // which may well be the cause
+			err = fmt.Errorf("%w. As it stands, %w", r.doubt, err)
 		}
 		if err != nil {
 			problems.Add(r.row, err)
@@ -109,7 +163,7 @@ func (t *table) each(take func(row int, cells []string) (entry.Amount, error)) *
 		problems = numbered
 	}
 	if problems.Count == 0 {
-		totals.check(&problems)
+		t.settled = t.totals.check(&problems)
 	}
 	return &problems
 }

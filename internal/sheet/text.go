@@ -9,17 +9,13 @@ import (
 	"strings"
 
 	"meridian.example/meridian/internal/base/delimited"
-	"meridian.example/meridian/internal/base/words"
 )
 
 // textTable is a table in a CSV file, whatever its separator.
 type textTable struct {
 	header
 	delimited.File
-	// Of the rows so far: how many cells the last had, and whether they all wrote their amounts' cents.
-	width                   int
-	withCents, withoutCents bool
-	habits
+	mark byte // the decimal mark of the last amount that had one
 }
 
 // openText takes the first line that has all the required names, with whichever separator gives them.
@@ -57,7 +53,6 @@ func (t *textTable) records(yield func(record) bool) {
 			}
 			line, cells = bad.StartLine, t.LiteralCells(text)
 		} else if err != nil {
-			t.yieldDoubts(yield)
 			return
 		} else {
 			line, _ = r.FieldPos(0)
@@ -71,8 +66,8 @@ func (t *textTable) records(yield func(record) bool) {
 			}
 		}
 		if delimited.Trim(cells) && next.err == nil {
-			text := t.Body[start:r.InputOffset()]
-			next.cells, next.err = cells, cmp.Or(t.cutShort(cells, text), t.splitAmount(cells, text), t.shiftedAmount(next.row, cells, text))
+			next.cells = cells
+			t.examine(&next, t.Body[start:r.InputOffset()])
 		}
 		if !yield(next) {
 			return
@@ -80,24 +75,15 @@ func (t *textTable) records(yield func(record) bool) {
 	}
 }
 
-var errCutShort = errors.New("the file ends in the middle of this line, so it may have been cut short; if it is whole, add a line end")
-
-// cutShort is shown each row. It finds a last one that has no line end, and lacks cells or cents that the others have.
-func (t *textTable) cutShort(cells []string, line string) error {
-	place := t.places[t.amount]
-	cents := place < len(cells) && strings.LastIndexAny(cells[place], ".,") == max(len(cells[place])-1-words.Decimals, 0)
+// examine looks for a second reading of a row. Line is the row as the file has it.
+func (t *textTable) examine(r *record, line string) {
 	if !strings.HasSuffix(line, "\n") {
-		// People leave out the empty cells after an amount. Between commas its cents show that it is whole: elsewhere 1,25 may begin 1,250.00.
-		atAmount := place == len(cells)-1
-		ended := atAmount && cents && t.Separator == ','
-		if len(cells) < len(t.names) && len(cells) != t.width && !ended || atAmount && !cents && t.withCents && !t.withoutCents {
-			return errCutShort
-		}
+		r.doubt, r.unclear = t.cutShort(r.cells, line)
 	}
-	if t.width = len(cells); place < len(cells) && cells[place] != "" {
-		t.withCents, t.withoutCents = t.withCents || cents, t.withoutCents || !cents
+	r.doubt = cmp.Or(t.splitAmount(r.cells, line), t.shiftedAmount(r.cells, line), r.doubt)
+	if place := t.places[t.amount]; place < len(r.cells) {
+		t.mark = cmp.Or(decimalMark(r.cells[place]), t.mark)
 	}
-	return nil
 }
 
 // opensQuote reports whether any cell of a line starts with a quote.

@@ -153,7 +153,7 @@ func TestAccountsMustBePlainlyVisibleToo(t *testing.T) {
 		b := newBook(t)
 		b.fill(firstSheet, []any{"Account", "Name", "Balance"}, []any{"luna:4", "Depot", 5})
 		change(b)
-		if got, err := Accounts(b.saved(), network.Reference()); !slices.Equal(got, nil) || err == nil || !strings.HasPrefix(err.Error(), want) {
+		if got, _, err := Accounts(b.saved(), network.Reference(), Options{}); !slices.Equal(got, nil) || err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("got %v, %v, want %s", got, err, want)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 type worksheet struct {
 	header
 	xlsx.Worksheet
+	currency cellAt // the first that an amount is shown with
 }
 
 // openWorkbook gives the visible worksheet that is wanted, or else the only one that looks like the table.
@@ -122,13 +123,29 @@ func (w *worksheet) records(yield func(record) bool) {
 			}
 		case r.err == nil && delimited.Trim(row.Text):
 			if r.cells = row.Text; row.Cells[w.amount].Number != "" && place < len(r.cells) {
-				r.cells[place], r.err = storedAmount(row.Cells[w.amount], r.cells[place])
+				shown := r.cells[place]
+				if r.cells[place], r.err = storedAmount(row.Cells[w.amount], shown); r.err == nil && !isNothing(r.cells[place]) {
+					r.err = w.checkCurrency(r.row, shown)
+				}
 			}
 		}
 		if !yield(r) {
 			return
 		}
 	}
+}
+
+// checkCurrency refuses an amount whose format shows another currency than an earlier row's does.
+func (w *worksheet) checkCurrency(row int, shown string) error {
+	before, after, _ := strings.Cut(shown, shownNumber.FindString(shown))
+	switch currency := strings.Trim(before+after, " \u00a0.,'-–—()"); {
+	case currency == "" || !xlsx.OnlyCurrency(currency, ""):
+	case w.currency.text == "":
+		w.currency = cellAt{row, currency}
+	case currency != w.currency.text:
+		return fmt.Errorf("the amount is shown in %s, but that of row %d in %s; the ledger has one currency, so convert the amounts and give the column one format", currency, w.currency.row, w.currency.text)
+	}
+	return nil
 }
 
 // shownNumber is a cell's text without the currency around it.
@@ -160,7 +177,7 @@ func shows(shown, text string) bool {
 	if strings.Contains(bare, ".") { // a format that spells its groups out, as India's does, leaves their marks before a short number
 		before = strings.TrimRight(before, ",' ")
 	}
-	if a, err := amount(bare); err == nil {
+	if a, err := ParseAmount(bare); err == nil {
 		bare = words.Amount(a)
 	}
 	// What is left is like 1,250 or 1.25E+03. The library groups with commas, whatever the language.

@@ -118,7 +118,7 @@ func expectPayroll(t *testing.T, name string, change func(testBook)) {
 	want[0].Row, want[1].Row = 4, 6
 	b := payroll(t)
 	change(b)
-	if got, _, err := Payments(b.saved(), "", network.Reference()); !slices.Equal(got, want) {
+	if got, _, err := Payments(b.saved(), network.Reference(), Options{}); !slices.Equal(got, want) {
 		t.Errorf("%s: got %+v, %v", name, got, err)
 	}
 }
@@ -127,7 +127,7 @@ func expectRefusal(t *testing.T, change func(testBook), want string) {
 	t.Helper()
 	b := payroll(t)
 	change(b)
-	if got, _, err := Payments(b.saved(), "", network.Reference()); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
+	if got, _, err := Payments(b.saved(), network.Reference(), Options{}); got != nil || err == nil || !strings.HasPrefix(err.Error(), want) {
 		t.Errorf("got %v, %v, want %s", got, err, want)
 	}
 }
@@ -218,11 +218,11 @@ func TestAWorksheetIsChosenByName(t *testing.T) {
 	}
 	b.must(b.SetSheetVisible("May", false))
 	b.edit(`name="April"`, `name="`+long+`"`)
-	if got, _, err := Payments(b.saved(), strings.ToLower(long), network.Reference()); len(got) != 1 || got[0].Amount != 7 {
+	if got, _, err := Payments(b.saved(), network.Reference(), Options{Worksheet: strings.ToLower(long)}); len(got) != 1 || got[0].Amount != 7 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	for name, want := range map[string]string{"": long + `"] all have`, "May": `shows no worksheet "May"`} {
-		if _, _, err := Payments(b.saved(), name, network.Reference()); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := Payments(b.saved(), network.Reference(), Options{Worksheet: name}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v", name, err)
 		}
 	}
@@ -235,7 +235,7 @@ func TestNumbersAreReadHoweverTheyAreStored(t *testing.T) {
 			if b.number("D4", digits); code != "" {
 				b.format("D4", code)
 			}
-			if got, _, err := Payments(b.saved(), "", network.Reference()); err != nil || got[0].Amount != want {
+			if got, _, err := Payments(b.saved(), network.Reference(), Options{}); err != nil || got[0].Amount != want {
 				t.Errorf("%s as %q: got %+v, %v", digits, code, got, err)
 			}
 		}
@@ -246,7 +246,7 @@ func TestAccountsInAWorkbook(t *testing.T) {
 	b := newBook(t)
 	b.fill(firstSheet, []any{"Account", "Name", "Balance"}, []any{"luna:4", "Depot", 1250.1}, []any{"mars:1", nil, 0}, []any{nil, nil, 0}, []any{"Total", nil, 1250.1})
 	b.format("C3", `#,##0.00;(#,##0.00);"-"`)
-	got, err := Accounts(b.saved(), network.Reference())
+	got, _, err := Accounts(b.saved(), network.Reference(), Options{})
 	if want := []network.Opening{{Account: entry.NewAccount(2, 4), Name: "Depot", Balance: 1250_10}, {Account: entry.NewAccount(3, 1)}}; !slices.Equal(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -263,7 +263,7 @@ func BenchmarkWorkbook(b *testing.B) {
 	book.must(cmp.Or(err, book.SetColStyle(firstSheet, "D", style)))
 	file := book.saved().Bytes()
 	for b.Loop() {
-		_, _, err := Payments(bytes.NewReader(file), "", network.Reference())
+		_, _, err := Payments(bytes.NewReader(file), network.Reference(), Options{})
 		book.must(err)
 	}
 	b.ReportMetric(float64(b.N)*rows/b.Elapsed().Seconds(), "rows/s")

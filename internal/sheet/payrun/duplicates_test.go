@@ -53,7 +53,7 @@ func newDesk(t *testing.T) *desk {
 func (d *desk) pay(name string, lines ...string) string {
 	d.t.Helper()
 	text := strings.NewReplacer("a:", d.net.Name(0)+":", "b:", d.net.Name(1)+":").Replace("reference,from,to,amount,memo\n" + strings.Join(lines, "\n"))
-	payments, _, err := sheet.Payments(strings.NewReader(text), "", d.net)
+	payments, _, err := sheet.Payments(strings.NewReader(text), d.net, sheet.Options{})
 	payers := rig.Must(OpenPayers(cmp.Or(d.dir, d.t.TempDir()), d.net.ID, name))(d.t)
 	defer payers.Close()
 	d.last = &Run{

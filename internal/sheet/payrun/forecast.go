@@ -13,7 +13,6 @@ import (
 	"meridian.example/meridian/client"
 	"meridian.example/meridian/internal/base/entry"
 	"meridian.example/meridian/internal/base/words"
-	"meridian.example/meridian/internal/ledger"
 )
 
 const (
@@ -51,7 +50,7 @@ func (r *Run) Forecast(ctx context.Context, rows []*Row) (warnings []string) {
 			unchecked++
 		case payee == nil:
 			warnings = append(warnings, fmt.Sprintf("row %d: %s knows of no payee %s", row.Row, r.Network.Name(row.From.Home()), r.Network.FormatAccount(row.To)))
-		case row.PayeeName != "" && !ledger.SameName(row.PayeeName, payee.Name):
+		case row.PayeeName != "" && !words.SameName(row.PayeeName, payee.Name):
 			warnings = append(warnings, fmt.Sprintf("row %d: the name of %s is %q, not %q", row.Row, payee.Account, payee.Name, row.PayeeName))
 		}
 	}

@@ -316,7 +316,7 @@ func TestOfInterruptedLongSheetsThatDifferOneGivesWay(t *testing.T) {
 		anns = append(anns, fmt.Sprintf("r%d,a:1,a:9,0.01,Part %[1]d", i))
 	}
 	text := strings.ReplaceAll("reference,from,to,amount,memo\n"+strings.Join(anns, "\n"), "a:", d.net.Name(0)+":")
-	payments, _, err := sheet.Payments(strings.NewReader(text), "", d.net)
+	payments, _, err := sheet.Payments(strings.NewReader(text), d.net, sheet.Options{})
 	var rows []*Row
 	for _, p := range rig.Must(payments, err)(t) {
 		rows = append(rows, &Row{Payment: p, Status: New, memo: bareMemo(p.Memo)})

@@ -92,10 +92,13 @@ type Row struct {
 // chainID stands for a run and a reference.
 type chainID [16]byte
 
-// Key is the key of the row's latest attempt. It has the shape of a UUID, which outposts store in 16 bytes.
+// Key is the key of the row's latest attempt. Unless the sheet gave it, it has the shape of a UUID, which outposts store in 16 bytes.
 func (r *Row) Key() string { return r.key(r.attempt) }
 
 func (r *Row) key(attempt uint32) string {
+	if attempt == 0 && r.OriginalKey != "" {
+		return r.OriginalKey
+	}
 	key := uuid.UUID(r.chain)
 	binary.BigEndian.PutUint32(key[12:], binary.BigEndian.Uint32(key[12:])^attempt)
 	return key.String()
@@ -182,6 +185,9 @@ func (r *Run) Prepare(payments []sheet.Payment) ([]*Row, error) {
 		}
 		text = append(text[:len(prefix)], p.Identity...)
 		sum := sha256.Sum256(text)
+		if p.OriginalKey != "" { // its later attempts, too, must be the same under any run name
+			sum = sha256.Sum256(fmt.Appendf(nil, "meridian key 1\x00%d\x00%s", uint32(p.From), p.OriginalKey))
+		}
 		slab[i], rows[i] = Row{Payment: p, chain: chainID(sum[:])}, &slab[i]
 		if i > 0 && p.Memo == slab[i-1].Memo { // as in most sheets
 			slab[i].memo = slab[i-1].memo
@@ -313,6 +319,7 @@ func (r *Run) closeChains(ctx context.Context, rows []*Row, with func(*Row) shee
 	for _, row := range rows {
 		if closers[row] == nil {
 			closers[row] = &Row{chain: row.chain, Payment: with(row)}
+			closers[row].OriginalKey = row.OriginalKey
 			closing = append(closing, closers[row])
 		}
 	}

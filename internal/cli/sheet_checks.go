@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"strings"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/words"
+	"meridian.example/meridian/internal/sheet"
+)
+
+// sheetChecks is embedded in the commands that read a sheet, of payments or of accounts.
+type sheetChecks struct {
+	Total        *string  `placeholder:"AMOUNT" help:"Go on only if the sheet's rows add up to this. A sheet that can be read in two ways needs it, or a Total row."`
+	IgnoreColumn []string `sep:"none" placeholder:"HEADING" help:"Go on although this column has a date that is still ahead, a debit, or a mix of currencies or statuses. Repeat it for each column."`
+}
+
+func (c *sheetChecks) given() bool { return c.Total != nil || c.IgnoreColumn != nil }
+
+// options gives what the flags say. At a terminal, a missing total is asked for.
+func (c *sheetChecks) options(env *Env) (sheet.Options, error) {
+	o := sheet.Options{Ignore: c.IgnoreColumn}
+	if c.Total != nil {
+		total, err := sheet.ParseAmount(strings.TrimSpace(*c.Total))
+		if err != nil {
+			return o, usagef("--total: %q is not one plain amount; write it with a point and two decimals, such as 1250.00", *c.Total)
+		}
+		o.Total = &total
+	}
+	if isTerminal(env.Stdin) && isTerminal(env.Stderr) {
+		o.AskTotal = env.askTotal
+	}
+	return o, nil
+}
+
+// askTotal asks until it gets an amount, or an empty line.
+func (env *Env) askTotal(why error) *entry.Amount {
+	fmt.Fprintln(env.Stderr, words.PrintableLines(why.Error()))
+	for answers := bufio.NewScanner(env.Stdin); ; {
+		fmt.Fprint(env.Stderr, "By your own records, what should the rows add up to? (Enter to stop) ")
+		if !answers.Scan() || strings.TrimSpace(answers.Text()) == "" {
+			return nil
+		}
+		total, err := sheet.ParseAmount(strings.TrimSpace(answers.Text()))
+		if err == nil {
+			return &total
+		}
+		fmt.Fprintln(env.Stderr, "Write it with a point and two decimals, such as 1250.00.")
+	}
+}

@@ -1,0 +1,107 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+	"meridian.example/meridian/internal/base/network"
+)
+
+func march10() time.Time { return time.Date(2027, time.March, 10, 12, 0, 0, 0, time.UTC) }
+
+// withColumn gives a sheet with one more column. Its heading and cells have " / " between them.
+func withColumn(column string) (text, heading string) {
+	cells := strings.Split(column, " / ")
+	text = "reference;from;to;amount;" + cells[0] + "\n"
+	for i, cell := range cells[1:] {
+		text += fmt.Sprintf("r%d;mars:1;mars:2;5.00;%s\n", i, cell)
+	}
+	return text, cells[0]
+}
+
+func TestAColumnThatSpeaksAgainstPayingStopsTheSheet(t *testing.T) {
+	for want, columns := range map[string][]string{
+		"a date that may still be ahead": {
+			"pay_date / 2027-03-10 / 2027-03-11", "Payment Date / 15/05/2027", "Value date / 5/15/27", "due / 01/04/2027", "date / 04/01/2027", "Pay on / 15 May 2027",
+			"execution date / May 15, 2027", "payday / 15-May-27", "pay date / 20270515", "pay date / 46522", "release_at / 2027-03-10T18:00Z", "pay month / April 2027",
+			"Zahlungsdatum / 15.05.2027", "支払日 / 2027年5月15日", "scheduled / 2027/05/15 09:00", "PayDate / 2027-04",
+		},
+		"a date that can't be read": {"pay date / next Friday", "release_at / +3d", "Zahlungsdatum / 15. Mai"},
+		"a mix of currencies":       {"currency / JPY / EUR", "Ccy / usd /  / eur", "unit / $ / €", "code / EUR / EUR / CHF", "Währung / Euro / Franken"},
+		"a debit":                   {"dr/cr / CR / DR", "D/C / C / D", "Type / Debit", "sign / + / -", "S/H / H / S", "x / Dr.", "debit / 0.00 / 12.00", "Overdrawn? / no / yes"},
+		"a mix of statuses":         {"status / approved / pending", "Payment Status / ok / ", "approved / AB / ", "Statut / validé / en attente"},
+		"holds its row back":        {"status / Cancelled", "note /  / ON HOLD", "approved / yes / no", "Paid? / yes", "hold /  / x", "remark / do not pay", "pay? / N"},
+	} {
+		for _, column := range columns {
+			text, heading := withColumn(column)
+			if got, err := readWith(text, Options{Now: march10}); got != nil || !strings.Contains(fmt.Sprint(err), want) || !strings.Contains(fmt.Sprint(err), "--ignore-column") {
+				t.Errorf("%s: got %v, %v, want %q", column, got, err, want)
+			}
+			if got, err := readWith(text, Options{Now: march10, Ignore: []string{heading}}); len(got) != strings.Count(column, " / ") {
+				t.Errorf("%s, ignored: got %v, %v", column, got, err)
+			}
+		}
+	}
+}
+
+func TestOtherColumnsAreIgnored(t *testing.T) {
+	for _, column := range []string{
+		"pay_date / 2027-03-10 / 15/02/2027 / 9 March 2027 / 03/03/27 /  / -", "release_at / 2027-03-10T09:00Z", "contract end / 2090-01-01", "pay period end / 2027-03-31",
+		"next pay date / 2027-04-10", "net pay / 46522 / 1.250.00 / 20270515", "payment method / wire / cash", "payment ref / 2090-01-01", "days paid / 20 / 21",
+		"currency / EUR / eur / ", "department / ALL / Sales", "grade / C / D", "title / Dr / Ms", "dr/cr / CR / CR", "debit / 0.00 / - / ", "debit account / 4100 / 4200",
+		"status / approved / Approved", "status / pending", "marital status / single / married", "state / CA / NY", "approved by / Ann / Bo", "approved / yes / yes", "paid / no / no",
+		"role / payee / payer", "key / 1 / 2",
+	} {
+		text, _ := withColumn(column)
+		if got, err := readWith(text, Options{Now: march10}); len(got) != strings.Count(column, " / ") {
+			t.Errorf("%s: got %v, %v", column, got, err)
+		}
+	}
+	if got, err := readWith(plain, Options{Ignore: []string{"Memo"}}); err == nil {
+		t.Errorf("a column that is read was ignored: %v", got)
+	}
+}
+
+func TestAWorkbooksColumnsAndFormatsStopItToo(t *testing.T) {
+	expectRefusal(t, func(b testBook) {
+		b.text("F3", "Pay date")
+		b.must(b.SetCellValue(firstSheet, "F6", time.Date(2090, time.March, 15, 0, 0, 0, 0, time.UTC)))
+	}, `the column "pay_date" has a date that may still be ahead`)
+	expectRefusal(t, func(b testBook) { b.format("D4", `"$"0.00`); b.format("D6", `0.00" €"`) }, "row 6: the amount is shown in €, but that of row 4 in $")
+}
+
+func TestAccountsGetTheSameCare(t *testing.T) {
+	const overdrawn = "account,name,balance,dr/cr\nearth-1:1,Freight,1200.00,CR\nmars:1,Bakery,500.00,DR\n"
+	for text, want := range map[string]string{
+		overdrawn: `the column "dr/cr" has a debit: "DR" in row 3`,
+		"account,name,balance,status\nmars:1,A,1.00,open\nmars:2,B,1.00,dormant\n":     "a mix of statuses",
+		"account,name,balance\nmars:1,Ada,310.00\nmars:2,Bo,12":                        "cut short",
+		"account,name,balance,note\nmars:1,Dock 4, 12,5000.00,\n":                      "ambiguous",
+		"account,name,balance\nmars:1,A,1.00\nmars:2,B,2.00\nmars:3,Total owed,3.00\n": "it may be a total",
+	} {
+		if got, _, err := Accounts(strings.NewReader(text), network.Reference(), Options{}); got != nil || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, %v, want %q", text, got, err, want)
+		}
+	}
+	got, notes, err := Accounts(strings.NewReader(overdrawn), network.Reference(), Options{Ignore: []string{"DR/CR"}, Total: new(entry.Amount(1700_00))})
+	if len(got) != 2 || !strings.Contains(fmt.Sprint(notes), "dr/cr") {
+		t.Errorf("got %v, %q, %v", got, notes, err)
+	}
+}
+
+func TestASheetGivesItsKeysExactly(t *testing.T) {
+	const heading = "reference,from,to,amount,original_key\n"
+	for _, key := range []string{"007", " a b ", `=1+2,"%41"`, "key:key:", "#REF!"} {
+		if got, err := read(heading + "a,mars:1,mars:2,1.00," + KeyCell(key) + "\nb,mars:1,mars:2,1.00,\n"); err != nil || got[0].OriginalKey != key || got[1].OriginalKey != "" {
+			t.Errorf("%q: got %+v, %v", key, got, err)
+		}
+	}
+	for _, rows := range []string{"a,mars:1,mars:2,1.00,7\n", "a,mars:1,mars:2,1.00,key:\n", "a,mars:1,mars:2,1.00,key:k\nb,mars:1,mars:3,2.00,key:k\n"} {
+		if got, err := read(heading + rows); !strings.Contains(fmt.Sprint(err), "original_key") {
+			t.Errorf("%q: got %+v, %v", rows, got, err)
+		}
+	}
+}

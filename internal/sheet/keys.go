@@ -1,0 +1,43 @@
+package sheet
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+
+	"meridian.example/meridian/internal/ledger"
+)
+
+// keyPrefix keeps a spreadsheet from taking a key for a number, a date or a formula.
+const keyPrefix = "key:"
+
+// KeyCell gives the cell of the column original_key that has a row paid under exactly that key.
+func KeyCell(key string) string { return keyPrefix + url.PathEscape(key) }
+
+// originalKey undoes KeyCell. An empty cell gives no key.
+func originalKey(cell string) (string, error) {
+	if cell == "" {
+		return "", nil
+	}
+	escaped, marked := strings.CutPrefix(cell, keyPrefix)
+	if key, err := url.PathUnescape(escaped); marked && err == nil && ledger.ValidKey(key) {
+		return key, nil
+	}
+	return "", fmt.Errorf("the original_key %q is not %s and then a payment's key, with %%20 for a space and %%25 for %%", cell, keyPrefix)
+}
+
+// checkKeys finds a payer's key that two rows have.
+func checkKeys(payments []Payment, problems *Problems) {
+	rowOf := map[Payment]int{}
+	for _, p := range payments {
+		if p.OriginalKey == "" {
+			continue
+		}
+		key := Payment{From: p.From, OriginalKey: p.OriginalKey}
+		if first, seen := rowOf[key]; seen {
+			problems.Add(p.Row, fmt.Errorf("its payer and original_key are also in row %d, and a key pays once; delete one of the rows, or empty its key", first))
+		} else {
+			rowOf[key] = p.Row
+		}
+	}
+}

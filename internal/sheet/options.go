@@ -1,0 +1,21 @@
+package sheet
+
+import (
+	"time"
+
+	"meridian.example/meridian/internal/base/entry"
+)
+
+// Options is what the clerk says about a sheet. The zero value reads any sheet that leaves no doubt.
+type Options struct {
+	// Worksheet is needed only for a workbook in which several have the header.
+	Worksheet string
+	// Total, if set, is the control total: the rows must add up to it.
+	Total *entry.Amount
+	// AskTotal, if set, is called when a sheet needs a control total and has none. It gives nil if the clerk has none either.
+	AskTotal func(why error) *entry.Amount
+	// Ignore has the headings of columns that must not stop the sheet.
+	Ignore []string
+	// Now is called at most once, if the sheet has dates to pay. The default is time.Now.
+	Now func() time.Time
+}
